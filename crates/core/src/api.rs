@@ -1,0 +1,219 @@
+//! What applications give to a node and get back.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rille_claims::{Outcome, TaskView};
+use rille_types::{BootId, NodeId, Time, TypeId};
+
+/// A record to save.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// Its type.
+    pub kind: TypeId,
+    /// What a `latest` record is a version of. Other policies just carry it.
+    pub key: String,
+    /// Its content.
+    pub payload: Bytes,
+    /// The highest version of this key that the client has seen, or zero. The write gets a higher one.
+    pub after: u64,
+}
+
+/// A record's identity, which is never reused. Also a place in a stream: just after that record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RecordId {
+    /// The record's type.
+    pub kind: TypeId,
+    /// The node that wrote it.
+    pub origin: NodeId,
+    /// The boot in which it did.
+    pub boot: BootId,
+    /// Rises within a boot, not always by one.
+    pub seq: u64,
+}
+
+/// Proof of a saved write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The record.
+    pub id: RecordId,
+    /// Its key.
+    pub key: String,
+    /// See [`Record::version`].
+    pub version: u64,
+}
+
+/// A record as applications get it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// Its identity.
+    pub id: RecordId,
+    /// Its key.
+    pub key: String,
+    /// Orders the values of a key: the highest `(version, origin)` wins. Zero for bulk `all` records.
+    pub version: u64,
+    /// Its content.
+    pub payload: Bytes,
+    /// For a time-sensitive record: from this instant on the node's clock, it must not be handed over.
+    pub expires: Option<Time>,
+}
+
+/// A version that a client has seen, below which it must never be answered.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Floor {
+    /// The value's type.
+    pub kind: TypeId,
+    /// Its key.
+    pub key: String,
+    /// Its writer.
+    pub origin: NodeId,
+    /// Its version.
+    pub version: u64,
+}
+
+/// Which keys to read.
+#[derive(Clone, Debug)]
+pub enum Keys {
+    /// Exactly this one.
+    One(String),
+    /// Those with a prefix, in order, a page at a time.
+    Prefix {
+        /// What the keys start with.
+        prefix: String,
+        /// [`Values::next`] of the page before.
+        from: Option<String>,
+    },
+}
+
+/// A read of current values, of a `latest` or `none` type.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// The type.
+    pub kind: TypeId,
+    /// The keys.
+    pub keys: Keys,
+    /// Whether to return every origin's value rather than the winner.
+    pub each_origin: bool,
+    /// What the client has seen of these keys.
+    pub floors: Vec<Floor>,
+}
+
+/// The answer to a [`Read`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Values {
+    /// In order of key, then origin. Expired values are left out.
+    pub records: Vec<Record>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<String>,
+    /// Whether the node has been level with a peer, for this type, since it booted.
+    pub in_step: bool,
+}
+
+/// How far a subscriber has read. It stays exact on any node's disk, old or empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Token(pub BTreeMap<(TypeId, NodeId, BootId), Mark>);
+
+/// A [`Token`]'s place in one boot of one stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Mark {
+    /// The last [`RecordId::seq`] that was read.
+    pub seq: u64,
+    /// That record's version.
+    pub version: u64,
+}
+
+impl Token {
+    /// Moves past `event`.
+    pub fn advance(&mut self, event: &Event) {
+        let RecordId { kind, origin, boot, seq } = event.place;
+        for replaced in &event.replaces {
+            self.0.remove(&(kind, origin, *replaced));
+        }
+        let version = event.record.as_ref().map_or(0, |record| record.version);
+        let mark = self.0.entry((kind, origin, boot)).or_default();
+        *mark = Mark { seq, version: version.max(mark.version) };
+    }
+}
+
+/// Where a subscription starts.
+#[derive(Clone, Debug)]
+pub enum Start {
+    /// After what the token has passed. An empty token gives everything.
+    Token(Token),
+    /// After what this named cursor has acknowledged. A new cursor starts at the beginning.
+    Cursor(String),
+    /// After what the node holds now.
+    Now,
+}
+
+/// A request for records as they arrive, the node's own included.
+#[derive(Clone, Debug)]
+pub struct Subscribe {
+    /// The types.
+    pub kinds: Vec<TypeId>,
+    /// Where to start.
+    pub start: Start,
+    /// No `latest` value at or below its floor is delivered.
+    pub floors: Vec<Floor>,
+}
+
+/// One step of a subscription: a record, or a gap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// The stream, and the place in it that this event reaches.
+    pub place: RecordId,
+    /// Earlier boots of this stream, whose marks a token no longer needs.
+    pub replaces: Vec<BootId>,
+    /// `None` is a gap: records of an `all` or `none` stream before `place` expired, were pruned or were lost.
+    pub record: Option<Record>,
+}
+
+/// Names a call that is answered later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// Names an open subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SubscriptionId(pub u64);
+
+/// News for the node's applications.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// Every record of the write is fsynced.
+    Saved(CallId, Vec<Receipt>),
+    /// Another node has fsynced the record.
+    Replicated(CallId),
+    /// The time-sensitive record expired before another node acknowledged it.
+    Expired(CallId),
+    /// The change to a named cursor is fsynced.
+    CursorSaved(CallId),
+    /// The answer to a claim request.
+    Claim(CallId, Outcome),
+    /// A task has changed hands.
+    Task(TaskView),
+    /// A subscription that had run dry may have events again.
+    Readable(SubscriptionId),
+}
+
+/// Why a call was refused. A refused call has changed nothing.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    /// The call can never work as it stands.
+    #[error("{0}")]
+    Invalid(String),
+    /// A record, key or name is past a limit.
+    #[error("{0}")]
+    TooLarge(String),
+    /// A time-sensitive type's rate budget is spent.
+    #[error("{0}")]
+    OverRate(String),
+    /// The disk or its budget has no room for this class.
+    #[error("{0}")]
+    DiskFull(String),
+    /// The node's disk is behind what its peers or this client have seen.
+    #[error("catching up: {0}")]
+    CatchingUp(String),
+    /// The team has retired this node.
+    #[error("this node has been retired from the team")]
+    Retired,
+}

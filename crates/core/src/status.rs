@@ -1,0 +1,122 @@
+//! What a node reports about itself.
+
+use std::time::Duration;
+
+use rille_claims::Pending;
+use rille_types::{BootId, NodeId, TypeId};
+
+/// A snapshot for operators and planners.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// This boot.
+    pub boot: BootId,
+    /// Every other node of the team.
+    pub peers: Vec<PeerStatus>,
+    /// The types whose reads are answered with "catching up".
+    pub catching_up: Vec<TypeId>,
+    /// Whether every `latest` type has been level with a peer since this boot.
+    pub in_step: bool,
+    /// Whether this boot has finished recovery, and so votes on claims.
+    pub voting: bool,
+    /// This node's claim requests without an answer.
+    pub pending_claims: Vec<Pending>,
+    /// The named cursors.
+    pub cursors: Vec<String>,
+    /// Bytes that the log takes.
+    pub disk_used: u64,
+    /// Bytes that it may still grow by.
+    pub disk_room: u64,
+    /// The share of the nominal channel that this node allows itself.
+    pub channel_share: f64,
+    /// How long frames have lately waited for the channel.
+    pub queue_delay: Duration,
+    /// What is wrong and how to fix it, a sentence or two each.
+    pub problems: Vec<String>,
+    /// Totals since this boot.
+    pub counters: Counters,
+}
+
+/// The link to one teammate, and what it is owed.
+#[derive(Clone, Debug)]
+pub struct PeerStatus {
+    /// The teammate.
+    pub node: NodeId,
+    /// Whether frames pass.
+    pub link: Link,
+    /// The time since its last frame, if this boot has heard one.
+    pub last_heard: Option<Duration>,
+    /// The share of its recent frames that were lost.
+    pub loss: f64,
+    /// Bytes of mission-critical records held here that it has not acknowledged.
+    pub owed_mission_critical: u64,
+    /// The same for key records.
+    pub owed_key: u64,
+    /// The same for time-sensitive records that have not expired.
+    pub owed_time_sensitive: u64,
+    /// The time in range that sending it all that would take.
+    pub drain: Duration,
+}
+
+/// The state of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Link {
+    /// Each hears the other.
+    Up,
+    /// This node hears the peer, which does not hear it.
+    OneWay,
+    /// This node does not hear the peer.
+    Down,
+    /// The team has retired the peer.
+    Retired,
+}
+
+/// Totals since a boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Frames given to the radio.
+    pub frames_sent: u64,
+    /// What their bytes were for.
+    pub sent: FrameBytes,
+    /// Authentic, fresh frames received.
+    pub frames_received: u64,
+    /// Frames that were damaged, cut short, of another version or made with another key.
+    pub frames_rejected: u64,
+    /// Authentic frames that were repeats, or older than one already taken.
+    pub frames_replayed: u64,
+    /// Bulk bytes received that were new here.
+    pub bulk_useful: u64,
+    /// Bulk bytes received that were already here.
+    pub bulk_duplicate: u64,
+    /// Bulk bytes received in a mix that could not be undone here.
+    pub bulk_undecodable: u64,
+    /// Time-sensitive records sent again by their origin.
+    pub urgent_repeats: u64,
+    /// Commits made.
+    pub commits: u64,
+    /// Times that stored bytes were found damaged.
+    pub damaged_reads: u64,
+    /// Holes that every teammate has said it cannot fill.
+    pub holes_given_up: u64,
+}
+
+/// What the bytes of frames were for. The parts add up to the UDP payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FrameBytes {
+    /// The frame's header and tag, and the labels of bulk bytes.
+    pub header: u64,
+    /// Acknowledgements, summaries and greetings.
+    pub control: u64,
+    /// Time-sensitive records.
+    pub urgent: u64,
+    /// Bytes of all other records and of claim messages, plain or mixed.
+    pub bulk: u64,
+}
+
+impl std::ops::AddAssign for FrameBytes {
+    fn add_assign(&mut self, other: Self) {
+        self.header += other.header;
+        self.control += other.control;
+        self.urgent += other.urgent;
+        self.bulk += other.bulk;
+    }
+}

@@ -1,0 +1,131 @@
+//! What the nodes of a team agree on beforehand.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, NodeSet, TypeId};
+
+/// The largest payload of a record.
+pub const MAX_RECORD_BYTES: usize = 16 << 20;
+/// The longest key of a record, and the longest name of a task or a cursor.
+pub const MAX_KEY_BYTES: usize = 255;
+
+/// A checked team file.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Team {
+    /// For people; the protocol ignores it.
+    pub name: String,
+    /// The 2 to 32 node names. Their order is part of the team's identity.
+    pub nodes: Vec<String>,
+    /// At most 100 types, whose names have at most 64 bytes.
+    pub types: Vec<TypeDef>,
+    /// The channel's nominal figures.
+    pub radio: Radio,
+    /// How many disks may be lost or rolled back at once without a double grant.
+    pub disk_faults: usize,
+    /// The most that one node's directory may hold, in bytes.
+    pub disk_budget: Option<u64>,
+}
+
+impl Team {
+    /// Looks a node up by name.
+    pub fn node_id(&self, name: &str) -> Option<NodeId> {
+        self.nodes.iter().position(|node| node == name).map(|index| NodeId(index as u8))
+    }
+
+    /// Looks a type up by name.
+    pub fn type_id(&self, name: &str) -> Option<TypeId> {
+        self.types.iter().position(|def| def.name == name).map(|index| TypeId(index as u8))
+    }
+
+    /// Every node.
+    pub fn everyone(&self) -> NodeSet {
+        NodeSet::all(self.nodes.len())
+    }
+
+    /// Every type.
+    pub fn type_ids(&self) -> impl Iterator<Item = TypeId> + use<> {
+        (0..self.types.len() as u8).map(TypeId)
+    }
+}
+
+/// What nodes are told about the channel.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Radio {
+    /// The nominal rate. The real one may be lower.
+    pub rate_bps: u64,
+    /// The largest IP packet, 250 to 1500 bytes.
+    pub mtu: usize,
+    /// Whether one frame reaches every neighbour.
+    pub broadcast: bool,
+}
+
+/// One kind of record.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TypeDef {
+    /// Its identity on disk and between team files.
+    pub name: String,
+    /// What teammates are owed.
+    pub policy: Policy,
+    /// Its class in the send order.
+    pub urgency: Urgency,
+    /// Within one class, higher goes first.
+    pub priority: i32,
+    /// Present exactly when the type is time-sensitive.
+    pub limits: Option<UrgentLimits>,
+    /// Whether payloads are compressed when that makes them smaller.
+    pub compress: bool,
+}
+
+/// Which of a type's records teammates are owed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Policy {
+    /// Nothing: records are saved and read locally.
+    None,
+    /// The newest record of each key.
+    Latest,
+    /// Every record, once, in the origin's order.
+    All,
+}
+
+/// The classes of the send order, first to last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Urgency {
+    /// Arrives within 500 ms, and expires.
+    TimeSensitive,
+    /// Goes before the maps.
+    MissionCritical,
+    /// Fills the rest of the channel.
+    Key,
+}
+
+/// The lifetime and the budget of a time-sensitive type.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UrgentLimits {
+    /// A record older than this is never delivered.
+    pub expiry: Duration,
+    /// The largest payload.
+    pub max_bytes: usize,
+    /// Records a second from one node. Two seconds' worth may come in a burst.
+    pub max_rate: f64,
+    /// Payload bytes a second from one node, with the same burst.
+    pub max_byte_rate: f64,
+}
+
+impl UrgentLimits {
+    /// Fills in what a team file leaves out. A type that states neither limit may use a quarter of the channel.
+    pub fn new(expiry: Duration, max_bytes: Option<usize>, max_rate: Option<f64>, radio: &Radio) -> Self {
+        let stated = max_bytes.is_some() || max_rate.is_some();
+        let max_bytes = max_bytes.unwrap_or((radio.rate_bps as usize / 488).clamp(512, 16_384) / 64 * 64);
+        let max_rate = max_rate.unwrap_or((radio.rate_bps / 10_000).clamp(20, 1000) as f64);
+        let max_byte_rate = if stated { max_bytes as f64 * max_rate } else { radio.rate_bps as f64 / 32.0 };
+        Self { expiry, max_bytes, max_rate, max_byte_rate }
+    }
+}
+
+/// The secret that encrypts and authenticates a team's frames.
+#[derive(Clone, PartialEq, Eq)]
+pub struct TeamKey(pub [u8; 32]);

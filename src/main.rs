@@ -1,0 +1,3 @@
+//! The `rille` command.
+
+fn main() {}
