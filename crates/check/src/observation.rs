@@ -1,0 +1,272 @@
+//! All that the checker is ever told: what applications sent and got, and the radio's truth.
+
+use std::time::Duration;
+
+use rille_claims::{Outcome, Request};
+use rille_types::{BootId, NodeId, NodeSet, Team, Time, TypeId};
+
+/// What is known before a run.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The scenario's name.
+    pub name: String,
+    /// The run's seed.
+    pub seed: u64,
+    /// The nodes and types. Gaps for pruned records are allowed only if it has a disk budget.
+    pub team: Team,
+    /// Traffic and faults happen from [`Time::ZERO`] until this much later, when the shares are taken.
+    pub duration: Duration,
+    /// How long the team may then take to deliver all that is owed. Zero skips that check.
+    pub settle: Duration,
+    /// False if the radio makes 500 ms physically impossible. Late records are then only counted.
+    pub deadline_is_possible: bool,
+}
+
+/// One fact about a run.
+///
+/// A run starts with every node awake and every link up. A `call` is any number that the driver has not
+/// used for another open call of the same kind, on any node.
+#[derive(Clone, Debug)]
+pub enum Observation {
+    /// An application is about to call `write`. A batch is one of these for each record, in order.
+    WriteCalled {
+        /// Names the call.
+        call: u64,
+        /// The writer.
+        node: NodeId,
+        /// The record's type.
+        kind: TypeId,
+        /// Its key.
+        key: String,
+        /// Its content.
+        payload: Digest,
+        /// Whether it is part of the run or of the starting state.
+        phase: Phase,
+    },
+    /// The write returned its receipt. Teammates may have been given the record already.
+    WriteSaved {
+        /// The call.
+        call: u64,
+        /// The identity in the receipt.
+        id: RecordId,
+        /// The version in the receipt.
+        version: u64,
+    },
+    /// The write was refused, so its record must never turn up.
+    WriteRefused {
+        /// The call.
+        call: u64,
+        /// The node's words.
+        reason: String,
+        /// Whether the scenario itself set the limit that the write broke. If not, this is a violation.
+        expected: bool,
+    },
+    /// The write ended without an answer, as in a crash, so its record may or may not turn up.
+    /// [`NodeChange::PowerOff`] implies this for the node's open writes; a receipt may still follow.
+    WriteCutOff {
+        /// The call.
+        call: u64,
+    },
+    /// A wait for replication ended in "replicated".
+    Replicated(RecordId),
+    /// A wait for replication ended in "expired".
+    Expired(RecordId),
+    /// A node's subscription to every type handed its application a record. Its own records count too.
+    Delivered {
+        /// The receiver.
+        node: NodeId,
+        /// The record.
+        record: Record,
+    },
+    /// That subscription told of a gap: records of the stream up to `place` will not come.
+    Gap {
+        /// The receiver.
+        node: NodeId,
+        /// The stream, and the place in it that the gap reaches.
+        place: RecordId,
+    },
+    /// A read of one key was answered. Refusals ("catching up") need no observation.
+    Read {
+        /// The reader.
+        node: NodeId,
+        /// When it called. The answer need not reflect anything later.
+        called: Time,
+        /// The type.
+        kind: TypeId,
+        /// The key.
+        key: String,
+        /// Whether it asked for every origin's value rather than the winner.
+        each_origin: bool,
+        /// The answer.
+        records: Vec<Record>,
+    },
+    /// An application is about to claim, release or complete a task, ask which are its own, or retire a node.
+    ClaimCalled {
+        /// Names the call.
+        call: u64,
+        /// The caller.
+        node: NodeId,
+        /// What it asks.
+        request: Request,
+    },
+    /// The call was answered.
+    ClaimAnswered {
+        /// The call.
+        call: u64,
+        /// The answer.
+        outcome: Outcome,
+    },
+    /// The call ended without an answer, so it may or may not take effect. [`NodeChange::PowerOff`] implies
+    /// this. If the node asks the same again, the delay counts from the first call.
+    ClaimCutOff {
+        /// The call.
+        call: u64,
+    },
+    /// Something happened to a node.
+    Node(NodeId, NodeChange),
+    /// The links changed. Entry `n` holds the nodes that node `n`'s frames can reach, whether or not they
+    /// have power. A node whose radio is cut reaches nobody, and nobody reaches it.
+    Links(Vec<NodeSet>),
+    /// A frame starts to hold the channel. Each try of a unicast frame is one.
+    Frame(Frame),
+    /// A radio's full queue dropped a frame.
+    QueueDrop,
+    /// A node's counters, which are added to those given before: give each boot's once, or differences.
+    Counters(NodeId, Counters),
+    /// What a node's real processes used over the whole run.
+    Process(NodeId, Process),
+    /// The driver saw something wrong that no other observation shows, such as a node that failed to start.
+    Failure(NodeId, String),
+}
+
+/// When a record was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// During the run.
+    Run,
+    /// Before the run, and nobody else has it. Observe it at [`Time::ZERO`].
+    Backlog,
+    /// Before the run, and the whole team holds it. Applications may be given it or start after it.
+    /// History that no application is ever given need not be observed.
+    History,
+}
+
+/// Stands for a payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Digest {
+    /// Its length.
+    pub bytes: u32,
+    /// A hash of all its bytes.
+    pub hash: u64,
+}
+
+impl Digest {
+    /// Digests `payload`.
+    pub fn of(payload: &[u8]) -> Self {
+        Self { bytes: payload.len() as u32, hash: xxhash_rust::xxh3::xxh3_64(payload) }
+    }
+}
+
+/// A record's identity, or the place just after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RecordId {
+    /// Its type.
+    pub kind: TypeId,
+    /// Its writer.
+    pub origin: NodeId,
+    /// The boot that wrote it.
+    pub boot: BootId,
+    /// Rises within a boot.
+    pub seq: u64,
+}
+
+/// A record as an application got it.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// Its identity.
+    pub id: RecordId,
+    /// Its key.
+    pub key: String,
+    /// Its version.
+    pub version: u64,
+    /// Its content.
+    pub payload: Digest,
+}
+
+/// What can happen to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeChange {
+    /// Its power is cut: a sleep, or the start of a kill, wipe or rollback.
+    PowerOff,
+    /// Its power returns. It is awake one second later.
+    PowerOn,
+    /// It is frozen.
+    Pause,
+    /// It runs again. It is awake one second later.
+    Resume,
+    /// While it is off, its disk is emptied and its application forgets everything.
+    Wipe,
+    /// While it is off, its disk is put back as it was at this time.
+    Rollback(Time),
+    /// It is dead for good and the team has retired it, so it is owed nothing and holds no task.
+    /// The answer to a [`Request::Retire`] implies this.
+    Retire,
+}
+
+/// One use of the channel.
+#[derive(Clone, Copy, Debug)]
+pub struct Frame {
+    /// The IP packet's size, with its 28 bytes of headers.
+    pub ip_bytes: u32,
+    /// How long it holds the channel, `overhead` included.
+    pub airtime: Duration,
+    /// The radio's fixed cost for each frame.
+    pub overhead: Duration,
+    /// The nodes that could hear it: the running neighbours, or the addressee if it is one of them.
+    pub listeners: u8,
+    /// How many of them did.
+    pub heard: u8,
+    /// What its bytes were for, if the driver knows. Otherwise [`Counters::sent`] gives the proportions.
+    pub parts: Option<FrameBytes>,
+}
+
+/// What the bytes of frames were for. The parts add up to the UDP payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FrameBytes {
+    /// Headers, tags and labels.
+    pub header: u64,
+    /// Acknowledgements, summaries and beacons.
+    pub control: u64,
+    /// Time-sensitive records.
+    pub urgent: u64,
+    /// All other records, and claim messages.
+    pub bulk: u64,
+}
+
+/// What only a node can count. It explains the figures, and decides no promise.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    /// What it gave to its radio.
+    pub sent: FrameBytes,
+    /// Bulk bytes received that were new to it.
+    pub bulk_useful: u64,
+    /// Bulk bytes received that it had.
+    pub bulk_duplicate: u64,
+    /// Bulk bytes received in a mix that it could not undo.
+    pub bulk_undecodable: u64,
+    /// Bytes written to its storage device.
+    pub device_bytes: u64,
+}
+
+/// What a node's processes used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Process {
+    /// The most memory that any of them held.
+    pub max_rss_bytes: u64,
+    /// Their user and system time.
+    pub cpu: Duration,
+    /// How long they ran.
+    pub running: Duration,
+    /// The longest that one took from its start until it served.
+    pub max_start: Duration,
+}
