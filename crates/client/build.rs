@@ -1,0 +1,8 @@
+//! Generates the gRPC code. `protox` compiles the `.proto`, so no `protoc` need be installed.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo:rerun-if-changed=proto/rille.proto");
+    let descriptors = protox::compile(["rille.proto"], ["proto"])?;
+    tonic_prost_build::configure().bytes(".").compile_fds(descriptors)?;
+    Ok(())
+}
