@@ -1,3 +1,69 @@
 //! The `rille` command.
 
-fn main() {}
+mod commands;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+/// A replicated state store for robot teams on slow radio meshes
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// What to log on standard error: a level, or a list such as `warn,rille_daemon=debug`
+    #[arg(long, global = true, env = "RILLE_LOG", value_name = "FILTER", display_order = 1000)]
+    log: Option<Targets>,
+}
+
+/// Makes a command of each module of [`commands`]. A module has `Args`, whose comment is the command's help,
+/// and `fn run(Args) -> anyhow::Result<ExitCode>`.
+macro_rules! commands {
+    ($($name:ident => $module:ident,)*) => {
+        #[derive(Subcommand)]
+        enum Command {
+            $($name(commands::$module::Args),)*
+        }
+
+        impl Command {
+            fn run(self) -> anyhow::Result<ExitCode> {
+                match self {
+                    $(Self::$name(args) => commands::$module::run(args),)*
+                }
+            }
+        }
+    };
+}
+
+commands! {
+    // Running a team.
+
+    // Talking to a running node.
+
+    // Trying a team on an emulated radio.
+
+    // Everything else.
+    Completions => completions,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    start_logging(cli.log);
+    cli.command.run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn start_logging(filter: Option<Targets>) {
+    let filter = filter.unwrap_or_else(|| Targets::new().with_default(LevelFilter::INFO));
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false);
+    tracing_subscriber::registry().with(lines).with(filter).init();
+}

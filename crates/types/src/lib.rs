@@ -1,11 +1,28 @@
-//! The vocabulary that every part of Rille shares: identities, time and the team.
+//! The vocabulary that every part of Rille shares: identities, time, the team and its files.
 
 mod ids;
+mod node_dir;
 mod team;
+mod team_file;
+mod text_values;
 mod time;
+mod toml_text;
+mod transport;
+mod type_table;
 
 pub use ids::{BootId, MAX_NODES, NodeId, NodeSet, TypeId};
+pub use node_dir::NodeDir;
 pub use team::{
     MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey, TypeDef, Urgency, UrgentLimits,
 };
+pub use team_file::{
+    DEFAULT_GROUP, DEFAULT_PORT, Deployment, NodeTable, RadioTable, TEAM_FILE_FORMAT, TeamFile,
+    TransportKind, TransportTable,
+};
+pub use text_values::{DurationText, OffsetText, any_case};
 pub use time::Time;
+pub use toml_text::{FileError, Mistake, parse_toml};
+pub use transport::Transport;
+pub use type_table::{
+    MAX_NAME_BYTES, MAX_TYPES, TypeTable, check_nodes, check_radio, check_types, default_disk_faults,
+};

@@ -1,0 +1,51 @@
+//! Where things are in a node's directory.
+
+use std::path::{Path, PathBuf};
+
+/// The directory of one node. It holds all that the node needs, so it can be copied to the robot whole.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeDir(PathBuf);
+
+impl NodeDir {
+    /// The name of the team file.
+    pub const TEAM_FILE: &str = "team.toml";
+    /// The name of the file with the team's key.
+    pub const KEY_FILE: &str = "team.key";
+    /// The name of the applications' socket.
+    pub const SOCKET: &str = "rille.sock";
+
+    /// Does not look at the disk.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// The directory itself.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// This node's copy of the team file.
+    pub fn team_file(&self) -> PathBuf {
+        self.0.join(Self::TEAM_FILE)
+    }
+
+    /// The team's key, as 64 hexadecimal digits.
+    pub fn key_file(&self) -> PathBuf {
+        self.0.join(Self::KEY_FILE)
+    }
+
+    /// One line that says which of the team's nodes this is.
+    pub fn name_file(&self) -> PathBuf {
+        self.0.join("node.name")
+    }
+
+    /// All that the node has stored. If this is missing or empty, the node starts as on a replaced disk.
+    pub fn log(&self) -> PathBuf {
+        self.0.join("log")
+    }
+
+    /// Where applications connect while the node runs.
+    pub fn socket(&self) -> PathBuf {
+        self.0.join(Self::SOCKET)
+    }
+}

@@ -1,0 +1,213 @@
+//! The team file: its written form, and the checks that make a [`Team`] and a [`Transport`] of it.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU16;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    FileError, Mistake, Radio, Team, TypeTable, any_case, check_nodes, check_radio, check_types,
+    default_disk_faults, parse_toml,
+};
+
+/// The version of the team file's format.
+pub const TEAM_FILE_FORMAT: u32 = 1;
+/// The UDP port of a transport that names none.
+pub const DEFAULT_PORT: u16 = 7455;
+/// The multicast group of a transport that names none.
+pub const DEFAULT_GROUP: Ipv4Addr = Ipv4Addr::new(239, 255, 74, 55);
+/// Below this the log could not hold a working set beside its own upkeep.
+const LEAST_DISK_BUDGET: ByteSize = ByteSize::mib(4);
+
+/// A team file, as written. [`check`](Self::check) makes it usable.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TeamFile {
+    /// [`TEAM_FILE_FORMAT`], if stated.
+    pub format: Option<u32>,
+    /// See [`Team::name`].
+    pub name: String,
+    /// See [`Team::disk_faults`].
+    pub disk_faults: Option<usize>,
+    /// See [`Team::disk_budget`]. Bytes, or text such as `"20 GB"`.
+    #[serde(serialize_with = "exact_bytes")]
+    pub disk_budget: Option<ByteSize>,
+    /// The channel's nominal figures.
+    pub radio: RadioTable,
+    /// Without one, the node works locally and sends nothing.
+    pub transport: Option<TransportTable>,
+    /// The `[[node]]` tables.
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeTable>,
+    /// The `[[type]]` tables.
+    #[serde(rename = "type")]
+    pub types: Vec<TypeTable>,
+}
+
+/// `ByteSize` would write itself rounded.
+fn exact_bytes<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
+    size.map(|size| size.as_u64()).serialize(serializer)
+}
+
+/// The `[radio]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RadioTable {
+    /// See [`Radio::rate_bps`].
+    pub rate_bps: u64,
+    /// See [`Radio::mtu`].
+    pub mtu: usize,
+    /// See [`Radio::broadcast`]. It follows from every transport but the emulated one.
+    pub broadcast: Option<bool>,
+}
+
+impl Default for RadioTable {
+    fn default() -> Self {
+        Self { rate_bps: 1_000_000, mtu: 1500, broadcast: None }
+    }
+}
+
+impl From<Radio> for RadioTable {
+    fn from(Radio { rate_bps, mtu, broadcast }: Radio) -> Self {
+        Self { rate_bps, mtu, broadcast: Some(broadcast) }
+    }
+}
+
+/// One `[[node]]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeTable {
+    /// The node's name.
+    pub name: String,
+    /// For unicast: its IPv4 address, with a port if that is not the transport's.
+    pub address: Option<String>,
+    /// Its network interface, if that is not the transport's.
+    pub interface: Option<String>,
+}
+
+impl NodeTable {
+    /// A table with nothing but a name.
+    pub fn named(name: impl Into<String>) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+}
+
+/// The `[transport]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TransportTable {
+    /// Which transport.
+    #[serde(deserialize_with = "any_case")]
+    pub kind: TransportKind,
+    /// The radio's network interface.
+    pub interface: Option<String>,
+    /// The multicast group.
+    pub group: Option<Ipv4Addr>,
+    /// The UDP port.
+    pub port: Option<NonZeroU16>,
+    /// Where the emulated radio listens.
+    pub shim: Option<SocketAddr>,
+}
+
+impl TransportTable {
+    /// A table with nothing but its kind.
+    pub fn of(kind: TransportKind) -> Self {
+        Self { kind, interface: None, group: None, port: None, shim: None }
+    }
+
+    /// The emulated radio that listens at `shim`.
+    pub fn emulated(shim: SocketAddr) -> Self {
+        Self { shim: Some(shim), ..Self::of(TransportKind::Emulated) }
+    }
+}
+
+/// The values of `transport.kind`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum TransportKind {
+    /// UDP to a multicast group.
+    Multicast,
+    /// UDP to the broadcast address.
+    Broadcast,
+    /// UDP to each peer.
+    Unicast,
+    /// UDP on loopback to the emulated radio.
+    Emulated,
+}
+
+/// What a team file says, checked.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Deployment {
+    /// What the protocol needs.
+    pub team: Team,
+    /// For each node, how its frames travel. Empty if the file names no transport.
+    pub transports: Vec<crate::Transport>,
+}
+
+impl TeamFile {
+    /// Reads and checks a team file.
+    pub fn parse(text: &str) -> Result<Deployment, FileError> {
+        parse_toml(text, |file: Self| file.check())
+    }
+
+    /// The file's text, without comments.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every value of a team file has a TOML form")
+    }
+
+    /// Checks every value, and fills in the defaults.
+    pub fn check(&self) -> Result<Deployment, Mistake> {
+        if let Some(format) = self.format.filter(|format| *format != TEAM_FILE_FORMAT) {
+            let cause =
+                format!("this rille reads format {TEAM_FILE_FORMAT}, and the file has format {format}");
+            return Err(Mistake::new("format", cause, "use the version of rille that wrote the file"));
+        }
+        let nodes: Vec<String> = self.nodes.iter().map(|node| node.name.clone()).collect();
+        check_nodes(&nodes)?;
+        let radio = self.radio()?;
+        let team = Team {
+            name: self.name.clone(),
+            types: check_types(&self.types, &radio)?,
+            disk_faults: self.disk_faults()?,
+            disk_budget: self.disk_budget()?,
+            nodes,
+            radio,
+        };
+        let transports = self.transport.as_ref().map(|table| table.check(&self.nodes)).transpose()?;
+        Ok(Deployment { team, transports: transports.unwrap_or_default() })
+    }
+
+    fn radio(&self) -> Result<Radio, Mistake> {
+        let RadioTable { rate_bps, mtu, broadcast: stated } = self.radio;
+        let broadcast = match self.transport.as_ref().map(|table| table.kind) {
+            Some(TransportKind::Multicast | TransportKind::Broadcast) => true,
+            Some(TransportKind::Unicast) => false,
+            Some(TransportKind::Emulated) | None => stated.unwrap_or(true),
+        };
+        if stated.is_some_and(|stated| stated != broadcast) {
+            let fix = "remove the line; a radio without broadcast needs the transport kind \"unicast\"";
+            return Err(Mistake::new("radio.broadcast", "`broadcast` contradicts the transport's kind", fix));
+        }
+        let radio = Radio { rate_bps, mtu, broadcast };
+        check_radio(&radio).map(|()| radio)
+    }
+
+    fn disk_faults(&self) -> Result<usize, Mistake> {
+        let (size, most) = (self.nodes.len(), self.nodes.len() / 2);
+        let faults = self.disk_faults.unwrap_or(default_disk_faults(size));
+        if !(1..=most).contains(&faults) {
+            let cause = format!("a team of {size} cannot be set to survive {faults} lost disks");
+            return Err(Mistake::new("disk_faults", cause, format!("give 1 to {most}, or remove the line")));
+        }
+        Ok(faults)
+    }
+
+    fn disk_budget(&self) -> Result<Option<u64>, Mistake> {
+        if let Some(budget) = self.disk_budget.filter(|budget| *budget < LEAST_DISK_BUDGET) {
+            let cause = format!("a disk budget of {budget} is below the least, {LEAST_DISK_BUDGET}");
+            return Err(Mistake::new("disk_budget", cause, "give a larger size, such as \"20 GB\""));
+        }
+        Ok(self.disk_budget.map(|budget| budget.as_u64()))
+    }
+}

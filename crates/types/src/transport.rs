@@ -1,0 +1,126 @@
+//! How a node's frames travel, and the checks of the team file's `[transport]` table.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use crate::{DEFAULT_GROUP, DEFAULT_PORT, Mistake, NodeTable, TransportKind, TransportTable};
+
+/// The longest name that Linux gives a network interface.
+const MAX_INTERFACE_BYTES: usize = 15;
+
+/// How one node's frames travel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// One datagram reaches every neighbour on an interface.
+    Shared {
+        /// The radio's network interface.
+        interface: String,
+        /// A multicast group, or the broadcast address.
+        destination: SocketAddrV4,
+    },
+    /// One datagram for each peer.
+    Unicast {
+        /// If named, the only interface to use.
+        interface: Option<String>,
+        /// Every node's address, this one's too.
+        addresses: Vec<SocketAddrV4>,
+    },
+    /// Datagrams go to the emulated radio, which passes them on.
+    Emulated {
+        /// Where it listens.
+        shim: SocketAddr,
+    },
+}
+
+impl TransportTable {
+    /// Each node's transport.
+    pub(crate) fn check(&self, nodes: &[NodeTable]) -> Result<Vec<Transport>, Mistake> {
+        self.refuse_unused_keys()?;
+        let port = self.port.map_or(DEFAULT_PORT, Into::into);
+        let shared = |index, address| {
+            let interface = self.interface_of(index, &nodes[index])?.ok_or_else(|| {
+                let fix = "add the radio's network interface, such as interface = \"wlan0\"";
+                Mistake::new("transport.kind", "this transport needs an `interface`", fix)
+            })?;
+            Ok(Transport::Shared { interface, destination: SocketAddrV4::new(address, port) })
+        };
+        let transport_of = |index| match self.kind {
+            TransportKind::Multicast => shared(index, self.group()?),
+            TransportKind::Broadcast => shared(index, Ipv4Addr::BROADCAST),
+            TransportKind::Unicast => Ok(Transport::Unicast {
+                interface: self.interface_of(index, &nodes[index])?,
+                addresses: addresses(nodes, port)?,
+            }),
+            TransportKind::Emulated => Ok(Transport::Emulated { shim: self.shim()? }),
+        };
+        (0..nodes.len()).map(transport_of).collect()
+    }
+
+    fn refuse_unused_keys(&self) -> Result<(), Mistake> {
+        let emulated = self.kind == TransportKind::Emulated;
+        let keys = [
+            ("group", self.group.is_some() && self.kind != TransportKind::Multicast),
+            ("shim", self.shim.is_some() && !emulated),
+            ("port", self.port.is_some() && emulated),
+            ("interface", self.interface.is_some() && emulated),
+        ];
+        keys.into_iter().find(|(_, unused)| *unused).map_or(Ok(()), |(key, _)| {
+            let cause = format!("this kind of transport has no `{key}`");
+            Err(Mistake::new(format!("transport.{key}"), cause, "remove the line, or change `kind`"))
+        })
+    }
+
+    fn group(&self) -> Result<Ipv4Addr, Mistake> {
+        Some(self.group.unwrap_or(DEFAULT_GROUP)).filter(Ipv4Addr::is_multicast).ok_or_else(|| {
+            let fix = format!("give one such as \"{DEFAULT_GROUP}\", or remove the line");
+            Mistake::new("transport.group", "`group` is not a multicast address", fix)
+        })
+    }
+
+    fn shim(&self) -> Result<SocketAddr, Mistake> {
+        self.shim.filter(|shim| shim.ip().is_loopback()).ok_or_else(|| {
+            let fix = "set `shim` to where `rille radio` listens, such as \"127.0.0.1:7455\"";
+            Mistake::new("transport.shim", "the emulated transport needs a `shim` on loopback", fix)
+        })
+    }
+
+    fn interface_of(&self, index: usize, node: &NodeTable) -> Result<Option<String>, Mistake> {
+        let (table, name) = match (&node.interface, &self.interface) {
+            (Some(name), _) => (format!("node.{index}"), name),
+            (None, Some(name)) => ("transport".to_owned(), name),
+            (None, None) => return Ok(None),
+        };
+        let forbidden = |c: char| c.is_whitespace() || c.is_control() || c == '/';
+        if name.is_empty() || name.len() > MAX_INTERFACE_BYTES || name.contains(forbidden) {
+            let cause = format!("{name:?} cannot be the name of a network interface");
+            return Err(Mistake::new("interface", cause, "give a name that `ip link` lists").within(table));
+        }
+        Ok(Some(name.clone()))
+    }
+}
+
+fn addresses(nodes: &[NodeTable], port: u16) -> Result<Vec<SocketAddrV4>, Mistake> {
+    let mut addresses = Vec::new();
+    for (index, NodeTable { name, address, .. }) in nodes.iter().enumerate() {
+        let parsed = address.as_deref().map(|text| parse_address(text.trim(), port));
+        let cause = match parsed {
+            None => format!("unicast needs an `address` for {name:?}"),
+            Some(None) => format!("the address of {name:?} is not the IPv4 address of one host"),
+            Some(Some(address)) if addresses.contains(&address) => format!("two nodes are at {address}"),
+            Some(Some(address)) => {
+                addresses.push(address);
+                continue;
+            }
+        };
+        let fix = "give each node its own, such as address = \"10.0.0.2\" or \"10.0.0.2:7456\"";
+        return Err(Mistake::new(format!("node.{index}.address"), cause, fix));
+    }
+    Ok(addresses)
+}
+
+fn parse_address(text: &str, port: u16) -> Option<SocketAddrV4> {
+    let address: SocketAddrV4 =
+        text.parse().or_else(|_| text.parse().map(|ip| SocketAddrV4::new(ip, port))).ok()?;
+    let ip = address.ip();
+    (address.port() != 0 && !ip.is_multicast() && !ip.is_broadcast() && !ip.is_unspecified())
+        .then_some(address)
+}

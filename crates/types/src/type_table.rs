@@ -1,0 +1,181 @@
+//! The parts that team files and scenario files share, and their checks.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DurationText, MAX_NODES, MAX_RECORD_BYTES, Mistake, Policy, Radio, TypeDef, Urgency, UrgentLimits,
+    any_case,
+};
+
+/// The most types that a team can declare.
+pub const MAX_TYPES: usize = 100;
+/// The longest name of a node or a type.
+pub const MAX_NAME_BYTES: usize = 64;
+
+/// One `[[type]]` table, as written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TypeTable {
+    /// See [`TypeDef::name`].
+    pub name: String,
+    /// See [`TypeDef::policy`].
+    #[serde(deserialize_with = "any_case")]
+    pub policy: Policy,
+    /// See [`TypeDef::urgency`].
+    #[serde(deserialize_with = "any_case")]
+    pub urgency: Urgency,
+    /// See [`TypeDef::priority`].
+    #[serde(default)]
+    pub priority: i32,
+    /// Required for a time-sensitive type, and refused for others.
+    pub expiry: Option<DurationText>,
+    /// See [`UrgentLimits::max_bytes`].
+    pub max_bytes: Option<usize>,
+    /// See [`UrgentLimits::max_rate`].
+    pub max_rate: Option<f64>,
+    /// See [`TypeDef::compress`].
+    #[serde(default = "yes")]
+    pub compress: bool,
+}
+
+fn yes() -> bool {
+    true
+}
+
+impl TypeTable {
+    /// A table with only its required keys. A time-sensitive one still needs its `expiry`.
+    pub fn new(name: impl Into<String>, policy: Policy, urgency: Urgency) -> Self {
+        let name = name.into();
+        Self {
+            name,
+            policy,
+            urgency,
+            priority: 0,
+            expiry: None,
+            max_bytes: None,
+            max_rate: None,
+            compress: true,
+        }
+    }
+
+    fn check(&self, radio: &Radio) -> Result<TypeDef, Mistake> {
+        let limits = if self.urgency == Urgency::TimeSensitive {
+            Some(self.limits(radio)?)
+        } else {
+            self.refuse_limits()?;
+            None
+        };
+        let Self { policy, urgency, priority, compress, .. } = *self;
+        Ok(TypeDef { name: self.name.clone(), policy, urgency, priority, limits, compress })
+    }
+
+    fn limits(&self, radio: &Radio) -> Result<UrgentLimits, Mistake> {
+        let name = &self.name;
+        let Some(DurationText(expiry)) = self.expiry else {
+            let cause = format!("the time-sensitive type {name:?} has no `expiry`");
+            return Err(Mistake::new("urgency", cause, "add a line such as expiry = \"2s\""));
+        };
+        if expiry < Duration::from_millis(1) {
+            let cause = format!("records of {name:?} would expire as they are written");
+            return Err(Mistake::new("expiry", cause, "give a longer expiry, such as \"2s\""));
+        }
+        if self.max_bytes.is_some_and(|bytes| bytes > MAX_RECORD_BYTES) {
+            let fix = format!("give at most {MAX_RECORD_BYTES}");
+            return Err(Mistake::new("max_bytes", "`max_bytes` is above the largest record", fix));
+        }
+        if self.max_rate.is_some_and(|rate| !(rate.is_finite() && rate > 0.0)) {
+            let fix = "give the records a second that one node may write, such as 20";
+            return Err(Mistake::new("max_rate", "`max_rate` is not a number above zero", fix));
+        }
+        Ok(UrgentLimits::new(expiry, self.max_bytes, self.max_rate, radio))
+    }
+
+    fn refuse_limits(&self) -> Result<(), Mistake> {
+        let stated = [
+            self.expiry.map(|_| "expiry"),
+            self.max_bytes.map(|_| "max_bytes"),
+            self.max_rate.map(|_| "max_rate"),
+        ];
+        stated.into_iter().flatten().next().map_or(Ok(()), |key| {
+            let cause = format!("`{key}` is for time-sensitive types, and {:?} is not one", self.name);
+            Err(Mistake::new(key, cause, "remove the line, or set urgency = \"time-sensitive\""))
+        })
+    }
+}
+
+/// Checks a file's `[[type]]` tables.
+pub fn check_types(tables: &[TypeTable], radio: &Radio) -> Result<Vec<TypeDef>, Mistake> {
+    if tables.len() > MAX_TYPES {
+        let cause = format!("there are {} types, and a team can have {MAX_TYPES}", tables.len());
+        return Err(Mistake::new(
+            format!("type.{MAX_TYPES}"),
+            cause,
+            "merge types, and tell them apart by key",
+        ));
+    }
+    check_names("type", tables.iter().map(|table| table.name.as_str()))?;
+    let check = |(index, table): (usize, &TypeTable)| {
+        table.check(radio).map_err(|mistake| mistake.within(format_args!("type.{index}")))
+    };
+    tables.iter().enumerate().map(check).collect()
+}
+
+/// Checks the names of a file's `[[node]]` tables.
+pub fn check_nodes(names: &[String]) -> Result<(), Mistake> {
+    if !(2..=MAX_NODES).contains(&names.len()) {
+        let cause = format!("a team has 2 to {MAX_NODES} nodes, and this one has {}", names.len());
+        let fix = "give each node one [[node]] table, and split a larger team";
+        return Err(Mistake::new(format!("node.{MAX_NODES}"), cause, fix));
+    }
+    check_names("node", names.iter().map(String::as_str))?;
+    // A node's name also names its directory.
+    match names.iter().position(|name| name.contains('/') || name == "." || name == "..") {
+        Some(index) => {
+            let cause = format!("{:?} cannot be the name of a directory", names[index]);
+            Err(Mistake::new(format!("node.{index}.name"), cause, "choose a name without `/`"))
+        }
+        None => Ok(()),
+    }
+}
+
+fn check_names<'a>(table: &str, names: impl Iterator<Item = &'a str>) -> Result<(), Mistake> {
+    let mut seen = Vec::new();
+    for (index, name) in names.enumerate() {
+        let cause = if name.trim().is_empty() {
+            format!("a {table}'s name is empty")
+        } else if name.len() > MAX_NAME_BYTES {
+            format!("a {table}'s name has {} bytes", name.len())
+        } else if name.contains(char::is_control) {
+            format!("the name {name:?} has a control character")
+        } else if seen.contains(&name) {
+            format!("two {table}s are named {name:?}")
+        } else {
+            seen.push(name);
+            continue;
+        };
+        let fix = format!("give each {table} a name of its own, of 1 to {MAX_NAME_BYTES} bytes on one line");
+        return Err(Mistake::new(format!("{table}.{index}.name"), cause, fix));
+    }
+    Ok(())
+}
+
+/// Checks the figures of a file's `[radio]` table.
+pub fn check_radio(radio: &Radio) -> Result<(), Mistake> {
+    if !(250..=1500).contains(&radio.mtu) {
+        let cause = format!("an MTU of {} is not supported", radio.mtu);
+        return Err(Mistake::new("radio.mtu", cause, "give the largest IP packet, from 250 to 1500 bytes"));
+    }
+    if !(10_000..=10_000_000_000).contains(&radio.rate_bps) {
+        let cause = format!("a rate of {} bits a second is not supported", radio.rate_bps);
+        let fix = "give bits a second, from 10_000 to 10_000_000_000: 1 Mbps is 1_000_000";
+        return Err(Mistake::new("radio.rate_bps", cause, fix));
+    }
+    Ok(())
+}
+
+/// The `disk_faults` of a team of `size` that does not state it: two, or as many as it can survive.
+pub fn default_disk_faults(size: usize) -> usize {
+    2.min(size / 2)
+}
