@@ -1,0 +1,68 @@
+//! Finds a scenario: in a file, or among those that come with the program.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rille_types::FileError;
+
+use crate::Scenario;
+
+macro_rules! embed {
+    ($($name:literal),*) => {
+        &[$(($name, include_str!(concat!("../scenarios/", $name, ".toml")))),*]
+    };
+}
+
+const BUILTIN: &[(&str, &str)] = embed!(
+    "backlog",
+    "chatter",
+    "fading",
+    "havoc",
+    "kestrel",
+    "kestrel-short",
+    "patchy",
+    "patchy-short",
+    "reunion",
+    "tube",
+    "tube-short",
+    "unicast"
+);
+
+/// The names of the scenarios that come with the program.
+pub fn builtin_names() -> Vec<&'static str> {
+    BUILTIN.iter().map(|(name, _)| *name).collect()
+}
+
+/// Why a scenario could not be loaded.
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// The file could not be read.
+    #[error("cannot read the scenario {}: {cause}. These need no file: {}", path.display(), builtin_names().join(", "))]
+    Unreadable {
+        /// What was asked for.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The file is wrong.
+    #[error("{}: {cause}", path.display())]
+    Invalid {
+        /// The file.
+        path: PathBuf,
+        /// Where, and why.
+        cause: FileError,
+    },
+}
+
+impl Scenario {
+    /// Reads the file at `path`. If there is none, a bare name such as `kestrel` gives a built-in scenario.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, LoadError> {
+        let path = path.as_ref();
+        let text = match BUILTIN.iter().find(|(name, _)| Path::new(name) == path && !path.is_file()) {
+            Some((_, text)) => (*text).to_owned(),
+            None => std::fs::read_to_string(path)
+                .map_err(|cause| LoadError::Unreadable { path: path.to_owned(), cause })?,
+        };
+        Self::parse(&text).map_err(|cause| LoadError::Invalid { path: path.to_owned(), cause })
+    }
+}

@@ -1,0 +1,335 @@
+//! Checks every value of a scenario file, and looks its names up.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_types::{
+    DurationText, FileError, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Radio, Team, TeamFile, Time,
+    parse_toml,
+};
+
+use crate::file::*;
+use crate::*;
+
+/// The version of the scenario file's format.
+const FORMAT: u32 = 1;
+const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+const SKEW: RangeInclusive<f64> = 0.0..=100.0;
+const CHOICES: RangeInclusive<usize> = 1..=10_000_000;
+const STOCK: RangeInclusive<u64> = 0..=1_000_000_000;
+const LONGEST: Duration = Duration::from_secs(366 * 86_400);
+
+impl Scenario {
+    /// Reads and checks a scenario file.
+    pub fn parse(text: &str) -> Result<Self, FileError> {
+        parse_toml(text, ScenarioFile::check)
+    }
+}
+
+impl ScenarioFile {
+    fn check(self) -> Result<Scenario, Mistake> {
+        within("format", self.format.unwrap_or(FORMAT), FORMAT..=FORMAT)?;
+        let RadioTable { rate_bps, mtu, broadcast, .. } = self.radio;
+        let team_file = TeamFile {
+            name: self.name.clone(),
+            disk_faults: self.disk_faults,
+            disk_budget: self.disk_budget,
+            radio: Radio { rate_bps, mtu, broadcast }.into(),
+            nodes: self.nodes.iter().map(|node| rille_types::NodeTable::named(&node.name)).collect(),
+            types: self.types.clone(),
+            ..TeamFile::default()
+        };
+        let team = team_file.check()?.team;
+        let duration = period("duration", self.duration)?;
+        let radio = self.radio.check().map_err(|mistake| mistake.within("radio"))?;
+        let outages = self.outages.as_ref().map(OutagesTable::check).transpose();
+        Ok(Scenario {
+            seed: self.seed.unwrap_or(1),
+            duration,
+            settle: length("settle", self.settle)?,
+            sync: length("disk.sync", self.disk.sync)?,
+            outages: outages.map_err(|mistake| mistake.within("outages"))?,
+            nodes: each("node", &self.nodes, NodeTable::check)?,
+            topology: self.topology(&team, radio.loss)?,
+            loads: each("load", &self.loads, |load| load.check(&team, duration))?,
+            claim_loads: each("claims", &self.claims, |claims| claims.check(&team))?,
+            faults: each("fault", &self.faults, |fault| fault.check(&team))?,
+            name: self.name,
+            team: Arc::new(team),
+            team_file,
+            radio,
+        })
+    }
+
+    fn topology(&self, team: &Team, loss: f64) -> Result<Vec<Topology>, Mistake> {
+        let mut entries = each("topology", &self.topology, |entry| entry.check(team, loss))?;
+        if let Some(index) = entries.windows(2).position(|pair| pair[1].at <= pair[0].at) {
+            let cause = "this entry is no later than the one before";
+            return Err(Mistake::new(
+                format!("topology.{}.at", index + 1),
+                cause,
+                "list them in order of time",
+            ));
+        }
+        if entries.first().is_none_or(|entry| entry.at > Time::ZERO) {
+            let loss = links(team, &[team.everyone()], loss);
+            entries.insert(
+                0,
+                Topology { at: Time::ZERO, loss, rate_bps: None, mtu: None, block_broadcast: false },
+            );
+        }
+        Ok(entries)
+    }
+}
+
+impl RadioTable {
+    fn check(&self) -> Result<RadioSpec, Mistake> {
+        Ok(RadioSpec {
+            rate_bps: self.rate_bps,
+            mtu: self.mtu,
+            frame_overhead: Duration::from_micros(self.frame_overhead_us.into()),
+            queue_frames: within("queue_frames", self.queue_frames, 1..=1_000_000)?,
+            loss: within("loss", self.loss, SHARE)?,
+            loss_burst: within("loss_burst", self.loss_burst, 1.0..=1e6)?,
+            broadcast: self.broadcast,
+            unicast_retries: within("unicast_retries", self.unicast_retries, 0..=100)?,
+            duplicate: within("duplicate", self.duplicate, SHARE)?,
+            delay: within("delay", self.delay, SHARE)?,
+            max_delay: length("max_delay", self.max_delay)?,
+            damage: within("damage", self.damage, SHARE)?,
+        })
+    }
+}
+
+impl OutagesTable {
+    fn check(&self) -> Result<Outages, Mistake> {
+        Ok(Outages {
+            each_link: self.scope == Scope::Link,
+            up: within("up", self.up, 0.001..=1.0)?,
+            mean_up: period("mean_up", self.mean_up)?,
+        })
+    }
+}
+
+impl NodeTable {
+    fn check(&self) -> Result<NodeSpec, Mistake> {
+        let sleep = self.sleep.as_ref().map(SleepTable::check).transpose();
+        Ok(NodeSpec {
+            sleep: sleep.map_err(|mistake| mistake.within("sleep"))?,
+            clock_offset_ms: self.clock.offset.micros / 1000,
+            drift_ppm: within("clock.drift_ppm", self.clock.drift_ppm, -100_000.0..=100_000.0)?,
+            cursor: self.cursor,
+        })
+    }
+}
+
+impl SleepTable {
+    fn check(&self) -> Result<Sleep, Mistake> {
+        if self.length >= self.every {
+            return Err(Mistake::new("for", "the node would never wake", "make `for` shorter than `every`"));
+        }
+        Ok(Sleep {
+            first: instant("first", self.first.unwrap_or(self.every))?,
+            every: period("every", self.every)?,
+            length: length("for", self.length)?,
+        })
+    }
+}
+
+impl TopologyTable {
+    fn check(&self, team: &Team, default_loss: f64) -> Result<Topology, Mistake> {
+        let groups = match &self.groups {
+            Some(groups) => {
+                groups.iter().map(|group| nodes(team, "groups", group)).collect::<Result<_, _>>()?
+            }
+            None => vec![team.everyone()],
+        };
+        let mut loss = links(team, &groups, default_loss);
+        let link = |key: &str, from: &str, to: &str| {
+            let ends = (node(team, key, from)?.index(), node(team, key, to)?.index());
+            loss[ends.0][ends.1].map(|_| ends).ok_or_else(|| {
+                let cause = format!("there is no link between {from:?} and {to:?}");
+                Mistake::new(key, cause, "name two nodes that share a group")
+            })
+        };
+        let lossy = each("loss", &self.loss, |LinkLossTable { between: [a, b], loss }| {
+            Ok((link("between", a, b)?, within("loss", *loss, SHARE)?))
+        })?;
+        let blocked = each("block", &self.block, |DirectionTable { from, to }| link("from", from, to))?;
+        for ((a, b), share) in lossy {
+            (loss[a][b], loss[b][a]) = (Some(share), Some(share));
+        }
+        for (from, to) in blocked {
+            loss[from][to] = None;
+        }
+        Ok(Topology {
+            at: instant("at", self.at)?,
+            loss,
+            rate_bps: self.rate_bps.map(|rate| within("rate_bps", rate, 100..=10_000_000_000)).transpose()?,
+            mtu: self.mtu,
+            block_broadcast: self.block_broadcast,
+        })
+    }
+}
+
+fn links(team: &Team, groups: &[NodeSet], loss: f64) -> Vec<Vec<Option<f64>>> {
+    let linked = |a, b| a != b && groups.iter().any(|group| group.contains(a) && group.contains(b));
+    let row = |from| team.everyone().iter().map(|to| linked(from, to).then_some(loss)).collect();
+    team.everyone().iter().map(row).collect()
+}
+
+impl LoadTable {
+    fn check(&self, team: &Team, duration: Duration) -> Result<Load, Mistake> {
+        let kind = team.type_id(&self.kind).ok_or_else(|| {
+            let cause = format!("no type is named {:?}", self.kind);
+            Mistake::new("type", cause, "name one of the [[type]] tables, or add one")
+        })?;
+        if self.every.is_none() && self.backlog == 0 && self.history == 0 {
+            return Err(Mistake::new(
+                "type",
+                "this load writes nothing",
+                "add `every`, `backlog` or `history`",
+            ));
+        }
+        let (least, most) = match self.bytes {
+            Sizes::One(bytes) => (bytes, bytes),
+            Sizes::Between(least, most) => (least, most),
+        };
+        if least > most {
+            return Err(Mistake::new("bytes", "the first size is above the second", "write [least, most]"));
+        }
+        if self.until.is_some_and(|until| until <= self.from) {
+            return Err(Mistake::new("until", "the window is empty", "make `until` later than `from`"));
+        }
+        let until = self.until.map_or(duration, |until| until.0.min(duration));
+        Ok(Load {
+            kind,
+            nodes: nodes(team, "nodes", &self.nodes)?,
+            every: self.every.map(|every| period("every", every)).transpose()?,
+            periodic: self.arrivals == Arrivals::Periodic,
+            bytes: least..=within("bytes", most, 0..=MAX_RECORD_BYTES)?,
+            keys: within("keys", self.keys.unwrap_or(1), CHOICES)?,
+            zipf: within("zipf", self.zipf, SKEW)?,
+            shared_keys: self.shared_keys,
+            backlog: within("backlog", self.backlog, STOCK)?,
+            history: within("history", self.history, STOCK)?,
+            window: instant("from", self.from)?..Time::ZERO + until,
+        })
+    }
+}
+
+impl ClaimsTable {
+    fn check(&self, team: &Team) -> Result<ClaimLoad, Mistake> {
+        Ok(ClaimLoad {
+            nodes: nodes(team, "nodes", &self.nodes)?,
+            every: period("every", self.every)?,
+            tasks: within("tasks", self.tasks, CHOICES)?,
+            zipf: within("zipf", self.zipf, SKEW)?,
+            hold: length("hold", self.hold)?,
+            complete: within("complete", self.complete, SHARE)?,
+        })
+    }
+}
+
+impl FaultTable {
+    fn check(&self, team: &Team) -> Result<Fault, Mistake> {
+        use FaultWord::*;
+        let lasts = !matches!(self.kind, Crash | ClockStep | FailedSync | Damage | Retire);
+        let keys = [
+            ("for", self.length.is_some(), lasts),
+            ("to", self.to.is_some(), self.kind == Rollback),
+            ("by", self.by.is_some(), self.kind == ClockStep),
+            ("sync", self.sync.is_some(), self.kind == SlowSync),
+            ("free", self.free.is_some(), self.kind == FullDisk),
+        ];
+        if let Some((key, stated, _)) = keys.into_iter().find(|(_, stated, needed)| stated != needed) {
+            return Err(if stated {
+                Mistake::new(key, format!("this kind of fault has no `{key}`"), "remove the line")
+            } else {
+                Mistake::new("kind", format!("this kind of fault needs `{key}`"), "add that key")
+            });
+        }
+        if self.to.is_some_and(|to| to > self.at) {
+            return Err(Mistake::new(
+                "to",
+                "a disk cannot roll back to the future",
+                "make `to` earlier than `at`",
+            ));
+        }
+        let kind = match self.kind {
+            Kill => FaultKind::Kill,
+            Pause => FaultKind::Pause,
+            Cut => FaultKind::Cut,
+            Wipe => FaultKind::Wipe,
+            Rollback => FaultKind::Rollback(instant("to", self.to.unwrap_or_default())?),
+            Crash => FaultKind::Trouble(Trouble::Crash),
+            ClockStep => FaultKind::Trouble(Trouble::ClockStep(self.by.unwrap_or_default().micros / 1000)),
+            SlowSync => FaultKind::Trouble(Trouble::SlowSync(length("sync", self.sync.unwrap_or_default())?)),
+            FailedSync => FaultKind::Trouble(Trouble::FailedSync),
+            FullDisk => FaultKind::Trouble(Trouble::FullDisk(self.free.unwrap_or_default())),
+            Damage => FaultKind::Trouble(Trouble::Damage),
+            Stall => FaultKind::Trouble(Trouble::Stall),
+            Retire => FaultKind::Trouble(Trouble::Retire),
+        };
+        Ok(Fault {
+            at: instant("at", self.at)?,
+            node: node(team, "node", &self.node)?,
+            kind,
+            length: length("for", self.length.unwrap_or_default())?,
+        })
+    }
+}
+
+/// Checks each entry of the array at `key`.
+fn each<Table, Value>(
+    key: &str,
+    tables: &[Table],
+    check: impl Fn(&Table) -> Result<Value, Mistake>,
+) -> Result<Vec<Value>, Mistake> {
+    let check =
+        |(index, table)| check(table).map_err(|mistake| mistake.within(format_args!("{key}.{index}")));
+    tables.iter().enumerate().map(check).collect()
+}
+
+fn within<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<T, Mistake> {
+    if range.contains(&value) {
+        return Ok(value);
+    }
+    let fix = format!("give a value from {} to {}", range.start(), range.end());
+    Err(Mistake::new(key, format!("`{key}` cannot be {value}"), fix))
+}
+
+fn length(key: &str, value: DurationText) -> Result<Duration, Mistake> {
+    if value.0 > LONGEST {
+        return Err(Mistake::new(key, format!("`{key}` is longer than a year"), "give a shorter time"));
+    }
+    Ok(value.0)
+}
+
+/// A length that makes the clock move.
+fn period(key: &str, value: DurationText) -> Result<Duration, Mistake> {
+    if value.0 < Duration::from_micros(10) {
+        return Err(Mistake::new(key, format!("`{key}` cannot be {value}"), "give at least \"10us\""));
+    }
+    length(key, value)
+}
+
+fn instant(key: &str, value: DurationText) -> Result<Time, Mistake> {
+    Ok(Time::ZERO + length(key, value)?)
+}
+
+fn node(team: &Team, key: &str, name: &str) -> Result<NodeId, Mistake> {
+    team.node_id(name).ok_or_else(|| {
+        Mistake::new(
+            key,
+            format!("no node is named {name:?}"),
+            format!("name one of {}", team.nodes.join(", ")),
+        )
+    })
+}
+
+fn nodes(team: &Team, key: &str, names: &[String]) -> Result<NodeSet, Mistake> {
+    names.iter().map(|name| node(team, key, name)).collect()
+}

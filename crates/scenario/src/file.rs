@@ -1,0 +1,245 @@
+//! A scenario file, as written. `checks` makes a [`Scenario`](crate::Scenario) of it.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use rille_types::{DurationText, OffsetText, TypeTable, any_case};
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScenarioFile {
+    pub format: Option<u32>,
+    pub name: String,
+    pub seed: Option<u64>,
+    pub duration: DurationText,
+    #[serde(default)]
+    pub settle: DurationText,
+    pub disk_faults: Option<usize>,
+    pub disk_budget: Option<ByteSize>,
+    #[serde(default)]
+    pub radio: RadioTable,
+    #[serde(default)]
+    pub disk: DiskTable,
+    pub outages: Option<OutagesTable>,
+    #[serde(default, rename = "node")]
+    pub nodes: Vec<NodeTable>,
+    #[serde(default)]
+    pub topology: Vec<TopologyTable>,
+    #[serde(default, rename = "type")]
+    pub types: Vec<TypeTable>,
+    #[serde(default, rename = "load")]
+    pub loads: Vec<LoadTable>,
+    #[serde(default)]
+    pub claims: Vec<ClaimsTable>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<FaultTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RadioTable {
+    pub rate_bps: u64,
+    pub mtu: usize,
+    pub frame_overhead_us: u32,
+    pub queue_frames: usize,
+    pub loss: f64,
+    pub loss_burst: f64,
+    pub broadcast: bool,
+    pub unicast_retries: u32,
+    pub duplicate: f64,
+    pub delay: f64,
+    pub max_delay: DurationText,
+    pub damage: f64,
+}
+
+impl Default for RadioTable {
+    fn default() -> Self {
+        Self {
+            rate_bps: 1_000_000,
+            mtu: 1500,
+            frame_overhead_us: 800,
+            queue_frames: 64,
+            loss: 0.1,
+            loss_burst: 1.0,
+            broadcast: true,
+            unicast_retries: 3,
+            duplicate: 0.0,
+            delay: 0.0,
+            max_delay: DurationText(Duration::from_millis(100)),
+            damage: 0.0,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskTable {
+    pub sync: DurationText,
+}
+
+impl Default for DiskTable {
+    fn default() -> Self {
+        Self { sync: DurationText(Duration::from_millis(5)) }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OutagesTable {
+    #[serde(default, deserialize_with = "any_case")]
+    pub scope: Scope,
+    pub up: f64,
+    pub mean_up: DurationText,
+}
+
+#[derive(Default, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scope {
+    #[default]
+    Mesh,
+    Link,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeTable {
+    pub name: String,
+    pub sleep: Option<SleepTable>,
+    #[serde(default)]
+    pub clock: ClockTable,
+    #[serde(default)]
+    pub cursor: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SleepTable {
+    pub every: DurationText,
+    #[serde(rename = "for")]
+    pub length: DurationText,
+    pub first: Option<DurationText>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClockTable {
+    pub offset: OffsetText,
+    pub drift_ppm: f64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TopologyTable {
+    #[serde(default)]
+    pub at: DurationText,
+    /// Left out, everybody hears everybody.
+    pub groups: Option<Vec<Vec<String>>>,
+    #[serde(default)]
+    pub loss: Vec<LinkLossTable>,
+    pub rate_bps: Option<u64>,
+    #[serde(default)]
+    pub block: Vec<DirectionTable>,
+    pub mtu: Option<usize>,
+    #[serde(default)]
+    pub block_broadcast: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkLossTable {
+    pub between: [String; 2],
+    pub loss: f64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DirectionTable {
+    pub from: String,
+    pub to: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LoadTable {
+    #[serde(rename = "type")]
+    pub kind: String,
+    pub nodes: Vec<String>,
+    pub every: Option<DurationText>,
+    #[serde(default, deserialize_with = "any_case")]
+    pub arrivals: Arrivals,
+    pub bytes: Sizes,
+    pub keys: Option<usize>,
+    #[serde(default)]
+    pub zipf: f64,
+    #[serde(default)]
+    pub shared_keys: bool,
+    #[serde(default)]
+    pub backlog: u64,
+    #[serde(default)]
+    pub history: u64,
+    #[serde(default)]
+    pub from: DurationText,
+    pub until: Option<DurationText>,
+}
+
+#[derive(Default, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Arrivals {
+    #[default]
+    Poisson,
+    Periodic,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(untagged, expecting = "expected a number of bytes, or two as [least, most]")]
+pub enum Sizes {
+    One(usize),
+    Between(usize, usize),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClaimsTable {
+    pub nodes: Vec<String>,
+    pub every: DurationText,
+    pub tasks: usize,
+    #[serde(default)]
+    pub zipf: f64,
+    pub hold: DurationText,
+    #[serde(default)]
+    pub complete: f64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FaultTable {
+    pub at: DurationText,
+    pub node: String,
+    #[serde(deserialize_with = "any_case")]
+    pub kind: FaultWord,
+    #[serde(rename = "for")]
+    pub length: Option<DurationText>,
+    pub to: Option<DurationText>,
+    pub by: Option<OffsetText>,
+    pub sync: Option<DurationText>,
+    pub free: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultWord {
+    Kill,
+    Pause,
+    Cut,
+    Wipe,
+    Rollback,
+    Crash,
+    ClockStep,
+    SlowSync,
+    FailedSync,
+    FullDisk,
+    Damage,
+    Stall,
+    Retire,
+}

@@ -1,0 +1,23 @@
+//! Scenario files, and the plan that each stands for.
+//!
+//! A [`Scenario`] and its seed fix everything that happens *to* a team, whatever its nodes do:
+//! - [`Scenario::timeline`]: links, rates, power and faults;
+//! - [`Scenario::history`], [`Scenario::backlog`], [`Scenario::writes`] and [`Scenario::claims`]: the traffic.
+//!
+//! `rille sim` and `rille run` play that same plan, with the same application: see [`TaskKeeper`].
+//! Instants are [`Time`](rille_types::Time)s since the scenario's time 0.
+
+mod builtin;
+mod checks;
+mod file;
+mod random;
+mod scenario;
+mod tasks;
+mod timeline;
+mod traffic;
+
+pub use builtin::{LoadError, builtin_names};
+pub use scenario::*;
+pub use tasks::TaskKeeper;
+pub use timeline::{Change, Timeline, WAKE_UP};
+pub use traffic::{PlannedClaim, PlannedWrite};

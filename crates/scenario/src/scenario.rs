@@ -1,0 +1,248 @@
+//! A checked scenario. `docs/scenarios.md` describes the keys.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rille_types::{NodeId, NodeSet, Team, TeamFile, TeamKey, Time, TypeId};
+
+/// A team, its radio, its traffic and its faults.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// For the report.
+    pub name: String,
+    /// Decides everything that is random. Change it freely.
+    pub seed: u64,
+    /// How long traffic and faults go on.
+    pub duration: Duration,
+    /// How long the team then gets to deliver what is owed. Zero skips that phase and its check.
+    pub settle: Duration,
+    /// All that the nodes are told.
+    pub team: Arc<Team>,
+    /// The same as a team file, which lacks only its transport.
+    pub team_file: TeamFile,
+    /// The real radio.
+    pub radio: RadioSpec,
+    /// How long an fsync takes in the simulator.
+    pub sync: Duration,
+    /// When links are down.
+    pub outages: Option<Outages>,
+    /// One entry for each of the team's nodes.
+    pub nodes: Vec<NodeSpec>,
+    /// Who hears whom, in order of time. The first entry is at time 0.
+    pub topology: Vec<Topology>,
+    /// What is written.
+    pub loads: Vec<Load>,
+    /// What is claimed.
+    pub claim_loads: Vec<ClaimLoad>,
+    /// What goes wrong, in the file's order.
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    /// The end of `duration`.
+    pub fn end(&self) -> Time {
+        Time::ZERO + self.duration
+    }
+
+    /// Every node.
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        self.team.everyone().iter()
+    }
+
+    /// The team's key. It follows from the seed, so it is no secret.
+    pub fn key(&self) -> TeamKey {
+        TeamKey(self.rng("key", 0).random())
+    }
+
+    /// The first thing that this scenario asks for and that only the simulator can play, if any.
+    pub fn simulator_only(&self) -> Option<&'static str> {
+        let radio = &self.radio;
+        if radio.duplicate > 0.0 || radio.delay > 0.0 || radio.damage > 0.0 {
+            Some("duplicated, delayed or damaged frames")
+        } else if self.topology.iter().any(|entry| entry.mtu.is_some() || entry.block_broadcast) {
+            Some("a radio whose MTU or broadcast differs from what the nodes are told")
+        } else if self.nodes.iter().any(|node| node.cursor) {
+            Some("an application with a named cursor")
+        } else if self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Trouble(_))) {
+            Some("a fault other than kill, pause, cut, wipe and rollback")
+        } else {
+            None
+        }
+    }
+}
+
+/// The `[radio]` table.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RadioSpec {
+    /// The rate at time 0.
+    pub rate_bps: u64,
+    /// The largest IP packet.
+    pub mtu: usize,
+    /// What a frame costs besides its bytes.
+    pub frame_overhead: Duration,
+    /// The length of each node's queue.
+    pub queue_frames: usize,
+    /// The share of frames lost, on links that state no other.
+    pub loss: f64,
+    /// The mean length of a run of lost frames. 1 makes losses independent.
+    pub loss_burst: f64,
+    /// Whether broadcast frames are sent.
+    pub broadcast: bool,
+    /// How often a lost unicast frame is repeated.
+    pub unicast_retries: u32,
+    /// The share of heard frames that arrive a second time, up to `max_delay` later.
+    pub duplicate: f64,
+    /// The share of heard frames that arrive up to `max_delay` late, and so out of order.
+    pub delay: f64,
+    /// See `duplicate` and `delay`.
+    pub max_delay: Duration,
+    /// The share of heard frames that arrive cut short or with a flipped bit.
+    pub damage: f64,
+}
+
+/// The `[outages]` table.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Outages {
+    /// Whether each link has outages of its own, rather than the whole mesh.
+    pub each_link: bool,
+    /// The share of the time that a link is up.
+    pub up: f64,
+    /// The mean length of an up period.
+    pub mean_up: Duration,
+}
+
+/// A `[[node]]` entry. Its name is in the [`Team`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct NodeSpec {
+    /// When its power is cut.
+    pub sleep: Option<Sleep>,
+    /// How far its wall clock is ahead at time 0.
+    pub clock_offset_ms: i64,
+    /// How fast its clocks run.
+    pub drift_ppm: f64,
+    /// Whether its application subscribes with a named cursor, not a token.
+    pub cursor: bool,
+}
+
+/// A regular power cut.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sleep {
+    /// The first one.
+    pub first: Time,
+    /// From the start of one to the start of the next.
+    pub every: Duration,
+    /// The length of each.
+    pub length: Duration,
+}
+
+/// A `[[topology]]` entry.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Topology {
+    /// When it replaces the one before.
+    pub at: Time,
+    /// `loss[from][to]`, which is `None` where `to` does not hear `from`.
+    pub loss: Vec<Vec<Option<f64>>>,
+    /// The channel's real rate from here on, if it changes.
+    pub rate_bps: Option<u64>,
+    /// Larger packets silently vanish.
+    pub mtu: Option<usize>,
+    /// Broadcast frames silently vanish.
+    pub block_broadcast: bool,
+}
+
+/// A `[[load]]` entry.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Load {
+    /// The type.
+    pub kind: TypeId,
+    /// The writers.
+    pub nodes: NodeSet,
+    /// The mean gap between one node's writes.
+    pub every: Option<Duration>,
+    /// Whether all gaps are the same, rather than exponential.
+    pub periodic: bool,
+    /// The payloads' sizes.
+    pub bytes: RangeInclusive<usize>,
+    /// The number of keys.
+    pub keys: usize,
+    /// The skew of the keys.
+    pub zipf: f64,
+    /// Whether all writers use the same keys.
+    pub shared_keys: bool,
+    /// Records that each writer alone holds at time 0.
+    pub backlog: u64,
+    /// Records of each writer that everybody holds at time 0.
+    pub history: u64,
+    /// When writes happen. It ends with `duration` at the latest.
+    pub window: Range<Time>,
+}
+
+/// A `[[claims]]` entry.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ClaimLoad {
+    /// The claimants.
+    pub nodes: NodeSet,
+    /// The mean gap between one node's claims.
+    pub every: Duration,
+    /// The number of tasks.
+    pub tasks: usize,
+    /// The skew of the tasks.
+    pub zipf: f64,
+    /// How long a granted task is held.
+    pub hold: Duration,
+    /// The share of grants that end in completion, not release.
+    pub complete: f64,
+}
+
+/// A `[[fault]]` entry.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Fault {
+    /// When it starts.
+    pub at: Time,
+    /// Whom it hits.
+    pub node: NodeId,
+    /// What happens.
+    pub kind: FaultKind,
+    /// How long it lasts.
+    pub length: Duration,
+}
+
+/// What a [`Fault`] does.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FaultKind {
+    /// A power cut.
+    Kill,
+    /// The node is frozen.
+    Pause,
+    /// Its links are down.
+    Cut,
+    /// A power cut, after which its disk is empty.
+    Wipe,
+    /// A power cut, after which its disk is as it was at this time.
+    Rollback(Time),
+    /// Something that only the simulator can do.
+    Trouble(Trouble),
+}
+
+/// The faults that only the simulator can play.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Trouble {
+    /// The node's next commit is cut off by a loss of power, which returns at once.
+    Crash,
+    /// Its wall clock jumps by this many milliseconds.
+    ClockStep(i64),
+    /// Each fsync takes this long.
+    SlowSync(Duration),
+    /// Its next fsync fails.
+    FailedSync,
+    /// Other files leave its disk this many free bytes.
+    FullDisk(u64),
+    /// A block of its disk goes bad.
+    Damage,
+    /// Its application stops reading its subscription.
+    Stall,
+    /// It dies for good, and a teammate's operator retires it.
+    Retire,
+}

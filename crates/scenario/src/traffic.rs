@@ -1,0 +1,182 @@
+//! What each node's application writes and claims, and when.
+
+use std::iter::Peekable;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{Rng, RngCore, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use rille_types::{NodeId, Policy, Time, TypeId};
+
+use crate::random::{Zipf, exponential};
+use crate::{Load, Scenario};
+
+/// One record to write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlannedWrite {
+    /// When to call `write`. Zero for history and backlog.
+    pub at: Time,
+    /// Its type.
+    pub kind: TypeId,
+    /// Its key. Empty for an `all` type with one key.
+    pub key: String,
+    /// The length of its payload.
+    pub size: usize,
+    /// With `size`, this fixes the payload.
+    pub payload_seed: u64,
+}
+
+impl PlannedWrite {
+    /// Random bytes, the same each time.
+    pub fn payload(&self) -> Bytes {
+        let mut payload = vec![0; self.size];
+        Pcg64Mcg::seed_from_u64(self.payload_seed).fill_bytes(&mut payload);
+        payload.into()
+    }
+}
+
+/// One claim to make. Give it to [`TaskKeeper::claim`](crate::TaskKeeper::claim).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlannedClaim {
+    /// When.
+    pub at: Time,
+    /// The task.
+    pub task: String,
+    /// How long to keep it once it is granted.
+    pub hold: Duration,
+    /// Whether to complete it then, rather than release it.
+    pub complete: bool,
+}
+
+impl Scenario {
+    /// The records of `node` that the whole team holds at time 0, in the order to write them.
+    pub fn history(&self, node: NodeId) -> impl Iterator<Item = PlannedWrite> + Send + use<> {
+        self.stock(node, "history", |load| load.history)
+    }
+
+    /// The records that `node` alone holds at time 0, in the order to write them, after its history.
+    pub fn backlog(&self, node: NodeId) -> impl Iterator<Item = PlannedWrite> + Send + use<> {
+        self.stock(node, "backlog", |load| load.backlog)
+    }
+
+    /// The writes of `node` during `duration`, in order of time. All fall while it is awake.
+    pub fn writes(&self, node: NodeId) -> impl Iterator<Item = PlannedWrite> + Send + use<> {
+        let awake = self.awake_spans(node);
+        let streams = self.loads_of(node).filter_map(|(number, load)| {
+            let times =
+                arrivals(self.rng("arrivals", number), load.every?, load.periodic, load.window.clone());
+            let mut writer = Writer::new(self, load, node, self.rng("writes", number));
+            Some(while_awake(times, awake.clone()).map(move |at| writer.write(at)))
+        });
+        merge(streams, |write| write.at)
+    }
+
+    /// The claims of `node` during `duration`, in order of time. All fall while it is awake.
+    pub fn claims(&self, node: NodeId) -> impl Iterator<Item = PlannedClaim> + Send + use<> {
+        let awake = self.awake_spans(node);
+        let loads = self.claim_loads.iter().enumerate().filter(|(_, load)| load.nodes.contains(node));
+        let streams = loads.map(|(index, load)| {
+            let number = stream_number(index, node);
+            let times =
+                arrivals(self.rng("claim arrivals", number), load.every, false, Time::ZERO..self.end());
+            let (tasks, mut rng) = (Zipf::new(load.tasks, load.zipf), self.rng("claims", number));
+            let (hold, complete) = (load.hold, load.complete);
+            while_awake(times, awake.clone()).map(move |at| PlannedClaim {
+                at,
+                task: format!("task-{}", tasks.draw(&mut rng)),
+                hold,
+                complete: rng.random_bool(complete),
+            })
+        });
+        merge(streams, |claim| claim.at)
+    }
+
+    fn loads_of(&self, node: NodeId) -> impl Iterator<Item = (u64, &Load)> {
+        let loads = self.loads.iter().enumerate().filter(move |(_, load)| load.nodes.contains(node));
+        loads.map(move |(index, load)| (stream_number(index, node), load))
+    }
+
+    fn stock(
+        &self,
+        node: NodeId,
+        purpose: &str,
+        count: fn(&Load) -> u64,
+    ) -> impl Iterator<Item = PlannedWrite> + Send + use<> {
+        let streams = self.loads_of(node).filter(|(_, load)| count(load) > 0).map(|(number, load)| {
+            let mut writer = Writer::new(self, load, node, self.rng(purpose, number));
+            (0..count(load)).map(move |_| writer.write(Time::ZERO))
+        });
+        streams.collect::<Vec<_>>().into_iter().flatten()
+    }
+}
+
+fn stream_number(entry: usize, node: NodeId) -> u64 {
+    (entry as u64) << 8 | u64::from(node.0)
+}
+
+/// Draws the keys and sizes of one node's part in one load.
+struct Writer {
+    load: Load,
+    /// What keys start with, or `None` if records have no key.
+    prefix: Option<String>,
+    keys: Zipf,
+    rng: Pcg64Mcg,
+}
+
+impl Writer {
+    fn new(scenario: &Scenario, load: &Load, node: NodeId, rng: Pcg64Mcg) -> Self {
+        let keyed = scenario.team.types[load.kind.index()].policy != Policy::All || load.keys > 1;
+        let prefix = keyed.then(|| if load.shared_keys { String::new() } else { format!("{}/", node.0) });
+        Self { load: load.clone(), prefix, keys: Zipf::new(load.keys, load.zipf), rng }
+    }
+
+    fn write(&mut self, at: Time) -> PlannedWrite {
+        let key = self.prefix.as_ref().map(|prefix| format!("{prefix}{}", self.keys.draw(&mut self.rng)));
+        PlannedWrite {
+            at,
+            kind: self.load.kind,
+            key: key.unwrap_or_default(),
+            size: self.rng.random_range(self.load.bytes.clone()),
+            payload_seed: self.rng.random(),
+        }
+    }
+}
+
+fn arrivals(
+    mut rng: Pcg64Mcg,
+    every: Duration,
+    periodic: bool,
+    window: Range<Time>,
+) -> impl Iterator<Item = Time> {
+    let first = if periodic { every.mul_f64(rng.random()) } else { exponential(&mut rng, every) };
+    let next = move |&at: &Time| Some(at + if periodic { every } else { exponential(&mut rng, every) });
+    std::iter::successors(Some(window.start + first), next).take_while(move |&at| at < window.end)
+}
+
+fn while_awake(times: impl Iterator<Item = Time>, awake: Vec<Range<Time>>) -> impl Iterator<Item = Time> {
+    let mut spans = awake.into_iter().peekable();
+    times.filter(move |at| {
+        while spans.next_if(|span| span.end <= *at).is_some() {}
+        spans.peek().is_some_and(|span| span.contains(at))
+    })
+}
+
+/// Merges streams that are each in order of time.
+fn merge<T, S: Iterator<Item = T>, I: Iterator<Item = S>>(streams: I, time: fn(&T) -> Time) -> Merged<S> {
+    Merged { streams: streams.map(Iterator::peekable).collect(), time }
+}
+
+struct Merged<S: Iterator> {
+    streams: Vec<Peekable<S>>,
+    time: fn(&S::Item) -> Time,
+}
+
+impl<S: Iterator> Iterator for Merged<S> {
+    type Item = S::Item;
+
+    fn next(&mut self) -> Option<S::Item> {
+        let heads = self.streams.iter_mut().filter_map(|stream| Some(((self.time)(stream.peek()?), stream)));
+        heads.min_by_key(|(at, _)| *at)?.1.next()
+    }
+}
