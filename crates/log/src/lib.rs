@@ -1,13 +1,14 @@
 //! One series of checksummed segments that holds sparse byte runs and a small key-value table.
 
+mod disk;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
 
-/// A directory of files: real, or simulated.
-pub trait Disk: Send + Sync {}
+pub use disk::{Disk, DiskFile, FsDisk, SimDisk};
 
 /// The caller's number for a sparse sequence of bytes. Numbers are small and dense.
 pub type RunNo = u32;
@@ -41,7 +42,7 @@ pub struct Committed {}
 /// Changes are visible at once, and durable after the next commit. A crash keeps or loses each commit whole.
 pub struct Log {}
 
-#[allow(unused_variables)]
+#[allow(unused_variables, clippy::ptr_arg)]
 impl Log {
     /// Opens or creates the log. All that it then shows is durable.
     pub fn open(disk: Arc<dyn Disk>, budget: Option<u64>) -> Result<Self, OpenError> {
@@ -113,6 +114,10 @@ impl Log {
     }
     /// Bytes that can still be staged within the budget and the disk's free space. Costs no system call.
     pub fn room(&self) -> u64 {
+        todo!()
+    }
+    /// The level of [`room`](Self::room) below which the caller should stop bulk writes.
+    pub fn reserve(&self) -> u64 {
         todo!()
     }
     /// Looks at the disk's free space again.

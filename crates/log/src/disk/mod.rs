@@ -1,0 +1,50 @@
+//! The few file operations that the log needs, so that it runs alike on a real disk and a simulated one.
+
+mod fs;
+mod sim;
+
+use std::io;
+use std::sync::Arc;
+
+pub use fs::FsDisk;
+pub use sim::SimDisk;
+
+/// A directory of files: real, or simulated.
+///
+/// Changes to names are durable only after [`sync_names`](Self::sync_names).
+pub trait Disk: Send + Sync {
+    /// The names of the files, in any order.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Opens a file that exists.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Makes an empty file, in place of any of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Renames a file, in place of any called `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes every earlier create, rename and remove durable.
+    fn sync_names(&self) -> io::Result<()>;
+    /// The bytes by which files can still grow.
+    fn free_space(&self) -> io::Result<u64>;
+    /// Bits that no writer of payloads can guess. They come from here so that a simulation can seed them.
+    fn random(&self) -> u64;
+}
+
+/// An open file of a [`Disk`]. Changes are durable only after [`sync`](Self::sync).
+pub trait DiskFile: Send + Sync {
+    /// Its length in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Fills all of `buffer`, or fails.
+    fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes`. After an error any part of them may have been written.
+    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Cuts the file down to `size`.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Grows the file to `size`, taking the room from the disk without writing to it.
+    fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Makes the contents durable. After an error, reads may go on showing bytes that never will be.
+    fn sync(&self) -> io::Result<()>;
+    /// Drops the cached copy of what has been synced, so that reads show what the medium holds.
+    fn forget_cache(&self) -> io::Result<()>;
+}

@@ -1,0 +1,143 @@
+//! One simulated file: a medium, and a page cache in front of it that behaves like Linux's.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+
+use super::medium::{Medium, cut};
+
+pub const BLOCK: usize = 4096;
+/// The unit that a power cut leaves either old or new.
+const SECTOR: usize = 512;
+
+/// A cached block that may differ from the medium.
+struct Page {
+    bytes: Vec<u8>,
+    /// A failed fsync leaves its pages clean: they are still read, and never written.
+    dirty: bool,
+}
+
+#[derive(Default)]
+pub struct SimFile {
+    pub medium: Medium,
+    pub size: u64,
+    durable_size: u64,
+    /// The lowest unsynced truncation. The medium's bytes from here on are hidden, but not yet gone.
+    truncated_to: Option<u64>,
+    pages: BTreeMap<usize, Page>,
+}
+
+impl SimFile {
+    /// A copy of what is durable.
+    pub fn snapshot(&self) -> Self {
+        let size = self.durable_size;
+        Self { medium: self.medium.clone(), size, durable_size: size, ..Self::default() }
+    }
+
+    pub fn read(&self, position: u64, out: &mut [u8]) {
+        self.medium.read(position, out);
+        if let Some(hidden) =
+            self.truncated_to.and_then(|size| out.get_mut(size.saturating_sub(position) as usize..))
+        {
+            hidden.fill(0);
+        }
+        if !self.pages.is_empty() {
+            for (number, within, part) in cut(position, out.len(), BLOCK) {
+                if let Some(page) = self.pages.get(&number) {
+                    out[part].copy_from_slice(&page.bytes[within]);
+                }
+            }
+        }
+    }
+
+    pub fn write(&mut self, position: u64, bytes: &[u8]) {
+        for (number, within, part) in cut(position, bytes.len(), BLOCK) {
+            if let Some(page) = self.pages.get_mut(&number) {
+                page.bytes[within].copy_from_slice(&bytes[part]);
+                page.dirty = true;
+            } else if within.len() == BLOCK {
+                self.pages.insert(number, Page { bytes: bytes[part].to_vec(), dirty: true });
+            } else {
+                let mut block = vec![0; BLOCK];
+                self.read((number * BLOCK) as u64, &mut block);
+                block[within].copy_from_slice(&bytes[part]);
+                self.pages.insert(number, Page { bytes: block, dirty: true });
+            }
+        }
+        self.size = self.size.max(position + bytes.len() as u64);
+    }
+
+    pub fn truncate(&mut self, size: u64) {
+        let (number, kept) = (size as usize / BLOCK, size as usize % BLOCK);
+        self.pages.split_off(&(number + 1));
+        if let Some(page) = self.pages.get_mut(&number) {
+            page.bytes[kept..].fill(0);
+        }
+        self.truncated_to = Some(self.truncated_to.map_or(size, |earlier| earlier.min(size)));
+        self.size = size;
+    }
+
+    /// Returns the number of blocks that went to the device, counting one for a change of size.
+    pub fn sync(&mut self) -> u64 {
+        let mut blocks = u64::from(self.size != self.durable_size);
+        if let Some(size) = self.truncated_to.take() {
+            self.medium.truncate(size);
+        }
+        for (number, page) in self.pages.extract_if(.., |_, page| page.dirty) {
+            self.medium.write((number * BLOCK) as u64, &page.bytes);
+            blocks += 1;
+        }
+        self.durable_size = self.size;
+        blocks
+    }
+
+    /// An fsync that fails after some of the dirty blocks were written.
+    pub fn fail_sync(&mut self, random: &mut impl Rng) {
+        for page in self.pages.values_mut() {
+            page.dirty &= random.random_bool(0.3);
+        }
+        self.sync();
+    }
+
+    pub fn forget_cache(&mut self) {
+        self.pages.retain(|_, page| page.dirty);
+    }
+
+    /// Keeps none, some or all of the unsynced sectors, and the old size, the new one or one between.
+    pub fn crash(&mut self, random: &mut impl Rng) {
+        if self.pages.is_empty() && self.truncated_to.is_none() && self.size == self.durable_size {
+            return;
+        }
+        let mut sizes = [self.durable_size, self.size];
+        match self.truncated_to.take() {
+            Some(size) if random.random() => {
+                self.medium.truncate(size);
+                sizes[0] = sizes[0].min(size);
+            }
+            Some(_) => sizes[1] = sizes[1].max(sizes[0]),
+            None => {}
+        }
+        let share_kept = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
+        for (number, page) in std::mem::take(&mut self.pages).into_iter().filter(|(_, page)| page.dirty) {
+            for (sector, bytes) in page.bytes.chunks(SECTOR).enumerate() {
+                if random.random_bool(share_kept) {
+                    self.medium.write((number * BLOCK + sector * SECTOR) as u64, bytes);
+                }
+            }
+        }
+        let between = random.random_range(sizes[0]..=sizes[1]);
+        self.size = [sizes[0], between, sizes[1], sizes[1]][random.random_range(0..4)];
+        self.medium.truncate(self.size);
+        self.durable_size = self.size;
+    }
+
+    /// Flips bits of one byte, on the medium and in any cached copy.
+    pub fn flip(&mut self, position: u64, bits: u8) {
+        let mut byte = [0];
+        self.medium.read(position, &mut byte);
+        self.medium.write(position, &[byte[0] ^ bits]);
+        if let Some(page) = self.pages.get_mut(&(position as usize / BLOCK)) {
+            page.bytes[position as usize % BLOCK] ^= bits;
+        }
+    }
+}

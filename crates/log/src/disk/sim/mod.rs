@@ -1,0 +1,385 @@
+//! A seeded disk in memory, with the faults of a real one.
+
+mod file;
+mod medium;
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use super::{Disk, DiskFile};
+use file::{BLOCK, SimFile};
+use medium::Spill;
+
+/// Contents beyond this move to a temporary file, oldest first, so that a simulated shift fits in memory.
+const RESIDENT_BYTES: usize = 64 << 20;
+/// The free space of a disk without a capacity.
+const UNLIMITED: u64 = 1 << 50;
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+type Names = BTreeMap<String, Arc<Mutex<SimFile>>>;
+
+/// One atomic change to the directory.
+struct NameChange {
+    unlink: Option<String>,
+    link: Option<(String, Arc<Mutex<SimFile>>)>,
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut Names) {
+        if let Some(name) = &self.unlink {
+            names.remove(name);
+        }
+        names.extend(self.link.clone());
+    }
+}
+
+#[derive(Default)]
+struct Faults {
+    fail_write: bool,
+    fail_sync: bool,
+    lying_sync: bool,
+    /// Operations that may still succeed before the machine halts.
+    halt_in: Option<u64>,
+    halted: bool,
+}
+
+struct State {
+    names: Names,
+    durable_names: Names,
+    unsynced: Vec<NameChange>,
+    /// Counts power cuts, so that files opened before one are dead after it.
+    boot: u64,
+    capacity: Option<u64>,
+    faults: Faults,
+    random: Pcg64Mcg,
+    device_bytes: u64,
+    spill: Option<Arc<Spill>>,
+}
+
+impl State {
+    /// Accounts for an operation that changes the disk.
+    fn operate(&mut self) -> io::Result<()> {
+        match &mut self.faults.halt_in {
+            Some(0) => self.faults.halted = true,
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        if self.faults.halted { Err(io::Error::other("the simulated machine has halted")) } else { Ok(()) }
+    }
+
+    fn change_names(&mut self, change: NameChange) {
+        change.apply(&mut self.names);
+        self.unsynced.push(change);
+    }
+
+    fn file(&self, name: &str) -> io::Result<Arc<Mutex<SimFile>>> {
+        self.names.get(name).cloned().ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    fn used(&self) -> u64 {
+        self.names.values().map(|file| lock(file).size.next_multiple_of(BLOCK as u64)).sum()
+    }
+
+    fn free(&self) -> u64 {
+        self.capacity.map_or(UNLIMITED, |capacity| capacity.saturating_sub(self.used()))
+    }
+
+    /// The part of `wanted` that a file's size can reach.
+    fn reachable(&self, file: &Mutex<SimFile>, wanted: u64) -> u64 {
+        let owned = lock(file).size.next_multiple_of(BLOCK as u64);
+        if wanted <= owned { wanted } else { wanted.min(owned + self.free() / BLOCK as u64 * BLOCK as u64) }
+    }
+
+    /// If the host has no room the contents stay in memory, which the simulation cannot tell apart.
+    fn spill_old_files(&mut self) -> io::Result<()> {
+        let mut resident: usize = self.names.values().map(|file| lock(file).medium.resident_bytes()).sum();
+        for file in self.names.values() {
+            if resident <= RESIDENT_BYTES {
+                break;
+            }
+            let spill = match &self.spill {
+                Some(spill) => spill,
+                None => self.spill.insert(Spill::new()?),
+            };
+            let medium = &mut lock(file).medium;
+            resident -= medium.resident_bytes();
+            medium.spill(spill)?;
+        }
+        Ok(())
+    }
+}
+
+/// A simulated directory. The same seed and calls give the same result. Clones are the same disk.
+#[derive(Clone)]
+pub struct SimDisk {
+    state: Arc<Mutex<State>>,
+}
+
+impl SimDisk {
+    /// An empty disk without a limit on its size.
+    pub fn new(seed: u64) -> Self {
+        Self::holding(Names::new(), None, Pcg64Mcg::seed_from_u64(seed))
+    }
+
+    fn holding(names: Names, capacity: Option<u64>, random: Pcg64Mcg) -> Self {
+        let state = State {
+            durable_names: names.clone(),
+            names,
+            unsynced: Vec::new(),
+            boot: 0,
+            capacity,
+            faults: Faults::default(),
+            random,
+            device_bytes: 0,
+            spill: None,
+        };
+        Self { state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Cuts the power and restores it. Whatever was not synced is kept, lost or torn, as `seed` decides.
+    /// Open files stop working, and faults that were waiting are called off.
+    pub fn crash(&self, seed: u64) {
+        let state = &mut *lock(&self.state);
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        for change in state.unsynced.drain(..) {
+            if random.random() {
+                change.apply(&mut state.durable_names);
+            }
+        }
+        state.names = state.durable_names.clone();
+        for file in state.names.values() {
+            lock(file).crash(&mut random);
+        }
+        state.boot += 1;
+        state.faults = Faults { lying_sync: state.faults.lying_sync, ..Faults::default() };
+    }
+
+    /// A separate disk that holds what is durable on this one, with the same capacity. Contents are shared.
+    pub fn snapshot(&self) -> Self {
+        let state = lock(&self.state);
+        let copy = |file: &Mutex<SimFile>| Arc::new(Mutex::new(lock(file).snapshot()));
+        let names = state.durable_names.iter().map(|(name, file)| (name.clone(), copy(file))).collect();
+        Self::holding(names, state.capacity, state.random.clone())
+    }
+
+    /// Limits the total size of the files. A capacity of [`used`](Self::used) or less is a full disk.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        lock(&self.state).capacity = bytes;
+    }
+
+    /// The total size of the files, in whole blocks.
+    pub fn used(&self) -> u64 {
+        lock(&self.state).used()
+    }
+
+    /// Makes the next write fail part of the way through.
+    pub fn fail_next_write(&self) {
+        lock(&self.state).faults.fail_write = true;
+    }
+
+    /// Makes the next fsync of a file fail as on Linux: reads still show the data that did not reach the
+    /// medium, and a later fsync succeeds without writing it.
+    pub fn fail_next_sync(&self) {
+        lock(&self.state).faults.fail_sync = true;
+    }
+
+    /// Lets this many more writes, syncs and changes of names succeed. All later ones fail without effect,
+    /// until [`crash`](Self::crash) or [`resume`](Self::resume).
+    pub fn halt_after(&self, operations: u64) {
+        lock(&self.state).faults.halt_in = Some(operations);
+    }
+
+    /// Whether an operation has failed because of [`halt_after`](Self::halt_after).
+    pub fn halted(&self) -> bool {
+        lock(&self.state).faults.halted
+    }
+
+    /// Ends a halt and keeps the page cache, as if only the process had been killed.
+    pub fn resume(&self) {
+        let faults = &mut lock(&self.state).faults;
+        (faults.halt_in, faults.halted) = (None, false);
+    }
+
+    /// Makes the fsync of a file succeed and do nothing, to show that a checker notices.
+    pub fn set_lying_sync(&self, lying: bool) {
+        lock(&self.state).faults.lying_sync = lying;
+    }
+
+    /// Flips `bits` in one byte of a file.
+    pub fn flip_bits(&self, name: &str, position: u64, bits: u8) -> io::Result<()> {
+        let file = lock(&self.state).file(name)?;
+        lock(&file).flip(position, bits);
+        Ok(())
+    }
+
+    /// Flips one bit of a stored byte that `seed` picks among those that are not zero, since zeros are mostly
+    /// room set aside. Returns the file and the position, or `None` if it found nothing to damage.
+    pub fn damage(&self, seed: u64) -> Option<(String, u64)> {
+        let state = lock(&self.state);
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let total = state.used();
+        (0..total.min(100_000)).find_map(|_| {
+            let mut position = random.random_range(0..total);
+            let (name, file) = state.names.iter().find(|(_, file)| {
+                position.checked_sub(lock(file).size).map(|beyond| position = beyond).is_none()
+            })?;
+            let (mut file, mut byte) = (lock(file), [0]);
+            file.medium.read(position, &mut byte);
+            (byte != [0]).then(|| {
+                file.flip(position, 1 << random.random_range(0..8));
+                (name.clone(), position)
+            })
+        })
+    }
+
+    /// Bytes written to the device: 4 KiB for each block, size or directory that an fsync had to write.
+    pub fn device_bytes(&self) -> u64 {
+        lock(&self.state).device_bytes
+    }
+
+    fn handle(&self, state: &State, file: Arc<Mutex<SimFile>>) -> Arc<dyn DiskFile> {
+        Arc::new(Handle { state: self.state.clone(), boot: state.boot, file })
+    }
+}
+
+impl Disk for SimDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(lock(&self.state).names.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let state = lock(&self.state);
+        Ok(self.handle(&state, state.file(name)?))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let mut state = lock(&self.state);
+        state.operate()?;
+        state.spill_old_files().ok();
+        let file = Arc::new(Mutex::default());
+        state.change_names(NameChange { unlink: None, link: Some((name.to_owned(), file.clone())) });
+        Ok(self.handle(&state, file))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = lock(&self.state);
+        state.operate()?;
+        let link = Some((to.to_owned(), state.file(from)?));
+        state.change_names(NameChange { unlink: Some(from.to_owned()), link });
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = lock(&self.state);
+        state.operate()?;
+        state.file(name)?;
+        state.change_names(NameChange { unlink: Some(name.to_owned()), link: None });
+        Ok(())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let state = &mut *lock(&self.state);
+        state.operate()?;
+        state.device_bytes += if state.unsynced.is_empty() { 0 } else { BLOCK as u64 };
+        for change in state.unsynced.drain(..) {
+            change.apply(&mut state.durable_names);
+        }
+        Ok(())
+    }
+
+    fn free_space(&self) -> io::Result<u64> {
+        Ok(lock(&self.state).free())
+    }
+
+    fn random(&self) -> u64 {
+        lock(&self.state).random.random()
+    }
+}
+
+struct Handle {
+    state: Arc<Mutex<State>>,
+    boot: u64,
+    file: Arc<Mutex<SimFile>>,
+}
+
+impl Handle {
+    fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = lock(&self.state);
+        if state.boot != self.boot {
+            return Err(io::Error::other("the file was opened before a simulated power cut"));
+        }
+        state.operate()?;
+        Ok(state)
+    }
+}
+
+impl DiskFile for Handle {
+    fn size(&self) -> io::Result<u64> {
+        Ok(lock(&self.file).size)
+    }
+
+    fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let file = lock(&self.file);
+        if position.saturating_add(buffer.len() as u64) > file.size {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        file.read(position, buffer);
+        Ok(())
+    }
+
+    fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.operate()?;
+        let end = state.reachable(&self.file, position + bytes.len() as u64);
+        let fitting = end.saturating_sub(position) as usize;
+        let (written, outcome) = if std::mem::take(&mut state.faults.fail_write) {
+            (state.random.random_range(0..=fitting), Err(io::Error::other("simulated write error")))
+        } else if fitting < bytes.len() {
+            (fitting, Err(ErrorKind::StorageFull.into()))
+        } else {
+            (fitting, Ok(()))
+        };
+        if written > 0 {
+            lock(&self.file).write(position, &bytes[..written]);
+        }
+        outcome
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let _state = self.operate()?;
+        lock(&self.file).truncate(size);
+        Ok(())
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        if self.operate()?.reachable(&self.file, size) < size {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let mut file = lock(&self.file);
+        file.size = file.size.max(size);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.operate()?;
+        if std::mem::take(&mut state.faults.fail_sync) {
+            lock(&self.file).fail_sync(&mut state.random);
+            return Err(io::Error::other("simulated fsync error"));
+        }
+        if !state.faults.lying_sync {
+            state.device_bytes += lock(&self.file).sync() * BLOCK as u64;
+        }
+        Ok(())
+    }
+
+    fn forget_cache(&self) -> io::Result<()> {
+        lock(&self.file).forget_cache();
+        Ok(())
+    }
+}
