@@ -1,12 +1,57 @@
 //! The gRPC API of a Rille node, and its Rust client.
+//!
+//! ```no_run
+//! use rille_client::{Client, Event, Start};
+//!
+//! # async fn example() -> rille_client::Result<()> {
+//! let client = Client::connect("rover-1/rille.sock").await?;
+//! let receipt = client.write("finding", "skylight-4", "basalt, 12 m wide").await?;
+//! client.wait_replicated(&receipt).await?;
+//!
+//! let mut findings = client.subscribe(["finding"], Start::beginning()).await?;
+//! while let Some(event) = findings.next().await? {
+//!     if let Event::Record(record) = event {
+//!         println!("{} found {}", record.id.origin, record.key);
+//!     }
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Beyond the generated code in [`proto`], a [`Client`]:
+//! - reconnects after the node restarts, and resumes subscriptions exactly where they were;
+//! - remembers the versions that it has handed over (its *floors*), so that no `latest` value regresses;
+//! - checks expiry as it hands a record over;
+//! - never repeats a write that may have been saved, and says [`Error::OutcomeUnknown`] instead.
 
+mod claims;
+mod client;
 pub mod clock;
+mod connection;
+mod error;
+mod floors;
+mod read;
+mod record;
+mod saved;
+mod subscription;
+mod token;
+mod write;
 
 /// The messages, the raw client and the server trait, generated from `proto/rille.proto`.
 #[allow(missing_docs)]
 pub mod proto {
     tonic::include_proto!("rille.v1");
 }
+
+pub use claims::{ClaimWatch, Outcome};
+pub use client::Client;
+pub use error::{Error, Result};
+pub use proto::{Policy, RecordId, Status, Task, Urgency};
+pub use read::{Scan, Value, Values};
+pub use record::{Event, NewRecord, Receipt, Record};
+pub use subscription::{Start, Subscription};
+pub use token::Token;
+pub use write::{Receipts, Replication, Writer};
 
 /// The largest gRPC message, each way: a record of 16 MiB with room to spare.
 pub const MAX_MESSAGE_BYTES: usize = 17 << 20;

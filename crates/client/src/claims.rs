@@ -1,0 +1,145 @@
+//! Claims on tasks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tonic::Streaming;
+
+use crate::connection::{Connection, Repeat, receive};
+use crate::proto::outcome::Kind;
+use crate::proto::{self, Empty, RetireRequest, TaskRequest, Tasks};
+use crate::{Client, Error, Result, Task};
+
+/// A majority's answer to a claim, a release or a completion.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "a claim may have been refused"]
+pub enum Outcome {
+    /// The task is this node's.
+    Granted {
+        /// Higher than that of every earlier grant of the task.
+        fence: u64,
+    },
+    /// Another node held the task at some moment during the call.
+    Refused {
+        /// That node.
+        holder: String,
+    },
+    /// The task was completed earlier.
+    AlreadyCompleted {
+        /// The node that completed it.
+        by: String,
+    },
+    /// The release or completion has a majority.
+    Done,
+    /// This node does not hold the task that it tried to release or complete.
+    NotHolder,
+}
+
+impl TryFrom<proto::Outcome> for Outcome {
+    type Error = Error;
+
+    fn try_from(outcome: proto::Outcome) -> Result<Self> {
+        match outcome.kind() {
+            Kind::Granted => Ok(Self::Granted { fence: outcome.fence }),
+            Kind::Refused => Ok(Self::Refused { holder: outcome.node }),
+            Kind::AlreadyCompleted => Ok(Self::AlreadyCompleted { by: outcome.node }),
+            Kind::Done => Ok(Self::Done),
+            Kind::NotHolder => Ok(Self::NotHolder),
+            Kind::Unspecified => Err(Error::BadAnswer("known outcome")),
+        }
+    }
+}
+
+impl Client {
+    /// Takes a task. Returns when a majority has answered, however long that takes. Cancelling the call does not
+    /// withdraw the claim: claim again to learn how it went.
+    pub async fn claim(&self, task: &str) -> Result<Outcome> {
+        let claim =
+            self.connection.call(Repeat::Safe, |mut node| async move { node.claim(named(task)).await });
+        claim.await?.try_into()
+    }
+
+    /// Gives a task back. After [`Error::OutcomeUnknown`], ask again: [`Outcome::NotHolder`] then means that
+    /// the first call may have worked.
+    pub async fn release(&self, task: &str) -> Result<Outcome> {
+        let release =
+            self.connection.call(Repeat::Never, |mut node| async move { node.release(named(task)).await });
+        release.await?.try_into()
+    }
+
+    /// Finishes a task for good. After [`Error::OutcomeUnknown`], ask again.
+    pub async fn complete(&self, task: &str) -> Result<Outcome> {
+        let complete =
+            self.connection.call(Repeat::Never, |mut node| async move { node.complete(named(task)).await });
+        complete.await?.try_into()
+    }
+
+    /// The tasks that this node holds, once a majority has confirmed them.
+    pub async fn my_tasks(&self) -> Result<Vec<Task>> {
+        let mine =
+            self.connection.call(Repeat::Safe, |mut node| async move { node.my_tasks(Empty {}).await });
+        Ok(mine.await?.tasks)
+    }
+
+    /// Removes a dead node from the team for good, and frees its tasks and what it is owed.
+    pub async fn retire(&self, dead: &str) -> Result<()> {
+        let request = &RetireRequest { node: dead.into() };
+        self.connection
+            .call(Repeat::Safe, |mut node| async move { node.retire(request.clone()).await })
+            .await?;
+        Ok(())
+    }
+
+    /// Every task that this node has heard of. Returns at once, so it may be out of date.
+    pub async fn claims(&self) -> Result<Vec<Task>> {
+        let list =
+            self.connection.call(Repeat::Safe, |mut node| async move { node.list_claims(Empty {}).await });
+        Ok(list.await?.tasks)
+    }
+
+    /// Gives every known task, and then each change. It waits out any restart of the node.
+    pub async fn watch_claims(&self) -> Result<ClaimWatch> {
+        let mut connection = self.connection.separate();
+        let stream = Some(open_watch(&connection).await?);
+        connection.patience = Duration::MAX;
+        Ok(ClaimWatch { connection, stream, received: VecDeque::new(), told: BTreeMap::new() })
+    }
+}
+
+fn named(task: &str) -> TaskRequest {
+    TaskRequest { task: task.into() }
+}
+
+async fn open_watch(connection: &Connection) -> Result<Streaming<Tasks>> {
+    connection.call(Repeat::Safe, |mut node| async move { node.watch_claims(Empty {}).await }).await
+}
+
+/// An open [`Client::watch_claims`].
+#[derive(Debug)]
+pub struct ClaimWatch {
+    connection: Connection,
+    stream: Option<Streaming<Tasks>>,
+    received: VecDeque<Task>,
+    /// Each reconnection starts with the whole list, of which only the changes are news.
+    told: BTreeMap<String, Task>,
+}
+
+impl ClaimWatch {
+    /// The next task that is new or has changed. Cancelling this call loses nothing.
+    pub async fn next(&mut self) -> Result<Task> {
+        loop {
+            while let Some(task) = self.received.pop_front() {
+                if self.told.insert(task.name.clone(), task.clone()).as_ref() != Some(&task) {
+                    return Ok(task);
+                }
+            }
+            if self.stream.is_none() {
+                self.stream = Some(open_watch(&self.connection).await?);
+            }
+            match receive(&mut self.stream).await? {
+                Some(message) => self.received = message.tasks.into(),
+                None => self.stream = None,
+            }
+        }
+    }
+}

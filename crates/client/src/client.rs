@@ -1,0 +1,70 @@
+//! The handle that applications hold. Its calls are in `write`, `read`, `subscription` and `claims`.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use crate::connection::{Connection, Repeat};
+use crate::floors::Floors;
+use crate::proto::Empty;
+use crate::{Result, Status};
+
+/// Long enough for a supervisor to restart a node.
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A client of one node. Clones share its connection and its floors.
+#[derive(Clone, Debug)]
+pub struct Client {
+    pub(crate) connection: Connection,
+    floors: Arc<Mutex<Floors>>,
+}
+
+impl Client {
+    /// A client of the node at `socket`, which need not be running yet. Call it inside a Tokio runtime.
+    pub fn new(socket: impl AsRef<Path>) -> Self {
+        Self { connection: Connection::new(socket.as_ref(), DEFAULT_PATIENCE), floors: Arc::default() }
+    }
+
+    /// Like [`new`](Self::new), but returns only once the node has answered.
+    pub async fn connect(socket: impl AsRef<Path>) -> Result<Self> {
+        let client = Self::new(socket);
+        client.status().await?;
+        Ok(client)
+    }
+
+    /// Sets how long a call waits for a node that is down before it fails with
+    /// [`NodeDown`](crate::Error::NodeDown). The default is 10 seconds, and [`Duration::MAX`] waits for ever.
+    ///
+    /// It does not limit the wait for a running node's answer. Use `tokio::time::timeout` for that.
+    #[must_use]
+    pub fn with_patience(mut self, patience: Duration) -> Self {
+        self.connection.patience = patience;
+        self
+    }
+
+    /// The team, the links, what each peer is owed, and what is wrong.
+    pub async fn status(&self) -> Result<Status> {
+        self.connection.call(Repeat::Safe, |mut node| async move { node.get_status(Empty {}).await }).await
+    }
+
+    /// The versions of `latest` values that this client has written or handed over, for the application to store.
+    pub fn save_floors(&self) -> Vec<u8> {
+        self.floors().to_bytes()
+    }
+
+    /// Raises this client's floors to those of an earlier [`save_floors`](Self::save_floors).
+    pub fn restore_floors(&self, saved: &[u8]) -> Result<()> {
+        self.floors().restore(saved)
+    }
+
+    /// Drops the floors of a type's keys that start with `prefix`. That frees their memory, and lets reads go on
+    /// when a version that this client saw was lost with a disk. Those keys may then regress.
+    pub fn forget_floors(&self, kind: &str, prefix: &str) {
+        self.floors().forget(kind, prefix);
+    }
+
+    pub(crate) fn floors(&self) -> MutexGuard<'_, Floors> {
+        // Floors only rise, so a panic elsewhere cannot leave them wrong.
+        self.floors.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,136 @@
+//! The connection to a node, and when a call is tried again.
+
+use std::error::Error as _;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper_util::rt::TokioIo;
+use tokio::net::UnixStream;
+use tokio::time::{Instant, sleep};
+use tonic::Streaming;
+use tonic::transport::{Channel, Endpoint};
+
+use crate::proto::node_client::NodeClient;
+use crate::{Error, MAX_MESSAGE_BYTES, Result};
+
+/// The pause between tries. A try costs one failed `connect`, and urgent records are due a second after a boot.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A try that lasted this long had reached the node, so its failure starts a new outage.
+const WAS_CONNECTED: Duration = Duration::from_secs(1);
+
+/// Whether a call may be sent again when the node might already have acted on it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Repeat {
+    Safe,
+    Never,
+}
+
+/// How one try failed.
+pub(crate) enum Failure {
+    Refused(Error),
+    /// There was no connection, so the node has seen nothing.
+    NotSent(String),
+    /// The node may have acted.
+    Broken(String),
+}
+
+impl From<tonic::Status> for Failure {
+    fn from(status: tonic::Status) -> Self {
+        let causes = || std::iter::successors(status.source(), |&cause| cause.source());
+        // Only a status without a cause comes from the node. The others are the transport's.
+        let Some(root) = causes().last() else {
+            return Error::refusal(status.code(), status.message())
+                .map_or_else(|| Self::Broken(status.message().to_owned()), Self::Refused);
+        };
+        if causes().any(|cause| cause.is::<tonic::ConnectError>()) {
+            Self::NotSent(root.to_string())
+        } else {
+            Self::Broken(root.to_string())
+        }
+    }
+}
+
+/// One HTTP/2 connection, made when it is needed and again after it breaks. Clones share it.
+#[derive(Clone, Debug)]
+pub(crate) struct Connection {
+    socket: Arc<PathBuf>,
+    node: NodeClient<Channel>,
+    pub patience: Duration,
+}
+
+impl Connection {
+    pub fn new(socket: &Path, patience: Duration) -> Self {
+        let socket = Arc::new(socket.to_owned());
+        let target = Arc::clone(&socket);
+        let connector = tower::service_fn(move |_| {
+            let target = Arc::clone(&target);
+            async move { io::Result::Ok(TokioIo::new(UnixStream::connect(&*target).await?)) }
+        });
+        let channel = Endpoint::from_static("http://localhost").connect_with_connector_lazy(connector);
+        let node = NodeClient::new(channel).max_decoding_message_size(usize::MAX);
+        Self { socket, node, patience }
+    }
+
+    /// Another connection to the same node. A stream that is not read fills its connection's flow-control
+    /// window, so each stream gets its own, and cannot hold up other calls.
+    pub fn separate(&self) -> Self {
+        Self::new(&self.socket, self.patience)
+    }
+
+    /// Makes a call, trying again while the node is down and patience lasts.
+    pub async fn call<T, F>(
+        &self,
+        repeat: Repeat,
+        mut call: impl FnMut(NodeClient<Channel>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = tonic::Result<tonic::Response<T>>>,
+    {
+        let mut down_since = Instant::now();
+        loop {
+            let started = Instant::now();
+            let cause = match call(self.node.clone()).await.map_err(Failure::from) {
+                Ok(response) => return Ok(response.into_inner()),
+                Err(Failure::Refused(error)) => return Err(error),
+                Err(Failure::Broken(cause)) if repeat == Repeat::Never => {
+                    return Err(Error::OutcomeUnknown(cause));
+                }
+                Err(Failure::Broken(cause) | Failure::NotSent(cause)) => cause,
+            };
+            if started.elapsed() >= WAS_CONNECTED {
+                down_since = Instant::now();
+            }
+            if down_since.elapsed() >= self.patience {
+                return Err(Error::NodeDown { socket: self.socket.to_path_buf(), cause });
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// The next message of a stream. Gives `None` if the stream has ended, and also empties `slot` if it broke.
+pub(crate) async fn receive<T>(slot: &mut Option<Streaming<T>>) -> Result<Option<T>> {
+    let Some(stream) = slot else { return Ok(None) };
+    let failure = match stream.message().await {
+        Ok(message) => return Ok(message),
+        Err(status) => Failure::from(status),
+    };
+    *slot = None;
+    if let Failure::Refused(error) = failure {
+        return Err(error);
+    }
+    sleep(RETRY_PAUSE).await;
+    Ok(None)
+}
+
+/// Refuses an oversized request before it is sent, while its outcome is still known.
+pub(crate) fn check_size(request: &impl prost::Message) -> Result<()> {
+    match request.encoded_len() {
+        ..=MAX_MESSAGE_BYTES => Ok(()),
+        size => Err(Error::TooLarge(format!(
+            "the request has {size} bytes; a record may have 16 MiB, and a batch 17 MiB"
+        ))),
+    }
+}

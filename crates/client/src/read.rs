@@ -1,0 +1,102 @@
+//! Reading current values.
+
+use crate::connection::Repeat;
+use crate::proto::{self, GetRequest, ScanRequest};
+use crate::{Client, Policy, Record, Result};
+
+/// The winning value of one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Value {
+    /// `None` if the key has no value, or it has expired.
+    pub record: Option<Record>,
+    /// Whether the node has been level with a peer, for this type, since it booted.
+    pub in_step: bool,
+}
+
+/// Some current values.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Values {
+    /// In order of key, then origin. Expired values are left out.
+    pub records: Vec<Record>,
+    /// See [`Value::in_step`].
+    pub in_step: bool,
+}
+
+impl Client {
+    /// The value of a key that all nodes converge on, for a `latest` or `none` type.
+    pub async fn get(&self, kind: &str, key: &str) -> Result<Value> {
+        let Values { mut records, in_step } = self.read_key(kind, key, false).await?;
+        Ok(Value { record: records.pop(), in_step })
+    }
+
+    /// Every origin's value of a key.
+    pub async fn get_each_origin(&self, kind: &str, key: &str) -> Result<Values> {
+        self.read_key(kind, key, true).await
+    }
+
+    /// Reads the winning values of the keys that start with `prefix`, a page at a time.
+    pub fn scan(&self, kind: &str, prefix: &str) -> Scan {
+        let request = ScanRequest { kind: kind.into(), prefix: prefix.into(), ..Default::default() };
+        Scan { client: self.clone(), request, finished: false }
+    }
+
+    async fn read_key(&self, kind: &str, key: &str, each_origin: bool) -> Result<Values> {
+        let get =
+            self.connection.call(Repeat::Safe, |mut node| {
+                let floors = self.floors().of_key(kind, key);
+                async move {
+                    node.get(GetRequest { kind: kind.into(), key: key.into(), each_origin, floors }).await
+                }
+            });
+        self.hand_over(get.await?)
+    }
+
+    fn hand_over(&self, values: proto::Values) -> Result<Values> {
+        let mut records = values.records.into_iter().map(Record::try_from).collect::<Result<Vec<_>>>()?;
+        let mut floors = self.floors();
+        for record in records.iter().filter(|record| record.policy == Policy::Latest) {
+            floors.raise(&record.id.kind, &record.key, &record.id.origin, record.version);
+        }
+        records.retain(|record| !record.is_expired());
+        Ok(Values { records, in_step: values.in_step })
+    }
+}
+
+/// A scan in progress. Each page is current when it is read; the pages together are no snapshot.
+#[derive(Debug)]
+pub struct Scan {
+    client: Client,
+    request: ScanRequest,
+    finished: bool,
+}
+
+impl Scan {
+    /// Gives every origin's value of each key, rather than the winner.
+    #[must_use]
+    pub fn each_origin(mut self, each_origin: bool) -> Self {
+        self.request.each_origin = each_origin;
+        self
+    }
+
+    /// The next page, which may be empty, or `None` after the last. After an error, it asks for the same page.
+    pub async fn next_page(&mut self) -> Result<Option<Values>> {
+        if self.finished {
+            return Ok(None);
+        }
+        let ScanRequest { kind, prefix, .. } = &self.request;
+        let (floors, unchecked) = self.client.floors().of_page(kind, prefix, self.request.start());
+        let request = &ScanRequest { floors, ..self.request.clone() };
+        let scan = self
+            .client
+            .connection
+            .call(Repeat::Safe, |mut node| async move { node.scan(request.clone()).await });
+        let mut page = scan.await?;
+        // The page ends where the floors that the node has checked do.
+        if let Some(unchecked) = &unchecked {
+            page.records.retain(|record| record.key < *unchecked);
+        }
+        self.request.start = page.next.take().into_iter().chain(unchecked).min();
+        self.finished = self.request.start.is_none();
+        self.client.hand_over(page).map(Some)
+    }
+}

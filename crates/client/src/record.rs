@@ -1,0 +1,84 @@
+//! Records, as applications give and get them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{Error, Policy, RecordId, Result, clock, proto};
+
+/// A record to save.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NewRecord {
+    /// Its type.
+    pub kind: String,
+    /// What a `latest` record is a version of. Other policies just carry it.
+    pub key: String,
+    /// Its content.
+    pub payload: Bytes,
+}
+
+impl NewRecord {
+    /// A record of type `kind`.
+    pub fn new(kind: impl Into<String>, key: impl Into<String>, payload: impl Into<Bytes>) -> Self {
+        Self { kind: kind.into(), key: key.into(), payload: payload.into() }
+    }
+}
+
+/// Proof of a saved write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The record's identity.
+    pub id: RecordId,
+    /// Its key.
+    pub key: String,
+    /// See [`Record::version`].
+    pub version: u64,
+}
+
+/// A record as applications get it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// Its identity: type, origin, boot and sequence number.
+    pub id: RecordId,
+    /// Its key.
+    pub key: String,
+    /// Orders the values of a key: the highest wins. Zero for bulk `all` records.
+    pub version: u64,
+    /// Its content.
+    pub payload: Bytes,
+    /// For a time-sensitive record: when it expires, by [`clock::now`].
+    pub expires: Option<Duration>,
+    /// The policy of its type.
+    pub policy: Policy,
+}
+
+impl Record {
+    /// Whether it has expired by now. It had not when the client handed it over.
+    pub fn is_expired(&self) -> bool {
+        self.expires.is_some_and(|expires| clock::now() >= expires)
+    }
+}
+
+impl TryFrom<proto::Record> for Record {
+    type Error = Error;
+
+    fn try_from(record: proto::Record) -> Result<Self> {
+        Ok(Self {
+            policy: record.policy(),
+            id: record.id.ok_or(Error::BadAnswer("record identity"))?,
+            key: record.key,
+            version: record.version,
+            payload: record.payload,
+            expires: record.expires_us.map(Duration::from_micros),
+        })
+    }
+}
+
+/// One step of a subscription.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The next record.
+    Record(Record),
+    /// Records of an `all` or `none` stream, up to this place, expired, were pruned or were lost with a disk.
+    Gap(RecordId),
+}

@@ -1,0 +1,178 @@
+//! Records as they arrive, across restarts of the node.
+
+use std::time::Duration;
+
+use tonic::{Response, Streaming};
+
+use crate::connection::{Connection, Repeat, receive};
+use crate::proto::{
+    self, AcknowledgeRequest, DeleteCursorRequest, Floor, SubscribeRequest, subscribe_request,
+};
+use crate::{Client, Error, Event, Policy, Record, Result, Token};
+
+/// Where a subscription starts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// After what the token has passed.
+    Token(Token),
+    /// After what this named cursor has acknowledged. A new cursor starts at the beginning.
+    Cursor(String),
+    /// After what the node holds now.
+    Now,
+}
+
+impl Start {
+    /// With everything that the node holds.
+    pub fn beginning() -> Self {
+        Self::Token(Token::default())
+    }
+}
+
+impl Client {
+    /// Follows the records of some types, this node's own included. It waits out any restart of the node.
+    pub async fn subscribe(
+        &self,
+        kinds: impl IntoIterator<Item: AsRef<str>>,
+        start: Start,
+    ) -> Result<Subscription> {
+        let mut subscription = Subscription::new(self, kinds, false);
+        subscription.open(start).await?;
+        subscription.connection.patience = Duration::MAX;
+        Ok(subscription)
+    }
+
+    /// Like [`subscribe`](Self::subscribe), but ends once the node has no more to deliver.
+    pub async fn replay(
+        &self,
+        kinds: impl IntoIterator<Item: AsRef<str>>,
+        start: Start,
+    ) -> Result<Subscription> {
+        let mut subscription = Subscription::new(self, kinds, true);
+        subscription.open(start).await?;
+        Ok(subscription)
+    }
+
+    /// Moves a named cursor to `token`, and returns once that is fsynced.
+    pub async fn acknowledge(&self, cursor: &str, token: &Token) -> Result<()> {
+        let request = &AcknowledgeRequest { cursor: cursor.into(), token: Some(token.into()) };
+        self.connection
+            .call(Repeat::Safe, |mut node| async move { node.acknowledge(request.clone()).await })
+            .await?;
+        Ok(())
+    }
+
+    /// Forgets a named cursor, so that it no longer keeps records from being pruned.
+    pub async fn delete_cursor(&self, cursor: &str) -> Result<()> {
+        let request = &DeleteCursorRequest { cursor: cursor.into() };
+        self.connection
+            .call(Repeat::Safe, |mut node| async move { node.delete_cursor(request.clone()).await })
+            .await?;
+        Ok(())
+    }
+}
+
+/// An open subscription.
+#[derive(Debug)]
+pub struct Subscription {
+    client: Client,
+    connection: Connection,
+    kinds: Vec<String>,
+    until_caught_up: bool,
+    /// Covers exactly the events that have left `received`.
+    token: Token,
+    received: std::vec::IntoIter<proto::Event>,
+    /// `None` from the node's going away until it is back.
+    stream: Option<Streaming<proto::Events>>,
+}
+
+impl Subscription {
+    fn new(client: &Client, kinds: impl IntoIterator<Item: AsRef<str>>, until_caught_up: bool) -> Self {
+        Self {
+            client: client.clone(),
+            connection: client.connection.separate(),
+            kinds: kinds.into_iter().map(|kind| kind.as_ref().to_owned()).collect(),
+            until_caught_up,
+            token: Token::default(),
+            received: Vec::new().into_iter(),
+            stream: None,
+        }
+    }
+
+    /// The next event. Only a [`replay`](Client::replay) ends, with `None`. Cancelling this call loses nothing.
+    pub async fn next(&mut self) -> Result<Option<Event>> {
+        loop {
+            if let Some(event) = self.next_received()? {
+                return Ok(Some(event));
+            }
+            if self.stream.is_none() {
+                self.open(Start::Token(self.token.clone())).await?;
+                continue;
+            }
+            match receive(&mut self.stream).await? {
+                Some(message) => self.received = message.events.into_iter(),
+                None if self.until_caught_up && self.stream.is_some() => return Ok(None),
+                None => self.stream = None,
+            }
+        }
+    }
+
+    /// The next event if it has already arrived. Use it to work in batches, storing the token once for each.
+    pub fn next_received(&mut self) -> Result<Option<Event>> {
+        for proto::Event { place, replaces, record } in self.received.by_ref() {
+            let place = place.ok_or(Error::BadAnswer("place for an event"))?;
+            let record = record.map(Record::try_from).transpose()?;
+            self.token.advance(&place, &replaces, record.as_ref().map_or(0, |record| record.version));
+            match record {
+                Some(record) if record.policy == Policy::Latest => {
+                    let Record { id, key, version, .. } = &record;
+                    if self.client.floors().raise(&id.kind, key, &id.origin, *version) && !record.is_expired()
+                    {
+                        return Ok(Some(Event::Record(record)));
+                    }
+                }
+                Some(record) if !record.is_expired() => return Ok(Some(Event::Record(record))),
+                _ => return Ok(Some(Event::Gap(place))),
+            }
+        }
+        Ok(None)
+    }
+
+    /// The place just after the last event that was handed over.
+    pub fn token(&self) -> &Token {
+        &self.token
+    }
+
+    async fn open(&mut self, start: Start) -> Result<()> {
+        let start = match start {
+            Start::Token(token) => subscribe_request::Start::Token((&token).into()),
+            Start::Cursor(name) => subscribe_request::Start::Cursor(name),
+            Start::Now => subscribe_request::Start::Now(proto::Empty {}),
+        };
+        let request = &SubscribeRequest {
+            kinds: self.kinds.clone(),
+            start: Some(start),
+            floors: self.floors_to_present(),
+            until_caught_up: self.until_caught_up,
+        };
+        let open = self.connection.call(Repeat::Safe, |mut node| async move {
+            let mut stream = node.subscribe(request.clone()).await?.into_inner();
+            let first =
+                stream.message().await?.ok_or_else(|| tonic::Status::unavailable("it is stopping"))?;
+            Ok(Response::new((first, stream)))
+        });
+        let (first, stream) = open.await?;
+        self.token = first.start.ok_or(Error::BadAnswer("starting token"))?.into();
+        self.received = first.events.into_iter();
+        self.stream = Some(stream);
+        Ok(())
+    }
+
+    /// A bounded share of the floors. `next_received` applies all of them.
+    fn floors_to_present(&self) -> Vec<Floor> {
+        let floors = self.client.floors();
+        let presented = self.kinds.iter().flat_map(|kind| floors.of_page(kind, "", "").0);
+        // One lower, because a value that was only written or read through this client is still news to a
+        // subscription. It is the token that keeps a value from coming twice.
+        presented.map(|floor| Floor { version: floor.version.saturating_sub(1), ..floor }).collect()
+    }
+}

@@ -1,0 +1,128 @@
+//! Saving records, and waiting for their replication.
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Streaming;
+
+use crate::connection::{Failure, Repeat, check_size};
+use crate::proto::{self, WriteRequest, WriteStreamReply};
+use crate::{Client, Error, NewRecord, Policy, Receipt, Result};
+
+/// Batches that a [`Writer`] holds before it makes its caller wait. The connection buffers more.
+const QUEUED_BATCHES: usize = 8;
+
+/// How a wait for replication ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Replication {
+    /// Another node has fsynced the record.
+    Replicated,
+    /// The time-sensitive record expired first.
+    Expired,
+}
+
+impl Client {
+    /// Saves one record, and returns once it is fsynced.
+    pub async fn write(&self, kind: &str, key: &str, payload: impl Into<Bytes>) -> Result<Receipt> {
+        let mut receipts = self.write_batch([NewRecord::new(kind, key, payload)]).await?;
+        receipts.pop().ok_or(Error::BadAnswer("receipt"))
+    }
+
+    /// Saves records with one fsync. The node accepts all of them or none.
+    pub async fn write_batch(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<Vec<Receipt>> {
+        let request = &self.write_request(records)?;
+        let write =
+            self.connection.call(Repeat::Never, |mut node| async move { node.write(request.clone()).await });
+        self.take_receipts(write.await?.receipts)
+    }
+
+    /// Opens a stream, for writing without waiting for each fsync. Read the [`Receipts`] while sending.
+    ///
+    /// The stream ends with its node. Batches that have no answer by then may or may not be saved.
+    pub async fn write_stream(&self) -> Result<(Writer, Receipts)> {
+        let mut batches = None;
+        let connection = self.connection.separate();
+        let open = connection.call(Repeat::Safe, |mut node| {
+            let (sender, receiver) = mpsc::channel(QUEUED_BATCHES);
+            batches = Some(sender);
+            async move { node.write_stream(ReceiverStream::new(receiver)).await }
+        });
+        let replies = open.await?;
+        let batches = batches.expect("a call that succeeded has been tried");
+        Ok((Writer { client: self.clone(), batches }, Receipts { client: self.clone(), replies }))
+    }
+
+    /// Waits until another node has fsynced the record, across restarts of this one.
+    pub async fn wait_replicated(&self, receipt: &Receipt) -> Result<Replication> {
+        let Receipt { id, key, version } = receipt.clone();
+        let request = &proto::Receipt { id: Some(id), key, version, ..Default::default() };
+        let wait = self
+            .connection
+            .call(Repeat::Safe, |mut node| async move { node.wait_replicated(request.clone()).await });
+        Ok(if wait.await?.expired { Replication::Expired } else { Replication::Replicated })
+    }
+
+    fn write_request(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<WriteRequest> {
+        let stamped = records.into_iter().map(|NewRecord { kind, key, payload }| {
+            let after = self.floors().highest(&kind, &key);
+            proto::NewRecord { kind, key, payload, after }
+        });
+        let request = WriteRequest { records: stamped.collect() };
+        check_size(&request)?;
+        Ok(request)
+    }
+
+    fn take_receipts(&self, receipts: Vec<proto::Receipt>) -> Result<Vec<Receipt>> {
+        let mut floors = self.floors();
+        let take = |receipt: proto::Receipt| {
+            let is_latest = receipt.policy() == Policy::Latest;
+            let proto::Receipt { id, key, version, .. } = receipt;
+            let id = id.ok_or(Error::BadAnswer("record identity"))?;
+            if is_latest {
+                floors.raise(&id.kind, &key, &id.origin, version);
+            }
+            Ok(Receipt { id, key, version })
+        };
+        receipts.into_iter().map(take).collect()
+    }
+}
+
+/// The sending half of [`Client::write_stream`]. Drop it to end the stream.
+#[derive(Debug)]
+pub struct Writer {
+    client: Client,
+    batches: mpsc::Sender<WriteRequest>,
+}
+
+impl Writer {
+    /// Queues one batch. It is saved only when [`Receipts`] says so.
+    pub async fn send(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<()> {
+        let request = self.client.write_request(records)?;
+        self.batches
+            .send(request)
+            .await
+            .map_err(|_| Error::OutcomeUnknown("the write stream has ended".into()))
+    }
+}
+
+/// The receiving half of [`Client::write_stream`].
+#[derive(Debug)]
+pub struct Receipts {
+    client: Client,
+    replies: Streaming<WriteStreamReply>,
+}
+
+impl Receipts {
+    /// The answer to the next batch, or `None` once the [`Writer`] is dropped and every batch is answered.
+    /// The stream goes on after a refusal, and ends after [`Error::OutcomeUnknown`].
+    pub async fn next(&mut self) -> Option<Result<Vec<Receipt>>> {
+        Some(match self.replies.message().await.transpose()?.map_err(Failure::from) {
+            Ok(WriteStreamReply { refusal: None, receipts }) => self.client.take_receipts(receipts),
+            Ok(WriteStreamReply { refusal: Some(proto::Refusal { code, message }), .. }) => {
+                Err(Error::refusal(code.into(), &message).unwrap_or(Error::OutcomeUnknown(message)))
+            }
+            Err(Failure::Refused(error)) => Err(Error::OutcomeUnknown(error.to_string())),
+            Err(Failure::Broken(cause) | Failure::NotSent(cause)) => Err(Error::OutcomeUnknown(cause)),
+        })
+    }
+}
