@@ -43,6 +43,17 @@ commands! {
     // Running a team.
 
     // Talking to a running node.
+    Put => put,
+    Get => get,
+    Scan => scan,
+    Sub => sub,
+    Claim => claim,
+    Release => release,
+    Complete => complete,
+    Claims => claims,
+    Retire => retire,
+    Status => status,
+    Top => top,
 
     // Trying a team on an emulated radio.
 

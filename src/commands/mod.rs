@@ -1,3 +1,15 @@
 //! One module for each command.
 
+pub mod claim;
+pub mod claims;
+mod client;
+pub mod complete;
 pub mod completions;
+pub mod get;
+pub mod put;
+pub mod release;
+pub mod retire;
+pub mod scan;
+pub mod status;
+pub mod sub;
+pub mod top;

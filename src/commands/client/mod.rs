@@ -1,0 +1,101 @@
+//! What the commands that talk to a running node share.
+
+pub mod records;
+pub mod status;
+pub mod tasks;
+pub mod text;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use rille_client::{Client, Error};
+use rille_types::NodeDir;
+use serde_json::Value;
+
+/// The exit status when the answer is no: no such value, a refused claim, an expired record.
+pub const NO: u8 = 3;
+/// The exit status when `--timeout` ran out first.
+pub const PENDING: u8 = 4;
+
+/// Which node to talk to.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The node's directory, or its socket
+    #[arg(short, long, env = "RILLE_NODE", value_name = "DIR", default_value = ".", display_order = 900)]
+    node: PathBuf,
+    /// How long to wait for a node that is not running
+    #[arg(long, value_name = "TIME", default_value = "0s", display_order = 901)]
+    patience: humantime::Duration,
+}
+
+impl Target {
+    /// Runs a command's work with a client of the node.
+    pub fn run(&self, work: impl AsyncFnOnce(Client) -> Result<ExitCode>) -> Result<ExitCode> {
+        let socket = if self.node.is_dir() { NodeDir::new(&self.node).socket() } else { self.node.clone() };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let result =
+            runtime.block_on(async { work(Client::new(socket).with_patience(*self.patience)).await });
+        result.or_else(|error| match (error.downcast_ref::<io::Error>(), error.downcast_ref::<Error>()) {
+            // Whoever reads the output, such as `head`, has seen enough.
+            (Some(error), _) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
+            (_, Some(down @ Error::NodeDown { .. })) => {
+                Err(anyhow!("{}\n{}", text::safe(down), self.advice()))
+            }
+            _ => Err(anyhow!(text::safe(format_args!("{error:#}")))),
+        })
+    }
+
+    fn advice(&self) -> String {
+        let directory = NodeDir::new(&self.node);
+        if directory.name_file().exists() {
+            format!("If it is not running, start it with `rille node {}`.", text::safe(self.node.display()))
+        } else {
+            "Name a node's directory with --node or RILLE_NODE. `rille up` starts a team to try.".into()
+        }
+    }
+}
+
+/// How to print results.
+#[derive(clap::Args, Clone, Copy)]
+pub struct Output {
+    /// Print JSON, one object a line
+    #[arg(long, display_order = 902)]
+    pub json: bool,
+}
+
+impl Output {
+    /// Writes one result in the chosen form.
+    pub fn write(self, out: &mut impl Write, result: &impl Printable) -> io::Result<()> {
+        writeln!(out, "{}", if self.json { text::safe_json(&result.json()) } else { result.text() })
+    }
+
+    /// Writes one result to standard output.
+    pub fn print(self, result: &impl Printable) -> io::Result<()> {
+        self.write(&mut io::stdout(), result)
+    }
+}
+
+/// A result, for people and for programs.
+pub trait Printable {
+    /// Ready for a terminal: users' text in it has passed [`text::safe`].
+    fn text(&self) -> String;
+    fn json(&self) -> Value;
+}
+
+/// How long to wait for teammates.
+#[derive(clap::Args)]
+pub struct Timeout {
+    /// Stop waiting for teammates after this long, such as `30s`, and exit with status 4
+    #[arg(long, value_name = "TIME")]
+    timeout: Option<humantime::Duration>,
+}
+
+impl Timeout {
+    /// Gives `None` if the time runs out.
+    pub async fn wait<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<Option<T>, Error> {
+        tokio::time::timeout(self.timeout.map_or(Duration::MAX, Into::into), call).await.ok().transpose()
+    }
+}

@@ -1,0 +1,118 @@
+//! How records are printed.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use rille_client::{Event, Record, RecordId, clock};
+use rille_types::BootId;
+use serde_json::{Value, json};
+
+use super::Printable;
+use super::text::{safe, size};
+
+/// The most of a text payload that one line shows.
+const TEXT_CHARACTERS: usize = 200;
+/// The same for a binary payload: enough to recognise its format.
+const BINARY_BYTES: usize = 12;
+
+/// A record's identity, as the first members of a JSON object.
+pub fn identity(id: &RecordId) -> Value {
+    json!({"type": id.kind, "origin": id.origin, "boot": BootId::from_u64(id.boot).to_string(), "seq": id.seq})
+}
+
+/// The payload as text, if that is what it seems to be.
+fn as_text(payload: &[u8]) -> Option<&str> {
+    str::from_utf8(payload).ok().filter(|text| !text.contains('\0'))
+}
+
+fn preview(payload: &[u8]) -> String {
+    let total = size(payload.len() as u64);
+    match as_text(payload).map(|text| (text, text.char_indices().nth(TEXT_CHARACTERS))) {
+        Some((text, None)) => safe(text),
+        Some((text, Some((cut, _)))) => format!("{}… ({total})", safe(&text[..cut])),
+        None => {
+            let start: String = payload.iter().take(BINARY_BYTES).map(|byte| format!("{byte:02x}")).collect();
+            format!("0x{start}{} ({total})", if payload.len() > BINARY_BYTES { "…" } else { "" })
+        }
+    }
+}
+
+impl Printable for Record {
+    fn text(&self) -> String {
+        let RecordId { kind, origin, .. } = &self.id;
+        format!("{}  {}  {}  {}", safe(kind), safe(&self.key), safe(origin), preview(&self.payload))
+    }
+
+    fn json(&self) -> Value {
+        let mut object = identity(&self.id);
+        object["key"] = self.key.as_str().into();
+        object["version"] = self.version.into();
+        if let Some(expires) = self.expires {
+            object["expires_in_ms"] = (expires.saturating_sub(clock::now()).as_millis() as u64).into();
+        }
+        object["bytes"] = self.payload.len().into();
+        match as_text(&self.payload) {
+            Some(text) => object["text"] = text.into(),
+            None => object["base64"] = BASE64_STANDARD.encode(&self.payload).into(),
+        }
+        object
+    }
+}
+
+impl Printable for Event {
+    fn text(&self) -> String {
+        match self {
+            Self::Record(record) => record.text(),
+            Self::Gap(RecordId { kind, origin, .. }) => {
+                safe(format_args!("gap: {kind} records of {origin} expired, were pruned or were lost"))
+            }
+        }
+    }
+
+    fn json(&self) -> Value {
+        match self {
+            Self::Record(record) => record.json(),
+            Self::Gap(place) => {
+                let mut object = identity(place);
+                object["gap"] = true.into();
+                object
+            }
+        }
+    }
+}
+
+/// A value that was read, and whether its node had been level with a peer.
+pub struct Current<'a> {
+    pub record: &'a Record,
+    pub in_step: bool,
+}
+
+impl Printable for Current<'_> {
+    fn text(&self) -> String {
+        self.record.text()
+    }
+
+    fn json(&self) -> Value {
+        let mut object = self.record.json();
+        object["in_step"] = self.in_step.into();
+        object
+    }
+}
+
+/// Warns a person that teammates may hold newer values.
+pub fn note_if_out_of_step(values: &[Record], in_step: bool) {
+    if !in_step && values.iter().any(|record| record.policy == rille_client::Policy::Latest) {
+        eprintln!("note: this node has not been level with a peer since it started; newer values may exist");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn previews_are_short_and_safe() {
+        assert_eq!(preview(b"two\nlines"), r"two\nlines");
+        assert_eq!(preview(b"\x89PNG"), "0x89504e47 (4 B)");
+        assert_eq!(preview(&[0; 2000]), "0x000000000000000000000000… (2.0 kB)");
+        assert_eq!(preview("é".repeat(500).as_bytes()), format!("{}… (1.0 kB)", "é".repeat(200)));
+    }
+}

@@ -1,0 +1,180 @@
+//! How a node's status is printed.
+
+use std::time::Duration;
+
+use rille_client::proto::peer::Link;
+use rille_client::proto::{Counters, Peer, PendingClaim, RecordType};
+use rille_client::{Policy, Status, Urgency};
+use rille_types::BootId;
+use serde_json::{Value, json};
+
+use super::Printable;
+use super::text::{list, percent, safe, size, span, table};
+
+/// The headings of [`peer_row`]. The three classes are bytes owed.
+pub const PEER_HEADINGS: [&str; 8] =
+    ["PEER", "LINK", "HEARD", "LOSS", "OWED URGENT", "CRITICAL", "KEY", "DRAIN"];
+
+/// A peer as a row of a table.
+pub fn peer_row(peer: &Peer) -> [String; 8] {
+    [
+        safe(&peer.node),
+        link(peer).into(),
+        peer.last_heard_us.map_or("never".into(), |age| micros(age) + " ago"),
+        peer.last_heard_us.map_or("-".into(), |_| percent(peer.loss)),
+        size(peer.owed_time_sensitive),
+        size(peer.owed_mission_critical),
+        size(peer.owed_key),
+        micros(peer.drain_us),
+    ]
+}
+
+/// Who the node is, and whether it is fit for work.
+pub fn headline(status: &Status) -> String {
+    let reads = match status {
+        Status { catching_up, .. } if !catching_up.is_empty() => {
+            format!("catching up on {}", list(catching_up))
+        }
+        Status { in_step: true, .. } => "in step".into(),
+        _ => "not yet level with a peer".into(),
+    };
+    let votes = if status.voting { "voting" } else { "not yet voting" };
+    safe(format_args!("{} of team {}: {reads}, {votes}", status.node, status.team))
+}
+
+/// The state of the disk.
+pub fn disk(status: &Status) -> String {
+    format!("{} used, room for {}", size(status.disk_used), size(status.disk_room))
+}
+
+/// The state of the radio channel.
+pub fn channel(status: &Status) -> String {
+    let (share, delay) = (percent(status.channel_share), micros(status.queue_delay_us));
+    format!("may use {share} of {} kbit/s, frames wait {delay}", status.rate_bps / 1000)
+}
+
+/// Why a request has no answer.
+pub fn pending_reason(pending: &PendingClaim) -> String {
+    match pending.waiting_for.as_slice() {
+        [] => pending.reason.clone(),
+        nodes => format!("{} (waiting for {})", pending.reason, nodes.join(", ")),
+    }
+}
+
+/// What needs an operator's attention, a line each.
+pub fn concerns(status: &Status) -> impl Iterator<Item = String> {
+    let problems = status.problems.iter().map(|problem| format!("problem: {problem}"));
+    let pending = status.pending_claims.iter().map(|pending| {
+        let request = format!("{} {}", pending.request, pending.subject);
+        format!("pending: {}: {}", request.trim_end(), pending_reason(pending))
+    });
+    problems.chain(pending).map(safe)
+}
+
+impl Printable for Status {
+    fn text(&self) -> String {
+        let counters = self.counters.unwrap_or_default();
+        let Counters { frames_sent, frames_received, frames_rejected, frames_replayed, .. } = counters;
+        let types = self.types.iter().map(|kind| {
+            let expiry = kind.expiry_us.map_or("-".into(), micros);
+            [safe(&kind.name), policy(kind).into(), urgency(kind).into(), kind.priority.to_string(), expiry]
+        });
+        let mut lines = vec![
+            headline(self),
+            format!("disk     {}", disk(self)),
+            format!("channel  {}", channel(self)),
+            format!(
+                "frames   {frames_sent} sent, {frames_received} received, {frames_rejected} rejected, \
+                 {frames_replayed} replayed"
+            ),
+            format!("cursors  {}", list(&self.cursors)),
+        ];
+        lines.extend(concerns(self));
+        let peers = table(PEER_HEADINGS, self.peers.iter().map(peer_row));
+        let types = table(["TYPE", "POLICY", "URGENCY", "PRIORITY", "EXPIRY"], types);
+        [lines.join("\n"), peers, types].join("\n\n")
+    }
+
+    fn json(&self) -> Value {
+        let peers = self.peers.iter().map(|peer| {
+            json!({
+                "node": peer.node,
+                "link": link(peer),
+                "last_heard_ms": peer.last_heard_us.map(millis),
+                "loss": peer.loss,
+                "owed_bytes": {
+                    "time_sensitive": peer.owed_time_sensitive,
+                    "mission_critical": peer.owed_mission_critical,
+                    "key": peer.owed_key,
+                },
+                "drain_ms": millis(peer.drain_us),
+            })
+        });
+        let types = self.types.iter().map(|kind| {
+            json!({
+                "name": kind.name,
+                "policy": policy(kind),
+                "urgency": urgency(kind),
+                "priority": kind.priority,
+                "expiry_ms": kind.expiry_us.map(millis),
+                "max_bytes": kind.max_bytes,
+                "max_rate": kind.max_rate,
+            })
+        });
+        json!({
+            "team": self.team,
+            "node": self.node,
+            "boot": BootId::from_u64(self.boot).to_string(),
+            "in_step": self.in_step,
+            "catching_up": self.catching_up,
+            "voting": self.voting,
+            "problems": self.problems,
+            "pending_claims": self.pending_claims,
+            "cursors": self.cursors,
+            "disk_used": self.disk_used,
+            "disk_room": self.disk_room,
+            "rate_bps": self.rate_bps,
+            "channel_share": self.channel_share,
+            "queue_delay_ms": millis(self.queue_delay_us),
+            "peers": Value::from_iter(peers),
+            "types": Value::from_iter(types),
+            "counters": self.counters,
+        })
+    }
+}
+
+fn micros(microseconds: u64) -> String {
+    span(Duration::from_micros(microseconds))
+}
+
+fn millis(microseconds: u64) -> f64 {
+    microseconds as f64 / 1000.0
+}
+
+fn link(peer: &Peer) -> &'static str {
+    match peer.link() {
+        Link::Up => "up",
+        Link::OneWay => "one-way",
+        Link::Down => "down",
+        Link::Retired => "retired",
+        Link::Unspecified => "unknown",
+    }
+}
+
+fn policy(kind: &RecordType) -> &'static str {
+    match kind.policy() {
+        Policy::None => "none",
+        Policy::Latest => "latest",
+        Policy::All => "all",
+        Policy::Unspecified => "unknown",
+    }
+}
+
+fn urgency(kind: &RecordType) -> &'static str {
+    match kind.urgency() {
+        Urgency::TimeSensitive => "time-sensitive",
+        Urgency::MissionCritical => "mission-critical",
+        Urgency::Key => "key",
+        Urgency::Unspecified => "unknown",
+    }
+}

@@ -1,0 +1,127 @@
+//! Asking a majority about a task, and printing tasks.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use rille_client::proto::task::State;
+use rille_client::{Client, Error, Outcome, Task};
+use serde_json::{Value, json};
+
+use super::text::safe;
+use super::{NO, Output, PENDING, Printable, Target, Timeout, status};
+
+/// The arguments of `claim`, `release` and `complete`.
+#[derive(clap::Args)]
+pub struct TaskArgs {
+    /// The task's name
+    task: String,
+    #[command(flatten)]
+    timeout: Timeout,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl TaskArgs {
+    /// Makes the call and prints its answer. `done` is the word for a release or completion that worked.
+    pub fn ask(
+        self,
+        done: &'static str,
+        call: impl AsyncFnOnce(&Client, &str) -> Result<Outcome, Error>,
+    ) -> Result<ExitCode> {
+        self.target.run(async |client| {
+            let Some(outcome) = self.timeout.wait(call(&client, &self.task)).await? else {
+                return still_pending(&client, &self.task, self.output).await;
+            };
+            let worked = matches!(outcome, Outcome::Granted { .. } | Outcome::Done);
+            self.output.print(&Answer { task: &self.task, outcome, done })?;
+            Ok(if worked { ExitCode::SUCCESS } else { NO.into() })
+        })
+    }
+}
+
+/// Says why the request about `subject` has no answer yet.
+pub async fn still_pending(client: &Client, subject: &str, output: Output) -> Result<ExitCode> {
+    let pending =
+        client.status().await?.pending_claims.into_iter().find(|pending| pending.subject == subject);
+    output.print(&Pending { subject, reason: pending.as_ref().map(status::pending_reason) })?;
+    Ok(PENDING.into())
+}
+
+struct Pending<'a> {
+    subject: &'a str,
+    reason: Option<String>,
+}
+
+impl Printable for Pending<'_> {
+    fn text(&self) -> String {
+        let reason = self.reason.as_deref().unwrap_or("no majority has answered yet");
+        safe(format_args!("pending: {reason}. The request stands; repeat the command to learn how it went"))
+    }
+
+    fn json(&self) -> Value {
+        json!({"subject": self.subject, "outcome": "pending", "reason": self.reason})
+    }
+}
+
+struct Answer<'a> {
+    task: &'a str,
+    outcome: Outcome,
+    done: &'static str,
+}
+
+impl Printable for Answer<'_> {
+    fn text(&self) -> String {
+        let Self { task, outcome, done } = self;
+        safe(match outcome {
+            Outcome::Granted { fence } => format!("granted {task}, with fencing number {fence}"),
+            Outcome::Refused { holder } => format!("refused: {holder} holds {task}"),
+            Outcome::AlreadyCompleted { by } => format!("refused: {by} has completed {task}"),
+            Outcome::Done => format!("{done} {task}"),
+            Outcome::NotHolder => format!("refused: this node does not hold {task}"),
+        })
+    }
+
+    fn json(&self) -> Value {
+        let Self { task, outcome, done } = self;
+        match outcome {
+            Outcome::Granted { fence } => json!({"task": task, "outcome": "granted", "fence": fence}),
+            Outcome::Refused { holder } => json!({"task": task, "outcome": "refused", "holder": holder}),
+            Outcome::AlreadyCompleted { by } => {
+                json!({"task": task, "outcome": "already-completed", "by": by})
+            }
+            Outcome::Done => json!({"task": task, "outcome": done}),
+            Outcome::NotHolder => json!({"task": task, "outcome": "not-holder"}),
+        }
+    }
+}
+
+/// The headings of [`row`].
+pub const HEADINGS: [&str; 4] = ["TASK", "STATE", "NODE", "FENCE"];
+
+/// A task as a row of a table.
+pub fn row(task: &Task) -> [String; 4] {
+    [safe(&task.name), state(task).into(), safe(&task.node), task.fence.to_string()]
+}
+
+fn state(task: &Task) -> &'static str {
+    match task.state() {
+        State::Free => "free",
+        State::Held => "held",
+        State::Unconfirmed => "unconfirmed",
+        State::Completed => "completed",
+        State::Unspecified => "unknown",
+    }
+}
+
+impl Printable for Task {
+    fn text(&self) -> String {
+        row(self).join("  ")
+    }
+
+    fn json(&self) -> Value {
+        let node = Some(&self.node).filter(|node| !node.is_empty());
+        json!({"task": self.name, "state": state(self), "node": node, "fence": self.fence})
+    }
+}

@@ -1,0 +1,65 @@
+//! `rille get`
+
+use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
+
+use rille_client::{Value, Values};
+
+use super::client::records::{Current, note_if_out_of_step};
+use super::client::{NO, Output, Target, text};
+
+/// Read the current value of a key
+#[derive(clap::Args)]
+pub struct Args {
+    /// A `latest` or `none` type
+    #[arg(value_name = "TYPE")]
+    kind: String,
+    /// The key
+    key: String,
+    /// Print every origin's value, not just the winner
+    #[arg(short, long)]
+    each_origin: bool,
+    /// Write the payload alone: exactly to a file or pipe, escaped to a terminal
+    #[arg(long, conflicts_with_all = ["each_origin", "json"])]
+    raw: bool,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.target.run(async |client| {
+        let Values { records, in_step } = if args.each_origin {
+            client.get_each_origin(&args.kind, &args.key).await?
+        } else {
+            let Value { record, in_step } = client.get(&args.kind, &args.key).await?;
+            Values { records: record.into_iter().collect(), in_step }
+        };
+        if records.is_empty() {
+            eprintln!("{}", text::safe(format_args!("{} has no current value for {}", args.kind, args.key)));
+            return Ok(NO.into());
+        }
+        for record in &records {
+            if args.raw {
+                write_raw(&record.payload)?;
+            } else {
+                args.output.print(&Current { record, in_step })?;
+            }
+        }
+        if !args.output.json {
+            note_if_out_of_step(&records, in_step);
+        }
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+fn write_raw(payload: &[u8]) -> io::Result<()> {
+    let mut out = io::stdout().lock();
+    if out.is_terminal() {
+        String::from_utf8_lossy(payload).lines().try_for_each(|line| writeln!(out, "{}", text::safe(line)))
+    } else {
+        out.write_all(payload)?;
+        out.flush()
+    }
+}
