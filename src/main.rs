@@ -56,6 +56,7 @@ commands! {
     Top => top,
 
     // Trying a team on an emulated radio.
+    Sim => sim,
 
     // Everything else.
     Completions => completions,

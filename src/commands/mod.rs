@@ -10,6 +10,7 @@ pub mod put;
 pub mod release;
 pub mod retire;
 pub mod scan;
+pub mod sim;
 pub mod status;
 pub mod sub;
 pub mod top;

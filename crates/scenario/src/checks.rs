@@ -48,6 +48,7 @@ impl ScenarioFile {
         Ok(Scenario {
             seed: self.seed.unwrap_or(1),
             duration,
+            check_deadline: self.check_deadline.unwrap_or(true),
             settle: length("settle", self.settle)?,
             sync: length("disk.sync", self.disk.sync)?,
             outages: outages.map_err(|mistake| mistake.within("outages"))?,
@@ -96,6 +97,7 @@ impl RadioTable {
             broadcast: self.broadcast,
             unicast_retries: within("unicast_retries", self.unicast_retries, 0..=100)?,
             duplicate: within("duplicate", self.duplicate, SHARE)?,
+            reorder: within("reorder", self.reorder, SHARE)?,
             delay: within("delay", self.delay, SHARE)?,
             max_delay: length("max_delay", self.max_delay)?,
             damage: within("damage", self.damage, SHARE)?,
@@ -192,6 +194,10 @@ impl LoadTable {
                 "this load writes nothing",
                 "add `every`, `backlog` or `history`",
             ));
+        }
+        if team.types[kind.index()].limits.is_some() && (self.backlog > 0 || self.history > 0) {
+            let cause = "time-sensitive records would expire before time 0";
+            return Err(Mistake::new("type", cause, "remove `backlog` and `history`, or use another type"));
         }
         let (least, most) = match self.bytes {
             Sizes::One(bytes) => (bytes, bytes),

@@ -15,6 +15,7 @@ pub struct ScenarioFile {
     pub duration: DurationText,
     #[serde(default)]
     pub settle: DurationText,
+    pub check_deadline: Option<bool>,
     pub disk_faults: Option<usize>,
     pub disk_budget: Option<ByteSize>,
     #[serde(default)]
@@ -48,6 +49,7 @@ pub struct RadioTable {
     pub broadcast: bool,
     pub unicast_retries: u32,
     pub duplicate: f64,
+    pub reorder: f64,
     pub delay: f64,
     pub max_delay: DurationText,
     pub damage: f64,
@@ -65,8 +67,9 @@ impl Default for RadioTable {
             broadcast: true,
             unicast_retries: 3,
             duplicate: 0.0,
+            reorder: 0.0,
             delay: 0.0,
-            max_delay: DurationText(Duration::from_millis(100)),
+            max_delay: DurationText(Duration::from_secs(5)),
             damage: 0.0,
         }
     }

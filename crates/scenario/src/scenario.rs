@@ -18,6 +18,8 @@ pub struct Scenario {
     pub duration: Duration,
     /// How long the team then gets to deliver what is owed. Zero skips that phase and its check.
     pub settle: Duration,
+    /// Whether a late urgent record is a violation. If not, it is only counted.
+    pub check_deadline: bool,
     /// All that the nodes are told.
     pub team: Arc<Team>,
     /// The same as a team file, which lacks only its transport.
@@ -56,10 +58,16 @@ impl Scenario {
         TeamKey(self.rng("key", 0).random())
     }
 
+    /// Whether the scenario itself limits the size or rate of a type's records, so that refusals are fair.
+    pub fn sets_limits(&self, kind: TypeId) -> bool {
+        let table = &self.team_file.types[kind.index()];
+        table.max_bytes.is_some() || table.max_rate.is_some()
+    }
+
     /// The first thing that this scenario asks for and that only the simulator can play, if any.
     pub fn simulator_only(&self) -> Option<&'static str> {
         let radio = &self.radio;
-        if radio.duplicate > 0.0 || radio.delay > 0.0 || radio.damage > 0.0 {
+        if radio.duplicate + radio.reorder + radio.delay + radio.damage > 0.0 {
             Some("duplicated, delayed or damaged frames")
         } else if self.topology.iter().any(|entry| entry.mtu.is_some() || entry.block_broadcast) {
             Some("a radio whose MTU or broadcast differs from what the nodes are told")
@@ -94,7 +102,9 @@ pub struct RadioSpec {
     pub unicast_retries: u32,
     /// The share of heard frames that arrive a second time, up to `max_delay` later.
     pub duplicate: f64,
-    /// The share of heard frames that arrive up to `max_delay` late, and so out of order.
+    /// The share of heard frames that are held briefly, so that others pass them.
+    pub reorder: f64,
+    /// The share of heard frames that arrive up to `max_delay` late.
     pub delay: f64,
     /// See `duplicate` and `delay`.
     pub max_delay: Duration,

@@ -17,6 +17,8 @@ pub struct TaskKeeper {
     tasks: BTreeMap<String, Task>,
     /// After a wipe, the question which tasks are this node's. No other call is made until it has an answer.
     asking: Option<Call>,
+    /// The dead nodes that this node's operator is retiring.
+    retiring: BTreeMap<NodeId, Call>,
     /// How long to keep the tasks that the answer names.
     inherited_hold: Duration,
 }
@@ -57,7 +59,12 @@ impl TaskKeeper {
     pub fn new(scenario: &Scenario, node: NodeId) -> Self {
         let holds =
             scenario.claim_loads.iter().filter(|load| load.nodes.contains(node)).map(|load| load.hold);
-        Self { tasks: BTreeMap::new(), asking: None, inherited_hold: holds.max().unwrap_or_default() }
+        Self {
+            tasks: BTreeMap::new(),
+            asking: None,
+            retiring: BTreeMap::new(),
+            inherited_hold: holds.max().unwrap_or_default(),
+        }
     }
 
     /// Takes up a planned claim, unless the task is already held or asked for.
@@ -66,10 +73,19 @@ impl TaskKeeper {
         self.tasks.entry(claim.task).or_insert(task);
     }
 
+    /// Asks the team to retire a dead node.
+    pub fn retire(&mut self, node: NodeId) {
+        self.retiring.insert(node, Call::Due);
+    }
+
     /// The next call to make.
     pub fn poll(&mut self, now: Time) -> Option<Request> {
         if let Some(call) = &mut self.asking {
             return (std::mem::replace(call, Call::Open) == Call::Due).then_some(Request::Mine);
+        }
+        if let Some((node, call)) = self.retiring.iter_mut().find(|(_, call)| **call == Call::Due) {
+            *call = Call::Open;
+            return Some(Request::Retire(*node));
         }
         let (name, task) = self.tasks.iter_mut().find(|(_, task)| task.due() <= now)?;
         let name = name.clone();
@@ -86,6 +102,7 @@ impl TaskKeeper {
         match self.asking {
             Some(Call::Due) => Time::ZERO,
             Some(Call::Open) => Time::NEVER,
+            None if self.retiring.values().any(|call| *call == Call::Due) => Time::ZERO,
             None => self.tasks.values().map(Task::due).min().unwrap_or(Time::NEVER),
         }
     }
@@ -110,13 +127,16 @@ impl TaskKeeper {
                         .insert(name.clone(), Task { stage: Stage::Held(now + hold), hold, complete: false });
                 }
             }
-            (Request::Retire(_), _) => {}
+            (Request::Retire(node), _) => {
+                self.retiring.remove(node);
+            }
         }
     }
 
     /// The node's boot has ended, and the open calls with it. They are made again.
     pub fn disconnected(&mut self) {
         self.asking = self.asking.map(|_| Call::Due);
+        self.retiring.values_mut().for_each(|call| *call = Call::Due);
         for task in self.tasks.values_mut() {
             task.stage = match task.stage {
                 Stage::Claiming(_) => Stage::Claiming(Call::Due),
@@ -135,6 +155,6 @@ impl TaskKeeper {
     /// Whether no call is open or waits to be made. Tasks may still be held.
     pub fn is_idle(&self, now: Time) -> bool {
         let resting = |task: &Task| matches!(task.stage, Stage::Held(until) if until > now);
-        self.asking.is_none() && self.tasks.values().all(resting)
+        self.asking.is_none() && self.retiring.is_empty() && self.tasks.values().all(resting)
     }
 }

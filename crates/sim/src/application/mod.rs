@@ -1,0 +1,325 @@
+//! The program that runs beside each node. It uses the node's public calls only, and tells the checker all that
+//! it sends and gets.
+
+mod memory;
+mod subscriber;
+
+use std::collections::BTreeMap;
+use std::iter::Peekable;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rand_pcg::Pcg64Mcg;
+use rille_check::{Digest, Observation, Outcome, Phase, Request};
+use rille_core::{CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Write};
+use rille_scenario::{PlannedClaim, PlannedWrite, Scenario, TaskKeeper};
+use rille_types::{NodeId, Policy, Team, Time};
+
+use self::memory::Memory;
+use self::subscriber::Subscriber;
+use crate::recorder::{self, Path, Recorder};
+
+const LONGEST_GAP_BETWEEN_READS: Duration = Duration::from_secs(2);
+/// The share of saved writes whose replication is waited for, and of time-sensitive ones, which are many.
+const WAIT_SHARE: f64 = 0.1;
+const URGENT_WAIT_SHARE: f64 = 0.01;
+const MOST_OPEN_WAITS: usize = 64;
+
+/// A running node at one instant, as its application sees it.
+pub struct Context<'a> {
+    pub node: &'a mut Node,
+    pub me: NodeId,
+    pub team: &'a Team,
+    /// The true time, which is for the plan and the checker, never for the node.
+    pub now: Time,
+    /// The node's monotonic clock.
+    pub local: Time,
+    pub wall_ms: u64,
+    /// Whether the scenario gives the node cause to say that its disk is full.
+    pub may_be_full: bool,
+    pub recorder: &'a mut Recorder,
+}
+
+impl Context<'_> {
+    fn observe(&mut self, observation: Observation) {
+        self.recorder.observe(self.now, observation);
+    }
+
+    fn fail(&mut self, what: String) {
+        self.recorder.fail(self.now, self.me, what);
+    }
+
+    /// Any call may be refused for want of room. No other refusal of it is expected.
+    fn refused(&mut self, call: &str, refusal: &Refusal) {
+        if !(matches!(refusal, Refusal::DiskFull(_)) && self.may_be_full) {
+            self.fail(format!("refused {call}: {refusal}"));
+        }
+    }
+}
+
+type Plan<T> = Peekable<Box<dyn Iterator<Item = T> + Send>>;
+
+pub struct Application {
+    writes: Plan<PlannedWrite>,
+    claims: Plan<PlannedClaim>,
+    /// For each type, whether the scenario limits it.
+    limited: Vec<bool>,
+    named_cursor: bool,
+    pub tasks: TaskKeeper,
+    memory: Memory,
+    subscriber: Subscriber,
+    /// The open calls, with the checker's numbers for them.
+    open_writes: BTreeMap<CallId, u64>,
+    open_claims: BTreeMap<CallId, (u64, Request)>,
+    open_waits: BTreeMap<CallId, Receipt>,
+    /// Waits that a boot took with it, to ask of the next.
+    cut_waits: Vec<Receipt>,
+    next_read: Time,
+    /// While it is not awake, it makes no claim calls.
+    pub awake: bool,
+    /// While this is above zero, it leaves its subscription unread.
+    pub stalls: u32,
+    rng: Pcg64Mcg,
+}
+
+impl Application {
+    /// Its subscription starts after `token`.
+    pub fn new(scenario: &Scenario, me: NodeId, token: Token) -> Self {
+        let writes: Box<dyn Iterator<Item = _> + Send> = Box::new(scenario.writes(me));
+        let claims: Box<dyn Iterator<Item = _> + Send> = Box::new(scenario.claims(me));
+        let named_cursor = scenario.nodes[me.index()].cursor;
+        Self {
+            writes: writes.peekable(),
+            claims: claims.peekable(),
+            limited: scenario.team.type_ids().map(|kind| scenario.sets_limits(kind)).collect(),
+            named_cursor,
+            tasks: TaskKeeper::new(scenario, me),
+            subscriber: Subscriber::new(named_cursor, &token),
+            memory: Memory::new(scenario.team.types.len(), token),
+            open_writes: BTreeMap::new(),
+            open_claims: BTreeMap::new(),
+            open_waits: BTreeMap::new(),
+            cut_waits: Vec::new(),
+            next_read: Time::ZERO,
+            awake: true,
+            stalls: 0,
+            rng: scenario.rng("application", me.0.into()),
+        }
+    }
+
+    /// A boot has started.
+    pub fn connect(&mut self, cx: &mut Context) {
+        // What was planned while there was no node to call is not made up for.
+        while self.writes.next_if(|write| write.at < cx.now).is_some() {}
+        self.subscriber.connect(&mut self.memory, cx);
+        for receipt in std::mem::take(&mut self.cut_waits) {
+            cx.recorder.count(Path::WaitAcrossBoots);
+            self.wait_replicated(receipt, cx);
+        }
+    }
+
+    /// A boot has ended, and its open calls with it.
+    pub fn disconnect(&mut self, recorder: &mut Recorder) {
+        recorder.add(Path::WriteCutOff, std::mem::take(&mut self.open_writes).len() as u64);
+        recorder.add(Path::ClaimCutOff, std::mem::take(&mut self.open_claims).len() as u64);
+        self.cut_waits.extend(std::mem::take(&mut self.open_waits).into_values());
+        self.tasks.disconnected();
+        self.subscriber.disconnect();
+    }
+
+    /// Starts afresh, beside a node with an empty disk.
+    pub fn wipe(&mut self) {
+        self.memory = Memory::new(self.limited.len(), Token::default());
+        self.subscriber = Subscriber::new(self.named_cursor, &Token::default());
+        self.cut_waits.clear();
+        self.tasks.wiped();
+    }
+
+    /// The node's disk has lost some of what it had saved.
+    pub fn disk_went_back(&mut self) {
+        self.subscriber.forget_acknowledgements();
+    }
+
+    /// When [`act`](Self::act) next has something to do. That may be in the past.
+    pub fn poll_at(&mut self) -> Time {
+        let write = self.writes.peek().map_or(Time::NEVER, |write| write.at);
+        let claim = self.claims.peek().map_or(Time::NEVER, |claim| claim.at);
+        let tasks = if self.awake { self.tasks.poll_at() } else { Time::NEVER };
+        write.min(claim).min(tasks).min(self.next_read).min(self.subscriber.poll_at())
+    }
+
+    /// Makes the calls that are due.
+    pub fn act(&mut self, cx: &mut Context) {
+        while let Some(write) = self.writes.next_if(|write| write.at <= cx.now) {
+            self.write(write, cx);
+        }
+        while let Some(claim) = self.claims.next_if(|claim| claim.at <= cx.now) {
+            self.tasks.claim(claim);
+        }
+        while self.awake
+            && let Some(request) = self.tasks.poll(cx.now)
+        {
+            self.claim(request, cx);
+        }
+        if self.next_read <= cx.now {
+            self.next_read = cx.now + LONGEST_GAP_BETWEEN_READS.mul_f64(self.rng.random());
+            self.read(cx);
+        }
+        self.subscriber.acknowledge(&self.memory, cx);
+    }
+
+    /// Takes the node's news, and reads the subscription. Returns whether there was anything.
+    pub fn listen(&mut self, cx: &mut Context) -> bool {
+        let mut heard = false;
+        while let Some(notice) = cx.node.poll_notice() {
+            self.notice(notice, cx);
+            heard = true;
+        }
+        if self.subscriber.readable && self.stalls == 0 {
+            self.subscriber.drain(&mut self.memory, cx);
+            heard = true;
+        }
+        heard
+    }
+
+    fn notice(&mut self, notice: Notice, cx: &mut Context) {
+        let mut wait_ended = |call, path, observation: fn(_) -> _| match self.open_waits.remove(&call) {
+            Some(receipt) => {
+                cx.recorder.count(path);
+                cx.observe(observation(recorder::record_id(receipt.id)));
+            }
+            None => cx.fail(format!("ended the wait {call:?}, which is not open")),
+        };
+        match notice {
+            Notice::Replicated(call) => wait_ended(call, Path::WaitReplicated, Observation::Replicated),
+            Notice::Expired(call) => wait_ended(call, Path::WaitExpired, Observation::Expired),
+            Notice::Saved(call, receipts) => self.saved(call, receipts, cx),
+            Notice::Claim(call, outcome) => self.answered(call, outcome, cx),
+            Notice::CursorSaved(call) => self.subscriber.cursor_saved(call),
+            Notice::Readable(_) => self.subscriber.readable = true,
+            Notice::Task(_) => {}
+        }
+    }
+
+    fn write(&mut self, planned: PlannedWrite, cx: &mut Context) {
+        let after = self.memory.highest(planned.kind, &planned.key);
+        let kind = planned.kind;
+        let (call, write) = announce(planned, cx.me, Phase::Run, cx.now, cx.recorder);
+        let refusal = match cx.node.write(cx.local, cx.wall_ms, vec![Write { after, ..write }]) {
+            Ok(id) => {
+                self.open_writes.insert(id, call);
+                return;
+            }
+            Err(refusal) => refusal,
+        };
+        let fair = match refusal {
+            Refusal::TooLarge(_) if self.limited[kind.index()] => Some(Path::WriteRefusedForSize),
+            Refusal::OverRate(_) if self.limited[kind.index()] => Some(Path::WriteRefusedForRate),
+            Refusal::DiskFull(_) if cx.may_be_full => Some(Path::WriteRefusedForRoom),
+            _ => None,
+        };
+        fair.into_iter().for_each(|path| cx.recorder.count(path));
+        cx.observe(Observation::WriteRefused { call, reason: refusal.to_string(), expected: fair.is_some() });
+    }
+
+    fn saved(&mut self, id: CallId, receipts: Vec<Receipt>, cx: &mut Context) {
+        let (Some(call), Ok([receipt])) = (self.open_writes.remove(&id), <[Receipt; 1]>::try_from(receipts))
+        else {
+            return cx.fail(format!("the receipts for {id:?} match no open write"));
+        };
+        cx.observe(Observation::WriteSaved {
+            call,
+            id: recorder::record_id(receipt.id),
+            version: receipt.version,
+        });
+        let definition = &cx.team.types[receipt.id.kind.index()];
+        if definition.policy != Policy::All {
+            self.memory.see(receipt.id, &receipt.key, receipt.version, false);
+        }
+        let share = if definition.limits.is_some() { URGENT_WAIT_SHARE } else { WAIT_SHARE };
+        let may_wait = definition.policy != Policy::None && self.open_waits.len() < MOST_OPEN_WAITS;
+        if may_wait && self.rng.random_bool(share) {
+            self.wait_replicated(receipt, cx);
+        }
+    }
+
+    fn wait_replicated(&mut self, receipt: Receipt, cx: &mut Context) {
+        match cx.node.wait_replicated(cx.local, receipt.clone()) {
+            Ok(call) => drop(self.open_waits.insert(call, receipt)),
+            Err(Refusal::CatchingUp(_)) => {}
+            Err(refusal) => cx.refused("to wait for replication", &refusal),
+        }
+    }
+
+    fn read(&mut self, cx: &mut Context) {
+        let has_values = |kind: &rille_types::TypeId| cx.team.types[kind.index()].policy != Policy::All;
+        let Some(kind) = cx.team.type_ids().filter(has_values).choose(&mut self.rng) else { return };
+        let Some(key) = self.memory.draw_key(kind, &mut self.rng).map(str::to_owned) else { return };
+        let (each_origin, floors) = (self.rng.random(), self.memory.read_floors(kind, &key));
+        match cx.node.read(cx.local, &Read { kind, keys: Keys::One(key.clone()), each_origin, floors }) {
+            Ok(values) => {
+                cx.recorder.add(Path::ReadNotInStep, u64::from(!values.in_step));
+                for record in &values.records {
+                    self.memory.see(record.id, &record.key, record.version, false);
+                }
+                let records = values.records.into_iter().map(recorder::record).collect();
+                cx.observe(Observation::Read {
+                    node: cx.me,
+                    called: cx.now,
+                    kind,
+                    key,
+                    each_origin,
+                    records,
+                });
+            }
+            Err(Refusal::CatchingUp(_)) => cx.recorder.count(Path::ReadWhileCatchingUp),
+            Err(refusal) => cx.refused("a read", &refusal),
+        }
+    }
+
+    fn claim(&mut self, request: Request, cx: &mut Context) {
+        let call = cx.recorder.new_call();
+        cx.observe(Observation::ClaimCalled { call, node: cx.me, request: request.clone() });
+        match cx.node.claim(cx.local, request.clone()) {
+            Ok(id) => drop(self.open_claims.insert(id, (call, request))),
+            // Claims go on even when the disk is full.
+            Err(refusal) => cx.fail(format!("refused {request:?}: {refusal}")),
+        }
+    }
+
+    fn answered(&mut self, id: CallId, outcome: Outcome, cx: &mut Context) {
+        let Some((call, request)) = self.open_claims.remove(&id) else {
+            return cx.fail(format!("answered the claim call {id:?}, which is not open"));
+        };
+        match (&request, &outcome) {
+            (_, Outcome::Granted { .. }) => cx.recorder.count(Path::ClaimGranted),
+            (_, Outcome::Refused { .. }) => cx.recorder.count(Path::ClaimRefused),
+            (_, Outcome::AlreadyCompleted { .. }) => cx.recorder.count(Path::ClaimOfCompletedTask),
+            (_, Outcome::Mine(tasks)) => cx.recorder.add(Path::TaskRegainedAfterWipe, tasks.len() as u64),
+            (Request::Retire(_), Outcome::Done) => cx.recorder.count(Path::NodeRetired),
+            _ => {}
+        }
+        self.tasks.answered(cx.now, &request, &outcome);
+        cx.observe(Observation::ClaimAnswered { call, outcome });
+    }
+}
+
+/// Makes the write that `planned` stands for, and tells the checker that it is about to be called.
+pub fn announce(
+    planned: PlannedWrite,
+    node: NodeId,
+    phase: Phase,
+    now: Time,
+    recorder: &mut Recorder,
+) -> (u64, Write) {
+    let (call, write) = (recorder.new_call(), write_of(planned));
+    let (key, payload) = (write.key.clone(), Digest::of(&write.payload));
+    recorder.observe(now, Observation::WriteCalled { call, node, kind: write.kind, key, payload, phase });
+    (call, write)
+}
+
+/// The write that `planned` stands for.
+pub fn write_of(planned: PlannedWrite) -> Write {
+    Write { kind: planned.kind, payload: planned.payload(), key: planned.key, after: 0 }
+}

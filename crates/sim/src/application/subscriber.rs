@@ -1,0 +1,146 @@
+//! The application's one subscription to every type, resumed from a token or from a named cursor.
+
+use std::time::Duration;
+
+use rille_check::Observation;
+use rille_core::{CallId, Event, Start, Subscribe, SubscriptionId, Token};
+use rille_types::{Policy, Time};
+
+use super::Context;
+use super::memory::{Memory, Progress};
+use crate::recorder::{self, Path};
+
+const CURSOR_NAME: &str = "application";
+const ACKNOWLEDGE_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Subscriber {
+    open: Option<SubscriptionId>,
+    /// Whether the subscription may have events.
+    pub readable: bool,
+    cursor: Option<Cursor>,
+}
+
+/// A named cursor repeats what was not acknowledged, so the application itself skips what it has handled.
+#[derive(Default)]
+struct Cursor {
+    handled: Progress,
+    /// What the node has saved as acknowledged, and so must not repeat.
+    acknowledged: Progress,
+    acknowledging: Option<(CallId, Progress)>,
+    /// When to acknowledge the events that have come since the last time.
+    due: Option<Time>,
+}
+
+impl Subscriber {
+    pub fn new(named_cursor: bool, start: &Token) -> Self {
+        let cursor = named_cursor.then(|| Cursor { handled: Progress::of(start), ..Cursor::default() });
+        Self { open: None, readable: false, cursor }
+    }
+
+    pub fn connect(&mut self, memory: &mut Memory, cx: &mut Context) {
+        let start = match self.cursor {
+            Some(_) => Start::Cursor(CURSOR_NAME.to_owned()),
+            None => Start::Token(memory.token.clone()),
+        };
+        let floors = memory.subscription_floors(cx.team);
+        match cx.node.subscribe(cx.local, Subscribe { kinds: cx.team.type_ids().collect(), start, floors }) {
+            Ok((id, token)) => {
+                (self.open, self.readable) = (Some(id), true);
+                if self.cursor.is_some() {
+                    memory.token = token;
+                }
+            }
+            Err(refusal) => cx.fail(format!("refused a subscription: {refusal}")),
+        }
+    }
+
+    pub fn disconnect(&mut self) {
+        (self.open, self.readable) = (None, false);
+        if let Some(cursor) = &mut self.cursor {
+            (cursor.acknowledging, cursor.due) = (None, None);
+        }
+    }
+
+    /// The node's disk has gone back in time or is damaged, and the cursor may have gone back with it.
+    pub fn forget_acknowledgements(&mut self) {
+        if let Some(cursor) = &mut self.cursor {
+            cursor.acknowledged = Progress::default();
+        }
+    }
+
+    /// Reads until the subscription runs dry.
+    pub fn drain(&mut self, memory: &mut Memory, cx: &mut Context) {
+        self.readable = false;
+        let Some(subscription) = self.open else { return };
+        while let Some(event) = cx.node.next_event(cx.local, subscription) {
+            memory.token.advance(&event);
+            if !self.cursor.as_mut().is_some_and(|cursor| cursor.is_repeat(&event, cx)) {
+                handle(event, memory, cx);
+            }
+        }
+    }
+
+    pub fn poll_at(&self) -> Time {
+        let idle = self.cursor.as_ref().filter(|cursor| cursor.acknowledging.is_none());
+        idle.and_then(|cursor| cursor.due).unwrap_or(Time::NEVER)
+    }
+
+    /// Moves the named cursor, if that is due.
+    pub fn acknowledge(&mut self, memory: &Memory, cx: &mut Context) {
+        let is_due = self.poll_at() <= cx.now;
+        let Some(cursor) = self.cursor.as_mut().filter(|_| is_due) else { return };
+        let call = cx.node.set_cursor(cx.local, CURSOR_NAME, Some(&memory.token));
+        cursor.due = call.is_err().then(|| cx.now + ACKNOWLEDGE_EVERY);
+        match call {
+            Ok(call) => cursor.acknowledging = Some((call, Progress::of(&memory.token))),
+            Err(refusal) => cx.refused("to move a cursor", &refusal),
+        }
+    }
+
+    pub fn cursor_saved(&mut self, call: CallId) {
+        if let Some(cursor) = &mut self.cursor
+            && let Some((_, progress)) = cursor.acknowledging.take_if(|(open, _)| *open == call)
+        {
+            cursor.acknowledged = progress;
+        }
+    }
+}
+
+impl Cursor {
+    fn is_repeat(&mut self, event: &Event, cx: &mut Context) -> bool {
+        self.due.get_or_insert(cx.now + ACKNOWLEDGE_EVERY);
+        let place = event.place;
+        // Floors keep `latest` values from repeating.
+        if cx.team.types[place.kind.index()].policy == Policy::Latest {
+            return false;
+        }
+        if self.acknowledged.has_passed(place) {
+            cx.fail(format!("a named cursor repeated {place:?}, which had been acknowledged"));
+        }
+        let repeat = self.handled.has_passed(place);
+        if repeat {
+            cx.recorder.count(Path::CursorRepeat);
+        } else {
+            self.handled.reach(place);
+        }
+        repeat
+    }
+}
+
+fn handle(event: Event, memory: &mut Memory, cx: &mut Context) {
+    let definition = &cx.team.types[event.place.kind.index()];
+    let Some(record) = event.record else {
+        let urgent = definition.limits.is_some();
+        cx.recorder.count(if urgent { Path::GapInUrgentStream } else { Path::GapInBulkStream });
+        return cx.observe(Observation::Gap { node: cx.me, place: recorder::record_id(event.place) });
+    };
+    if definition.policy != Policy::All {
+        memory.see(record.id, &record.key, record.version, true);
+    }
+    match record.payload.len() {
+        0 => cx.recorder.count(Path::EmptyRecordDelivered),
+        0x10_0000.. => cx.recorder.count(Path::MebibyteRecordDelivered),
+        _ => {}
+    }
+    cx.observe(Observation::Delivered { node: cx.me, record: recorder::record(record) });
+}

@@ -1,0 +1,27 @@
+//! Plays a scenario in virtual time, with the core and the log that ship.
+//!
+//! A [`Simulation`] has one `Machine` for each node (clocks, a disk, the node and its application), the `Air`
+//! between them, and a `Recorder` that feeds the checker. It jumps from one deadline to the next, on one thread,
+//! so the same scenario and seed give the same report.
+//!
+//! ```no_run
+//! let scenario = rille_scenario::Scenario::load("kestrel-short")?;
+//! let outcome = rille_sim::simulate(&scenario)?;
+//! assert!(outcome.report.violations.is_empty());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod air;
+mod application;
+mod clock;
+mod machine;
+mod prelude;
+mod recorder;
+mod simulation;
+mod storage;
+mod trace;
+
+pub use prelude::SetupError;
+pub use recorder::{Path, PathCounts};
+pub use simulation::{Bug, Outcome, Simulation, simulate};
+pub use trace::traced;

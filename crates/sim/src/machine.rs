@@ -1,0 +1,332 @@
+//! One robot's computer: it drives a node as the daemon does, and suffers the scenario's faults.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand_pcg::Pcg64Mcg;
+use rille_check::{NodeChange, Observation};
+use rille_core::{Config, Node, Status};
+use rille_log::Commit;
+use rille_scenario::{Scenario, Trouble};
+use rille_types::{BootId, NodeId, Team, TeamKey, Time};
+
+use crate::air::{Air, Frame};
+use crate::application::{Application, Context};
+use crate::clock::Clock;
+use crate::prelude::Prepared;
+use crate::recorder::{Path, Recorder};
+use crate::storage::Storage;
+use crate::trace;
+
+/// About what Linux's default receive buffer holds.
+const SOCKET_FRAMES: usize = 96;
+/// How long the daemon waits before it tries again to open a node that did not start.
+const REOPEN_AFTER: Duration = Duration::from_millis(500);
+/// A node that sets more timers than this in a second, with nothing to show for them, is in a busy loop.
+const MOST_IDLE_WAKES: u32 = 5000;
+
+/// What is outside a machine, at one instant.
+pub struct World<'a> {
+    pub now: Time,
+    pub air: &'a mut Air,
+    pub recorder: &'a mut Recorder,
+}
+
+/// One boot of the node.
+struct Process {
+    node: Node,
+    /// The commit in flight, and when its fsync returns.
+    commit: Option<(Time, Commit)>,
+    /// Frames that came while it was frozen.
+    socket: Vec<Arc<Frame>>,
+    /// The second in which idle wake-ups are being counted, and their number.
+    idle_wakes: (u64, u32),
+}
+
+pub struct Machine {
+    me: NodeId,
+    /// What the node is told at its next start.
+    pub team: Arc<Team>,
+    key: TeamKey,
+    pub clock: Clock,
+    pub storage: Storage,
+    pub application: Application,
+    process: Option<Process>,
+    powered: bool,
+    paused: bool,
+    /// Whether the checker was last told that the machine is paused.
+    excused: bool,
+    crash_at_next_commit: bool,
+    /// When it next has something to do.
+    pub due: Time,
+    rng: Pcg64Mcg,
+}
+
+impl Machine {
+    pub fn new(scenario: &Scenario, me: NodeId, prepared: Prepared, world: &mut World) -> Self {
+        let mut clock = Clock::new(&scenario.nodes[me.index()]);
+        clock.restart(Time::ZERO, prepared.local);
+        let mut machine = Self {
+            me,
+            team: scenario.team.clone(),
+            key: scenario.key(),
+            clock,
+            storage: prepared.storage,
+            application: Application::new(scenario, me, prepared.token),
+            process: None,
+            powered: true,
+            paused: false,
+            excused: false,
+            crash_at_next_commit: false,
+            due: Time::ZERO,
+            rng: scenario.rng("machine", me.0.into()),
+        };
+        machine.storage.take_written_bytes();
+        machine.adopt(prepared.node, world);
+        machine
+    }
+
+    pub fn status(&self, now: Time) -> Option<Status> {
+        self.process.as_ref().map(|process| process.node.status(self.clock.monotonic(now)))
+    }
+
+    /// Does what is [`due`](Self::due).
+    pub fn wake(&mut self, world: &mut World) {
+        trace::enter(world.now, Some(self.me));
+        if self.process.is_none() {
+            self.open(world);
+        }
+        let by_timer = self.application.poll_at() > world.now;
+        if self.drive(world) || !by_timer {
+            return;
+        }
+        let Some(Process { idle_wakes, node, .. }) = &mut self.process else { return };
+        let second = world.now.0 / 1_000_000;
+        *idle_wakes = (second, if idle_wakes.0 == second { idle_wakes.1 + 1 } else { 1 });
+        if idle_wakes.1 > MOST_IDLE_WAKES {
+            let (asked, local) = (node.poll_at(), self.clock.monotonic(world.now));
+            panic!(
+                "{:?} is in a busy loop at {:?}: at {local:?} it asks to wake at {asked:?}",
+                self.me, world.now
+            );
+        }
+    }
+
+    pub fn receive(&mut self, frame: &Arc<Frame>, world: &mut World) {
+        let Some(process) = &mut self.process else { return };
+        trace::enter(world.now, Some(self.me));
+        if !self.paused {
+            process.node.handle_frame(self.clock.monotonic(world.now), &frame.payload);
+            self.drive(world);
+        } else if process.socket.len() < SOCKET_FRAMES {
+            process.socket.push(frame.clone());
+            world.recorder.count(Path::FrameWaitedInSocket);
+        } else {
+            world.recorder.count(Path::FrameOverflowedSocket);
+        }
+    }
+
+    /// Polls the node until it has nothing more to do now. Returns whether it did anything.
+    fn drive(&mut self, world: &mut World) -> bool {
+        let now = world.now;
+        let sync = self.storage.sync_time();
+        let Some(process) = &mut self.process else { return true };
+        let (local, wall_ms) = (self.clock.monotonic(now), self.clock.wall_ms(now));
+        let mut busy = false;
+        if let Some((_, commit)) = process.commit.take_if(|(done, _)| *done <= now) {
+            if std::mem::take(&mut self.crash_at_next_commit) {
+                process.commit = Some((now, commit));
+                self.power_off(world);
+                self.power_on(world);
+                return true;
+            }
+            if let Err(error) = process.node.handle_commit(local, commit.run()) {
+                self.commit_failed(&error, world);
+                return true;
+            }
+            busy = true;
+        }
+        let (me, team, may_be_full) = (self.me, &*self.team, self.storage.may_be_full(now));
+        let recorder = &mut *world.recorder;
+        let mut cx =
+            Context { node: &mut process.node, me, team, now, local, wall_ms, may_be_full, recorder };
+        let mut application_due = self.application.poll_at();
+        loop {
+            if application_due <= now {
+                self.application.act(&mut cx);
+            }
+            while let Some(transmit) = cx.node.poll_frame(local) {
+                world.air.send(now, me, transmit, cx.recorder);
+                busy = true;
+            }
+            if process.commit.is_none() {
+                process.commit = cx.node.poll_commit(local, wall_ms).map(|commit| (now + sync, commit));
+                busy |= process.commit.is_some();
+            }
+            // What the application does about its news is more input for the node.
+            let heard = self.application.listen(&mut cx);
+            application_due = self.application.poll_at();
+            if !heard {
+                break;
+            }
+            busy = true;
+        }
+        let commit_due = process.commit.as_ref().map_or(Time::NEVER, |(done, _)| *done);
+        self.due = self.clock.when(process.node.poll_at()).min(commit_due).min(application_due).max(now);
+        busy
+    }
+
+    fn open(&mut self, world: &mut World) {
+        let boot = BootId::from_u64(self.rng.random());
+        let config = Config { team: self.team.clone(), key: self.key.clone(), me: self.me, boot };
+        match Node::open(config, self.storage.disk(), self.clock.monotonic(world.now)) {
+            Ok(node) => {
+                tracing::debug!("boot {boot}");
+                self.adopt(node, world);
+            }
+            Err(error) => {
+                world.recorder.count(Path::FailedOpen);
+                if self.storage.explains_failure() {
+                    tracing::debug!("did not start: {error}");
+                    self.tell(NodeChange::PowerOff, world);
+                    self.tell(NodeChange::PowerOn, world);
+                } else {
+                    world.recorder.fail(world.now, self.me, format!("did not start: {error}"));
+                }
+                self.due = world.now + REOPEN_AFTER;
+            }
+        }
+    }
+
+    fn adopt(&mut self, mut node: Node, world: &mut World) {
+        let now = world.now;
+        self.application.connect(&mut Context {
+            node: &mut node,
+            me: self.me,
+            team: &self.team,
+            now,
+            local: self.clock.monotonic(now),
+            wall_ms: self.clock.wall_ms(now),
+            may_be_full: self.storage.may_be_full(now),
+            recorder: world.recorder,
+        });
+        self.process = Some(Process { node, commit: None, socket: Vec::new(), idle_wakes: (0, 0) });
+    }
+
+    /// Ends the boot, if there is one. Returns the commit that was in flight.
+    pub fn close(&mut self, world: &mut World) -> Option<Commit> {
+        let process = self.process.take()?;
+        let device_bytes = self.storage.take_written_bytes();
+        world.recorder.boot_totals(world.now, self.me, process.node.counters(), device_bytes);
+        self.application.disconnect(world.recorder);
+        process.commit.map(|(_, commit)| commit)
+    }
+
+    /// The node starts again on the same page cache. To the checker that is a very short power cut.
+    fn commit_failed(&mut self, error: &std::io::Error, world: &mut World) {
+        world.recorder.count(Path::FailedCommit);
+        if !self.storage.explains_failure() {
+            world.recorder.fail(world.now, self.me, format!("a commit failed on a sound disk: {error}"));
+        }
+        self.close(world);
+        self.tell(NodeChange::PowerOff, world);
+        self.tell(NodeChange::PowerOn, world);
+        self.due = world.now;
+    }
+
+    pub fn power_off(&mut self, world: &mut World) {
+        let commit = self.close(world);
+        world.recorder.count(Path::PowerCut);
+        world.recorder.add(Path::PowerCutDuringCommit, u64::from(commit.is_some()));
+        self.storage.cut_power(commit);
+        world.air.channel.set_power(world.now, self.me, false);
+        (self.powered, self.paused, self.due) = (false, false, Time::NEVER);
+        self.tell(NodeChange::PowerOff, world);
+    }
+
+    pub fn power_on(&mut self, world: &mut World) {
+        // The kernel has been running for a moment when the node starts.
+        self.clock.restart(world.now, Time(self.rng.random_range(0..1_000_000)));
+        world.air.channel.set_power(world.now, self.me, true);
+        (self.powered, self.due) = (true, world.now);
+        self.tell(NodeChange::PowerOn, world);
+    }
+
+    pub fn pause(&mut self, world: &mut World) {
+        (self.paused, self.due) = (true, Time::NEVER);
+        self.update_excuse(world);
+    }
+
+    pub fn resume(&mut self, world: &mut World) {
+        (self.paused, self.due) = (false, world.now);
+        self.update_excuse(world);
+        let waiting = self.process.as_mut().map(|process| std::mem::take(&mut process.socket));
+        waiting.into_iter().flatten().for_each(|frame| self.receive(&frame, world));
+    }
+
+    /// Something has changed that the application may want to act on.
+    pub fn nudge(&mut self, now: Time) {
+        if self.powered && !self.paused {
+            self.due = now;
+        }
+    }
+
+    pub fn wipe(&mut self, world: &mut World) {
+        self.storage.wipe();
+        self.application.wipe();
+        world.recorder.count(Path::Wipe);
+        self.tell(NodeChange::Wipe, world);
+    }
+
+    pub fn roll_back(&mut self, snapshot: usize, world: &mut World) {
+        let taken = self.storage.roll_back(snapshot);
+        self.application.disk_went_back();
+        world.recorder.count(Path::Rollback);
+        self.tell(NodeChange::Rollback(taken), world);
+    }
+
+    pub fn start_trouble(&mut self, trouble: Trouble, world: &mut World) {
+        match trouble {
+            Trouble::Crash => self.crash_at_next_commit = true,
+            Trouble::ClockStep(by_ms) => self.clock.step_wall(world.now, by_ms),
+            Trouble::SlowSync(sync) => self.storage.slow_down(sync),
+            Trouble::FailedSync => self.storage.fail_next_sync(),
+            Trouble::FullDisk(free) => self.storage.fill(free),
+            Trouble::Damage => {
+                self.storage.damage();
+                self.application.disk_went_back();
+            }
+            Trouble::Stall => self.application.stalls += 1,
+            Trouble::Retire => {}
+        }
+        self.update_excuse(world);
+    }
+
+    pub fn end_trouble(&mut self, trouble: Trouble, world: &mut World) {
+        match trouble {
+            Trouble::SlowSync(sync) => self.storage.speed_up(sync),
+            Trouble::FullDisk(_) => self.storage.make_room(world.now),
+            Trouble::Stall => self.application.stalls -= 1,
+            _ => {}
+        }
+        self.update_excuse(world);
+        self.nudge(world.now);
+    }
+
+    fn tell(&mut self, change: NodeChange, world: &mut World) {
+        world.recorder.observe(world.now, Observation::Node(self.me, change));
+        if change == NodeChange::PowerOn {
+            self.excused = false;
+            self.update_excuse(world);
+        }
+    }
+
+    /// Nothing can reach an application in time while it does not read, so to the checker it is then paused.
+    fn update_excuse(&mut self, world: &mut World) {
+        let excused = self.paused || self.application.stalls > 0;
+        if self.powered && std::mem::replace(&mut self.excused, excused) != excused {
+            self.tell(if excused { NodeChange::Pause } else { NodeChange::Resume }, world);
+        }
+    }
+}

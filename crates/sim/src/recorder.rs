@@ -1,0 +1,126 @@
+//! The way into the checker, and the counts of rare paths.
+
+use std::collections::BTreeMap;
+
+use rille_check::{Checker, Digest, Observation, Setup};
+use rille_scenario::Scenario;
+use rille_types::{NodeId, Time};
+
+/// Something rare that a run went through. The counts show that a set of runs tested what it claims to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs)]
+pub enum Path {
+    PowerCut,
+    PowerCutDuringCommit,
+    FailedCommit,
+    FailedOpen,
+    Wipe,
+    Rollback,
+    DamagedBlockRead,
+    HoleGivenUp,
+    FrameWaitedInSocket,
+    FrameOverflowedSocket,
+    FrameRejected,
+    FrameReplayed,
+    FrameMixUndecodable,
+    RadioQueueFull,
+    WriteCutOff,
+    WriteRefusedForSize,
+    WriteRefusedForRate,
+    WriteRefusedForRoom,
+    EmptyRecordDelivered,
+    MebibyteRecordDelivered,
+    GapInUrgentStream,
+    GapInBulkStream,
+    ReadWhileCatchingUp,
+    ReadNotInStep,
+    WaitReplicated,
+    WaitExpired,
+    WaitAcrossBoots,
+    CursorRepeat,
+    ClaimCutOff,
+    ClaimGranted,
+    ClaimRefused,
+    ClaimOfCompletedTask,
+    TaskRegainedAfterWipe,
+    NodeRetired,
+}
+
+/// How often each path was taken. Those never taken are left out.
+pub type PathCounts = BTreeMap<Path, u64>;
+
+pub struct Recorder {
+    pub checker: Checker,
+    pub paths: PathCounts,
+    calls: u64,
+}
+
+impl Recorder {
+    pub fn new(scenario: &Scenario) -> Self {
+        let setup = Setup {
+            name: scenario.name.clone(),
+            seed: scenario.seed,
+            team: (*scenario.team).clone(),
+            duration: scenario.duration,
+            settle: scenario.settle,
+            deadline_is_possible: scenario.check_deadline,
+        };
+        Self { checker: Checker::new(setup), paths: PathCounts::new(), calls: 0 }
+    }
+
+    pub fn observe(&mut self, at: Time, observation: Observation) {
+        tracing::trace!("{observation:?}");
+        self.checker.observe(at, observation);
+    }
+
+    /// Records a violation that only the driver can see.
+    pub fn fail(&mut self, at: Time, node: NodeId, what: String) {
+        self.observe(at, Observation::Failure(node, what));
+    }
+
+    /// A number for a call, unique in the run.
+    pub fn new_call(&mut self) -> u64 {
+        self.calls += 1;
+        self.calls
+    }
+
+    pub fn count(&mut self, path: Path) {
+        self.add(path, 1);
+    }
+
+    pub fn add(&mut self, path: Path, times: u64) {
+        if times > 0 {
+            *self.paths.entry(path).or_default() += times;
+        }
+    }
+
+    /// Records the totals of a boot that is over.
+    pub fn boot_totals(&mut self, at: Time, node: NodeId, totals: rille_core::Counters, device_bytes: u64) {
+        let rille_core::Counters { bulk_useful, bulk_duplicate, bulk_undecodable, .. } = totals;
+        let sent = frame_bytes(totals.sent);
+        let counters =
+            rille_check::Counters { sent, bulk_useful, bulk_duplicate, bulk_undecodable, device_bytes };
+        self.observe(at, Observation::Counters(node, counters));
+        self.add(Path::DamagedBlockRead, totals.damaged_reads);
+        self.add(Path::HoleGivenUp, totals.holes_given_up);
+        self.add(Path::FrameRejected, totals.frames_rejected);
+        self.add(Path::FrameReplayed, totals.frames_replayed);
+        self.add(Path::FrameMixUndecodable, u64::from(bulk_undecodable > 0));
+    }
+}
+
+// The checker has types of its own, so that it shares nothing with the nodes.
+
+pub fn record_id(id: rille_core::RecordId) -> rille_check::RecordId {
+    rille_check::RecordId { kind: id.kind, origin: id.origin, boot: id.boot, seq: id.seq }
+}
+
+pub fn record(record: rille_core::Record) -> rille_check::Record {
+    let payload = Digest::of(&record.payload);
+    rille_check::Record { id: record_id(record.id), key: record.key, version: record.version, payload }
+}
+
+pub fn frame_bytes(bytes: rille_core::FrameBytes) -> rille_check::FrameBytes {
+    let rille_core::FrameBytes { header, control, urgent, bulk } = bytes;
+    rille_check::FrameBytes { header, control, urgent, bulk }
+}

@@ -1,0 +1,142 @@
+//! A machine's disk, and what the scenario does to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand_pcg::Pcg64Mcg;
+use rille_log::{Commit, Disk, SimDisk};
+use rille_scenario::Scenario;
+use rille_types::{NodeId, Time};
+
+/// A node looks at the free space only now and then, so it may take this long to notice that there is room again.
+const NOTICE_ROOM_WITHIN: Duration = Duration::from_secs(5);
+
+pub struct Storage {
+    disk: SimDisk,
+    /// Copies for later rollbacks, and when each was taken.
+    snapshots: BTreeMap<usize, (Time, SimDisk)>,
+    /// The usual time of an fsync, then those of the slow spells that are going on.
+    sync_times: Vec<Duration>,
+    has_budget: bool,
+    full_spells: u32,
+    seems_full_until: Time,
+    /// Whether an fsync is set to fail, and no failure has been put down to that yet.
+    sync_will_fail: bool,
+    counted_bytes: u64,
+    rng: Pcg64Mcg,
+}
+
+impl Storage {
+    pub fn new(scenario: &Scenario, me: NodeId) -> Self {
+        let mut rng = scenario.rng("disk", me.0.into());
+        Self {
+            disk: SimDisk::new(rng.random()),
+            snapshots: BTreeMap::new(),
+            sync_times: vec![scenario.sync],
+            has_budget: scenario.team.disk_budget.is_some(),
+            full_spells: 0,
+            seems_full_until: Time::ZERO,
+            sync_will_fail: false,
+            counted_bytes: 0,
+            rng,
+        }
+    }
+
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        Arc::new(self.disk.clone())
+    }
+
+    pub fn sync_time(&self) -> Duration {
+        self.sync_times.iter().copied().max().unwrap_or_default()
+    }
+
+    /// The bytes written to the device since the last call.
+    pub fn take_written_bytes(&mut self) -> u64 {
+        let total = self.disk.device_bytes();
+        total - std::mem::replace(&mut self.counted_bytes, total)
+    }
+
+    /// A commit in flight gets some of the way, and all that is not synced is then kept, lost or torn.
+    pub fn cut_power(&mut self, in_flight: Option<Commit>) {
+        if let Some(commit) = in_flight {
+            // Most commits are one write and one fsync. Those that start a segment take several more steps.
+            let most_steps = if self.rng.random_bool(0.7) { 2 } else { 12 };
+            self.disk.halt_after(self.rng.random_range(0..=most_steps));
+            commit.run();
+        }
+        self.disk.crash(self.rng.random());
+        self.sync_will_fail = false;
+    }
+
+    pub fn wipe(&mut self) {
+        let empty = SimDisk::new(self.rng.random());
+        self.replace(empty);
+    }
+
+    pub fn snapshot(&mut self, number: usize, now: Time) {
+        self.snapshots.insert(number, (now, self.disk.snapshot()));
+    }
+
+    /// Returns when the copy was taken.
+    pub fn roll_back(&mut self, number: usize) -> Time {
+        let (taken, copy) =
+            self.snapshots.remove(&number).expect("the timeline takes each copy before it is used");
+        self.replace(copy);
+        taken
+    }
+
+    fn replace(&mut self, disk: SimDisk) {
+        disk.set_capacity(None);
+        (self.counted_bytes, self.disk) = (disk.device_bytes(), disk);
+    }
+
+    pub fn slow_down(&mut self, sync: Duration) {
+        self.sync_times.push(sync);
+    }
+
+    pub fn speed_up(&mut self, sync: Duration) {
+        let index =
+            self.sync_times.iter().rposition(|&time| time == sync).expect("a spell ends after it starts");
+        self.sync_times.remove(index);
+    }
+
+    pub fn fail_next_sync(&mut self) {
+        self.disk.fail_next_sync();
+        self.sync_will_fail = true;
+    }
+
+    pub fn skip_syncs(&mut self) {
+        self.disk.set_lying_sync(true);
+    }
+
+    pub fn damage(&mut self) {
+        let place = self.disk.damage(self.rng.random());
+        tracing::debug!("damaged {place:?}");
+    }
+
+    pub fn fill(&mut self, free: u64) {
+        self.full_spells += 1;
+        self.seems_full_until = Time::NEVER;
+        self.disk.set_capacity(Some(self.disk.used() + free));
+    }
+
+    pub fn make_room(&mut self, now: Time) {
+        self.full_spells -= 1;
+        if self.full_spells == 0 {
+            self.seems_full_until = now + NOTICE_ROOM_WITHIN;
+            self.disk.set_capacity(None);
+        }
+    }
+
+    /// Whether the node has cause to refuse a write for want of room.
+    pub fn may_be_full(&self, now: Time) -> bool {
+        self.has_budget || now < self.seems_full_until
+    }
+
+    /// Whether the scenario is to blame for the disk error that has just happened.
+    pub fn explains_failure(&mut self) -> bool {
+        self.full_spells > 0 || std::mem::take(&mut self.sync_will_fail)
+    }
+}
