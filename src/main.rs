@@ -41,6 +41,8 @@ macro_rules! commands {
 
 commands! {
     // Running a team.
+    Init => init,
+    Node => node,
 
     // Talking to a running node.
     Put => put,

@@ -6,6 +6,8 @@ mod client;
 pub mod complete;
 pub mod completions;
 pub mod get;
+pub mod init;
+pub mod node;
 pub mod put;
 pub mod release;
 pub mod retire;

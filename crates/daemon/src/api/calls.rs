@@ -1,0 +1,178 @@
+//! One method for each call of the `.proto`.
+
+use std::pin::Pin;
+use std::sync::Arc;
+
+use rille_claims::{self as claims, Outcome, TaskState, TaskView};
+use rille_client::proto::{self, Empty, TaskRequest, node_server};
+use rille_core::{CallId, Node, Notice, Read, Refusal, Token};
+use rille_types::{BootId, Team, Time};
+use tokio_stream::Stream;
+use tonic::{Request, Response, Result, Streaming};
+
+use super::writes::Writer;
+use super::{replies, requests, status, streams};
+use crate::shared::Shared;
+
+type Reply<T> = Result<Response<T>>;
+type Replies<T> = Pin<Box<dyn Stream<Item = Result<T>> + Send>>;
+
+pub struct Calls {
+    shared: Arc<Shared>,
+    writer: Writer,
+}
+
+/// Lets the node forget a wait for replication when its caller leaves.
+struct Wait<'a> {
+    shared: &'a Shared,
+    boot: BootId,
+    call: CallId,
+}
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        let _ = self.shared.with_same_boot(self.boot, |boot, _| boot.cancel_wait(self.call));
+    }
+}
+
+impl Calls {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { writer: Writer::new(shared.clone()), shared }
+    }
+
+    fn team(&self) -> &Team {
+        self.shared.team()
+    }
+
+    /// Starts a call that the node answers later. Returns its boot and number, and the answer to come.
+    fn start(
+        &self,
+        start: impl FnOnce(&mut Node, Time) -> Result<CallId, Refusal>,
+    ) -> Result<(BootId, CallId, impl Future<Output = Result<Notice>>)> {
+        self.shared.give_input(|boot, now| {
+            let call = start(&mut boot.node, now).map_err(replies::refusal)?;
+            let answer = boot.answer_to(call, None);
+            Ok((boot.id, call, async { Ok(answer.await.map_err(|_| self.shared.why_ended())?) }))
+        })?
+    }
+
+    fn read(&self, read: &Read) -> Reply<proto::Values> {
+        let values =
+            self.shared.give_input(|boot, now| boot.node.read(now, read))?.map_err(replies::refusal)?;
+        Ok(replies::values(&self.shared, values).into())
+    }
+
+    async fn set_cursor(&self, name: &str, token: Option<&Token>) -> Reply<Empty> {
+        let (_, _, saved) = self.start(|node, now| node.set_cursor(now, name, token))?;
+        saved.await?;
+        Ok(Empty {}.into())
+    }
+
+    async fn ask_majority(&self, request: claims::Request) -> Result<Outcome> {
+        let (_, _, answer) = self.start(|node, now| node.claim(now, request))?;
+        match answer.await? {
+            Notice::Claim(_, Outcome::Retired) => Err(replies::refusal(Refusal::Retired)),
+            Notice::Claim(_, outcome) => Ok(outcome),
+            other => Err(replies::mismatch(other)),
+        }
+    }
+
+    async fn ask_about_task(&self, request: claims::Request) -> Reply<proto::Outcome> {
+        Ok(replies::outcome(self.team(), self.ask_majority(request).await?)?.into())
+    }
+}
+
+#[tonic::async_trait]
+impl node_server::Node for Calls {
+    type WriteStreamStream = Replies<proto::WriteStreamReply>;
+    type SubscribeStream = Replies<proto::Events>;
+    type WatchClaimsStream = Replies<proto::Tasks>;
+
+    async fn write(&self, request: Request<proto::WriteRequest>) -> Reply<proto::WriteReply> {
+        Ok(proto::WriteReply { receipts: self.writer.write(request.into_inner()).await? }.into())
+    }
+
+    async fn write_stream(
+        &self,
+        requests: Request<Streaming<proto::WriteRequest>>,
+    ) -> Reply<Self::WriteStreamStream> {
+        Ok(Response::new(Box::pin(self.writer.clone().stream(requests.into_inner()))))
+    }
+
+    async fn wait_replicated(&self, request: Request<proto::Receipt>) -> Reply<proto::Replication> {
+        let receipt = requests::receipt(self.team(), request.into_inner())?;
+        let (boot, call, answer) = self.start(|node, now| node.wait_replicated(now, receipt))?;
+        let _wait = Wait { shared: &self.shared, boot, call };
+        match answer.await? {
+            Notice::Replicated(_) => Ok(proto::Replication { expired: false }.into()),
+            Notice::Expired(_) => Ok(proto::Replication { expired: true }.into()),
+            other => Err(replies::mismatch(other)),
+        }
+    }
+
+    async fn get(&self, request: Request<proto::GetRequest>) -> Reply<proto::Values> {
+        self.read(&requests::get(self.team(), request.into_inner())?)
+    }
+
+    async fn scan(&self, request: Request<proto::ScanRequest>) -> Reply<proto::Values> {
+        self.read(&requests::scan(self.team(), request.into_inner())?)
+    }
+
+    async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
+        let until_caught_up = request.get_ref().until_caught_up;
+        let request = requests::subscribe(self.team(), request.into_inner())?;
+        Ok(Response::new(Box::pin(streams::subscribe(self.shared.clone(), request, until_caught_up)?)))
+    }
+
+    async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<Empty> {
+        let proto::AcknowledgeRequest { cursor, token } = request.into_inner();
+        self.set_cursor(&cursor, Some(&requests::token(self.team(), token.unwrap_or_default())?)).await
+    }
+
+    async fn delete_cursor(&self, request: Request<proto::DeleteCursorRequest>) -> Reply<Empty> {
+        self.set_cursor(&request.into_inner().cursor, None).await
+    }
+
+    async fn claim(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
+        self.ask_about_task(claims::Request::Claim(request.into_inner().task)).await
+    }
+
+    async fn release(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
+        self.ask_about_task(claims::Request::Release(request.into_inner().task)).await
+    }
+
+    async fn complete(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
+        self.ask_about_task(claims::Request::Complete(request.into_inner().task)).await
+    }
+
+    async fn my_tasks(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
+        let state = TaskState::Held(self.shared.identity.me);
+        match self.ask_majority(claims::Request::Mine).await? {
+            Outcome::Mine(held) => {
+                let views = held.into_iter().map(|(task, fence)| TaskView { task, state, fence });
+                Ok(replies::tasks(&self.shared, views).into())
+            }
+            other => Err(replies::mismatch(other)),
+        }
+    }
+
+    async fn retire(&self, request: Request<proto::RetireRequest>) -> Reply<Empty> {
+        let node = requests::node(self.team(), &request.into_inner().node)?;
+        match self.ask_majority(claims::Request::Retire(node)).await? {
+            Outcome::Done => Ok(Empty {}.into()),
+            other => Err(replies::mismatch(other)),
+        }
+    }
+
+    async fn list_claims(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
+        Ok(replies::tasks(&self.shared, self.shared.with_boot(|boot, _| boot.node.tasks())?).into())
+    }
+
+    async fn watch_claims(&self, _: Request<Empty>) -> Reply<Self::WatchClaimsStream> {
+        Ok(Response::new(Box::pin(streams::watch_claims(self.shared.clone()))))
+    }
+
+    async fn get_status(&self, _: Request<Empty>) -> Reply<proto::Status> {
+        Ok(status::status(&self.shared.identity, self.shared.status()?).into())
+    }
+}

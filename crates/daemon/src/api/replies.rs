@@ -1,0 +1,120 @@
+//! From the node's values to the API's messages and error codes.
+
+use rille_claims::{Outcome, TaskState, TaskView};
+use rille_client::proto::{self, outcome, task};
+use rille_core::{Event, Receipt, Record, RecordId, Refusal, Token, Values};
+use rille_types::{NodeId, Policy, Team, TypeId};
+use tonic::{Code, Status};
+
+use crate::shared::{Down, Shared};
+
+impl From<Down> for Status {
+    fn from(Down(reason): Down) -> Self {
+        Self::unavailable(reason)
+    }
+}
+
+pub fn refusal(refusal: Refusal) -> Status {
+    let code = match refusal {
+        Refusal::Invalid(_) => Code::InvalidArgument,
+        Refusal::TooLarge(_) => Code::OutOfRange,
+        Refusal::OverRate(_) => Code::ResourceExhausted,
+        Refusal::DiskFull(_) => Code::FailedPrecondition,
+        Refusal::CatchingUp(_) => Code::Aborted,
+        Refusal::Retired => Code::PermissionDenied,
+    };
+    Status::new(code, refusal.to_string())
+}
+
+/// The node answered a call with the answer to another kind of call.
+pub fn mismatch(answer: impl std::fmt::Debug) -> Status {
+    Status::internal(format!("the node gave an answer that does not fit the call: {answer:?}"))
+}
+
+pub fn node_name(team: &Team, node: NodeId) -> String {
+    team.nodes[node.index()].clone()
+}
+
+pub fn type_name(team: &Team, kind: TypeId) -> String {
+    team.types[kind.index()].name.clone()
+}
+
+pub fn policy(team: &Team, kind: TypeId) -> i32 {
+    let policy = match team.types[kind.index()].policy {
+        Policy::None => proto::Policy::None,
+        Policy::Latest => proto::Policy::Latest,
+        Policy::All => proto::Policy::All,
+    };
+    policy.into()
+}
+
+fn record_id(team: &Team, RecordId { kind, origin, boot, seq }: RecordId) -> proto::RecordId {
+    proto::RecordId { kind: type_name(team, kind), origin: node_name(team, origin), boot: boot.to_u64(), seq }
+}
+
+pub fn receipt(team: &Team, Receipt { id, key, version }: Receipt) -> proto::Receipt {
+    proto::Receipt { id: Some(record_id(team, id)), key, version, policy: policy(team, id.kind) }
+}
+
+fn record(shared: &Shared, Record { id, key, version, payload, expires }: Record) -> proto::Record {
+    let team = shared.team();
+    let expires_us = expires.map(|time| shared.clock.on_host(time));
+    proto::Record {
+        id: Some(record_id(team, id)),
+        key,
+        version,
+        payload,
+        expires_us,
+        policy: policy(team, id.kind),
+    }
+}
+
+pub fn values(shared: &Shared, Values { records, next, in_step }: Values) -> proto::Values {
+    proto::Values { records: records.into_iter().map(|each| record(shared, each)).collect(), next, in_step }
+}
+
+pub fn event(shared: &Shared, event: Event) -> proto::Event {
+    proto::Event {
+        place: Some(record_id(shared.team(), event.place)),
+        replaces: event.replaces.into_iter().map(|boot| boot.to_u64()).collect(),
+        record: event.record.map(|each| record(shared, each)),
+    }
+}
+
+pub fn token(team: &Team, Token(marks): Token) -> proto::Token {
+    let marks = marks.into_iter().map(|((kind, origin, boot), mark)| proto::Mark {
+        kind: type_name(team, kind),
+        origin: node_name(team, origin),
+        boot: boot.to_u64(),
+        seq: mark.seq,
+        version: mark.version,
+    });
+    proto::Token { marks: marks.collect() }
+}
+
+pub fn outcome(team: &Team, outcome: Outcome) -> tonic::Result<proto::Outcome> {
+    let (kind, fence, node) = match outcome {
+        Outcome::Granted { fence } => (outcome::Kind::Granted, fence, None),
+        Outcome::Refused { holder } => (outcome::Kind::Refused, 0, Some(holder)),
+        Outcome::AlreadyCompleted { by } => (outcome::Kind::AlreadyCompleted, 0, Some(by)),
+        Outcome::Done => (outcome::Kind::Done, 0, None),
+        Outcome::NotHolder => (outcome::Kind::NotHolder, 0, None),
+        other => return Err(mismatch(other)),
+    };
+    let node = node.map(|node| node_name(team, node)).unwrap_or_default();
+    Ok(proto::Outcome { kind: kind.into(), fence, node })
+}
+
+pub fn tasks(shared: &Shared, views: impl IntoIterator<Item = TaskView>) -> proto::Tasks {
+    let task = |TaskView { task: name, state, fence }| {
+        let (state, node) = match state {
+            TaskState::Free => (task::State::Free, None),
+            TaskState::Held(holder) => (task::State::Held, Some(holder)),
+            TaskState::Unconfirmed => (task::State::Unconfirmed, Some(shared.identity.me)),
+            TaskState::Completed(by) => (task::State::Completed, Some(by)),
+        };
+        let node = node.map(|node| node_name(shared.team(), node)).unwrap_or_default();
+        proto::Task { name, state: state.into(), node, fence }
+    };
+    proto::Tasks { tasks: views.into_iter().map(task).collect() }
+}

@@ -1,0 +1,83 @@
+//! From the API's messages, which use names, to the node's values, which use numbers.
+
+use rille_client::proto::{self, subscribe_request};
+use rille_core::{Floor, Keys, Mark, Read, Receipt, RecordId, Start, Subscribe, Token, Write};
+use rille_types::{BootId, MAX_NAME_BYTES, NodeId, Team, TypeId};
+use tonic::{Result, Status};
+
+fn unknown<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a String>) -> Status {
+    // The message travels in a header, which clients limit to a few kilobytes.
+    const LISTED: usize = 20;
+    let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES + 1)];
+    let mut known: Vec<&str> = known.map(String::as_str).collect();
+    if known.len() > LISTED {
+        known.splice(LISTED.., ["and more"]);
+    }
+    Status::invalid_argument(format!("unknown {what} {name:?}; the team file has: {}", known.join(", ")))
+}
+
+fn kind(team: &Team, name: &str) -> Result<TypeId> {
+    team.type_id(name).ok_or_else(|| unknown("type", name, team.types.iter().map(|def| &def.name)))
+}
+
+pub fn node(team: &Team, name: &str) -> Result<NodeId> {
+    team.node_id(name).ok_or_else(|| unknown("node", name, team.nodes.iter()))
+}
+
+pub fn writes(team: &Team, request: proto::WriteRequest) -> Result<Vec<Write>> {
+    let write = |proto::NewRecord { kind: name, key, payload, after }| {
+        Ok(Write { kind: kind(team, &name)?, key, payload, after })
+    };
+    request.records.into_iter().map(write).collect()
+}
+
+pub fn receipt(team: &Team, receipt: proto::Receipt) -> Result<Receipt> {
+    let id = receipt.id.ok_or_else(|| Status::invalid_argument("the receipt has no `id`"))?;
+    let id = RecordId {
+        kind: kind(team, &id.kind)?,
+        origin: node(team, &id.origin)?,
+        boot: BootId::from_u64(id.boot),
+        seq: id.seq,
+    };
+    Ok(Receipt { id, key: receipt.key, version: receipt.version })
+}
+
+pub fn get(team: &Team, request: proto::GetRequest) -> Result<Read> {
+    let proto::GetRequest { kind: name, key, each_origin, floors: seen } = request;
+    Ok(Read { kind: kind(team, &name)?, keys: Keys::One(key), each_origin, floors: floors(team, seen)? })
+}
+
+pub fn scan(team: &Team, request: proto::ScanRequest) -> Result<Read> {
+    let proto::ScanRequest { kind: name, prefix, start, each_origin, floors: seen } = request;
+    let keys = Keys::Prefix { prefix, from: start };
+    Ok(Read { kind: kind(team, &name)?, keys, each_origin, floors: floors(team, seen)? })
+}
+
+pub fn subscribe(team: &Team, request: proto::SubscribeRequest) -> Result<Subscribe> {
+    let start = match request.start {
+        None => Start::Token(Token::default()),
+        Some(subscribe_request::Start::Token(given)) => Start::Token(token(team, given)?),
+        Some(subscribe_request::Start::Cursor(name)) => Start::Cursor(name),
+        Some(subscribe_request::Start::Now(_)) => Start::Now,
+    };
+    let kinds = request.kinds.iter().map(|name| kind(team, name)).collect::<Result<_>>()?;
+    Ok(Subscribe { kinds, start, floors: floors(team, request.floors)? })
+}
+
+/// A stored token may name a type that has since left the team file. Those marks are skipped.
+pub fn token(team: &Team, token: proto::Token) -> Result<Token> {
+    let known = token.marks.into_iter().filter_map(|mark| Some((team.type_id(&mark.kind)?, mark)));
+    let entry = |(kind, proto::Mark { origin, boot, seq, version, .. })| {
+        Ok(((kind, node(team, &origin)?, BootId::from_u64(boot)), Mark { seq, version }))
+    };
+    known.map(entry).collect::<Result<_>>().map(Token)
+}
+
+/// So are the floors of such a type.
+fn floors(team: &Team, floors: Vec<proto::Floor>) -> Result<Vec<Floor>> {
+    let known = floors.into_iter().filter_map(|floor| Some((team.type_id(&floor.kind)?, floor)));
+    let floor = |(kind, proto::Floor { key, origin, version, .. })| {
+        Ok(Floor { kind, key, origin: node(team, &origin)?, version })
+    };
+    known.map(floor).collect()
+}

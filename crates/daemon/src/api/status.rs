@@ -1,0 +1,107 @@
+//! The node's status as the API's message.
+
+use std::time::Duration;
+
+use rille_claims::{Pending, Request};
+use rille_client::proto::{self, peer};
+use rille_core::{Counters, Link, PeerStatus, Status};
+use rille_types::{MAX_RECORD_BYTES, Team, TypeId, Urgency};
+
+use super::replies::{node_name, policy, type_name};
+use crate::directory::Identity;
+
+pub fn status(identity: &Identity, status: Status) -> proto::Status {
+    let team = &*identity.team;
+    proto::Status {
+        team: team.name.clone(),
+        node: identity.name().to_owned(),
+        boot: status.boot.to_u64(),
+        types: team.type_ids().map(|kind| record_type(team, kind)).collect(),
+        rate_bps: team.radio.rate_bps,
+        peers: status.peers.iter().map(|each| peer(team, each)).collect(),
+        catching_up: status.catching_up.iter().map(|kind| type_name(team, *kind)).collect(),
+        in_step: status.in_step,
+        voting: status.voting,
+        pending_claims: status.pending_claims.into_iter().map(|each| pending_claim(team, each)).collect(),
+        cursors: status.cursors,
+        disk_used: status.disk_used,
+        disk_room: status.disk_room,
+        channel_share: status.channel_share,
+        queue_delay_us: micros(status.queue_delay),
+        problems: status.problems,
+        counters: Some(counters(status.counters)),
+    }
+}
+
+fn micros(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
+fn record_type(team: &Team, kind: TypeId) -> proto::RecordType {
+    let def = &team.types[kind.index()];
+    let urgency = match def.urgency {
+        Urgency::TimeSensitive => proto::Urgency::TimeSensitive,
+        Urgency::MissionCritical => proto::Urgency::MissionCritical,
+        Urgency::Key => proto::Urgency::Key,
+    };
+    proto::RecordType {
+        name: def.name.clone(),
+        policy: policy(team, kind),
+        urgency: urgency.into(),
+        priority: def.priority,
+        expiry_us: def.limits.map(|limits| micros(limits.expiry)),
+        max_bytes: def.limits.map_or(MAX_RECORD_BYTES, |limits| limits.max_bytes) as u64,
+        max_rate: def.limits.map(|limits| limits.max_rate),
+    }
+}
+
+fn peer(team: &Team, status: &PeerStatus) -> proto::Peer {
+    let link = match status.link {
+        Link::Up => peer::Link::Up,
+        Link::OneWay => peer::Link::OneWay,
+        Link::Down => peer::Link::Down,
+        Link::Retired => peer::Link::Retired,
+    };
+    proto::Peer {
+        node: node_name(team, status.node),
+        link: link.into(),
+        last_heard_us: status.last_heard.map(micros),
+        loss: status.loss,
+        owed_time_sensitive: status.owed_time_sensitive,
+        owed_mission_critical: status.owed_mission_critical,
+        owed_key: status.owed_key,
+        drain_us: micros(status.drain),
+    }
+}
+
+fn pending_claim(team: &Team, pending: Pending) -> proto::PendingClaim {
+    let (request, subject) = match pending.request {
+        Request::Claim(task) => ("claim", task),
+        Request::Release(task) => ("release", task),
+        Request::Complete(task) => ("complete", task),
+        Request::Mine => ("mine", String::new()),
+        Request::Retire(node) => ("retire", node_name(team, node)),
+    };
+    let waiting_for = pending.waiting_for.iter().map(|node| node_name(team, node)).collect();
+    proto::PendingClaim { request: request.to_owned(), subject, reason: pending.reason, waiting_for }
+}
+
+fn counters(counters: Counters) -> proto::Counters {
+    proto::Counters {
+        frames_sent: counters.frames_sent,
+        sent_header: counters.sent.header,
+        sent_control: counters.sent.control,
+        sent_urgent: counters.sent.urgent,
+        sent_bulk: counters.sent.bulk,
+        frames_received: counters.frames_received,
+        frames_rejected: counters.frames_rejected,
+        frames_replayed: counters.frames_replayed,
+        bulk_useful: counters.bulk_useful,
+        bulk_duplicate: counters.bulk_duplicate,
+        bulk_undecodable: counters.bulk_undecodable,
+        urgent_repeats: counters.urgent_repeats,
+        commits: counters.commits,
+        damaged_reads: counters.damaged_reads,
+        holes_given_up: counters.holes_given_up,
+    }
+}

@@ -1,0 +1,101 @@
+//! Subscriptions and claim watches. Both take from the node only as their client reads, so a stuck client
+//! costs no more than its connection's buffer.
+
+use std::sync::Arc;
+
+use rille_client::proto::{self, Events};
+use rille_core::{Subscribe, SubscriptionId};
+use rille_types::BootId;
+use tokio::sync::broadcast::error::RecvError;
+use tokio_stream::Stream;
+use tonic::Result;
+
+use super::replies;
+use crate::shared::Shared;
+
+/// A message is closed once it has this much. Making one takes well under a millisecond.
+const BATCH_BYTES: usize = 64 << 10;
+/// What an event takes beside its key and payload, roughly.
+const EVENT_OVERHEAD_BYTES: usize = 96;
+
+/// Closes the subscription when its client leaves.
+struct Subscription {
+    shared: Arc<Shared>,
+    boot: BootId,
+    id: SubscriptionId,
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        let _ = self.shared.with_same_boot(self.boot, |boot, _| boot.unsubscribe(self.id));
+    }
+}
+
+impl Subscription {
+    /// The next events, and whether the node has no more for now.
+    fn batch(&self) -> Result<(Vec<proto::Event>, bool)> {
+        let batch = self.shared.with_same_boot(self.boot, |boot, now| {
+            let (mut events, mut bytes) = (Vec::new(), 0);
+            while bytes < BATCH_BYTES {
+                let Some(event) = boot.node.next_event(now, self.id) else { return (events, true) };
+                let content =
+                    event.record.as_ref().map_or(0, |record| record.key.len() + record.payload.len());
+                bytes += content + EVENT_OVERHEAD_BYTES;
+                events.push(replies::event(&self.shared, event));
+            }
+            (events, false)
+        });
+        Ok(batch?)
+    }
+}
+
+pub fn subscribe(
+    shared: Arc<Shared>,
+    request: Subscribe,
+    until_caught_up: bool,
+) -> Result<impl Stream<Item = Result<Events>>> {
+    let (boot, id, start, mut readiness) = shared.give_input(|boot, now| {
+        let (id, start) = boot.node.subscribe(now, request).map_err(replies::refusal)?;
+        Result::<_>::Ok((boot.id, id, start, boot.readiness_of(id)))
+    })??;
+    let start = replies::token(shared.team(), start);
+    let subscription = Subscription { shared, boot, id };
+    Ok(async_stream::try_stream! {
+        yield Events { start: Some(start), events: Vec::new() };
+        loop {
+            let (events, dry) = subscription.batch()?;
+            if !events.is_empty() {
+                yield Events { start: None, events };
+            }
+            if !dry {
+                // A long replay takes turns with the radio and the other clients.
+                tokio::task::yield_now().await;
+            } else if until_caught_up {
+                break;
+            } else {
+                readiness.changed().await.map_err(|_| subscription.shared.why_ended())?;
+            }
+        }
+    })
+}
+
+pub fn watch_claims(shared: Arc<Shared>) -> impl Stream<Item = Result<proto::Tasks>> {
+    async_stream::try_stream! {
+        // A watcher that has missed changes starts over with the whole list.
+        loop {
+            let (tasks, mut changes) = shared.with_boot(|boot, _| {
+                // Changes still in the node are older than the list, and must not follow it.
+                boot.hand_out_notices();
+                (boot.node.tasks(), boot.task_changes())
+            })?;
+            yield replies::tasks(&shared, tasks);
+            loop {
+                match changes.recv().await {
+                    Ok(view) => yield replies::tasks(&shared, [view]),
+                    Err(RecvError::Lagged(_)) => break,
+                    Err(RecvError::Closed) => Err(shared.why_ended())?,
+                }
+            }
+        }
+    }
+}

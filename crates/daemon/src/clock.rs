@@ -1,0 +1,123 @@
+//! The node's clocks, and an alarm on them.
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use rille_types::Time;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+};
+use tokio::net::unix::pipe;
+
+/// Makes a node's clocks wrong on purpose, so that nodes on one host disagree as real robots do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Skew {
+    /// Added to the wall clock.
+    pub offset_micros: i64,
+    /// How fast both clocks run, in parts per million above the host's.
+    pub drift_ppm: f64,
+}
+
+/// `CLOCK_BOOTTIME` and the wall clock, each with the [`Skew`].
+#[derive(Clone, Copy)]
+pub struct Clock {
+    started_micros: u64,
+    offset_micros: i64,
+    drift: f64,
+}
+
+fn host_micros() -> u64 {
+    rille_client::clock::now().as_micros() as u64
+}
+
+impl Clock {
+    pub fn start(skew: Skew) -> Self {
+        Self { started_micros: host_micros(), offset_micros: skew.offset_micros, drift: skew.drift_ppm / 1e6 }
+    }
+
+    pub fn now(&self) -> Time {
+        let host = host_micros();
+        Time(host.saturating_add_signed(self.gained_micros(host)))
+    }
+
+    /// Unix time. A clock set before 1970 reads zero.
+    pub fn wall_ms(&self) -> u64 {
+        let host = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let error = self.offset_micros.saturating_add(self.gained_micros(host_micros()));
+        host.saturating_add_signed(error) / 1000
+    }
+
+    /// What the host's `CLOCK_BOOTTIME` reads at `time`, in microseconds. Clients and timers go by that.
+    pub fn on_host(&self, time: Time) -> u64 {
+        let gained = time.0.saturating_sub(self.started_micros) as f64 * self.drift / (1.0 + self.drift);
+        time.0.saturating_add_signed(-(gained as i64))
+    }
+
+    fn gained_micros(&self, host: u64) -> i64 {
+        ((host - self.started_micros) as f64 * self.drift) as i64
+    }
+}
+
+/// Wakes the driver. Tokio's timers are up to 2 ms late and stop during suspend, so this is a timerfd.
+pub struct Alarm {
+    /// To epoll a timerfd is like a pipe: it becomes readable.
+    timer: pipe::Receiver,
+    clock: Clock,
+    set_for: Option<Time>,
+}
+
+impl Alarm {
+    pub fn new(clock: Clock) -> io::Result<Self> {
+        let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        Ok(Self { timer: pipe::Receiver::from_owned_fd_unchecked(timer)?, clock, set_for: None })
+    }
+
+    /// Returns at `time`, or now and then earlier. It may be cancelled.
+    pub async fn ring_at(&mut self, time: Time) -> io::Result<()> {
+        if self.set_for != Some(time) {
+            // A value of zero would switch the timer off.
+            let at = Duration::from_micros(self.clock.on_host(time).max(1));
+            let once = Itimerspec {
+                it_interval: Timespec::default(),
+                it_value: Timespec { tv_sec: at.as_secs() as i64, tv_nsec: at.subsec_nanos().into() },
+            };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
+            self.set_for = Some(time);
+        }
+        self.timer.readable().await?;
+        // Setting the timer again resets its count, so tokio is told that it has been read without a read.
+        let _ = self.timer.try_io(|| io::Result::<()>::Err(io::ErrorKind::WouldBlock.into()));
+        self.set_for = None;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drifting_instant_maps_back_to_the_host() {
+        let clock = Clock { started_micros: 5_000_000, offset_micros: 0, drift: 40e-6 };
+        let host = 3_605_000_000;
+        assert_eq!(clock.gained_micros(host), 144_000);
+        assert!(clock.on_host(Time(host + 144_000)).abs_diff(host) <= 1);
+    }
+
+    #[test]
+    fn an_offset_before_1970_reads_zero() {
+        assert_eq!(Clock::start(Skew { offset_micros: i64::MIN, drift_ppm: 0.0 }).wall_ms(), 0);
+    }
+
+    #[tokio::test]
+    async fn the_alarm_rings_again_and_for_times_past() {
+        let clock = Clock::start(Skew::default());
+        let mut alarm = Alarm::new(clock).unwrap();
+        for _ in 0..3 {
+            let time = clock.now() + Duration::from_millis(2);
+            alarm.ring_at(time).await.unwrap();
+            assert!(clock.now() >= time);
+            alarm.ring_at(Time::ZERO).await.unwrap();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Makes, reads and locks a node's directory.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rille_core::Node;
+use rille_log::{Disk, FsDisk};
+use rille_types::{Deployment, NodeDir, NodeId, Team, TeamFile, TeamKey, Transport};
+
+/// Far above any real team file, key or name. It keeps a wrong path from being read whole.
+const MAX_FILE_BYTES: u64 = 1 << 20;
+const OWNER_ONLY: u32 = 0o600;
+const READABLE: u32 = 0o644;
+
+/// What a node's directory says about who it is.
+pub struct Identity {
+    /// Its team.
+    pub team: Arc<Team>,
+    /// Its place in the team.
+    pub me: NodeId,
+    /// The team's secret.
+    pub key: TeamKey,
+    /// How its frames travel, if the team file says.
+    pub transport: Option<Transport>,
+}
+
+impl Identity {
+    /// Reads the team file, the key and the node's name.
+    pub fn read(dir: &NodeDir) -> Result<Self> {
+        ensure!(
+            dir.name_file().try_exists().with_context(|| format!("cannot read {}", dir.path().display()))?,
+            "{} is not a node's directory: there is no {}\n  fix: give one of the directories that `rille init` makes, such as team/rover-1",
+            dir.path().display(),
+            dir.name_file().display(),
+        );
+        let (_, Deployment { team, transports }) = read_team_file(&dir.team_file())?;
+        let name = read_text(&dir.name_file())?;
+        let name = name.trim_end_matches(['\r', '\n']);
+        let me = team.node_id(name).with_context(|| {
+            let (file, nodes) = (dir.name_file(), team.nodes.join(", "));
+            format!("{} names {name:?}, and the team file has only: {nodes}", file.display())
+        })?;
+        let key = read_key(&dir.key_file())?;
+        Ok(Self { team: Arc::new(team), me, key, transport: transports.into_iter().nth(me.index()) })
+    }
+
+    /// The node's name.
+    pub fn name(&self) -> &str {
+        &self.team.nodes[self.me.index()]
+    }
+}
+
+/// Makes the directory of a node of a brand-new team, from the text of its team file.
+pub fn create_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -> Result<()> {
+    let team = furnish_node(dir, team_file, key, me)?;
+    Node::format(&team, me, open_disk(dir)?).with_context(|| format!("cannot format {}", dir.log().display()))
+}
+
+/// Writes all of a node's directory but its log. Without a log, the node starts as on a replaced disk.
+pub fn furnish_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -> Result<Team> {
+    let Deployment { team, .. } = TeamFile::parse(team_file)?;
+    // The group may enter, to reach the socket.
+    create_dir(dir.path(), 0o750)?;
+    write_team_file(&dir.team_file(), team_file)?;
+    write_key(&dir.key_file(), key)?;
+    replace_file(&dir.name_file(), &format!("{}\n", team.nodes[me.index()]), READABLE)?;
+    Ok(team)
+}
+
+/// The text of a team file, and what it says.
+pub fn read_team_file(path: &Path) -> Result<(String, Deployment)> {
+    let text = read_text(path)?;
+    let deployment = TeamFile::parse(&text).with_context(|| path.display().to_string())?;
+    Ok((text, deployment))
+}
+
+/// Writes a team file durably.
+pub fn write_team_file(path: &Path, text: &str) -> Result<()> {
+    replace_file(path, text, READABLE)
+}
+
+/// Draws a team's key from the system's random source.
+pub fn new_key() -> Result<TeamKey> {
+    let mut key = [0; 32];
+    getrandom::fill(&mut key).map_err(|error| anyhow!("the system gave no random bytes: {error}"))?;
+    Ok(TeamKey(key))
+}
+
+/// Reads a key file.
+pub fn read_key(path: &Path) -> Result<TeamKey> {
+    let mut key = [0; 32];
+    if hex::decode_to_slice(read_text(path)?.trim(), &mut key).is_err() {
+        bail!("{} is not 64 hexadecimal digits\n  fix: copy the team's key file again", path.display());
+    }
+    if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
+        tracing::warn!("other users can read the team's key: run chmod 600 on {}", path.display());
+    }
+    Ok(TeamKey(key))
+}
+
+/// Writes a key file that only its owner can read.
+pub fn write_key(path: &Path, key: &TeamKey) -> Result<()> {
+    replace_file(path, &format!("{}\n", hex::encode(key.0)), OWNER_ONLY)
+}
+
+/// Opens the log's directory, which is made if it is missing.
+pub(crate) fn open_disk(dir: &NodeDir) -> Result<Arc<dyn Disk>> {
+    create_dir(&dir.log(), 0o700)?;
+    Ok(Arc::new(FsDisk::open(dir.log())?))
+}
+
+/// Keeps other processes out of `dir` while the returned handle is open. A crash releases it too.
+pub(crate) fn lock(dir: &NodeDir) -> Result<File> {
+    let path = dir.path().display();
+    let handle = File::open(dir.path()).with_context(|| format!("cannot open {path}"))?;
+    match handle.try_lock() {
+        Ok(()) => Ok(handle),
+        Err(TryLockError::WouldBlock) => bail!("another process is already running the node in {path}"),
+        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {path}")),
+    }
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let read = || {
+        let metadata = fs::metadata(path)?;
+        ensure!(metadata.is_file(), "it is not a file");
+        ensure!(metadata.len() <= MAX_FILE_BYTES, "it is larger than {MAX_FILE_BYTES} bytes");
+        let text = String::from_utf8(fs::read(path)?).map_err(|_| anyhow!("it is not saved as UTF-8"))?;
+        Ok(text.trim_start_matches('\u{feff}').to_owned())
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn create_dir(path: &Path, mode: u32) -> Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    let create =
+        || DirBuilder::new().recursive(true).mode(mode).create(path).and_then(|()| sync_parent(path));
+    create().with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// After a power cut the file is as it was, or whole.
+fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let draft = path.with_added_extension("new");
+    let write = || {
+        // A draft left by a crash might have wider permissions.
+        let _ = fs::remove_file(&draft);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        sync_parent(path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A new name is durable only once its directory is.
+fn sync_parent(path: &Path) -> std::io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}

@@ -1,0 +1,142 @@
+//! The loop that feeds the node with frames, timers and finished commits.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_log::Committed;
+use rille_types::Time;
+use tokio::task::JoinHandle;
+
+use crate::boot::Boot;
+use crate::clock::Alarm;
+use crate::link::Link;
+use crate::shared::Shared;
+
+/// A flood of datagrams must leave room for timers and applications.
+const FRAMES_PER_TURN: usize = 64;
+/// A disk that keeps failing would otherwise use up boots as fast as it can fail.
+const REOPEN_PAUSE: Duration = Duration::from_millis(500);
+/// The commit that is running when the signal comes, and one for what was staged meanwhile.
+const COMMITS_WHILE_STOPPING: usize = 2;
+
+pub struct Driver {
+    shared: Arc<Shared>,
+    link: Link,
+    alarm: Alarm,
+    commit: Option<JoinHandle<Committed>>,
+}
+
+/// How a boot came to its end.
+enum End {
+    Stopped,
+    CommitFailed(io::Error),
+}
+
+impl Driver {
+    pub fn new(shared: Arc<Shared>, link: Link) -> io::Result<Self> {
+        Ok(Self { alarm: Alarm::new(shared.clock)?, shared, link, commit: None })
+    }
+
+    /// Drives one boot after another, until `stop`.
+    pub async fn run(mut self, stop: impl Future<Output = ()>) -> io::Result<()> {
+        let mut stop = pin!(stop);
+        while let End::CommitFailed(error) = self.drive_boot(stop.as_mut()).await? {
+            tracing::error!("a commit failed, so the node starts a new boot: {error}");
+            self.shared.end_boot(format!("a commit failed, and the node is reopening its log: {error}"));
+            tokio::select! {
+                () = self.reopen() => {}
+                () = &mut stop => break,
+            }
+        }
+        self.shared.end_boot("the node is stopping".to_owned());
+        Ok(())
+    }
+
+    async fn drive_boot(&mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> io::Result<End> {
+        loop {
+            let (wake_at, more_frames) = self.turn();
+            if more_frames {
+                tokio::task::yield_now().await;
+            }
+            tokio::select! {
+                () = self.shared.input_given() => {}
+                ready = self.link.readable() => ready?,
+                rang = self.alarm.ring_at(wake_at) => rang?,
+                outcome = finished(&mut self.commit) => {
+                    if let Err(error) = self.take_outcome(outcome) {
+                        return Ok(End::CommitFailed(error));
+                    }
+                }
+                () = &mut stop => return self.finish_commits().await.map(|()| End::Stopped),
+            }
+        }
+    }
+
+    /// Takes in waiting frames, then does all that the node asks for.
+    ///
+    /// Returns when to come again, and whether frames may still be waiting.
+    fn turn(&mut self) -> (Time, bool) {
+        let Self { shared, link, commit, .. } = self;
+        let clock = shared.clock;
+        let turn = |boot: &mut Boot, now| {
+            link.look_after(now);
+            let more_frames = (0..FRAMES_PER_TURN)
+                .all(|_| link.receive(now, |frame| boot.node.handle_frame(clock.now(), frame)));
+            while let Some(transmit) = boot.node.poll_frame(clock.now()) {
+                link.send(now, &transmit);
+            }
+            if let Some(staged) = boot.node.poll_commit(clock.now(), clock.wall_ms()) {
+                *commit = Some(tokio::task::spawn_blocking(move || staged.run()));
+            }
+            boot.hand_out_notices();
+            (boot.node.poll_at().min(link.next_look()), more_frames)
+        };
+        let next = shared.with_boot(turn).expect("only the driver ends a boot");
+        if let Some(problems) = link.changed_problems() {
+            shared.set_link_problems(problems);
+        }
+        next
+    }
+
+    fn take_outcome(&self, outcome: Committed) -> io::Result<()> {
+        let take = |boot: &mut Boot, now| boot.node.handle_commit(now, outcome);
+        self.shared.with_boot(take).expect("only the driver ends a boot")
+    }
+
+    /// Lets the writes that were accepted before a stop be saved and answered.
+    async fn finish_commits(&mut self) -> io::Result<()> {
+        for _ in 0..COMMITS_WHILE_STOPPING {
+            self.turn();
+            if self.commit.is_some() {
+                let outcome = finished(&mut self.commit).await;
+                self.take_outcome(outcome)?;
+            }
+        }
+        let _ = self.shared.with_boot(|boot, _| boot.hand_out_notices());
+        Ok(())
+    }
+
+    async fn reopen(&self) {
+        for attempt in 0u64.. {
+            tokio::time::sleep(REOPEN_PAUSE).await;
+            let Err(error) = self.shared.start_boot().await else {
+                return tracing::info!("the log is open again");
+            };
+            let reason = format!("the node is down after a failed commit, and keeps trying: {error:#}");
+            if attempt == 0 {
+                tracing::error!("{reason}");
+            }
+            self.shared.end_boot(reason);
+        }
+    }
+}
+
+/// The outcome of the running commit. Without one it never returns. It may be cancelled.
+async fn finished(commit: &mut Option<JoinHandle<Committed>>) -> Committed {
+    let Some(running) = commit else { return std::future::pending().await };
+    let outcome = running.await.expect("a commit returns its errors, so a panic in it is a bug");
+    *commit = None;
+    outcome
+}

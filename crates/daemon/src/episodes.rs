@@ -1,0 +1,54 @@
+//! Logs changes of status: one line when a problem or an outage begins, and one when it ends.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_core::Link;
+
+use crate::shared::Shared;
+
+/// Also bounds how much a flapping link can log.
+const PERIOD: Duration = Duration::from_secs(2);
+
+pub async fn report(shared: Arc<Shared>) {
+    let team = shared.team();
+    let mut links = vec![Link::Down; team.nodes.len()];
+    let mut problems = BTreeMap::new();
+    loop {
+        if let Ok(status) = shared.status() {
+            for peer in &status.peers {
+                if std::mem::replace(&mut links[peer.node.index()], peer.link) != peer.link {
+                    tracing::info!("{} {}", team.nodes[peer.node.index()], describe(peer.link));
+                }
+            }
+            let current = status.problems.into_iter().map(|problem| (gist(&problem), problem)).collect();
+            log_changes(&problems, &current);
+            problems = current;
+        }
+        tokio::time::sleep(PERIOD).await;
+    }
+}
+
+fn describe(link: Link) -> &'static str {
+    match link {
+        Link::Up => "is in reach",
+        Link::OneWay => "is heard, but does not hear this node",
+        Link::Down => "is out of reach",
+        Link::Retired => "has been retired",
+    }
+}
+
+fn log_changes(before: &BTreeMap<String, String>, now: &BTreeMap<String, String>) {
+    for (_, problem) in before.iter().filter(|(gist, _)| !now.contains_key(*gist)) {
+        tracing::info!("no longer: {problem}");
+    }
+    for (_, problem) in now.iter().filter(|(gist, _)| !before.contains_key(*gist)) {
+        tracing::warn!("{problem}");
+    }
+}
+
+/// A problem without its figures, which change while it lasts.
+fn gist(problem: &str) -> String {
+    problem.split(' ').filter(|word| !word.starts_with(|c: char| c.is_ascii_digit())).collect()
+}

@@ -1,0 +1,99 @@
+//! Runs a [`rille_core::Node`] on real sockets, disks and clocks.
+//!
+//! One thread does everything but commits. On it the *driver* feeds the node with frames, timers and finished
+//! commits, and the *API* serves applications; they take turns at the node through `Shared`. A second thread
+//! runs one commit at a time, so an fsync never delays a frame.
+
+mod api;
+mod boot;
+mod clock;
+mod directory;
+mod driver;
+mod episodes;
+mod link;
+mod metrics;
+mod shared;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use rille_types::NodeDir;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+
+pub use clock::Skew;
+pub use directory::{
+    Identity, create_node, furnish_node, new_key, read_key, read_team_file, write_key, write_team_file,
+};
+
+use crate::clock::Clock;
+use crate::driver::Driver;
+use crate::link::Link;
+use crate::shared::Shared;
+
+/// How long a stopping node lets its last replies drain to clients.
+const FAREWELL: Duration = Duration::from_millis(500);
+
+/// What can be chosen at each start.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Where to serve Prometheus metrics, if anywhere.
+    pub metrics: Option<SocketAddr>,
+    /// For tests: how wrong the node's clocks are.
+    pub skew: Skew,
+}
+
+/// Runs the node of `dir` until SIGTERM or SIGINT.
+pub fn run(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(1)
+        .thread_name("commit")
+        .build()?
+        .block_on(serve(dir, options))
+}
+
+async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
+    let stop = stop_signal()?;
+    let identity = Identity::read(dir)?;
+    let lock = directory::lock(dir)?;
+    // Bound before the log is opened, so that an early client waits its turn and is not turned away.
+    let (listener, _socket_file) = api::listen(dir, &lock)?;
+
+    let clock = Clock::start(options.skew);
+    let link = Link::new(&identity);
+    let shared = Arc::new(Shared::new(identity, dir.clone(), clock));
+    shared.start_boot().await?;
+
+    if let Some(address) = options.metrics {
+        let listener =
+            TcpListener::bind(address).await.with_context(|| format!("cannot serve metrics at {address}"))?;
+        tracing::info!("serving metrics at http://{}/metrics", listener.local_addr()?);
+        tokio::spawn(metrics::serve(listener, shared.clone()));
+    }
+    tokio::spawn(episodes::report(shared.clone()));
+    let (stop_serving, stopped) = oneshot::channel();
+    let server = tokio::spawn(api::serve(listener, shared.clone(), stopped));
+    tracing::info!("{} is serving at {}", shared.identity.name(), dir.socket().display());
+
+    Driver::new(shared, link)?.run(stop).await?;
+
+    let _ = stop_serving.send(());
+    let _ = tokio::time::timeout(FAREWELL, server).await;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

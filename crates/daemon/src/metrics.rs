@@ -1,0 +1,156 @@
+//! The node's status as Prometheus metrics.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
+use rille_core::{Counters, Link, PeerStatus, Status};
+use tokio::net::TcpListener;
+
+use crate::directory::Identity;
+use crate::shared::{Down, Shared};
+
+pub async fn serve(listener: TcpListener, shared: Arc<Shared>) {
+    if let Err(error) =
+        axum::serve(listener, Router::new().route("/metrics", get(scrape)).with_state(shared)).await
+    {
+        tracing::error!("metrics have stopped: {error}");
+    }
+}
+
+async fn scrape(State(shared): State<Arc<Shared>>) -> Response {
+    match shared.status().map(|status| render(&shared.identity, &status)) {
+        Ok(Ok(text)) => ([(CONTENT_TYPE, format!("{TEXT_FORMAT}; charset=utf-8"))], text).into_response(),
+        Ok(Err(error)) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+        Err(Down(reason)) => (StatusCode::SERVICE_UNAVAILABLE, reason).into_response(),
+    }
+}
+
+/// Nothing is kept between scrapes, so a node that nobody scrapes pays nothing.
+fn render(identity: &Identity, status: &Status) -> Result<String> {
+    let page = Page { registry: Registry::new(), identity };
+    page.node(status)?;
+    page.peers(&status.peers)?;
+    page.totals(&status.counters)?;
+    TextEncoder::new().encode_to_string(&page.registry.gather())
+}
+
+struct Page<'a> {
+    registry: Registry,
+    identity: &'a Identity,
+}
+
+impl Page<'_> {
+    fn node(&self, status: &Status) -> Result<()> {
+        let gauges = [
+            ("in_step", "Whether every latest type has been level with a peer", f64::from(status.in_step)),
+            ("voting", "Whether this boot votes on claims", f64::from(status.voting)),
+            ("types_catching_up", "Types whose reads are refused", status.catching_up.len() as f64),
+            ("pending_claims", "Claim requests without an answer", status.pending_claims.len() as f64),
+            ("problems", "Problems that status lists", status.problems.len() as f64),
+            ("disk_used_bytes", "What the log takes", status.disk_used as f64),
+            ("disk_room_bytes", "What the log may still grow by", status.disk_room as f64),
+            (
+                "channel_share_ratio",
+                "The share of the channel that the node allows itself",
+                status.channel_share,
+            ),
+            ("queue_delay_seconds", "How long frames wait for the channel", status.queue_delay.as_secs_f64()),
+        ];
+        for (name, help, value) in gauges {
+            self.gauge(name, help, &[])?.with_label_values::<&str>(&[]).set(value);
+        }
+        Ok(())
+    }
+
+    fn peers(&self, peers: &[PeerStatus]) -> Result<()> {
+        let up = self.gauge("peer_up", "Whether frames pass both ways", &["peer"])?;
+        let silence =
+            self.gauge("peer_silence_seconds", "The time since the peer's last frame", &["peer"])?;
+        let loss =
+            self.gauge("peer_loss_ratio", "The share of its recent frames that were lost", &["peer"])?;
+        let owed = self.gauge("peer_owed_bytes", "What it has not acknowledged", &["peer", "class"])?;
+        let drain =
+            self.gauge("peer_drain_seconds", "The time in range to send what it is owed", &["peer"])?;
+        for peer in peers {
+            let name = self.identity.team.nodes[peer.node.index()].as_str();
+            up.with_label_values(&[name]).set(f64::from(peer.link == Link::Up));
+            loss.with_label_values(&[name]).set(peer.loss);
+            drain.with_label_values(&[name]).set(peer.drain.as_secs_f64());
+            owed.with_label_values(&[name, "time-sensitive"]).set(peer.owed_time_sensitive as f64);
+            owed.with_label_values(&[name, "mission-critical"]).set(peer.owed_mission_critical as f64);
+            owed.with_label_values(&[name, "key"]).set(peer.owed_key as f64);
+            if let Some(last_heard) = peer.last_heard {
+                silence.with_label_values(&[name]).set(last_heard.as_secs_f64());
+            }
+        }
+        Ok(())
+    }
+
+    fn totals(&self, totals: &Counters) -> Result<()> {
+        let plain = [
+            ("sent_frames_total", "Frames given to the radio", totals.frames_sent),
+            ("urgent_repeats_total", "Time-sensitive records sent again", totals.urgent_repeats),
+            ("commits_total", "Commits made", totals.commits),
+            ("damaged_reads_total", "Times that stored bytes were found damaged", totals.damaged_reads),
+            ("holes_given_up_total", "Holes that no teammate can fill", totals.holes_given_up),
+        ];
+        for (name, help, total) in plain {
+            self.counter(name, help, &[])?.with_label_values::<&str>(&[]).inc_by(total);
+        }
+        let sent = totals.sent;
+        self.split_counter(
+            ("sent_bytes_total", "UDP payload sent", "use"),
+            &[
+                ("header", sent.header),
+                ("control", sent.control),
+                ("urgent", sent.urgent),
+                ("bulk", sent.bulk),
+            ],
+        )?;
+        self.split_counter(
+            ("received_frames_total", "Frames heard", "outcome"),
+            &[
+                ("accepted", totals.frames_received),
+                ("rejected", totals.frames_rejected),
+                ("replayed", totals.frames_replayed),
+            ],
+        )?;
+        self.split_counter(
+            ("received_bulk_bytes_total", "Bulk bytes heard", "outcome"),
+            &[
+                ("useful", totals.bulk_useful),
+                ("duplicate", totals.bulk_duplicate),
+                ("undecodable", totals.bulk_undecodable),
+            ],
+        )
+    }
+
+    fn split_counter(&self, (name, help, label): (&str, &str, &str), parts: &[(&str, u64)]) -> Result<()> {
+        let counter = self.counter(name, help, &[label])?;
+        for (part, total) in parts {
+            counter.with_label_values(&[part]).inc_by(*total);
+        }
+        Ok(())
+    }
+
+    fn gauge(&self, name: &str, help: &str, labels: &[&str]) -> Result<GaugeVec> {
+        let gauge = GaugeVec::new(self.options(name, help), labels)?;
+        self.registry.register(Box::new(gauge.clone())).map(|()| gauge)
+    }
+
+    fn counter(&self, name: &str, help: &str, labels: &[&str]) -> Result<IntCounterVec> {
+        let counter = IntCounterVec::new(self.options(name, help), labels)?;
+        self.registry.register(Box::new(counter.clone())).map(|()| counter)
+    }
+
+    fn options(&self, name: &str, help: &str) -> Opts {
+        let options = Opts::new(name, help).namespace("rille");
+        options.const_label("team", &self.identity.team.name).const_label("node", self.identity.name())
+    }
+}

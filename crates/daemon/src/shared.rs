@@ -1,0 +1,107 @@
+//! The node, as the driver and the API share it.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::{Context, anyhow};
+use rille_core::{Config, Node, Status};
+use rille_types::{BootId, NodeDir, Team, Time};
+use tokio::sync::Notify;
+
+use crate::boot::Boot;
+use crate::clock::Clock;
+use crate::directory::{Identity, open_disk};
+
+/// Why there is no boot just now.
+#[derive(Clone, Debug)]
+pub struct Down(pub String);
+
+/// All users run on one thread, so the locks are never contended: the gRPC library just asks for `Sync`.
+pub struct Shared {
+    pub identity: Identity,
+    pub clock: Clock,
+    dir: NodeDir,
+    boot: Mutex<Result<Boot, Down>>,
+    link_problems: Mutex<Vec<String>>,
+    input: Notify,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("after a panic inside the node, its state cannot be trusted")
+}
+
+impl Shared {
+    pub fn new(identity: Identity, dir: NodeDir, clock: Clock) -> Self {
+        let boot = Mutex::new(Err(Down("the node is starting".to_owned())));
+        Self { identity, clock, dir, boot, link_problems: Mutex::default(), input: Notify::new() }
+    }
+
+    pub fn team(&self) -> &Team {
+        &self.identity.team
+    }
+
+    /// Opens the log and starts a new boot.
+    pub async fn start_boot(self: &Arc<Self>) -> anyhow::Result<()> {
+        let shared = self.clone();
+        let boot = tokio::task::spawn_blocking(move || shared.open()).await??;
+        *lock(&self.boot) = Ok(boot);
+        Ok(())
+    }
+
+    fn open(&self) -> anyhow::Result<Boot> {
+        let bits = getrandom::u64().map_err(|error| anyhow!("the system gave no random bytes: {error}"))?;
+        let Identity { team, me, key, .. } = &self.identity;
+        let boot = BootId::from_u64(bits);
+        let config = Config { team: team.clone(), key: key.clone(), me: *me, boot };
+        let node = Node::open(config, open_disk(&self.dir)?, self.clock.now())
+            .with_context(|| format!("cannot open {}", self.dir.log().display()))?;
+        Ok(Boot::new(boot, node))
+    }
+
+    /// Fails every open call. Until the next boot, calls are told `reason`.
+    pub fn end_boot(&self, reason: String) {
+        *lock(&self.boot) = Err(Down(reason));
+    }
+
+    /// Uses the node without waking the driver: for the driver itself, and for calls that only look.
+    pub fn with_boot<T>(&self, action: impl FnOnce(&mut Boot, Time) -> T) -> Result<T, Down> {
+        let mut boot = lock(&self.boot);
+        Ok(action(boot.as_mut().map_err(|down| down.clone())?, self.clock.now()))
+    }
+
+    /// Gives the node an input, after which the driver polls it.
+    pub fn give_input<T>(&self, action: impl FnOnce(&mut Boot, Time) -> T) -> Result<T, Down> {
+        self.input.notify_one();
+        self.with_boot(action)
+    }
+
+    /// Like [`with_boot`](Self::with_boot), for a caller whose call or subscription belongs to the boot `id`.
+    pub fn with_same_boot<T>(
+        &self,
+        id: BootId,
+        action: impl FnOnce(&mut Boot, Time) -> T,
+    ) -> Result<T, Down> {
+        self.with_boot(|boot, now| (boot.id == id).then(|| action(boot, now)))?
+            .ok_or_else(|| self.why_ended())
+    }
+
+    /// Returns after [`give_input`](Self::give_input).
+    pub async fn input_given(&self) {
+        self.input.notified().await;
+    }
+
+    /// What to tell a caller whose boot has ended.
+    pub fn why_ended(&self) -> Down {
+        self.with_boot(|_, _| ()).err().unwrap_or(Down("the node restarted after a failed commit".to_owned()))
+    }
+
+    pub fn set_link_problems(&self, problems: Vec<String>) {
+        *lock(&self.link_problems) = problems;
+    }
+
+    /// The node's status. The link's problems come first, since they tend to explain the others.
+    pub fn status(&self) -> Result<Status, Down> {
+        let mut status = self.with_boot(|boot, now| boot.node.status(now))?;
+        status.problems.splice(..0, lock(&self.link_problems).iter().cloned());
+        Ok(status)
+    }
+}

@@ -1,0 +1,114 @@
+//! `rille init`
+
+mod template;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use rille_daemon::{
+    create_node, furnish_node, new_key, read_key, read_team_file, write_key, write_team_file,
+};
+use rille_types::{Deployment, NodeDir, NodeId, Team, TeamFile};
+
+use self::template::Choices;
+
+/// Make a team: a commented team file, a key, and a directory for each node
+///
+/// Run it again after editing the team file, to refresh the copies in the node directories. It never changes a
+/// key or a log. A node directory that has gone is made again without a log, as for a replaced disk.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to put the team
+    dir: PathBuf,
+    /// Start from this team file
+    #[arg(long, value_name = "FILE", conflicts_with = "choices")]
+    from: Option<PathBuf>,
+    #[command(flatten)]
+    choices: Choices,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let dir = &args.dir;
+    let team_file = dir.join(NodeDir::TEAM_FILE);
+    let text = if team_file.exists() {
+        ensure!(
+            args.from.is_none() && args.choices == Choices::default(),
+            "{} exists already\n  fix: edit it and run `rille init` without options, or choose a new directory",
+            team_file.display()
+        );
+        read_team_file(&team_file)?.0
+    } else if let Some(from) = &args.from {
+        read_team_file(from)?.0
+    } else {
+        args.choices
+            .team_file(&std::path::absolute(dir)?.file_name().unwrap_or_default().to_string_lossy())?
+    };
+    let Deployment { team, transports } = TeamFile::parse(&text)?;
+
+    // Only a new key proves that no node has a past.
+    if dir.join(NodeDir::KEY_FILE).exists() {
+        ensure!(
+            team_file.exists(),
+            "{} has a key but no team file\n  fix: put {} back, or choose a new directory",
+            dir.display(),
+            team_file.display()
+        );
+        refresh(dir, &text, &team)?;
+    } else {
+        create(dir, &text, &team)?;
+    }
+    if transports.is_empty() {
+        println!("\nThe nodes will send nothing until {} has a [transport] table.", team_file.display());
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn node_dirs(dir: &Path, team: &Team) -> impl Iterator<Item = (NodeId, NodeDir)> {
+    team.everyone().iter().map(move |node| (node, NodeDir::new(dir.join(&team.nodes[node.index()]))))
+}
+
+fn create(dir: &Path, text: &str, team: &Team) -> Result<()> {
+    for (_, node_dir) in node_dirs(dir, team) {
+        let path = node_dir.path();
+        ensure!(
+            !path.exists() && !path.ends_with(NodeDir::TEAM_FILE) && !path.ends_with(NodeDir::KEY_FILE),
+            "{} is in the way of a new node\n  fix: choose a new directory for the team, or rename the node",
+            path.display()
+        );
+    }
+    let key = new_key()?;
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let (team_file, key_file) = (dir.join(NodeDir::TEAM_FILE), dir.join(NodeDir::KEY_FILE));
+    write_team_file(&team_file, text)?;
+    write_key(&key_file, &key)?;
+    println!("Made a team of {}:", team.nodes.len());
+    println!("  {}  (the team file)", team_file.display());
+    println!("  {}  (the key: keep it secret)", key_file.display());
+    for (node, node_dir) in node_dirs(dir, team) {
+        create_node(&node_dir, text, &key, node)?;
+        println!("  {}/", node_dir.path().display());
+    }
+    println!("Copy each node's directory to its robot, once, and run `rille node DIR` there.");
+    Ok(())
+}
+
+fn refresh(dir: &Path, text: &str, team: &Team) -> Result<()> {
+    let key = read_key(&dir.join(NodeDir::KEY_FILE))?;
+    for (_, node_dir) in node_dirs(dir, team).filter(|(_, node_dir)| node_dir.team_file().exists()) {
+        let (_, before) = read_team_file(&node_dir.team_file())?;
+        ensure!(
+            before.team.nodes == team.nodes,
+            "the nodes differ from those in {}, and a team's nodes cannot change\n  \
+             fix: undo the change, or make a new team with `rille init NEW_DIR --from FILE`",
+            node_dir.team_file().display()
+        );
+    }
+    for (node, node_dir) in node_dirs(dir, team) {
+        furnish_node(&node_dir, text, &key, node)?;
+        let note = if node_dir.log().exists() { "" } else { "  (no log: it starts as a replaced disk)" };
+        println!("Refreshed {}/{note}", node_dir.path().display());
+    }
+    Ok(())
+}

@@ -1,0 +1,108 @@
+//! The commented team file that a new team starts from.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+
+use anyhow::{anyhow, ensure};
+use rille_types::{NodeTable, RadioTable, TeamFile, TransportKind, TransportTable, default_disk_faults};
+
+const DEFAULT_NODES: [&str; 3] = ["lander", "rover-1", "rover-2"];
+const NO_TRANSPORT: &str = "# [transport]\n# kind = \"multicast\"\n# interface = \"wlan0\"\n";
+
+/// What the command line can put in a new team file.
+#[derive(clap::Args, Default, PartialEq)]
+#[group(id = "choices", multiple = true)]
+pub struct Choices {
+    /// The team's name [default: the directory's]
+    #[arg(long)]
+    name: Option<String>,
+    /// The nodes' names, with commas between [default: lander,rover-1,rover-2]
+    #[arg(long, value_delimiter = ',', value_name = "NAMES")]
+    nodes: Vec<String>,
+    /// Use multicast on this network interface
+    #[arg(long, value_name = "NAME")]
+    interface: Option<String>,
+    /// Use broadcast instead of multicast
+    #[arg(long, requires = "interface", conflicts_with = "addresses")]
+    broadcast: bool,
+    /// Use unicast: one IPv4 address, or address:port, for each node
+    #[arg(long, value_delimiter = ',', value_name = "ADDRESSES")]
+    addresses: Vec<String>,
+    /// The UDP port [default: 7455]
+    #[arg(long)]
+    port: Option<NonZeroU16>,
+    /// Use the emulated radio that listens at this address
+    #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["interface", "addresses", "port"])]
+    shim: Option<SocketAddr>,
+    /// Bits a second that the team shares [default: 1000000]
+    #[arg(long, value_name = "BITS")]
+    rate_bps: Option<u64>,
+    /// The largest IP packet [default: 1500]
+    #[arg(long, value_name = "BYTES")]
+    mtu: Option<usize>,
+}
+
+impl Choices {
+    /// The text of the team file. `default_name` names the team unless the command line does.
+    pub fn team_file(&self, default_name: &str) -> anyhow::Result<String> {
+        let usual = RadioTable::default();
+        let file = TeamFile {
+            name: self.name.as_deref().unwrap_or(default_name).to_owned(),
+            radio: RadioTable {
+                rate_bps: self.rate_bps.unwrap_or(usual.rate_bps),
+                mtu: self.mtu.unwrap_or(usual.mtu),
+                ..usual
+            },
+            transport: self.transport()?,
+            nodes: self.nodes()?,
+            ..TeamFile::default()
+        };
+        file.check().map_err(|mistake| anyhow!("{}\n  fix: {}", mistake.cause, mistake.fix))?;
+
+        let transport = match &file.transport {
+            Some(table) => format!("[transport]\n{}", toml::to_string(table)?),
+            None => NO_TRANSPORT.to_owned(),
+        };
+        let node = |table| Ok(format!("[[node]]\n{}", toml::to_string(table)?));
+        Ok(format!(
+            include_str!("team.toml.in"),
+            name = toml::Value::from(file.name.as_str()),
+            disk_faults = default_disk_faults(file.nodes.len()),
+            rate_bps = file.radio.rate_bps,
+            mtu = file.radio.mtu,
+            transport = transport,
+            nodes = file.nodes.iter().map(node).collect::<anyhow::Result<Vec<_>>>()?.join("\n"),
+        ))
+    }
+
+    fn transport(&self) -> anyhow::Result<Option<TransportTable>> {
+        let kind = match self {
+            Self { shim: Some(_), .. } => TransportKind::Emulated,
+            Self { addresses, .. } if !addresses.is_empty() => TransportKind::Unicast,
+            Self { broadcast: true, .. } => TransportKind::Broadcast,
+            Self { interface: Some(_), .. } => TransportKind::Multicast,
+            Self { port, .. } => {
+                ensure!(port.is_none(), "--port needs --interface or --addresses");
+                return Ok(None);
+            }
+        };
+        let Self { port, shim, .. } = *self;
+        Ok(Some(TransportTable { kind, interface: self.interface.clone(), group: None, port, shim }))
+    }
+
+    fn nodes(&self) -> anyhow::Result<Vec<NodeTable>> {
+        let mut nodes: Vec<_> = self.nodes.iter().map(|name| NodeTable::named(name.trim())).collect();
+        if nodes.is_empty() {
+            nodes = DEFAULT_NODES.map(NodeTable::named).into();
+        }
+        let (named, addressed) = (nodes.len(), self.addresses.len());
+        ensure!(
+            addressed == 0 || addressed == named,
+            "there are {named} nodes and {addressed} addresses\n  fix: give --addresses one for each of --nodes"
+        );
+        for (node, address) in nodes.iter_mut().zip(&self.addresses) {
+            node.address = Some(address.trim().to_owned());
+        }
+        Ok(nodes)
+    }
+}
