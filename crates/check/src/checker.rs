@@ -1,0 +1,278 @@
+//! Hands each observation to the promises and figures that it bears on.
+
+use rille_types::{NodeId, Policy, Time, TypeId};
+
+use crate::facts::Facts;
+use crate::figures::{self, Air, Shares, Tally, Usage};
+use crate::history::{Call, Entry, Match};
+use crate::promises::p3_order::Order;
+use crate::promises::p4_latest::{Latest, Read};
+use crate::promises::p6_deadline::Deadline;
+use crate::promises::p7_claims::Claims;
+use crate::promises::{p2_replicated, p5_expiry};
+use crate::report::Timeline;
+use crate::violation::Violations;
+use crate::{NodeChange, Observation, Phase, Promise, Record, RecordId, Report, Setup};
+
+/// Watches one team's run.
+pub struct Checker {
+    facts: Facts,
+    violations: Violations,
+    order: Order,
+    latest: Latest,
+    deadline: Deadline,
+    claims: Claims,
+    shares: Shares,
+    air: Air,
+    usage: Usage,
+}
+
+impl Checker {
+    /// Starts at [`Time::ZERO`].
+    pub fn new(setup: Setup) -> Self {
+        let facts = Facts::new(setup);
+        Self {
+            violations: Violations::new(&facts.setup),
+            order: Order::new(&facts),
+            latest: Latest::default(),
+            deadline: Deadline::default(),
+            claims: Claims::default(),
+            shares: Shares::new(&facts),
+            air: Air::default(),
+            usage: Usage::default(),
+            facts,
+        }
+    }
+
+    /// Takes one fact. Causes must come before their effects; times may otherwise be slightly out of order.
+    pub fn observe(&mut self, at: Time, observation: Observation) {
+        self.facts.world.advance(at);
+        match observation {
+            Observation::WriteCalled { call, node, kind, key, payload, phase } => {
+                let call = self.facts.history.call(at, call, (node, kind, key), payload, phase);
+                self.write_called(&call);
+            }
+            Observation::WriteSaved { call, id, version } => self.write_saved(at, call, id, version),
+            Observation::WriteRefused { call, reason, expected } => {
+                self.write_refused(at, call, &reason, expected)
+            }
+            Observation::WriteCutOff { call } => self.facts.history.cut_off(call),
+            Observation::Replicated(id) => {
+                if let Some(entry) = self.facts.history.find(id) {
+                    p2_replicated::replicated(&self.facts, &mut self.violations, at, &entry);
+                    self.facts.history.mark_replicated(&entry);
+                }
+            }
+            Observation::Expired(id) => {
+                if let Some(entry) = self.facts.history.find(id) {
+                    p2_replicated::expired(&self.facts, &mut self.violations, at, &entry);
+                }
+            }
+            Observation::Delivered { node, record } => self.delivered(at, node, &record),
+            Observation::Gap { node, place } => {
+                if !self.is_latest(place.kind) {
+                    self.order.gap(&self.facts, &mut self.violations, at, node, place);
+                }
+            }
+            Observation::Read { node, called, kind, key, each_origin, records } => {
+                self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
+            }
+            Observation::ClaimCalled { call, node, request } => self.claims.called(at, call, node, request),
+            Observation::ClaimAnswered { call, outcome } => {
+                if let Some(dead) = self.claims.answered(&self.facts, &mut self.violations, at, call, outcome)
+                {
+                    self.node_changed(at, dead, NodeChange::Retire);
+                }
+            }
+            Observation::ClaimCutOff { call } => self.claims.cut_off(at, call),
+            Observation::Node(node, change) => self.node_changed(at, node, change),
+            Observation::Links(links) => self.facts.world.set_links(at, links),
+            Observation::Frame(frame) => self.air.frame(&self.facts, at, &frame),
+            Observation::QueueDrop => self.air.queue_drop(),
+            Observation::Counters(node, counters) => {
+                self.air.counters(&self.facts, at, &counters);
+                self.usage.add_device_bytes(self.facts.name(node), counters.device_bytes);
+            }
+            Observation::Process(_, process) => self.usage.add_process(&process),
+            Observation::Failure(node, evidence) => {
+                self.violations.add(Promise::Service, at, node, || evidence)
+            }
+        }
+    }
+
+    fn is_latest(&self, kind: TypeId) -> bool {
+        self.facts.def(kind).policy == Policy::Latest
+    }
+
+    fn is_urgent(&self, kind: TypeId) -> bool {
+        self.facts.expiry(kind).is_some()
+    }
+
+    fn write_called(&mut self, call: &Call) {
+        if self.is_latest(call.kind) {
+            self.latest.called(&self.facts, call);
+        }
+        let shared = self.facts.def(call.kind).policy != Policy::None;
+        if shared && self.is_urgent(call.kind) && call.write.phase == Phase::Run {
+            self.deadline.called(&self.facts, &mut self.violations, call);
+        }
+    }
+
+    fn write_saved(&mut self, at: Time, name: u64, id: RecordId, version: u64) {
+        let Some(call) = self.facts.history.close(name) else { return };
+        match self.facts.history.save(at, &call, id, version) {
+            Ok(found) => {
+                let entry = self.admit(at, found);
+                if self.is_latest(call.kind) {
+                    self.latest.saved(&self.facts, &mut self.violations, at, &call, &entry);
+                } else {
+                    self.order.saved(&self.facts, &mut self.violations, at, &entry);
+                }
+            }
+            Err(objection) => self.object_to_call(Promise::Integrity, at, &call, objection),
+        }
+    }
+
+    fn write_refused(&mut self, at: Time, name: u64, reason: &str, expected: bool) {
+        let Some(call) = self.facts.history.close(name) else { return };
+        self.deadline.refused(&call);
+        if call.has_turned_up() {
+            self.object_to_call(Promise::Integrity, at, &call, "it was refused, and delivered all the same");
+        }
+        if !expected {
+            self.object_to_call(Promise::Service, at, &call, &format!("it was refused: {reason}"));
+        }
+    }
+
+    fn object_to_call(&mut self, promise: Promise, at: Time, call: &Call, objection: &str) {
+        self.violations.add(promise, at, call.origin, || {
+            format!("{}: {objection}", self.facts.describe_call(call.origin, call.kind, call.write.called))
+        });
+    }
+
+    /// From the first sight of its identity, a write is owed.
+    fn admit(&mut self, at: Time, Match { entry, first_sight }: Match) -> Entry {
+        let Some(call) = first_sight else { return entry };
+        if self.is_latest(entry.kind) {
+            self.latest.first_sight(&entry);
+        }
+        if self.is_urgent(entry.kind) {
+            self.deadline.first_sight(call, &entry);
+        } else if !self.is_latest(entry.kind) {
+            self.order.first_sight(&self.facts, &mut self.violations, at, &entry);
+        }
+        self.shares.written(&self.facts, &entry);
+        entry
+    }
+
+    /// The checks for any record that an application gets. Returns its write if it has one.
+    fn handed_over(&mut self, at: Time, node: NodeId, record: &Record) -> Option<Entry> {
+        let RecordId { kind, origin, boot, seq } = record.id;
+        let objection = match self.facts.history.identify(record) {
+            Ok(_) if origin != node && self.facts.def(kind).policy == Policy::None => {
+                "its type is never sent"
+            }
+            Ok(found) => {
+                let entry = self.admit(at, found);
+                p5_expiry::handed_over(&self.facts, &mut self.violations, at, node, &entry);
+                return Some(entry);
+            }
+            Err(objection) => objection,
+        };
+        self.violations.add(Promise::Integrity, at, node, || {
+            let name = self.facts.setup.team.types.get(kind.index()).map_or("record", |def| &def.name);
+            format!("got {}'s {name} (boot {boot}, sequence {seq}), but {objection}", self.facts.name(origin))
+        });
+        None
+    }
+
+    fn delivered(&mut self, at: Time, node: NodeId, record: &Record) {
+        let Some(entry) = self.handed_over(at, node, record) else { return };
+        if self.is_latest(entry.kind) {
+            self.latest.delivered(&self.facts, &mut self.violations, at, node, (&entry, record.version));
+        } else {
+            self.order.delivered(&self.facts, &mut self.violations, at, node, &entry);
+        }
+        if self.is_urgent(entry.kind) {
+            self.deadline.delivered(&self.facts, at, node, &entry);
+        } else {
+            self.shares.delivered(&self.facts, at, node, &entry);
+        }
+        self.facts.history.mark_given(&entry, node);
+    }
+
+    fn read(&mut self, at: Time, read: &Read, records: &[Record]) {
+        let mut values = Vec::new();
+        for record in records {
+            if (record.id.kind, record.key.as_str()) != (read.kind, read.key) {
+                let evidence =
+                    || format!("read the key {:?} and got {:?}, or another type", read.key, record.key);
+                self.violations.add(Promise::Integrity, at, read.node, evidence);
+            } else if let Some(entry) = self.handed_over(at, read.node, record) {
+                values.push((entry, record.version));
+            }
+        }
+        if self.is_latest(read.kind) {
+            self.latest.read(&self.facts, &mut self.violations, at, read, &values);
+        }
+    }
+
+    fn node_changed(&mut self, at: Time, node: NodeId, change: NodeChange) {
+        if matches!(change, NodeChange::PowerOff | NodeChange::Retire) {
+            self.facts.history.power_off(node);
+            self.claims.cut_off_all(at, node);
+        }
+        match change {
+            NodeChange::Wipe => {
+                self.facts.history.lose_disk(node);
+                self.order.forget(node);
+                self.latest.forget(node);
+            }
+            NodeChange::Rollback(_) => self.facts.history.lose_disk(node),
+            NodeChange::Retire => self.claims.retire(node),
+            NodeChange::PowerOff | NodeChange::PowerOn | NodeChange::Pause | NodeChange::Resume => {}
+        }
+        self.facts.world.change(at, node, change);
+    }
+
+    /// Whether all that is owed has arrived and every call is answered. Cheap enough to ask every 100 ms.
+    pub fn is_settled(&mut self, now: Time) -> bool {
+        self.facts.world.advance(now);
+        self.facts.history.open.is_empty()
+            && self.claims.is_settled()
+            && self.order.is_settled(&self.facts)
+            && self.latest.is_settled(&self.facts)
+    }
+
+    /// How many violations have been found so far.
+    pub fn violation_count(&self) -> u64 {
+        self.violations.counts.values().sum()
+    }
+
+    /// The delivered share so far, for showing progress.
+    pub fn delivered_share(&self) -> f64 {
+        self.shares.delivered_share()
+    }
+
+    /// Ends the run. If that is before the end of the duration, nothing counts as still owed.
+    pub fn finish(mut self, end: Time) -> Report {
+        self.facts.world.advance(end);
+        if !self.facts.setup.settle.is_zero() && end >= self.facts.end_of_traffic() {
+            self.order.demand_all(&self.facts, &mut self.violations, end);
+            self.latest.demand_all(&self.facts, &mut self.violations, end);
+            self.claims.demand_all(&mut self.violations, end);
+            for call in std::mem::take(&mut self.facts.history.open).values() {
+                self.object_to_call(Promise::Service, end, call, "it was never answered");
+            }
+        }
+        let Self { facts, mut violations, deadline, claims, shares, air, usage, .. } = self;
+        claims.judge_refusals(&facts, &mut violations);
+        let urgent = deadline.finish(&facts, &mut violations, end);
+        violations.listed.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        let (team, types) = shares.finish(&facts, end, violations.counts.values().sum());
+        let claims = figures::count_claims(&facts, &claims.calls, end);
+        let tally = Tally { teams: vec![team], types, urgent, claims, air: air.finish(&facts, end), usage };
+        let timeline = Timeline::new(&facts);
+        Report::new(facts.setup.name, violations.listed, violations.counts, tally, Some(timeline))
+    }
+}

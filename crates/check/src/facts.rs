@@ -1,0 +1,77 @@
+//! What every promise is judged from.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeDef, TypeId};
+
+use crate::Setup;
+use crate::history::{Entry, History};
+use crate::violation::seconds;
+use crate::world::World;
+
+/// The scenario, the writes and the radio's truth.
+pub struct Facts {
+    pub setup: Setup,
+    pub history: History,
+    pub world: World,
+}
+
+impl Facts {
+    pub fn new(setup: Setup) -> Self {
+        Self { history: History::new(&setup.team), world: World::new(setup.team.nodes.len()), setup }
+    }
+
+    pub fn team_size(&self) -> usize {
+        self.setup.team.nodes.len()
+    }
+
+    pub fn majority(&self) -> usize {
+        self.team_size() / 2 + 1
+    }
+
+    /// When the shares are taken and settling begins.
+    pub fn end_of_traffic(&self) -> Time {
+        Time::ZERO + self.setup.duration
+    }
+
+    pub fn def(&self, kind: TypeId) -> &TypeDef {
+        &self.setup.team.types[kind.index()]
+    }
+
+    /// Present exactly for time-sensitive types.
+    pub fn expiry(&self, kind: TypeId) -> Option<Duration> {
+        self.def(kind).limits.map(|limits| limits.expiry)
+    }
+
+    /// The nodes whose applications are owed a stream, its origin included.
+    pub fn audience(&self, origin: NodeId, kind: TypeId) -> NodeSet {
+        let shared = self.def(kind).policy != Policy::None;
+        (if shared { self.setup.team.everyone() } else { NodeSet::of(origin) }) - self.world.retired
+    }
+
+    pub fn name(&self, node: NodeId) -> &str {
+        self.setup.team.nodes.get(node.index()).map_or("an unknown node", String::as_str)
+    }
+
+    /// Names a write in evidence, by its stream and its time.
+    pub fn describe_call(&self, origin: NodeId, kind: TypeId, called: Time) -> String {
+        format!("{}'s {} written at {:.3} s", self.name(origin), self.def(kind).name, seconds(called))
+    }
+
+    /// The same, with its key and identity.
+    pub fn describe(&self, entry: &Entry) -> String {
+        let Entry { origin, kind, run, write, .. } = *entry;
+        let boot = self.history.stream(origin, kind).runs[run].boot;
+        let key = match self.def(kind).policy {
+            Policy::Latest => {
+                format!("key {:?}, version {}, ", self.history.slots[write.slot as usize].key, write.version)
+            }
+            Policy::All | Policy::None => String::new(),
+        };
+        format!(
+            "{} ({key}boot {boot}, sequence {})",
+            self.describe_call(origin, kind, write.called),
+            write.seq
+        )
+    }
+}

@@ -1,0 +1,55 @@
+//! P2: a write is replicated only once another node has it, and then survives the loss of any one disk.
+
+use rille_types::{NodeSet, Policy, Time};
+
+use super::p1_saved;
+use crate::Promise;
+use crate::facts::Facts;
+use crate::history::Entry;
+use crate::violation::Violations;
+
+/// A wait ended in "replicated".
+pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
+    let objection = if facts.def(entry.kind).policy == Policy::None {
+        "its type is never sent"
+    } else if !facts.world.could_spread(entry.origin, entry.write.called, at, 2) {
+        "no other node has been in range since"
+    } else {
+        return;
+    };
+    violations.add(Promise::P2, at, entry.origin, || {
+        format!("was told that {} is replicated, but {objection}", facts.describe(entry))
+    });
+}
+
+/// A wait ended in "expired".
+pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
+    if facts.expiry(entry.kind).is_none() {
+        violations.add(Promise::P2, at, entry.origin, || {
+            format!("was told that {} has expired, but its type never does", facts.describe(entry))
+        });
+    }
+}
+
+/// Whether it was reported as replicated, or a later record of its `all` stream was.
+fn is_replicated(facts: &Facts, entry: &Entry) -> bool {
+    if facts.def(entry.kind).policy != Policy::All {
+        return entry.write.replicated;
+    }
+    let runs = &facts.history.stream(entry.origin, entry.kind).runs;
+    let run = &runs[entry.run];
+    run.replicated_through >= Some(entry.write.seq)
+        || runs.iter().any(|later| run.precedes(later) && later.replicated_through.is_some())
+}
+
+/// Whether a copy must still exist, whatever became of the origin's.
+pub fn survives(facts: &Facts, entry: &Entry) -> bool {
+    let lost = facts.world.lost_disks(entry.write.called);
+    let held_by_a_peer = !(entry.write.given - lost - NodeSet::of(entry.origin)).is_empty();
+    held_by_a_peer || lost.len() <= 1 && is_replicated(facts, entry)
+}
+
+/// Given that somebody never got `entry`, whether it was replicated and then lost with its origin's disk.
+pub fn was_lost(facts: &Facts, entry: &Entry) -> bool {
+    p1_saved::left_origin(facts, entry) && is_replicated(facts, entry)
+}

@@ -1,0 +1,246 @@
+//! P3: `all` records reach every application exactly once, in the origin's order, or it is told of a gap.
+//!
+//! A `none` stream is held to the same, with its origin as the only reader.
+
+use rille_types::{NodeId, Policy, Time};
+
+use super::{blame, may_be_lost};
+use crate::facts::Facts;
+use crate::history::{Entry, Stream, Write};
+use crate::violation::Violations;
+use crate::{Phase, Promise, RecordId};
+
+/// How far one application has read one run.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    /// The lowest sequence that may still come. `u64::MAX` once a later run has begun.
+    next: u64,
+    /// Whether it was told of a gap on the way.
+    had_gap: bool,
+}
+
+/// How far one application has read one stream.
+#[derive(Clone, Default)]
+struct Reader {
+    /// For each run.
+    cursors: Vec<Cursor>,
+    /// The run of its last record.
+    run: Option<usize>,
+    /// Whether it was told of a gap since.
+    told: bool,
+}
+
+/// Where every application stands in every stream.
+pub struct Order {
+    /// For each node, and each stream.
+    readers: Vec<Vec<Reader>>,
+    /// The stream that was last found unfinished, which probably still is.
+    unfinished: usize,
+}
+
+/// One application's step through one stream.
+struct Step<'a> {
+    facts: &'a Facts,
+    violations: &'a mut Violations,
+    at: Time,
+    node: NodeId,
+    stream: &'a Stream,
+    reader: &'a mut Reader,
+}
+
+impl Order {
+    pub fn new(facts: &Facts) -> Self {
+        let readers = vec![Reader::default(); facts.history.streams.len()];
+        Self { readers: vec![readers; facts.team_size()], unfinished: 0 }
+    }
+
+    /// `node`'s application starts afresh.
+    pub fn forget(&mut self, node: NodeId) {
+        self.readers[node.index()].fill(Reader::default());
+    }
+
+    fn step<'a>(
+        &'a mut self,
+        facts: &'a Facts,
+        violations: &'a mut Violations,
+        at: Time,
+        node: NodeId,
+        stream: usize,
+    ) -> Step<'a> {
+        let reader = &mut self.readers[node.index()][stream];
+        let stream = &facts.history.streams[stream];
+        reader.cursors.resize(stream.runs.len(), Cursor::default());
+        Step { facts, violations, at, node, stream, reader }
+    }
+
+    pub fn delivered(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        node: NodeId,
+        entry: &Entry,
+    ) {
+        let mut step =
+            self.step(facts, violations, at, node, facts.history.stream_index(entry.origin, entry.kind));
+        if step.reader.run != Some(entry.run) {
+            step.pass_runs_before(entry.run);
+        }
+        if entry.write.seq < step.reader.cursors[entry.run].next {
+            let how = if entry.write.given.contains(node) { "again" } else { "after later records or a gap" };
+            return violations.add(Promise::P3, at, node, || format!("got {} {how}", facts.describe(entry)));
+        }
+        step.pass(entry.run, entry.write.seq);
+        step.reader.cursors[entry.run].next = entry.write.seq.saturating_add(1);
+        (step.reader.run, step.reader.told) = (Some(entry.run), false);
+    }
+
+    pub fn gap(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        node: NodeId,
+        place: RecordId,
+    ) {
+        let mut step =
+            self.step(facts, violations, at, node, facts.history.stream_index(place.origin, place.kind));
+        step.reader.told = true;
+        if let Some(run) = step.stream.run_of(place.boot) {
+            // One gap can stand for many pruned boots.
+            if facts.setup.team.disk_budget.is_some() {
+                step.pass_runs_before(run);
+            }
+            step.pass(run, place.seq.saturating_add(1));
+        }
+    }
+
+    /// The origin's order must be that of its calls, unless they overlap.
+    pub fn saved(&self, facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
+        let stream = facts.history.stream(entry.origin, entry.kind);
+        let mut later = between(stream, entry.run, entry.write.seq.saturating_add(1), u64::MAX).iter();
+        if let Some(earlier) = later.find(|write| write.saved() < entry.write.called) {
+            violations.add(Promise::P3, at, entry.origin, || {
+                let earlier = facts.describe(&stream.entry(entry.run, earlier));
+                format!("{} was put before {earlier}", facts.describe(entry))
+            });
+        }
+    }
+
+    /// A write has become known only now, so readers may have passed its place unchallenged.
+    pub fn first_sight(&self, facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
+        let stream = facts.history.stream_index(entry.origin, entry.kind);
+        for node in facts.audience(entry.origin, entry.kind).iter() {
+            let cursor = self.readers[node.index()][stream].cursors.get(entry.run);
+            if cursor.is_some_and(|cursor| cursor.next > entry.write.seq && !cursor.had_gap) {
+                let evidence = || format!("was not given {}, and not told of a gap", facts.describe(entry));
+                violations.add(Promise::P3, at, node, evidence);
+            }
+        }
+    }
+
+    /// What `node` has yet to get of a stream.
+    fn owed<'a>(&'a self, facts: &'a Facts, node: NodeId, index: usize) -> impl Iterator<Item = Entry> + 'a {
+        let stream = &facts.history.streams[index];
+        let lasting = facts.def(stream.kind).policy != Policy::Latest && facts.expiry(stream.kind).is_none();
+        let is_owed = lasting && facts.audience(stream.origin, stream.kind).contains(node);
+        let cursors = &self.readers[node.index()][index].cursors;
+        let unread = (0..stream.runs.len()).filter(move |_| is_owed).flat_map(move |run| {
+            let next = cursors.get(run).map_or(0, |cursor| cursor.next);
+            between(stream, run, next, u64::MAX).iter().map(move |write| stream.entry(run, write))
+        });
+        unread.filter(|entry| !may_be_lost(facts, entry))
+    }
+
+    pub fn is_settled(&mut self, facts: &Facts) -> bool {
+        let everyone = facts.setup.team.everyone();
+        let mut streams = (self.unfinished..facts.history.streams.len()).chain(0..self.unfinished);
+        let found =
+            streams.find(|&index| everyone.iter().any(|node| self.owed(facts, node, index).next().is_some()));
+        self.unfinished = found.unwrap_or(0);
+        found.is_none()
+    }
+
+    /// The time to settle is over.
+    pub fn demand_all(&self, facts: &Facts, violations: &mut Violations, end: Time) {
+        for index in 0..facts.history.streams.len() {
+            for node in facts.setup.team.everyone().iter() {
+                object(facts, violations, end, node, self.owed(facts, node, index), "never got");
+            }
+        }
+    }
+}
+
+impl Step<'_> {
+    fn pass_runs_before(&mut self, run: usize) {
+        let runs = &self.stream.runs;
+        for earlier in (0..runs.len()).filter(|&earlier| runs[earlier].precedes(&runs[run])) {
+            self.pass(earlier, u64::MAX);
+        }
+    }
+
+    /// Moves the cursor of `run` to `next`, and objects to the writes that this skips without an excuse.
+    fn pass(&mut self, run: usize, next: u64) {
+        let Self { facts, at, node, stream, .. } = *self;
+        let (told, cursor) = (self.reader.told, &mut self.reader.cursors[run]);
+        let skipped = between(stream, run, cursor.next, next).iter().map(|write| stream.entry(run, write));
+        if next > cursor.next {
+            *cursor = Cursor { next, had_gap: cursor.had_gap || told };
+        }
+        let unexcused = skipped.filter(|entry| !(told && may_be_gap(facts, at, node, entry)));
+        let what =
+            if told { "was told of a needless gap in place of" } else { "was not told that it skipped" };
+        object(facts, self.violations, at, node, unexcused, what);
+    }
+}
+
+/// The writes of `run` from sequence `from` until before `until`, without the history that it starts with.
+fn between(stream: &Stream, run: usize, from: u64, until: u64) -> &[Write] {
+    let run = &stream.runs[run];
+    if from >= until {
+        return &[];
+    }
+    let end = run.count_before(until);
+    if end == 0 || run.writes[end - 1].seq < from {
+        return &[];
+    }
+    let writes = &run.writes[run.count_before(from)..end];
+    let history = writes.partition_point(|write| write.phase == Phase::History);
+    &writes[history..]
+}
+
+/// Whether `entry` has expired, or may have been pruned or lost.
+fn may_be_gap(facts: &Facts, at: Time, node: NodeId, entry: &Entry) -> bool {
+    let Some(expiry) = facts.expiry(entry.kind) else {
+        return facts.setup.team.disk_budget.is_some() || may_be_lost(facts, entry);
+    };
+    // Nodes know only an upper bound of a record's age, and none after a restart, so they give up early.
+    let moments = facts.world.during(entry.write.called, at);
+    let restarted =
+        moments.iter().any(|moment| !moment.awake.contains(node) || !moment.awake.contains(entry.origin));
+    at - entry.write.called >= expiry / 2
+        || restarted
+        || entry.write.phase != Phase::Run
+        || !facts.setup.deadline_is_possible
+}
+
+/// One violation for each of `missing`, in one entry.
+fn object(
+    facts: &Facts,
+    violations: &mut Violations,
+    at: Time,
+    node: NodeId,
+    missing: impl Iterator<Item = Entry>,
+    what: &str,
+) {
+    let mut missing = missing.filter(|entry| entry.write.phase != Phase::History);
+    if let Some(first) = missing.next() {
+        let promise = if facts.expiry(first.kind).is_some() {
+            Promise::P3
+        } else {
+            blame(facts, &first, node, Promise::P3)
+        };
+        let count = 1 + missing.count() as u64;
+        violations.add_many(promise, at, node, count, || format!("{what} {}", facts.describe(&first)));
+    }
+}

@@ -1,0 +1,232 @@
+//! P4: `latest` values never regress, a write beats what its writer had seen, and the team converges.
+//!
+//! Versions come from the code under test, so regression is judged by the true order of the writes as well.
+
+use rille_types::{NodeId, Time, TypeId};
+use rustc_hash::FxHashMap;
+
+use super::{blame, may_be_lost, p1_saved};
+use crate::facts::Facts;
+use crate::history::{Call, Entry, Rank};
+use crate::violation::{Violations, seconds};
+use crate::{Phase, Promise};
+
+/// A value as an application saw it.
+#[derive(Clone, Copy)]
+struct Sight {
+    at: Time,
+    /// Higher than its write's, if it was stamped again.
+    version: u64,
+    rank: Rank,
+}
+
+/// What one application has seen of one slot.
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    /// The last value that its subscription gave it.
+    delivered: Option<Sight>,
+    /// The highest version that it has met: delivered, read or in a receipt.
+    highest: Option<Sight>,
+}
+
+/// One origin's values of one key.
+#[derive(Clone)]
+struct Values {
+    newest: Option<Entry>,
+    /// For each node.
+    seen: Vec<Seen>,
+}
+
+/// What every application has seen of every key.
+#[derive(Default)]
+pub struct Latest {
+    slots: Vec<Values>,
+    /// For each call without a receipt, the `(version, origin)` that it must beat.
+    to_beat: FxHashMap<u64, (u64, NodeId)>,
+    /// The slot that was last found unfinished, which probably still is.
+    unfinished: usize,
+}
+
+impl Latest {
+    /// `node`'s application starts afresh.
+    pub fn forget(&mut self, node: NodeId) {
+        self.slots.iter_mut().for_each(|values| values.seen[node.index()] = Seen::default());
+    }
+
+    pub fn called(&mut self, facts: &Facts, call: &Call) {
+        let slots = &facts.history.slots;
+        self.slots.resize_with(slots.len(), || Values {
+            newest: None,
+            seen: vec![Seen::default(); facts.team_size()],
+        });
+        let seen =
+            facts.history.slots_of(call.kind, &slots[call.write.slot as usize].key).filter_map(|slot| {
+                let sight = self.slots[slot as usize].seen[call.origin.index()].highest?;
+                Some((sight.version, slots[slot as usize].origin))
+            });
+        if let Some(winner) = seen.max() {
+            self.to_beat.insert(call.number, winner);
+        }
+    }
+
+    pub fn first_sight(&mut self, entry: &Entry) {
+        let newest = &mut self.slots[entry.write.slot as usize].newest;
+        if newest.is_none_or(|newest| newest.rank < entry.rank) {
+            *newest = Some(*entry);
+        }
+    }
+
+    pub fn saved(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        call: &Call,
+        entry: &Entry,
+    ) {
+        let version = entry.write.version;
+        if let Some((seen, writer)) =
+            self.to_beat.remove(&call.number).filter(|&seen| seen >= (version, entry.origin))
+        {
+            violations.add(Promise::P4, at, entry.origin, || {
+                let writer = facts.name(writer);
+                format!(
+                    "{} does not beat {writer}'s version {seen}, which it had seen",
+                    facts.describe(entry)
+                )
+            });
+        }
+        self.met(entry.origin, entry, Sight { at, version, rank: entry.rank });
+    }
+
+    fn met(&mut self, node: NodeId, entry: &Entry, sight: Sight) {
+        let highest = &mut self.slots[entry.write.slot as usize].seen[node.index()].highest;
+        if highest.is_none_or(|highest| highest.version < sight.version) {
+            *highest = Some(sight);
+        }
+    }
+
+    pub fn delivered(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        node: NodeId,
+        (entry, version): (&Entry, u64),
+    ) {
+        let sight = Sight { at, version, rank: entry.rank };
+        let delivered = &mut self.slots[entry.write.slot as usize].seen[node.index()].delivered;
+        if let Some(before) = delivered.replace(sight).filter(|before| sight.is_behind(before)) {
+            violations
+                .add(Promise::P4, at, node, || format!("got {} {}", facts.describe(entry), before.after()));
+        }
+        self.met(node, entry, sight);
+    }
+
+    /// Judges the answer to a read, whose values come with their versions.
+    pub fn read(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        read: &Read,
+        values: &[(Entry, u64)],
+    ) {
+        let Read { node, called, kind, key, each_origin } = *read;
+        let lasting = facts.expiry(kind).is_none();
+        for slot in facts.history.slots_of(kind, key) {
+            let origin = facts.history.slots[slot as usize].origin;
+            let seen = self.slots[slot as usize].seen[node.index()].highest;
+            let Some(before) = seen.filter(|before| before.at <= called) else { continue };
+            let regressed = match values.iter().find(|(entry, _)| entry.origin == origin) {
+                Some(&(entry, version)) => Sight { at, version, rank: entry.rank }.is_behind(&before),
+                None if each_origin => lasting,
+                None => {
+                    lasting
+                        && values
+                            .iter()
+                            .all(|(entry, version)| (*version, entry.origin) < (before.version, origin))
+                }
+            };
+            if regressed {
+                violations.add(Promise::P4, at, node, || {
+                    let (name, writer) = (&facts.def(kind).name, facts.name(origin));
+                    format!("read an older value of {writer}'s {name} {key:?}, or none, {}", before.after())
+                });
+            }
+        }
+        for &(entry, version) in values {
+            self.met(node, &entry, Sight { at, version, rank: entry.rank });
+        }
+    }
+
+    /// The value that everybody must end with, and those who do not have it.
+    fn owed<'a>(&'a self, facts: &'a Facts, slot: usize) -> impl Iterator<Item = (NodeId, Entry)> + 'a {
+        let values = &self.slots[slot];
+        let newest = values.newest.filter(|newest| facts.expiry(newest.kind).is_none());
+        let survivor = newest.and_then(|newest| newest_survivor(facts, newest));
+        survivor.filter(|entry| entry.write.phase != Phase::History).into_iter().flat_map(move |entry| {
+            // Only an origin that still has a value can stamp it above what an earlier disk wrote.
+            let can_restamp = !p1_saved::left_origin(facts, &entry);
+            let sights = values.seen.iter().filter_map(|seen| seen.delivered);
+            let stamps =
+                sights.filter(|sight| can_restamp && sight.rank == entry.rank).map(|sight| sight.version);
+            let version = stamps.max().unwrap_or(entry.write.version);
+            let is_enough = move |sight: Sight| {
+                sight.rank > entry.rank
+                    || sight.version >= version && (sight.rank == entry.rank || !can_restamp)
+            };
+            let lacks = move |node: &NodeId| !values.seen[node.index()].delivered.is_some_and(is_enough);
+            facts.audience(entry.origin, entry.kind).iter().filter(lacks).map(move |node| (node, entry))
+        })
+    }
+
+    pub fn is_settled(&mut self, facts: &Facts) -> bool {
+        let mut slots = (self.unfinished..self.slots.len()).chain(0..self.unfinished);
+        let found = slots.find(|&slot| self.owed(facts, slot).next().is_some());
+        self.unfinished = found.unwrap_or(0);
+        found.is_none()
+    }
+
+    /// The time to settle is over.
+    pub fn demand_all(&self, facts: &Facts, violations: &mut Violations, end: Time) {
+        for (node, entry) in (0..self.slots.len()).flat_map(|slot| self.owed(facts, slot)) {
+            violations.add(blame(facts, &entry, node, Promise::P4), end, node, || {
+                format!("did not end with {}", facts.describe(&entry))
+            });
+        }
+    }
+}
+
+/// A read of one key.
+pub struct Read<'a> {
+    pub node: NodeId,
+    pub called: Time,
+    pub kind: TypeId,
+    pub key: &'a str,
+    pub each_origin: bool,
+}
+
+impl Sight {
+    fn is_behind(&self, before: &Self) -> bool {
+        self.version < before.version || self.rank.life == before.rank.life && self.rank < before.rank
+    }
+
+    fn after(&self) -> String {
+        format!(
+            "after it had seen a newer value, with version {}, at {:.3} s",
+            self.version,
+            seconds(self.at)
+        )
+    }
+}
+
+/// The newest write of `newest`'s slot that no lost disk excuses.
+fn newest_survivor(facts: &Facts, newest: Entry) -> Option<Entry> {
+    if !p1_saved::left_origin(facts, &newest) {
+        return Some(newest);
+    }
+    let entries = facts.history.stream(newest.origin, newest.kind).entries();
+    let of_slot = entries.filter(|entry| entry.write.slot == newest.write.slot);
+    of_slot.filter(|entry| !may_be_lost(facts, entry)).max_by_key(|entry| entry.rank)
+}

@@ -1,0 +1,282 @@
+//! P7: a task is granted only with a majority, never twice, and every answer about it is true.
+//!
+//! A granted task is held *for certain* from the grant until the call to release it, and *possibly* from the
+//! call to claim until the release is answered. Grants are judged against the first, refusals against the
+//! second. Refusals wait until the end of the run, when it is known which of the claims beside them won.
+
+use std::collections::BTreeMap;
+
+use rille_claims::{Outcome, Request};
+use rille_types::{NodeId, NodeSet, Time};
+
+use crate::facts::Facts;
+use crate::violation::{Violations, seconds};
+use crate::{NodeChange, Promise};
+
+/// One call, and what became of it.
+pub struct Call {
+    pub node: NodeId,
+    pub request: Request,
+    pub called: Time,
+    /// When it was answered or cut off. [`Time::NEVER`] while it is open.
+    pub ended: Time,
+    pub outcome: Option<Outcome>,
+    /// The tasks that it is about and that its node held for certain when it called.
+    held: Vec<String>,
+    /// For a claim: how its task stood when it called.
+    before: Standing,
+}
+
+#[derive(Clone, Copy)]
+struct Grant {
+    node: NodeId,
+    fence: u64,
+    at: Time,
+}
+
+/// What the answers so far have said about a task.
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    /// The grant with the highest fencing number.
+    last_grant: Option<Grant>,
+    /// Whether its release has been answered.
+    released: bool,
+    completed: bool,
+}
+
+#[derive(Default)]
+struct Task {
+    /// Who holds it for certain.
+    holder: Option<Grant>,
+    standing: Standing,
+    /// The calls that name it, as places in [`Claims::calls`].
+    calls: Vec<usize>,
+}
+
+/// Every call about tasks.
+#[derive(Default)]
+pub struct Claims {
+    pub calls: Vec<Call>,
+    /// Places in `calls`, by the driver's name for them. Those that were cut off may still be answered.
+    names: BTreeMap<u64, usize>,
+    open: BTreeMap<u64, usize>,
+    tasks: BTreeMap<String, Task>,
+    /// The nodes that somebody has asked to retire, and that so hold nothing for certain.
+    retiring: NodeSet,
+}
+
+impl Claims {
+    pub fn called(&mut self, at: Time, name: u64, node: NodeId, request: Request) {
+        let holds = |task: &Task| task.holder.is_some_and(|grant| grant.node == node);
+        let (mut held, mut before) = (Vec::new(), Standing::default());
+        match &request {
+            Request::Claim(title) | Request::Release(title) | Request::Complete(title) => {
+                let task = self.tasks.entry(title.clone()).or_default();
+                task.calls.push(self.calls.len());
+                before = task.standing;
+                if holds(task) && !matches!(request, Request::Claim(_)) {
+                    held.push(title.clone());
+                    task.holder = None;
+                }
+            }
+            Request::Mine => {
+                held.extend(self.tasks.iter().filter(|(_, task)| holds(task)).map(|(title, _)| title.clone()))
+            }
+            Request::Retire(dead) => self.retire(*dead),
+        }
+        self.cut_off(at, name);
+        self.names.insert(name, self.calls.len());
+        self.open.insert(name, self.calls.len());
+        self.calls.push(Call { node, request, called: at, ended: Time::NEVER, outcome: None, held, before });
+    }
+
+    pub fn retire(&mut self, node: NodeId) {
+        self.retiring.insert(node);
+        for task in self.tasks.values_mut() {
+            task.holder.take_if(|grant| grant.node == node);
+        }
+    }
+
+    pub fn cut_off(&mut self, at: Time, name: u64) {
+        if let Some(index) = self.open.remove(&name) {
+            self.calls[index].ended = at;
+        }
+    }
+
+    pub fn cut_off_all(&mut self, at: Time, node: NodeId) {
+        let names: Vec<u64> = self
+            .open
+            .iter()
+            .filter(|(_, index)| self.calls[**index].node == node)
+            .map(|(name, _)| *name)
+            .collect();
+        names.into_iter().for_each(|name| self.cut_off(at, name));
+    }
+
+    /// Returns the node that this answer retires, if any.
+    pub fn answered(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        name: u64,
+        outcome: Outcome,
+    ) -> Option<NodeId> {
+        self.open.remove(&name);
+        let index = self.names.remove(&name)?;
+        let call = &mut self.calls[index];
+        (call.ended, call.outcome) = (at, Some(outcome.clone()));
+        let node = call.node;
+        let mut objections = Vec::new();
+        match (call.request.clone(), outcome) {
+            (Request::Claim(title), Outcome::Granted { fence }) => {
+                objections.extend(self.judge_grant(facts, index, &title, fence));
+                objections.extend(self.hold(facts, index, &title, fence));
+            }
+            (Request::Mine, Outcome::Mine(listed)) => {
+                for (title, fence) in &listed {
+                    objections.extend(self.hold(facts, index, title, *fence));
+                }
+                let still_held =
+                    |title: &&String| self.tasks[*title].holder.is_some_and(|grant| grant.node == node);
+                let held = self.calls[index].held.iter().filter(still_held);
+                let left_out = held.filter(|title| listed.iter().all(|(listed, _)| listed != *title));
+                objections.extend(
+                    left_out.map(|title| format!("holds {title:?}, which its list of tasks left out")),
+                );
+            }
+            (Request::Release(title) | Request::Complete(title), Outcome::Done) => {
+                let standing = &mut self.tasks.entry(title).or_default().standing;
+                let fence = |standing: &Standing| standing.last_grant.map(|grant| (grant.node, grant.fence));
+                standing.released |= !call.held.is_empty() && fence(standing) == fence(&call.before);
+                standing.completed |= matches!(call.request, Request::Complete(_));
+            }
+            (Request::Release(title) | Request::Complete(title), Outcome::NotHolder) => {
+                if !call.held.is_empty() && !self.retiring.contains(node) {
+                    objections
+                        .push(format!("was told that it does not hold {title:?}, which it had been granted"));
+                }
+            }
+            (Request::Retire(dead), Outcome::Done) => return Some(dead),
+            (
+                Request::Claim(title) | Request::Release(title) | Request::Complete(title),
+                Outcome::AlreadyCompleted { by },
+            ) => {
+                let completes =
+                    |call: &&Call| call.node == by && matches!(call.request, Request::Complete(_));
+                if !self.calls_of(&title).any(|call| completes(&call)) {
+                    objections.push(format!(
+                        "was told that {} completed {title:?}, which it did not",
+                        facts.name(by)
+                    ));
+                }
+            }
+            (Request::Claim(_), Outcome::Refused { .. }) => {}
+            (_, Outcome::Retired) if self.retiring.contains(node) => {}
+            (request, outcome) => objections.push(format!("asked {request:?} and was answered {outcome:?}")),
+        }
+        objections.into_iter().for_each(|evidence| violations.add(Promise::P7, at, node, || evidence));
+        None
+    }
+
+    fn calls_of(&self, title: &str) -> impl Iterator<Item = &Call> + Clone {
+        self.tasks.get(title).into_iter().flat_map(|task| &task.calls).map(|&index| &self.calls[index])
+    }
+
+    /// What is wrong with granting the claim `index`, apart from somebody else holding the task.
+    fn judge_grant(&self, facts: &Facts, index: usize, title: &str, fence: u64) -> Option<String> {
+        let Call { node, called, ended, before, .. } = self.calls[index];
+        if before.completed {
+            return Some(format!("was granted {title:?}, which had been completed"));
+        }
+        let reused = |last: &Grant| last.fence == fence && last.node != node;
+        let stale = |last: &Grant| last.fence > fence || last.fence == fence && before.released;
+        let newest = self.tasks[title].standing.last_grant;
+        if let Some(last) = before.last_grant.filter(stale).or(newest.filter(reused)) {
+            let (holder, earlier) = (facts.name(last.node), last.fence);
+            return Some(format!(
+                "was granted {title:?} with fencing number {fence}, after {holder} had {earlier}"
+            ));
+        }
+        // A claim that was made before may have gathered its majority then.
+        let is_first =
+            self.possible_holds(facts, title, node).filter(|&(_, until)| until >= called).count() == 1;
+        (is_first && !facts.world.could_spread(node, called, ended, facts.majority()))
+            .then(|| format!("was granted {title:?}, though no majority can have heard its claim"))
+    }
+
+    /// The answer to call `index` says that its node holds a task. Returns what is wrong with that.
+    fn hold(&mut self, facts: &Facts, index: usize, title: &str, fence: u64) -> Option<String> {
+        let Call { node, called, ended: at, .. } = self.calls[index];
+        let own_calls = || self.calls_of(title).filter(|call| call.node == node);
+        if own_calls().next().is_none() {
+            return Some(format!("was told that it holds {title:?}, which it never claimed"));
+        }
+        let giving_up =
+            own_calls().any(|call| !matches!(call.request, Request::Claim(_)) && call.ended > called);
+        let task = self.tasks.get_mut(title).expect("it has calls");
+        let grant = Grant { node, fence, at };
+        if task.standing.last_grant.is_none_or(|last| last.fence < fence) {
+            task.standing = Standing { last_grant: Some(grant), released: false, ..task.standing };
+        }
+        if giving_up || self.retiring.contains(node) {
+            return None;
+        }
+        let other = task.holder.replace(grant).filter(|other| other.node != node)?;
+        let (holder, since) = (facts.name(other.node), seconds(other.at));
+        Some(format!("was granted {title:?}, which {holder} has held since {since:.3} s"))
+    }
+
+    /// The stretches in which `node` may have held a task, one for each claim that it may have won.
+    fn possible_holds(&self, facts: &Facts, title: &str, node: NodeId) -> impl Iterator<Item = (Time, Time)> {
+        let own_calls = self.calls_of(title).filter(move |call| call.node == node);
+        let retired = facts.world.last(node, NodeChange::Retire).unwrap_or(Time::NEVER);
+        let may_have_won = |call: &&Call| {
+            matches!(
+                (&call.request, &call.outcome),
+                (Request::Claim(_), None | Some(Outcome::Granted { .. }))
+            )
+        };
+        own_calls.clone().filter(may_have_won).map(move |claim| {
+            let ends_it = |call: &&Call| {
+                !matches!(call.request, Request::Claim(_))
+                    && call.outcome.is_some()
+                    && call.called >= claim.ended
+            };
+            (
+                claim.called,
+                own_calls.clone().find(ends_it).map_or(retired, |release| release.ended.min(retired)),
+            )
+        })
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn judge_refusals(&self, facts: &Facts, violations: &mut Violations) {
+        for call in &self.calls {
+            let (Request::Claim(title), Some(Outcome::Refused { holder })) = (&call.request, &call.outcome)
+            else {
+                continue;
+            };
+            let mut holds = self.possible_holds(facts, title, *holder);
+            if *holder == call.node || !holds.any(|(from, until)| from <= call.ended && until >= call.called)
+            {
+                violations.add(Promise::P7, call.ended, call.node, || {
+                    let (holder, called) = (facts.name(*holder), seconds(call.called));
+                    format!("was refused {title:?} for {holder}, which has not held it since the call at {called:.3} s")
+                });
+            }
+        }
+    }
+
+    /// The time to settle is over.
+    pub fn demand_all(&self, violations: &mut Violations, end: Time) {
+        for call in self.open.values().map(|&index| &self.calls[index]) {
+            violations.add(Promise::P7, end, call.node, || {
+                format!("has had no answer to {:?} since {:.3} s", call.request, seconds(call.called))
+            });
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The report, as data. `text` and `html` show it to people.
+
+mod figures;
+mod html;
+mod text;
+mod timeline;
+
+use std::collections::BTreeMap;
+
+pub use figures::*;
+use serde::{Deserialize, Serialize};
+pub(crate) use timeline::Timeline;
+
+use crate::figures::{Tally, mean, ratio, rounded, share};
+use crate::{Promise, Violation};
+
+/// The version of the JSON form.
+const FORMAT: u32 = 1;
+
+/// A run's violations and figures. `Display` gives a readable summary.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    format: u32,
+    /// The scenario's name.
+    pub scenario: String,
+    /// How many teams the figures cover.
+    pub teams: usize,
+    /// Each team's first violations of each promise.
+    pub violations: Vec<Violation>,
+    /// How many there were in all.
+    pub violation_count: u64,
+    /// How many there were of each promise.
+    pub violations_by_promise: BTreeMap<Promise, u64>,
+    /// The headline: each type's delivered share, averaged over the types, the duration and the teams.
+    pub picture_share: f64,
+    /// That of the median team.
+    pub median_picture_share: f64,
+    /// The share of the owed bytes that had arrived at the end of the duration.
+    pub delivered_share: f64,
+    /// The same for the receiver with the least.
+    pub worst_node_share: f64,
+    /// The same for the origin and receiver with the least.
+    pub worst_pair_share: f64,
+    /// The bits that had arrived, for each second in which a team had a usable link.
+    pub goodput_bps: f64,
+    /// The shared key and mission-critical types, by name.
+    pub types: BTreeMap<String, TypeFigures>,
+    /// Time-sensitive records.
+    pub urgent: UrgentFigures,
+    /// Claims.
+    pub claims: ClaimFigures,
+    /// The channel.
+    pub air: AirFigures,
+    /// The seconds that the slowest team needed to settle.
+    pub settle_s: f64,
+    /// Memory, processor and disk.
+    pub nodes: NodeFigures,
+    /// Further figures of the driver's own, such as its lag. Merging keeps the largest of each.
+    pub driver: BTreeMap<String, f64>,
+    /// The sums behind the figures, which merging adds up.
+    tally: Tally,
+    /// The first team's links and sleeps. Only the page shows them.
+    #[serde(skip)]
+    timeline: Option<Timeline>,
+}
+
+/// Why a text is not a report.
+#[derive(Debug, thiserror::Error)]
+pub enum ParseError {
+    /// It is not the JSON of a report.
+    #[error("its last line is not a report as `--json` prints it: {0}")]
+    Json(#[from] serde_json::Error),
+    /// It comes from another version.
+    #[error("it is a report of format {0}, and this version of Rille reads format {FORMAT}")]
+    Format(u32),
+}
+
+impl Report {
+    pub(crate) fn new(
+        scenario: String,
+        violations: Vec<Violation>,
+        violations_by_promise: BTreeMap<Promise, u64>,
+        tally: Tally,
+        timeline: Option<Timeline>,
+    ) -> Self {
+        let of_teams = |figure: fn(&TeamFigures) -> f64| tally.teams.iter().map(figure);
+        let mut pictures: Vec<f64> = of_teams(|team| team.picture_share).collect();
+        pictures.sort_by(f64::total_cmp);
+        let middle =
+            &pictures[pictures.len().saturating_sub(1) / 2..pictures.len().min(pictures.len() / 2 + 1)];
+        let totals = tally.types.values().map(|tally| tally.totals());
+        let (given, owed) = totals.fold((0, 0), |sums, (given, owed)| (sums.0 + given, sums.1 + owed));
+        Self {
+            format: FORMAT,
+            scenario,
+            teams: tally.teams.len(),
+            violations,
+            violation_count: violations_by_promise.values().sum(),
+            violations_by_promise,
+            picture_share: rounded(mean(pictures.iter().copied()).unwrap_or(1.0), 5),
+            median_picture_share: rounded(mean(middle.iter().copied()).unwrap_or(1.0), 5),
+            delivered_share: share(given, owed),
+            worst_node_share: of_teams(|team| team.worst_node_share).fold(1.0, f64::min),
+            worst_pair_share: of_teams(|team| team.worst_pair_share).fold(1.0, f64::min),
+            goodput_bps: ratio(given as f64 * 8.0, tally.air.usable_s, 0.0).round(),
+            types: tally.types.iter().map(|(name, tally)| (name.clone(), TypeFigures::of(tally))).collect(),
+            urgent: UrgentFigures::of(&tally.urgent),
+            claims: ClaimFigures::of(&tally.claims),
+            air: AirFigures::of(&tally.air, tally.teams.iter().map(|team| team.written_bytes).sum()),
+            settle_s: of_teams(|team| team.settle_s).fold(0.0, f64::max),
+            nodes: NodeFigures::of(&tally.usage),
+            driver: BTreeMap::new(),
+            tally,
+            timeline,
+        }
+    }
+
+    /// Each team's own figures.
+    pub fn each_team(&self) -> &[TeamFigures] {
+        &self.tally.teams
+    }
+
+    /// The report over many teams. `None` if there are none.
+    pub fn merge(reports: Vec<Report>) -> Option<Report> {
+        let mut scenarios = Vec::new();
+        let mut all = Self::default();
+        for report in reports {
+            if !scenarios.contains(&report.scenario) {
+                scenarios.push(report.scenario);
+            }
+            all.violations.extend(report.violations);
+            for (promise, count) in report.violations_by_promise {
+                *all.violations_by_promise.entry(promise).or_default() += count;
+            }
+            for (name, figure) in report.driver {
+                all.driver.entry(name).and_modify(|most| *most = most.max(figure)).or_insert(figure);
+            }
+            all.tally.merge(report.tally);
+            all.timeline = all.timeline.or(report.timeline);
+        }
+        let Self { violations, violations_by_promise, driver, tally, timeline, .. } = all;
+        let merged = Self::new(scenarios.join(", "), violations, violations_by_promise, tally, timeline);
+        (!scenarios.is_empty()).then_some(Self { driver, ..merged })
+    }
+
+    /// One line of JSON.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("a report has only strings as keys")
+    }
+
+    /// Reads a command's output: one JSON object, or anything whose last line is one.
+    pub fn from_json(output: &str) -> Result<Self, ParseError> {
+        #[derive(Deserialize)]
+        struct Header {
+            format: u32,
+        }
+        let whole = output.trim_start_matches('\u{feff}').trim();
+        let is_json = serde_json::from_str::<serde::de::IgnoredAny>(whole).is_ok();
+        let json = if is_json { whole } else { whole.lines().next_back().unwrap_or_default() };
+        match serde_json::from_str(json)? {
+            Header { format: FORMAT } => Ok(serde_json::from_str(json)?),
+            Header { format } => Err(ParseError::Format(format)),
+        }
+    }
+}

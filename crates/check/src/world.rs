@@ -1,0 +1,197 @@
+//! The truth that nodes are never told: who had power, who could hear whom, and whose disk was lost.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Time};
+
+use crate::NodeChange;
+
+/// A node is awake this long after it gets power or is resumed.
+const WAKING: Duration = Duration::from_secs(1);
+
+/// The team between two changes.
+pub struct Moment {
+    pub since: Time,
+    pub awake: NodeSet,
+    /// Whether a frame could pass from one running node to another.
+    pub usable: bool,
+    pub places: Vec<Place>,
+}
+
+/// One node's surroundings in a [`Moment`].
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    /// The nodes with power that its frames reach, if it has power itself.
+    reaches: NodeSet,
+    /// The awake nodes with a link to it in both directions, if it is awake itself.
+    pub neighbours: NodeSet,
+    /// Itself, its neighbours, theirs, and so on. Empty unless it is awake.
+    pub group: NodeSet,
+}
+
+/// A node lost what it had saved after `back_to`.
+pub struct DiskLoss {
+    pub node: NodeId,
+    pub at: Time,
+    pub back_to: Time,
+}
+
+/// Every change so far.
+pub struct World {
+    links: Vec<NodeSet>,
+    powered: NodeSet,
+    paused: NodeSet,
+    /// For each node; [`Time::NEVER`] while it is off or frozen.
+    awake_from: Vec<Time>,
+    next_waking: Time,
+    pub retired: NodeSet,
+    pub moments: Vec<Moment>,
+    pub changes: Vec<(Time, NodeId, NodeChange)>,
+    pub losses: Vec<DiskLoss>,
+}
+
+impl World {
+    pub fn new(size: usize) -> Self {
+        let everyone = NodeSet::all(size);
+        let mut world = Self {
+            links: vec![everyone; size],
+            powered: everyone,
+            paused: NodeSet::EMPTY,
+            awake_from: vec![Time::ZERO; size],
+            next_waking: Time::NEVER,
+            retired: NodeSet::EMPTY,
+            moments: Vec::new(),
+            changes: Vec::new(),
+            losses: Vec::new(),
+        };
+        world.begin_moment(Time::ZERO);
+        world
+    }
+
+    /// Wakes the nodes whose first second is over.
+    pub fn advance(&mut self, now: Time) {
+        while self.next_waking <= now && self.next_waking != Time::NEVER {
+            self.begin_moment(self.next_waking);
+        }
+    }
+
+    pub fn set_links(&mut self, at: Time, links: Vec<NodeSet>) {
+        assert_eq!(links.len(), self.links.len(), "the links need one entry for each node");
+        if links != self.links {
+            self.links = links;
+            self.begin_moment(at);
+        }
+    }
+
+    pub fn change(&mut self, at: Time, node: NodeId, change: NodeChange) {
+        let mut lose_disk = |back_to| self.losses.push(DiskLoss { node, at, back_to });
+        match change {
+            NodeChange::PowerOff => {
+                self.powered.remove(node);
+                self.paused.remove(node);
+            }
+            NodeChange::PowerOn => self.powered.insert(node),
+            NodeChange::Pause => self.paused.insert(node),
+            NodeChange::Resume => self.paused.remove(node),
+            NodeChange::Wipe => lose_disk(Time::ZERO),
+            NodeChange::Rollback(to) => lose_disk(to),
+            NodeChange::Retire => {
+                lose_disk(Time::ZERO);
+                self.retired.insert(node);
+            }
+        }
+        if !self.running().contains(node) {
+            self.awake_from[node.index()] = Time::NEVER;
+        } else if self.awake_from[node.index()] == Time::NEVER {
+            self.awake_from[node.index()] = at + WAKING;
+        }
+        self.changes.push((at, node, change));
+        self.begin_moment(at);
+    }
+
+    fn running(&self) -> NodeSet {
+        self.powered - self.paused - self.retired
+    }
+
+    fn begin_moment(&mut self, at: Time) {
+        let since = self.moments.last().map_or(at, |last| last.since.max(at));
+        // Several changes at one instant are one change: nobody lived through the states between them.
+        self.moments.pop_if(|last| last.since == since);
+        self.next_waking =
+            self.awake_from.iter().copied().filter(|&from| from > since).min().unwrap_or(Time::NEVER);
+
+        let running = self.running();
+        let awake: NodeSet = running.iter().filter(|node| self.awake_from[node.index()] <= since).collect();
+        let mut places = vec![Place::default(); self.links.len()];
+        for node in self.powered.iter() {
+            places[node.index()].reaches = (self.links[node.index()] & self.powered) - NodeSet::of(node);
+        }
+        for node in awake.iter() {
+            let reached = places[node.index()].reaches & awake;
+            places[node.index()].neighbours =
+                reached.iter().filter(|other| self.links[other.index()].contains(node)).collect();
+        }
+        for node in awake.iter() {
+            places[node.index()].group = closure(NodeSet::of(node), |node| places[node.index()].neighbours);
+        }
+        let usable = running.iter().any(|node| !(places[node.index()].reaches & running).is_empty());
+        self.moments.push(Moment { since, awake, usable, places });
+    }
+
+    /// The present.
+    pub fn now(&self) -> &Moment {
+        self.moments.last().expect("there is a moment from the start")
+    }
+
+    /// The moments that make up the time from `from` until just before `until`. There is at least one.
+    pub fn during(&self, from: Time, until: Time) -> &[Moment] {
+        let first = self.moments.partition_point(|moment| moment.since <= from) - 1;
+        let later = self.moments[first + 1..].iter().take_while(|moment| moment.since < until).count();
+        &self.moments[first..=first + later]
+    }
+
+    /// Whether news from `node` at `from` could have reached `count` nodes, itself included, by `until`.
+    pub fn could_spread(&self, node: NodeId, from: Time, until: Time, count: usize) -> bool {
+        let mut informed = NodeSet::of(node);
+        self.during(from, until + Duration::from_micros(1)).iter().any(|moment| {
+            informed = closure(informed, |node| moment.places[node.index()].reaches);
+            informed.len() >= count
+        })
+    }
+
+    /// The stretches before `end` in which `holds` is true.
+    pub fn spans(&self, end: Time, holds: impl Fn(&Moment) -> bool) -> Vec<(Time, Time)> {
+        let mut spans: Vec<(Time, Time)> = Vec::new();
+        let mut was_holding = false;
+        for moment in self.during(Time::ZERO, end) {
+            let is_holding = holds(moment);
+            match spans.last_mut() {
+                Some(last) if was_holding && !is_holding => last.1 = moment.since,
+                _ if is_holding && !was_holding => spans.push((moment.since, end)),
+                _ => {}
+            }
+            was_holding = is_holding;
+        }
+        spans
+    }
+
+    /// When `change` last happened to `node`.
+    pub fn last(&self, node: NodeId, change: NodeChange) -> Option<Time> {
+        self.changes.iter().rev().find(|entry| (entry.1, entry.2) == (node, change)).map(|entry| entry.0)
+    }
+
+    /// The nodes that have lost a disk since `since`.
+    pub fn lost_disks(&self, since: Time) -> NodeSet {
+        self.losses.iter().filter(|loss| loss.at >= since).map(|loss| loss.node).collect()
+    }
+}
+
+/// `start`, and every node that steps of `next` lead to from there.
+fn closure(start: NodeSet, next: impl Fn(NodeId) -> NodeSet) -> NodeSet {
+    let (mut found, mut fresh) = (start, start);
+    while !fresh.is_empty() {
+        fresh = fresh.iter().fold(NodeSet::EMPTY, |set, node| set | next(node)) - found;
+        found |= fresh;
+    }
+    found
+}
