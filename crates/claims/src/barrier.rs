@@ -1,0 +1,79 @@
+//! Reading without a ballot.
+//!
+//! A node raises a numbered barrier, and recovered teammates echo it. An echo follows all its sender's votes, so after
+//! a majority's echoes the node has heard of every promise and value that had a majority when the barrier went up.
+
+use std::collections::BTreeMap;
+
+use rille_types::{BootId, NodeId, NodeSet};
+
+use crate::peers::Peers;
+use crate::wire::Item;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Barriers {
+    /// The newest that this boot has broadcast.
+    raised: u32,
+    /// The newest that it wants; at most one more.
+    wanted: u32,
+    /// The newest that a majority has echoed.
+    passed: u32,
+    heard: BTreeMap<NodeId, (BootId, u32)>,
+    echoed: BTreeMap<NodeId, (BootId, u32)>,
+}
+
+impl Barriers {
+    /// The number of a barrier that goes up after this moment.
+    pub fn request(&mut self) -> u32 {
+        self.wanted = self.raised + 1;
+        self.wanted
+    }
+
+    pub fn has_passed(&self, number: u32) -> bool {
+        self.passed >= number
+    }
+
+    /// Whether a message must go out to raise one.
+    pub fn is_due(&self) -> bool {
+        self.wanted > self.raised
+    }
+
+    /// What the next message says: the barrier that this node waits for, or 0.
+    pub fn raise(&mut self) -> u32 {
+        self.raised = self.wanted;
+        if self.has_passed(self.raised) { 0 } else { self.raised }
+    }
+
+    pub fn hear_echo(&mut self, from: NodeId, boot: BootId, number: u32) {
+        self.heard.insert(from, (boot, number));
+    }
+
+    /// The teammates whose echo of barrier `number` counts.
+    pub fn echoes(&self, number: u32, peers: &Peers) -> NodeSet {
+        let counts = |node, boot, echo| echo >= number && peers.counts(node, boot);
+        self.heard
+            .iter()
+            .filter(|&(&node, &(boot, echo))| counts(node, boot, echo))
+            .map(|(&node, _)| node)
+            .collect()
+    }
+
+    /// Passes the barriers that `needed` teammates have echoed, and tells whether there were any.
+    pub fn advance(&mut self, needed: usize, peers: &Peers) -> bool {
+        let before = self.passed;
+        while self.passed < self.raised && self.echoes(self.passed + 1, peers).len() >= needed {
+            self.passed += 1;
+        }
+        self.passed > before
+    }
+
+    /// Echoes each teammate's newest barrier once, or once more for a snapshot.
+    pub fn say_echoes(&mut self, snapshot: bool, peers: &Peers, items: &mut Vec<Item>) {
+        for (node, head) in peers.heads().filter(|(_, head)| head.barrier > 0) {
+            let barrier = (head.position.boot, head.barrier);
+            if self.echoed.insert(node, barrier) != Some(barrier) || snapshot {
+                items.push(Item::Echo(node, head.position.boot, head.barrier));
+            }
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The open calls, and the work that answers them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
+
+use rille_types::{NodeId, NodeSet, Time};
+
+use crate::job::{Context, Goal, Job, Step};
+use crate::register::Owner;
+use crate::{Claims, Outcome, Output, Request};
+
+/// A [`Request::Mine`]: a barrier, then a confirmation of each task that is or could become this node's.
+#[derive(Clone, Debug, Hash)]
+pub struct Inventory {
+    pub call: u64,
+    pub barrier: u32,
+    /// `None` until the barrier has passed.
+    pub unconfirmed: Option<BTreeSet<String>>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Calls {
+    /// For each task, in the order of the calls. Only the first one runs.
+    pub jobs: BTreeMap<String, VecDeque<Job>>,
+    pub inventories: Vec<Inventory>,
+    pub retirements: Vec<(u64, NodeId)>,
+    /// Tasks whose first job may be able to move.
+    pub stirred: BTreeSet<String>,
+    pub timers: BTreeSet<(Time, String)>,
+    /// The fencing numbers of the tasks that this boot has found to be its node's.
+    pub confirmed: BTreeMap<String, u64>,
+    /// Held back until what they rest on has been saved.
+    pub answers: Vec<Output>,
+}
+
+impl Calls {
+    pub fn push(&mut self, task: String, job: Job) {
+        self.stirred.insert(task.clone());
+        self.jobs.entry(task).or_default().push_back(job);
+    }
+
+    pub fn stir_all(&mut self) {
+        self.stirred.extend(self.jobs.keys().cloned());
+    }
+}
+
+impl Claims {
+    pub(crate) fn open_call(&mut self, call: u64, request: Request) {
+        let calls = &mut self.calls;
+        match request {
+            Request::Claim(task) => calls.push(task, Job::new(Goal::Claim, Some(call))),
+            Request::Release(task) => calls.push(task, Job::new(Goal::Release, Some(call))),
+            Request::Complete(task) => calls.push(task, Job::new(Goal::Complete, Some(call))),
+            Request::Retire(node) => calls.retirements.push((call, node)),
+            Request::Mine => {
+                calls.inventories.push(Inventory {
+                    call,
+                    barrier: self.barriers.request(),
+                    unconfirmed: None,
+                });
+            }
+        }
+    }
+
+    /// Moves every call as far as it can go.
+    pub(crate) fn advance_calls(&mut self) {
+        if self.retired.contains(self.config.me) {
+            return self.dismiss_calls();
+        }
+        while self.calls.timers.first().is_some_and(|(at, _)| *at <= self.now) {
+            self.calls.stirred.extend(self.calls.timers.pop_first().map(|(_, task)| task));
+        }
+        self.start_inventories();
+        for task in take(&mut self.calls.stirred) {
+            self.run_jobs(&task);
+        }
+        self.finish_inventories();
+    }
+
+    pub(crate) fn propose_retirements(&mut self) {
+        for &(_, node) in &self.calls.retirements {
+            if !self.retired.contains(self.config.me) && self.retirements.can_spare(&self.config, node) {
+                self.retirements.agree(&self.config, node, NodeSet::EMPTY);
+            }
+        }
+    }
+
+    pub(crate) fn answer_retirements(&mut self) {
+        let done = |&mut (_, node): &mut (u64, NodeId)| self.retired.iter().any(|retired| retired == node);
+        let calls = self.calls.retirements.extract_if(.., done);
+        self.calls.answers.extend(calls.map(|(call, _)| Output::Answer(call, Outcome::Done)));
+    }
+
+    fn run_jobs(&mut self, task: &str) {
+        while let Some(queue) = self.calls.jobs.get_mut(task) {
+            let Some(job) = queue.front_mut() else {
+                self.calls.jobs.remove(task);
+                return;
+            };
+            let mut context = Context {
+                now: self.now,
+                config: &self.config,
+                recovered: self.recovered,
+                retired: self.retired,
+                leaving: self.retirements.proposed(),
+                peers: &self.peers,
+                barriers: &mut self.barriers,
+            };
+            match job.step(&self.tasks.get(task), &mut context) {
+                Step::Wait(Time::NEVER) => return,
+                Step::Wait(until) => {
+                    self.calls.timers.insert((until, task.into()));
+                    return;
+                }
+                Step::Say(fact) => {
+                    self.learn(task, fact);
+                    self.tasks.announce(task, fact);
+                }
+                Step::Finish(outcome) => {
+                    let (goal, call) = (job.goal, job.call);
+                    queue.pop_front();
+                    self.calls.answers.extend(call.map(|call| Output::Answer(call, outcome)));
+                    self.confirm(task, goal);
+                }
+            }
+        }
+    }
+
+    /// Records that a job has just seen the fresh value of `task`.
+    fn confirm(&mut self, task: &str, goal: Goal) {
+        self.note_view(task);
+        let value = self.tasks.get(task).chosen_value();
+        if value.owner == Owner::Holder(self.config.me) {
+            self.calls.confirmed.insert(task.into(), value.fence);
+        } else {
+            self.calls.confirmed.remove(task);
+        }
+        // An inventory's confirmation may be queued behind other calls, and the last one covers all.
+        let more = self.calls.jobs[task].iter().any(|job| job.goal == Goal::Confirm);
+        if goal == Goal::Confirm && !more {
+            for unconfirmed in self.calls.inventories.iter_mut().filter_map(|each| each.unconfirmed.as_mut())
+            {
+                unconfirmed.remove(task);
+            }
+        }
+    }
+
+    /// A dead boot proposed a value only after a majority's promises, so the barrier shows each task where such a
+    /// proposal could still surface: it has an open ballot.
+    fn start_inventories(&mut self) {
+        for index in 0..self.calls.inventories.len() {
+            let inventory = &self.calls.inventories[index];
+            if inventory.unconfirmed.is_some() || !self.barriers.has_passed(inventory.barrier) {
+                continue;
+            }
+            let mut unconfirmed = BTreeSet::new();
+            for (task, register) in self.tasks.iter() {
+                let mine = register.chosen_value().owner == Owner::Holder(self.config.me);
+                if mine || register.open_ballot().is_some() {
+                    self.calls.push(task.clone(), Job::confirm_after_barrier(register));
+                    unconfirmed.insert(task.clone());
+                }
+            }
+            self.calls.inventories[index].unconfirmed = Some(unconfirmed);
+        }
+    }
+
+    fn finish_inventories(&mut self) {
+        let finished =
+            |inventory: &mut Inventory| inventory.unconfirmed.as_ref().is_some_and(BTreeSet::is_empty);
+        for inventory in self.calls.inventories.extract_if(.., finished) {
+            // A task that is on its way out of this node's hands must not be reported: a teammate may have it by now.
+            let leaving = |task: &String| {
+                let first = self.calls.jobs.get(task).and_then(VecDeque::front);
+                first.is_some_and(Job::may_have_given_up)
+            };
+            let held = self.calls.confirmed.iter().filter(|(task, _)| !leaving(task));
+            let held = held.map(|(task, &fence)| (task.clone(), fence)).collect();
+            self.calls.answers.push(Output::Answer(inventory.call, Outcome::Mine(held)));
+        }
+    }
+
+    fn dismiss_calls(&mut self) {
+        let Calls { jobs, inventories, retirements, answers, .. } = take(&mut self.calls);
+        let calls = (jobs.into_values().flatten().filter_map(|job| job.call))
+            .chain(inventories.into_iter().map(|inventory| inventory.call))
+            .chain(retirements.into_iter().map(|(call, _)| call));
+        self.calls.answers = answers;
+        self.calls.answers.extend(calls.map(|call| Output::Answer(call, Outcome::Retired)));
+    }
+}

@@ -1,0 +1,249 @@
+//! The proposer: one call's way to an answer about one task.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::{BootId, NodeId, NodeSet, Time};
+
+use crate::barrier::Barriers;
+use crate::peers::Peers;
+use crate::register::{Ballot, Owner, Proposal, Register, Value};
+use crate::wire::Fact;
+use crate::{Config, Outcome};
+
+/// Added to each round trip that a node grants a rival. With it, one wait outlasts a round on a connected mesh.
+const PAUSE: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Goal {
+    Claim,
+    Release,
+    Complete,
+    /// Find out for certain whether the task is this node's.
+    Confirm,
+}
+
+/// What a job sees of its node.
+pub struct Context<'a> {
+    pub now: Time,
+    pub config: &'a Config,
+    pub recovered: bool,
+    pub retired: NodeSet,
+    /// Retired, or about to be.
+    pub leaving: NodeSet,
+    pub peers: &'a Peers,
+    pub barriers: &'a mut Barriers,
+}
+
+pub enum Step {
+    /// Until a message comes, or this time.
+    Wait(Time),
+    /// Merge and broadcast this, then step again.
+    Say(Fact),
+    Finish(Outcome),
+}
+
+/// This node's attempt to have one ballot chosen.
+#[derive(Clone, Debug, Hash)]
+struct Round {
+    ballot: Ballot,
+    /// `None` while it collects promises.
+    value: Option<Value>,
+    votes: BTreeMap<NodeId, BootId>,
+}
+
+/// Time left to another node's round. It is counted in barriers, so it stretches with the mesh's delay, and a node
+/// that cannot reach a majority stays silent.
+#[derive(Clone, Debug, Hash)]
+struct Patience {
+    rival: Ballot,
+    barriers_left: u32,
+    barrier: u32,
+    pause_until: Option<Time>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Job {
+    pub goal: Goal,
+    /// `None` if no application asked.
+    pub call: Option<u64>,
+    barrier: Option<u32>,
+    /// A chosen value can answer the call if its ballot reaches this. It is then recent enough, and no proposal of
+    /// this node, from this boot or a dead one, can still replace it. Unknown until a majority has been heard.
+    floor: Option<Option<Ballot>>,
+    round: Option<Round>,
+    patience: Option<Patience>,
+    rounds_started: u32,
+    /// One of its rounds found the task held by this node.
+    held: bool,
+}
+
+impl Job {
+    pub fn new(goal: Goal, call: Option<u64>) -> Self {
+        Self {
+            goal,
+            call,
+            barrier: None,
+            floor: None,
+            round: None,
+            patience: None,
+            rounds_started: 0,
+            held: false,
+        }
+    }
+
+    /// A confirmation that starts from a barrier which has just passed.
+    pub fn confirm_after_barrier(register: &Register) -> Self {
+        Self { floor: Some(register.promised), ..Self::new(Goal::Confirm, None) }
+    }
+
+    /// Takes a fact that a recovered teammate said in an unbroken chain.
+    pub fn hear_vote(&mut self, from: NodeId, boot: BootId, fact: Fact) {
+        let Some(round) = self.round.as_mut().filter(|round| round.ballot == fact.ballot()) else { return };
+        if matches!((fact, round.value), (Fact::Promised(_), None) | (Fact::Accepted(_), Some(_))) {
+            round.votes.insert(from, boot);
+        }
+    }
+
+    /// The teammates that have answered what this job now waits for.
+    pub fn answered(&self, peers: &Peers, barriers: &Barriers) -> NodeSet {
+        match (&self.patience, &self.round, self.barrier) {
+            (Some(patience), ..) => barriers.echoes(patience.barrier, peers),
+            (None, Some(round), _) => round.voters(peers),
+            (None, None, Some(barrier)) => barriers.echoes(barrier, peers),
+            (None, None, None) => NodeSet::EMPTY,
+        }
+    }
+
+    /// The node whose round this job is waiting out.
+    pub fn rival(&self) -> Option<NodeId> {
+        self.patience.as_ref().map(|patience| patience.rival.node)
+    }
+
+    /// Whether it has proposed to let go of the task, which may have taken effect unseen.
+    pub fn may_have_given_up(&self) -> bool {
+        self.held && matches!(self.goal, Goal::Release | Goal::Complete)
+    }
+
+    pub fn step(&mut self, register: &Register, context: &mut Context) -> Step {
+        if let Some(step) = self.drive_round(register, context) {
+            return step;
+        }
+        if self.floor.is_none() && self.barrier.is_some_and(|barrier| context.barriers.has_passed(barrier)) {
+            self.floor = Some(register.promised);
+        }
+
+        let value = register.chosen_value();
+        let wants_change = self.change(value, context) != value;
+        if !wants_change && self.floor.is_some_and(|floor| register.chosen_ballot() >= floor) {
+            return self.outcome(value, context).map_or(Step::Wait(Time::NEVER), Step::Finish);
+        }
+        let rival = register.open_ballot().filter(|&ballot| !context.peers.abandoned(ballot));
+        if rival.is_none() {
+            self.patience = None;
+            if wants_change || register.open_ballot().is_some() {
+                return self.start_round(register, context.config);
+            }
+        }
+        self.barrier.get_or_insert_with(|| context.barriers.request());
+        match rival.map_or(Some(Time::NEVER), |rival| self.wait_for(rival, context)) {
+            Some(until) => Step::Wait(until),
+            None => self.start_round(register, context.config),
+        }
+    }
+
+    fn start_round(&mut self, register: &Register, config: &Config) -> Step {
+        let round = register.promised.map_or(0, |ballot| ballot.round.saturating_add(1));
+        let ballot = Ballot { round, node: config.me, boot: config.boot };
+        if Some(ballot) <= register.promised {
+            return Step::Wait(Time::NEVER); // Only a forged ballot can use up the round numbers.
+        }
+        self.round = Some(Round { ballot, value: None, votes: BTreeMap::new() });
+        self.patience = None;
+        self.rounds_started += 1;
+        Step::Say(Fact::Promised(ballot))
+    }
+
+    /// `None` if this node has no round that is still the highest.
+    fn drive_round(&mut self, register: &Register, context: &Context) -> Option<Step> {
+        let next = self.change(register.accepted_value(), context);
+        let round = self.round.as_mut().filter(|round| Some(round.ballot) > register.chosen_ballot())?;
+        let (ballot, me) = (round.ballot, context.config.me);
+        let highest = register.promised == Some(ballot);
+        let mut voters = round.voters(context.peers);
+        if highest && context.recovered {
+            voters.insert(me);
+        }
+        if voters.len() < context.config.majority() {
+            return highest.then_some(Step::Wait(Time::NEVER));
+        }
+        match round.value {
+            Some(value) => Some(Step::Say(Fact::Chosen(Proposal { ballot, value }, voters))),
+            None if highest => {
+                *round = Round { ballot, value: Some(next), votes: BTreeMap::new() };
+                self.floor = Some(Some(ballot));
+                self.held |= register.accepted_value().owner == Owner::Holder(me);
+                Some(Step::Say(Fact::Accepted(Proposal { ballot, value: next })))
+            }
+            None => None,
+        }
+    }
+
+    /// When to look again, or `None` if `rival` has had its time. Each lost round adds a barrier, so duels end.
+    fn wait_for(&mut self, rival: Ballot, context: &mut Context) -> Option<Time> {
+        self.patience.take_if(|patience| patience.rival != rival);
+        let patience = self.patience.get_or_insert_with(|| Patience {
+            rival,
+            barriers_left: self.rounds_started,
+            barrier: context.barriers.request(),
+            pause_until: None,
+        });
+        if !context.barriers.has_passed(patience.barrier) {
+            return Some(Time::NEVER);
+        }
+        let until = *patience.pause_until.get_or_insert(context.now + PAUSE);
+        if context.now < until {
+            return Some(until);
+        }
+        patience.barriers_left = patience.barriers_left.checked_sub(1)?;
+        (patience.barrier, patience.pause_until) = (context.barriers.request(), None);
+        Some(Time::NEVER)
+    }
+
+    /// What the goal makes of `value`. Applying it twice changes nothing more, so a round can be repeated.
+    fn change(&self, value: Value, context: &Context) -> Value {
+        let me = context.config.me;
+        let free = match value.owner {
+            Owner::Nobody => true,
+            Owner::Holder(holder) => context.retired.contains(holder),
+            Owner::Finisher(_) => false,
+        };
+        let mine = value.owner == Owner::Holder(me);
+        match self.goal {
+            Goal::Claim if free => Value { owner: Owner::Holder(me), fence: value.fence.saturating_add(1) },
+            Goal::Release if mine => Value { owner: Owner::Nobody, ..value },
+            Goal::Complete if mine => Value { owner: Owner::Finisher(me), ..value },
+            _ => value,
+        }
+    }
+
+    /// The answer, given a fresh value that the goal leaves alone. `None` while its holder's retirement is open.
+    fn outcome(&self, value: Value, context: &Context) -> Option<Outcome> {
+        let me = context.config.me;
+        Some(match (self.goal, value.owner) {
+            (Goal::Claim, Owner::Holder(holder)) if context.leaving.contains(holder) => return None,
+            (Goal::Claim, Owner::Holder(holder)) if holder == me => Outcome::Granted { fence: value.fence },
+            (Goal::Claim, Owner::Holder(holder)) => Outcome::Refused { holder },
+            (Goal::Complete, Owner::Finisher(by)) if by == me => Outcome::Done,
+            (Goal::Claim | Goal::Complete, Owner::Finisher(by)) => Outcome::AlreadyCompleted { by },
+            (Goal::Release, _) if self.held => Outcome::Done,
+            _ => Outcome::NotHolder,
+        })
+    }
+}
+
+impl Round {
+    fn voters(&self, peers: &Peers) -> NodeSet {
+        self.votes.iter().filter(|&(&node, &boot)| peers.counts(node, boot)).map(|(&node, _)| node).collect()
+    }
+}

@@ -1,0 +1,209 @@
+//! The team's boots, and how far each teammate has been heard without a gap.
+//!
+//! Messages are deltas, so one means something only to a listener that has all those before it. Each message names
+//! its predecessor, and this module follows that chain. Safety therefore rests on nothing that the host says about
+//! order or loss.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+
+use rille_types::{BootId, NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::register::Ballot;
+use crate::saved::Key;
+use crate::wire::{Item, Link, Message, Position};
+use crate::{Config, Output};
+
+/// The end of a teammate's unbroken chain of messages.
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+pub struct Head {
+    pub position: Position,
+    pub own_boots: u32,
+    pub recovered: bool,
+    pub barrier: u32,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Peer {
+    boots: BTreeSet<BootId>,
+    head: Option<Head>,
+    /// The chain holds an acknowledgement of this node's present boot.
+    knows_me: bool,
+    /// The boot whose gap was last reported, so that it is reported once.
+    gap_in: Option<BootId>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Peers {
+    me: NodeId,
+    boot: BootId,
+    peers: Vec<Peer>,
+    unsaid_boots: BTreeSet<(NodeId, BootId)>,
+    unsaved_boots: BTreeSet<(NodeId, BootId)>,
+    unsaved_heads: NodeSet,
+    /// The teammates whose snapshots this node waits for.
+    gaps: NodeSet,
+    gaps_unsaid: bool,
+    #[cfg(test)]
+    pub skip_boot_check: bool,
+}
+
+impl Peers {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            me: config.me,
+            boot: config.boot,
+            peers: vec![Peer::default(); config.team_size],
+            unsaid_boots: BTreeSet::new(),
+            unsaved_boots: BTreeSet::new(),
+            unsaved_heads: NodeSet::EMPTY,
+            gaps: NodeSet::EMPTY,
+            gaps_unsaid: false,
+            #[cfg(test)]
+            skip_boot_check: false,
+        }
+    }
+
+    /// A boot is said in the same step in which it is saved, so a saved one needs no saying.
+    pub fn restore_boot(&mut self, node: NodeId, boot: BootId) {
+        self.peers[node.index()].boots.insert(boot);
+    }
+
+    pub fn restore_head(&mut self, node: NodeId, head: Head) {
+        self.peers[node.index()].head = Some(head);
+    }
+
+    pub fn learn_boot(&mut self, node: NodeId, boot: BootId) {
+        if self.peers[node.index()].boots.insert(boot) {
+            self.unsaid_boots.insert((node, boot));
+            self.unsaved_boots.insert((node, boot));
+        }
+    }
+
+    pub fn own_boots(&self) -> u32 {
+        self.peers[self.me.index()].boots.len() as u32
+    }
+
+    /// Learns the boots in a message, and tells whether it extends its sender's chain.
+    pub fn follow(&mut self, from: NodeId, boot: BootId, message: &Message) -> bool {
+        let mut knows_me = false;
+        self.learn_boot(from, boot);
+        for item in &message.items {
+            if let Item::Boot(node, boot) = *item {
+                self.learn_boot(node, boot);
+                knows_me |= (node, boot) == (self.me, self.boot);
+            }
+        }
+        if from == self.me {
+            return false;
+        }
+
+        let peer = &mut self.peers[from.index()];
+        let position = Position { boot, number: message.link.number() };
+        let last = peer.head.map(|head| head.position);
+        if last.is_some_and(|last| last.boot == boot && last.number >= position.number) {
+            return false;
+        }
+        let linked = match message.link {
+            Link::Next(number) => last == Some(Position { boot, number: number.wrapping_sub(1) }),
+            Link::After(previous) => last == Some(previous),
+            // A snapshot from a lost past must not displace the boot that is known to be the newest.
+            Link::Snapshot(_) => peer.newest_head().is_none_or(|head| head.position.boot == boot),
+        };
+        if !linked {
+            // An older boot's gap does not matter, and a newer boot that lacks some boots will speak again.
+            if message.own_boots as usize >= peer.boots.len() && peer.gap_in.replace(boot) != Some(boot) {
+                self.report_gap(from);
+            }
+            return false;
+        }
+
+        if let Link::Snapshot(_) = message.link {
+            peer.knows_me = false;
+        }
+        let Message { own_boots, recovered, barrier, .. } = *message;
+        peer.head = Some(Head { position, own_boots, recovered, barrier });
+        peer.knows_me |= knows_me;
+        peer.gap_in = None;
+        self.gaps.remove(from);
+        self.unsaved_heads.insert(from);
+        true
+    }
+
+    /// Asks `node` for a snapshot.
+    pub fn report_gap(&mut self, node: NodeId) {
+        self.gaps.insert(node);
+        self.gaps_unsaid = true;
+    }
+
+    /// The teammates' heads, whether or not a later boot has replaced them.
+    pub fn heads(&self) -> impl Iterator<Item = (NodeId, Head)> {
+        (0..).map(NodeId).zip(&self.peers).filter_map(|(node, peer)| Some((node, peer.head?)))
+    }
+
+    /// The check of boots: the head of `node`, unless that might be from a boot whose word a later one has forgotten.
+    pub fn current(&self, node: NodeId) -> Option<Head> {
+        let peer = &self.peers[node.index()];
+        #[cfg(test)]
+        if self.skip_boot_check {
+            return peer.head;
+        }
+        peer.newest_head()
+    }
+
+    /// Whether a vote from this boot of `node` still counts.
+    pub fn counts(&self, node: NodeId, boot: BootId) -> bool {
+        #[cfg(test)]
+        if self.skip_boot_check {
+            return true;
+        }
+        self.current(node).is_some_and(|head| head.position.boot == boot)
+    }
+
+    /// Whether the boot that owns `ballot` is known to have ended.
+    pub fn abandoned(&self, ballot: Ballot) -> bool {
+        if ballot.node == self.me {
+            return ballot.boot != self.boot;
+        }
+        self.current(ballot.node).is_some_and(|head| head.position.boot != ballot.boot)
+    }
+
+    /// The teammates whose current boots have acknowledged this one, and those of them that have recovered.
+    pub fn repliers(&self) -> (NodeSet, NodeSet) {
+        let replied = |node: &NodeId| self.peers[node.index()].knows_me && self.current(*node).is_some();
+        let repliers: NodeSet = self.heads().map(|(node, _)| node).filter(replied).collect();
+        let recovered = self.heads().filter(|(_, head)| head.recovered).map(|(node, _)| node).collect();
+        (repliers, repliers & recovered)
+    }
+
+    pub fn say(&mut self, snapshot: bool, items: &mut Vec<Item>) {
+        let unsaid = take(&mut self.unsaid_boots);
+        if snapshot {
+            for (node, peer) in (0..).map(NodeId).zip(&self.peers) {
+                items.extend(peer.boots.iter().map(|&boot| Item::Boot(node, boot)));
+            }
+        } else {
+            items.extend(unsaid.into_iter().map(|(node, boot)| Item::Boot(node, boot)));
+        }
+        if (take(&mut self.gaps_unsaid) || snapshot) && !self.gaps.is_empty() {
+            items.push(Item::Resend(self.gaps));
+        }
+    }
+
+    /// Heads go last: a disk that has one also has everything that the messages up to it taught.
+    pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
+        let boots = take(&mut self.unsaved_boots).into_iter();
+        outputs.extend(boots.map(|(node, boot)| Key::Boot(node, boot).save(&())));
+        let unsaved = take(&mut self.unsaved_heads);
+        let heads = self.heads().filter(|(node, _)| unsaved.contains(*node));
+        outputs.extend(heads.map(|(node, head)| Key::Head(node).save(&head)));
+    }
+}
+
+impl Peer {
+    /// The chain has named every boot that its sender counts, so equal counts mean equal sets.
+    fn newest_head(&self) -> Option<Head> {
+        self.head.filter(|head| head.own_boots as usize == self.boots.len())
+    }
+}

@@ -1,0 +1,141 @@
+//! One task's Paxos state at one node.
+
+use rille_types::{BootId, NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::Fact;
+
+/// Orders the attempts to change a task. The boot keeps it unique when a disk forgets earlier attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u64,
+    pub node: NodeId,
+    pub boot: BootId,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Owner {
+    #[default]
+    Nobody,
+    Holder(NodeId),
+    Finisher(NodeId),
+}
+
+/// What the team agrees on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Value {
+    pub owner: Owner,
+    /// The number of grants so far.
+    pub fence: u64,
+}
+
+/// A ballot and the only value that it ever carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    pub ballot: Ballot,
+    pub value: Value,
+}
+
+/// The highest of everything heard about a task, from anyone.
+///
+/// Raising these is always safe, since it only makes this node refuse more and report more. They become votes when a
+/// recovered node says them.
+#[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
+pub struct Register {
+    pub promised: Option<Ballot>,
+    accepted: Option<Proposal>,
+    chosen: Option<(Proposal, NodeSet)>,
+    promised_unsaid: bool,
+    accepted_unsaid: bool,
+}
+
+impl Register {
+    /// Takes in a fact, and tells whether it was news.
+    pub fn merge(&mut self, me: NodeId, fact: Fact) -> bool {
+        let ballot = Some(fact.ballot());
+        let mut news = ballot > self.promised;
+        if news {
+            (self.promised, self.promised_unsaid) = (ballot, true);
+        }
+        if let Fact::Accepted(proposal) | Fact::Overtaken(proposal) | Fact::Chosen(proposal, _) = fact
+            && ballot > self.accepted_ballot()
+        {
+            (self.accepted, self.accepted_unsaid, news) = (Some(proposal), true, true);
+        }
+        if let Fact::Chosen(proposal, voters) = fact
+            && ballot > self.chosen_ballot()
+        {
+            (self.chosen, news) = (Some((proposal, voters)), true);
+            // A majority without this node stands behind it, so nobody depends on hearing it from here.
+            if !voters.contains(me) {
+                self.promised_unsaid &= self.promised > ballot;
+                self.accepted_unsaid &= self.accepted_ballot() > ballot;
+            }
+        }
+        news
+    }
+
+    pub fn accepted_ballot(&self) -> Option<Ballot> {
+        self.accepted.map(|proposal| proposal.ballot)
+    }
+
+    pub fn chosen_ballot(&self) -> Option<Ballot> {
+        self.chosen.map(|(proposal, _)| proposal.ballot)
+    }
+
+    /// What a new proposal must build on.
+    pub fn accepted_value(&self) -> Value {
+        self.accepted.map(|proposal| proposal.value).unwrap_or_default()
+    }
+
+    /// The newest value that is known to have had a majority.
+    pub fn chosen_value(&self) -> Value {
+        self.chosen.map(|(proposal, _)| proposal.value).unwrap_or_default()
+    }
+
+    /// The highest ballot, unless it is known to have been chosen.
+    pub fn open_ballot(&self) -> Option<Ballot> {
+        self.promised.filter(|_| self.promised > self.chosen_ballot())
+    }
+
+    pub fn has_unsaid(&self) -> bool {
+        self.promised_unsaid || self.accepted_unsaid
+    }
+
+    /// Has the vote in the highest ballot said once more.
+    pub fn repeat_vote(&mut self) {
+        self.promised_unsaid = true;
+        self.accepted_unsaid |= self.accepted_ballot() == self.promised;
+    }
+
+    /// The facts that this node has not said yet, which then count as said.
+    pub fn take_unsaid(&mut self) -> impl Iterator<Item = Fact> + use<> {
+        let accepted = self.accepted_fact().filter(|_| self.accepted_unsaid);
+        let promised = self.promised_fact().filter(|_| self.promised_unsaid);
+        (self.promised_unsaid, self.accepted_unsaid) = (false, false);
+        accepted.into_iter().chain(promised)
+    }
+
+    /// Facts from which a listener can rebuild all of this.
+    pub fn facts(&self) -> impl Iterator<Item = Fact> + use<> {
+        let older = self.chosen_fact().filter(|_| self.chosen_ballot() < self.accepted_ballot());
+        [older, self.accepted_fact(), self.promised_fact()].into_iter().flatten()
+    }
+
+    fn chosen_fact(&self) -> Option<Fact> {
+        self.chosen.map(|(proposal, voters)| Fact::Chosen(proposal, voters))
+    }
+
+    fn accepted_fact(&self) -> Option<Fact> {
+        match self.accepted_ballot() {
+            ballot if ballot == self.chosen_ballot() => self.chosen_fact(),
+            ballot if ballot == self.promised => self.accepted.map(Fact::Accepted),
+            _ => self.accepted.map(Fact::Overtaken),
+        }
+    }
+
+    /// `None` if the accepted proposal implies it.
+    fn promised_fact(&self) -> Option<Fact> {
+        self.promised.filter(|_| self.promised > self.accepted_ballot()).map(Fact::Promised)
+    }
+}

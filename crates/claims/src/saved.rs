@@ -1,0 +1,49 @@
+//! The state that outlives a boot.
+
+use rille_types::{BootId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::register::Register;
+use crate::wire::{decode, encode};
+use crate::{Claims, Output};
+
+/// Names an entry of the saved state.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Key {
+    /// The position of this node's last message.
+    Sent,
+    /// A task's register.
+    Task(String),
+    /// A boot that this node knows of. The value is empty.
+    Boot(NodeId, BootId),
+    /// The head of a teammate's chain.
+    Head(NodeId),
+    /// The nodes that agree to retire this one.
+    Retirement(NodeId),
+}
+
+impl Key {
+    pub fn save(&self, value: &impl Serialize) -> Output {
+        Output::Save(encode(self), Some(encode(value)))
+    }
+}
+
+impl Claims {
+    /// Takes back one entry. `None` if it is unreadable or does not fit the team.
+    pub(crate) fn restore(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
+        match decode(key)? {
+            Key::Sent => self.sent = Some(decode(value)?),
+            Key::Task(task) => {
+                let fits = |register: &Register| register.facts().all(|fact| fact.fits(&self.config));
+                self.tasks.restore(task, decode(value).filter(fits)?);
+            }
+            Key::Boot(node, _) | Key::Head(node) | Key::Retirement(node) if !self.config.declares(node) => {
+                return None;
+            }
+            Key::Boot(node, boot) => self.peers.restore_boot(node, boot),
+            Key::Head(node) => self.peers.restore_head(node, decode(value)?),
+            Key::Retirement(node) => self.retirements.restore(node, decode(value)?),
+        }
+        Some(())
+    }
+}

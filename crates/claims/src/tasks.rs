@@ -1,0 +1,88 @@
+//! Every task's register, and which of them must be said or saved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use rille_types::NodeId;
+
+use crate::Output;
+use crate::register::{Ballot, Register};
+use crate::saved::Key;
+use crate::wire::{Fact, Item};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Tasks {
+    registers: BTreeMap<String, Register>,
+    /// Tasks whose unsaid facts go into the next message.
+    due: BTreeSet<String>,
+    /// This node's rounds that have just ended. Only a round's owner counts votes, so it tells the others.
+    outcomes: Vec<(String, Fact)>,
+    unsaved: BTreeSet<String>,
+}
+
+impl Tasks {
+    pub fn restore(&mut self, task: String, register: Register) {
+        self.registers.insert(task, register);
+    }
+
+    pub fn get(&self, task: &str) -> Register {
+        self.registers.get(task).cloned().unwrap_or_default()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&String, &Register)> {
+        self.registers.iter()
+    }
+
+    pub fn merge(&mut self, me: NodeId, task: &str, fact: Fact) {
+        if self.registers.entry(task.into()).or_default().merge(me, fact) {
+            self.unsaved.insert(task.into());
+        }
+    }
+
+    /// Has this node speak about `task` in its next message, unless by then it has nothing to add.
+    pub fn mark_due(&mut self, task: &str) {
+        self.due.insert(task.into());
+    }
+
+    /// Has this node's own step in a round said.
+    pub fn announce(&mut self, task: &str, fact: Fact) {
+        match fact {
+            Fact::Chosen(..) => self.outcomes.push((task.into(), fact)),
+            _ => self.mark_due(task),
+        }
+    }
+
+    /// Ends recovery. This node may have voted for anything that it learned meanwhile, so it says all that again.
+    /// Its earlier boots' votes no longer count, so it also repeats those in rounds that may still be running.
+    pub fn resume_voting(&mut self, abandoned: impl Fn(Ballot) -> bool) {
+        for (task, register) in &mut self.registers {
+            if register.open_ballot().is_some_and(|ballot| !abandoned(ballot)) {
+                register.repeat_vote();
+            }
+            if register.has_unsaid() {
+                self.due.insert(task.clone());
+            }
+        }
+    }
+
+    pub fn say_due(&mut self, items: &mut Vec<Item>) {
+        items.extend(self.outcomes.drain(..).map(|(task, fact)| Item::Task(task, fact)));
+        for task in take(&mut self.due) {
+            if let Some(register) = self.registers.get_mut(&task).filter(|register| register.has_unsaid()) {
+                items.extend(register.take_unsaid().map(|fact| Item::Task(task.clone(), fact)));
+                self.unsaved.insert(task);
+            }
+        }
+    }
+
+    pub fn say_all(&self, items: &mut Vec<Item>) {
+        for (task, register) in &self.registers {
+            items.extend(register.facts().map(|fact| Item::Task(task.clone(), fact)));
+        }
+    }
+
+    pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
+        let unsaved = take(&mut self.unsaved).into_iter();
+        outputs.extend(unsaved.map(|task| Key::Task(task.clone()).save(&self.registers[&task])));
+    }
+}

@@ -1,0 +1,7 @@
+//! The real state machine on a model host, under scripts, random faults and exhaustive search.
+
+mod model;
+mod oracle;
+mod random;
+mod scripts;
+mod world;

@@ -1,0 +1,256 @@
+//! A model check: breadth-first search over every order of a bounded set of moves, on the real code.
+
+use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use rille_types::{NodeId, NodeSet};
+
+use super::world::{Disk, Mistake, StreamId, World};
+use crate::Request;
+
+#[derive(Clone, Debug)]
+enum Move {
+    /// A node hears one message.
+    Deliver(NodeId, StreamId),
+    /// A group makes one one-way trip, cut off from the rest.
+    Trip(NodeSet),
+    /// A group talks until it falls silent.
+    Settle(NodeSet),
+    Timer(NodeId),
+    /// The next request of the script with this index.
+    Ask(usize),
+    Restart(NodeId),
+    Wipe(NodeId),
+    /// Back to the disk that the node had when the team had first settled.
+    Rollback(NodeId),
+}
+
+#[derive(Clone)]
+struct Model {
+    size: usize,
+    disk_faults: usize,
+    /// Moves before the search begins.
+    opening: Vec<Move>,
+    /// What the applications ask, each in its own order.
+    scripts: Vec<(NodeId, Vec<Request>)>,
+    /// Restarts, wipes and rollbacks, of any node.
+    faults: usize,
+    /// Whole groups move at once. That has fewer orders, and reaches deeper.
+    by_groups: bool,
+    depth: usize,
+}
+
+#[derive(Clone, Hash)]
+struct State {
+    world: World,
+    asked: Vec<usize>,
+    faults: usize,
+}
+
+struct Search {
+    model: Model,
+    old_disks: Vec<Disk>,
+}
+
+/// A broken promise, and the moves that lead to it.
+type Counterexample = (String, Vec<Move>);
+
+impl Search {
+    fn moves(&self, state: &State) -> Vec<Move> {
+        let (world, team) = (&state.world, state.world.team());
+        let mut moves = Vec::new();
+        for (index, (node, script)) in self.model.scripts.iter().enumerate() {
+            if script.get(state.asked[index]).is_some_and(|request| world.oracle.may_ask(*node, request)) {
+                moves.push(Move::Ask(index));
+            }
+        }
+        if self.model.by_groups {
+            let groups = (0..=team.0).map(NodeSet).filter(|group| group.len() > 1);
+            moves.extend(groups.flat_map(|group| [Move::Trip(group), Move::Settle(group)]));
+        }
+        for node in team.iter() {
+            if !self.model.by_groups {
+                moves.extend(
+                    world.unread(node, team).into_iter().map(|(stream, _)| Move::Deliver(node, stream)),
+                );
+                moves.extend(world.has_timer(node).then_some(Move::Timer(node)));
+            }
+            if state.faults < self.model.faults {
+                moves.push(Move::Restart(node));
+                if world.may_lose_disk(node) {
+                    moves.extend([Move::Wipe(node), Move::Rollback(node)]);
+                }
+            }
+        }
+        moves
+    }
+
+    fn apply(&self, state: &State, step: &Move) -> State {
+        let mut next = state.clone();
+        let world = &mut next.world;
+        match *step {
+            Move::Deliver(node, stream) => {
+                world.deliver(node, stream, 1);
+                world.run(node);
+            }
+            Move::Trip(group) => drop(world.trip(group)),
+            Move::Settle(group) => world.settle(group),
+            Move::Timer(node) => world.fire_timer(node),
+            Move::Ask(index) => {
+                let (node, script) = &self.model.scripts[index];
+                world.ask(*node, script[next.asked[index]].clone());
+                next.asked[index] += 1;
+            }
+            Move::Restart(node) | Move::Wipe(node) | Move::Rollback(node) => {
+                match step {
+                    Move::Wipe(_) => world.swap_disk(node, Disk::default()),
+                    Move::Rollback(_) => world.swap_disk(node, self.old_disks[node.index()].clone()),
+                    _ => {}
+                }
+                world.boot(node);
+                // Single messages of a lost past can arrive late. A group would hear them all at once, so it gets none.
+                let lost = self.model.by_groups && !matches!(step, Move::Restart(_));
+                world.lose_past(node, if lost { world.team() } else { NodeSet::of(node) });
+                next.faults += 1;
+            }
+        }
+        next
+    }
+
+    /// Every state must be safe, and must lead to an answer for every call once the whole team is connected.
+    fn judge(state: &State) -> Result<(), String> {
+        let mut healed = state.world.clone();
+        healed.verdict.clone()?;
+        healed.demand_answers(healed.team(), false);
+        healed.verdict
+    }
+
+    /// The number of distinct states, or a shortest counterexample.
+    fn run(model: Model, mistake: Option<Mistake>) -> Result<usize, Counterexample> {
+        let world = World::settled(model.size, model.disk_faults, mistake);
+        let old_disks = world.team().iter().map(|node| world.machine(node).disk.clone()).collect();
+        let start = State { world, asked: vec![0; model.scripts.len()], faults: 0 };
+        let search = Self { model, old_disks };
+        let start = search.model.opening.iter().fold(start, |state, step| search.apply(&state, step));
+
+        // The frontier holds paths, which are far smaller than states and quick to replay.
+        let mut seen = HashSet::from([fingerprint(&start)]);
+        let mut frontier: Vec<Vec<Move>> = vec![Vec::new()];
+        for _ in 0..search.model.depth {
+            for path in std::mem::take(&mut frontier) {
+                let state = path.iter().fold(start.clone(), |state, step| search.apply(&state, step));
+                for step in search.moves(&state) {
+                    let next = search.apply(&state, &step);
+                    if seen.insert(fingerprint(&next)) {
+                        let path = [&path[..], &[step]].concat();
+                        // A planted mistake breaks smaller promises first, and the search is after the worst.
+                        let matters =
+                            |complaint: &String| mistake.is_none() || complaint.contains("double grant");
+                        if let Some(complaint) = Self::judge(&next).err().filter(matters) {
+                            return Err((complaint, path));
+                        }
+                        frontier.push(path);
+                    }
+                }
+            }
+        }
+        Ok(seen.len())
+    }
+}
+
+fn fingerprint(state: &State) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    state.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// The first node claims, releases and asks what is its own, while the last one claims the same task.
+fn contest(size: usize, disk_faults: usize) -> Model {
+    let task = || String::from("task");
+    let scripts = vec![
+        (NodeId(0), vec![Request::Claim(task()), Request::Mine, Request::Release(task())]),
+        (NodeId(size as u8 - 1), vec![Request::Claim(task())]),
+    ];
+    Model { size, disk_faults, opening: Vec::new(), scripts, faults: disk_faults, by_groups: true, depth: 0 }
+}
+
+/// Five nodes, where the first has a majority's promises and one other node has voted for its proposal.
+fn proposal_in_flight(disk_faults: usize, depth: usize) -> Model {
+    let (three, two) = (NodeSet(0b111), NodeSet(0b11));
+    let opening = vec![Move::Ask(0), Move::Trip(three), Move::Trip(three), Move::Settle(two)];
+    Model { opening, depth, ..contest(5, disk_faults) }
+}
+
+/// The same, after that other node has lost its disk and recovered without hearing the first.
+fn vote_forgotten(depth: usize) -> Model {
+    let mut model = proposal_in_flight(1, depth);
+    model.opening.extend([Move::Wipe(NodeId(1)), Move::Settle(NodeSet(0b11110))]);
+    model
+}
+
+fn assert_safe(name: &str, model: Model) {
+    let depth = model.depth;
+    match Search::run(model, None) {
+        Ok(states) => println!("{name}: {states} states within {depth} moves"),
+        Err(counterexample) => panic!("{name}: {counterexample:?}"),
+    }
+}
+
+fn assert_double_grant(model: Model, mistake: Mistake) {
+    let (complaint, moves) = Search::run(model, Some(mistake)).expect_err("the mistake went unnoticed");
+    println!("{mistake:?}: {complaint} after {moves:?}");
+}
+
+#[test]
+fn three_nodes_message_by_message() {
+    assert_safe("3 nodes, single messages", Model { by_groups: false, depth: 6, ..contest(3, 1) });
+}
+
+#[test]
+fn three_nodes_by_groups() {
+    assert_safe("3 nodes, groups", Model { depth: 6, ..contest(3, 1) });
+}
+
+#[test]
+fn five_nodes_with_a_forgotten_vote() {
+    assert_safe("5 nodes, forgotten vote", vote_forgotten(3));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_three_nodes_message_by_message() {
+    assert_safe("3 nodes, single messages", Model { by_groups: false, depth: 11, ..contest(3, 1) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_three_nodes_by_groups() {
+    assert_safe("3 nodes, groups, two faults", Model { depth: 8, faults: 2, ..contest(3, 1) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_four_nodes_with_two_lost_disks() {
+    assert_safe("4 nodes, groups", Model { depth: 5, ..contest(4, 2) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_five_nodes_with_a_proposal_in_flight() {
+    assert_safe("5 nodes, proposal in flight", proposal_in_flight(2, 4));
+}
+
+#[test]
+fn the_search_catches_a_trusted_disk() {
+    assert_double_grant(Model { depth: 6, ..contest(3, 1) }, Mistake::TrustDisk);
+}
+
+#[test]
+fn the_search_catches_a_bare_majority() {
+    assert_double_grant(Model { depth: 6, ..contest(3, 1) }, Mistake::BareMajority);
+}
+
+#[test]
+fn the_search_catches_a_missing_check_of_boots() {
+    assert_double_grant(vote_forgotten(3), Mistake::NoBootCheck);
+}

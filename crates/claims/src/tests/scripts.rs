@@ -1,0 +1,243 @@
+//! One behaviour each, and what it costs.
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use rille_types::{BootId, NodeId, NodeSet, Time};
+
+use super::world::{Disk, World};
+use crate::{Claims, Outcome, Output, Request, TaskState, TaskView};
+
+const A: NodeId = NodeId(0);
+const B: NodeId = NodeId(1);
+const C: NodeId = NodeId(2);
+const D: NodeId = NodeId(3);
+const E: NodeId = NodeId(4);
+
+fn group<const N: usize>(nodes: [NodeId; N]) -> NodeSet {
+    nodes.into_iter().collect()
+}
+
+fn claim() -> Request {
+    Request::Claim("task-17".into())
+}
+
+fn release() -> Request {
+    Request::Release("task-17".into())
+}
+
+/// The answer after `group` has had its say.
+fn call_within(world: &mut World, group: NodeSet, node: NodeId, request: Request) -> Option<Outcome> {
+    world.ask(node, request);
+    world.settle(group);
+    assert_eq!(world.verdict, Ok(()));
+    world.answers[node.index()].clone()
+}
+
+fn call(world: &mut World, node: NodeId, request: Request) -> Outcome {
+    call_within(world, world.team(), node, request).expect("a whole team answers")
+}
+
+/// The one-way trips until the answer, then all the messages and bytes that the call causes.
+fn cost(world: &mut World, node: NodeId, request: Request) -> (usize, usize, usize) {
+    let before = world.air();
+    world.ask(node, request);
+    let mut trips = 0;
+    while world.answers[node.index()].is_none() {
+        assert!(world.trip(world.team()));
+        trips += 1;
+    }
+    world.settle(world.team());
+    (trips, world.air().0 - before.0, world.air().1 - before.1)
+}
+
+fn state(world: &World, node: NodeId) -> TaskState {
+    world.claims(node).tasks()[0].state
+}
+
+#[test]
+fn a_task_is_claimed_refused_released_and_completed_in_teams_of_any_size() {
+    for size in [2, 3, 8, 32] {
+        let world = &mut World::settled(size, 2, None);
+        assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 1 });
+        assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 1 });
+        assert_eq!(state(world, B), TaskState::Held(A));
+        assert_eq!(call(world, B, claim()), Outcome::Refused { holder: A });
+        assert_eq!(call(world, B, release()), Outcome::NotHolder);
+        assert_eq!(call(world, A, release()), Outcome::Done);
+        assert_eq!(call(world, B, claim()), Outcome::Granted { fence: 2 });
+        assert_eq!(call(world, A, release()), Outcome::NotHolder);
+        assert_eq!(call(world, B, Request::Mine), Outcome::Mine(vec![("task-17".into(), 2)]));
+        assert_eq!(call(world, B, Request::Complete("task-17".into())), Outcome::Done);
+        assert_eq!(call(world, B, Request::Complete("task-17".into())), Outcome::Done);
+        assert_eq!(call(world, A, claim()), Outcome::AlreadyCompleted { by: B });
+    }
+}
+
+#[test]
+fn a_team_of_one_needs_nobody() {
+    let world = &mut World::new(1, 0, None);
+    assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 1 });
+    assert_eq!(call(world, A, Request::Mine), Outcome::Mine(vec![("task-17".into(), 1)]));
+}
+
+#[test]
+fn costs_in_a_team_of_eight() {
+    let world = &mut World::settled(8, 2, None);
+    let costs = [cost(world, A, claim()), cost(world, B, claim()), cost(world, A, release())];
+    assert_eq!(costs, [(4, 17, 454), (2, 8, 119), (4, 17, 445)]);
+}
+
+#[test]
+fn a_minority_waits_in_silence_and_says_why() {
+    let world = &mut World::settled(5, 2, None);
+    world.ask(A, claim());
+    assert_eq!(call_within(world, group([A, B]), B, claim()), None);
+    assert!(!world.has_timer(A) && !world.has_timer(B));
+    let pending = world.claims(B).pending();
+    assert_eq!(pending[0].reason, "has 2 of the 3 votes that make a majority");
+    assert_eq!(pending[0].waiting_for, group([C, D, E]));
+
+    world.boot(A);
+    assert_eq!(call_within(world, group([A, B]), A, Request::Mine), None);
+    assert!(world.claims(A).pending()[0].reason.contains("cannot vote until 3 teammates answer its restart"));
+}
+
+#[test]
+fn a_whole_team_that_wants_one_task_agrees_however_slow_the_mesh() {
+    for slow_mesh in [false, true] {
+        let world = &mut World::settled(32, 2, None);
+        world.team().iter().for_each(|node| world.ask(node, claim()));
+        world.demand_answers(world.team(), slow_mesh);
+        assert_eq!(world.verdict, Ok(()));
+        assert_eq!(
+            world.answers.iter().filter(|answer| matches!(answer, Some(Outcome::Granted { .. }))).count(),
+            1
+        );
+    }
+}
+
+#[test]
+fn a_round_whose_owner_falls_asleep_is_finished_by_another() {
+    for trips in 1..=4 {
+        let world = &mut World::settled(5, 2, None);
+        world.ask(A, claim());
+        (0..trips).for_each(|_| assert!(world.trip(world.team())));
+        world.crash(A);
+        world.settle(world.team());
+        let answer = call(world, B, claim());
+        let expected =
+            if trips == 1 { Outcome::Granted { fence: 1 } } else { Outcome::Refused { holder: A } };
+        assert_eq!(answer, expected, "after {trips} trips");
+    }
+}
+
+#[test]
+fn a_dead_boots_claim_cannot_surface_after_mine() {
+    let world = &mut World::settled(5, 1, None);
+    world.ask(A, claim());
+    world.trip(group([A, B, C]));
+    world.trip(group([A, B, C]));
+    world.trip(group([A, B])); // Only B has the value.
+    world.swap_disk(A, Disk::default());
+    world.boot(A);
+    world.lose_past(A, world.team());
+    assert_eq!(call_within(world, group([A, C, D, E]), A, Request::Mine), Some(Outcome::Mine(vec![])));
+    assert_eq!(call(world, B, claim()), Outcome::Granted { fence: 1 });
+}
+
+#[test]
+fn a_task_from_before_the_boot_is_unconfirmed_until_a_majority_is_heard() {
+    let world = &mut World::settled(3, 1, None);
+    call(world, A, claim());
+    world.boot(A);
+    assert_eq!(state(world, A), TaskState::Unconfirmed);
+    world.settle(world.team());
+    assert_eq!(state(world, A), TaskState::Held(A));
+}
+
+#[test]
+fn watchers_hear_of_a_grant_after_it_is_saved() {
+    let config = World::new(1, 0, None).claims(A).config.clone();
+    let mut claims = Claims::new(config, std::iter::empty(), Time::ZERO);
+    claims.request(Time::ZERO, 7, claim());
+    let outputs: Vec<_> = std::iter::from_fn(|| claims.poll()).collect();
+    let view = TaskView { task: "task-17".into(), state: TaskState::Held(A), fence: 1 };
+    let seen = [Output::Answer(7, Outcome::Granted { fence: 1 }), Output::Changed(view)];
+    assert!(outputs.ends_with(&seen) && matches!(outputs[0], Output::Save(..)), "{outputs:?}");
+}
+
+#[test]
+fn retiring_needs_a_majority_and_frees_the_tasks() {
+    let world = &mut World::settled(5, 1, None);
+    call(world, E, claim());
+    assert_eq!(call_within(world, group([A, B]), A, Request::Retire(E)), None);
+    assert_eq!((world.claims(B).retired(), state(world, B)), (NodeSet::EMPTY, TaskState::Held(E)));
+    assert_eq!(call_within(world, group([A, B, C]), B, claim()), Some(Outcome::Granted { fence: 2 }));
+    assert_eq!(world.answers[A.index()], Some(Outcome::Done));
+    assert_eq!(call(world, E, release()), Outcome::Retired);
+
+    // It survives a lost disk, and a majority is still three of five.
+    world.swap_disk(B, Disk::default());
+    world.boot(B);
+    assert_eq!(call(world, A, Request::Retire(D)), Outcome::Done);
+    assert_eq!(world.claims(B).retired(), group([D, E]));
+    assert_eq!(call_within(world, group([A, B]), B, release()), None);
+    assert_eq!(call_within(world, group([A, B, C]), A, Request::Retire(C)), None);
+    assert!(world.claims(A).pending()[0].reason.contains("fewer nodes than a majority"));
+}
+
+#[test]
+fn a_restart_resends_no_settled_task_and_a_pruned_past_comes_as_snapshots() {
+    let world = &mut World::settled(8, 2, None);
+    let awake = world.team() - group([B]);
+    world.crash(B);
+    for batch in 0..40 {
+        (0..50).for_each(|task| world.ask(A, Request::Claim(format!("task-{batch}-{task}"))));
+        world.settle(awake);
+    }
+    let before = world.air().1;
+    world.boot(B);
+    world.settle(world.team());
+    assert!(world.claims(B).recovered() && world.claims(B).tasks().len() == 2000);
+    assert!(world.air().1 - before < 200, "a wake cost {} bytes", world.air().1 - before);
+
+    world.swap_disk(B, Disk::default());
+    world.boot(B);
+    for (stream, _) in world.unread(B, world.team()) {
+        world.prune(B, stream, usize::MAX);
+    }
+    world.run(B);
+    assert_eq!(call(world, B, Request::Claim("task-3-3".into())), Outcome::Refused { holder: A });
+    assert!(world.claims(B).recovered() && world.claims(B).tasks().len() == 2000);
+}
+
+#[test]
+fn damaged_messages_cause_no_panic() {
+    let world = &mut World::settled(3, 1, None);
+    call(world, A, claim());
+    call(world, B, claim());
+    call(world, B, Request::Retire(C));
+    let mut random = Pcg64::seed_from_u64(1);
+    let messages: Vec<_> = world.messages().collect();
+    for _ in 0..2000 {
+        let mut claims = world.claims(A).clone();
+        claims.request(Time::ZERO, 1, release());
+        for _ in 0..10 {
+            let mut message = messages[random.random_range(0..messages.len())].to_vec();
+            let place = random.random_range(0..message.len());
+            message[place] = random.random();
+            message.truncate(random.random_range(0..4 * message.len()));
+            claims.receive(Time::ZERO, NodeId(random.random_range(0..4)), BootId::from_u64(1), &message);
+            while claims.poll().is_some() {}
+        }
+        assert!(!claims.tasks().is_empty() && claims.pending().len() <= 1);
+    }
+}
+
+#[test]
+fn unreadable_saved_state_counts_as_a_lost_disk() {
+    let config = World::new(3, 1, None).claims(A).config.clone();
+    let mut claims = Claims::new(config, [(&[9, 0][..], &[9][..])].into_iter(), Time::ZERO);
+    assert_eq!(claims.poll(), Some(Output::Save(vec![9, 0], None)));
+    assert!(!claims.recovered());
+}

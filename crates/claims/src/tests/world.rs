@@ -1,0 +1,296 @@
+//! A model of the host: disks, one stream of broadcasts for each boot, and every fault that a node must survive.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use rille_types::{BootId, NodeId, NodeSet, Time};
+
+use super::oracle::{Oracle, Verdict};
+use crate::{Claims, Config, Outcome, Output, Request};
+
+/// Ways to get recovery wrong, which the checks must catch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Mistake {
+    TrustDisk,
+    BareMajority,
+    NoBootCheck,
+}
+
+pub const MISTAKES: [Mistake; 3] = [Mistake::TrustDisk, Mistake::BareMajority, Mistake::NoBootCheck];
+
+/// A node and the count of its earlier boots.
+pub type StreamId = (NodeId, u32);
+
+#[derive(Clone, Default, Hash)]
+pub struct Disk {
+    saved: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// How much of each stream the node has taken or written.
+    cursors: BTreeMap<StreamId, usize>,
+}
+
+#[derive(Clone, Default, Hash)]
+pub struct Machine {
+    pub disk: Disk,
+    pub claims: Option<Claims>,
+    clock: Time,
+    boots: u32,
+    calls: u64,
+}
+
+#[derive(Clone, Hash)]
+pub struct World {
+    pub disk_faults: usize,
+    mistake: Option<Mistake>,
+    machines: Vec<Rc<Machine>>,
+    streams: BTreeMap<StreamId, Vec<Rc<[u8]>>>,
+    /// The disks that were lost or rolled back since the last moment when all such nodes had recovered.
+    faulted: NodeSet,
+    recovering_from_fault: NodeSet,
+    pub oracle: Oracle,
+    /// The first broken promise.
+    pub verdict: Verdict,
+    /// Each node's last answer.
+    pub answers: Vec<Option<Outcome>>,
+}
+
+/// Real boot identities say nothing about order, and neither do these.
+fn boot_id((node, count): StreamId) -> BootId {
+    BootId::from_u64((u64::from(count) << 8 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+impl World {
+    /// A team that has just been switched on.
+    pub fn new(size: usize, disk_faults: usize, mistake: Option<Mistake>) -> Self {
+        let mut world = Self {
+            disk_faults,
+            mistake,
+            machines: vec![Rc::default(); size],
+            streams: BTreeMap::new(),
+            faulted: NodeSet::EMPTY,
+            recovering_from_fault: NodeSet::EMPTY,
+            oracle: Oracle::default(),
+            verdict: Ok(()),
+            answers: vec![None; size],
+        };
+        world.team().iter().for_each(|node| world.boot(node));
+        world
+    }
+
+    /// A team in which every node has recovered and heard everything.
+    pub fn settled(size: usize, disk_faults: usize, mistake: Option<Mistake>) -> Self {
+        let mut world = Self::new(size, disk_faults, mistake);
+        world.settle(world.team());
+        world
+    }
+
+    pub fn team(&self) -> NodeSet {
+        NodeSet::all(self.machines.len())
+    }
+
+    pub fn machine(&self, node: NodeId) -> &Machine {
+        &self.machines[node.index()]
+    }
+
+    fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
+        Rc::make_mut(&mut self.machines[node.index()])
+    }
+
+    pub fn claims(&self, node: NodeId) -> &Claims {
+        self.machine(node).claims.as_ref().expect("the node is up")
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.machine(node).claims.is_some()
+    }
+
+    /// The number of broadcasts so far, and their bytes.
+    pub fn air(&self) -> (usize, usize) {
+        let messages = self.streams.values().flatten();
+        (messages.clone().count(), messages.map(|message| message.len()).sum())
+    }
+
+    pub fn messages(&self) -> impl Iterator<Item = &[u8]> {
+        self.streams.values().flatten().map(|message| &**message)
+    }
+
+    pub fn boot(&mut self, node: NodeId) {
+        let (team_size, disk_faults, mistake) = (self.machines.len(), self.disk_faults, self.mistake);
+        self.crash(node);
+        let machine = self.machine_mut(node);
+        machine.boots += 1;
+        machine.clock = Time::ZERO;
+        let config = Config { me: node, boot: boot_id((node, machine.boots)), team_size, disk_faults };
+        let saved = machine.disk.saved.iter().map(|(key, value)| (&key[..], &value[..]));
+        let mut claims = Claims::new(config, saved, machine.clock);
+        match mistake {
+            Some(Mistake::TrustDisk) if !machine.disk.saved.is_empty() => {
+                claims.wrong_replies_needed = Some(0)
+            }
+            Some(Mistake::BareMajority) => claims.wrong_replies_needed = Some(team_size / 2),
+            Some(Mistake::NoBootCheck) => claims.peers.skip_boot_check = true,
+            _ => {}
+        }
+        machine.claims = Some(claims);
+        self.run(node);
+    }
+
+    pub fn crash(&mut self, node: NodeId) {
+        self.machine_mut(node).claims = None;
+        self.oracle.crashed(node);
+    }
+
+    /// Whether losing this node's disk stays within what the team was set up to survive.
+    pub fn may_lose_disk(&self, node: NodeId) -> bool {
+        (self.faulted | NodeSet::of(node)).len() <= self.disk_faults
+    }
+
+    /// Crashes the node and swaps its disk for an old or empty one.
+    pub fn swap_disk(&mut self, node: NodeId, disk: Disk) {
+        self.crash(node);
+        self.machine_mut(node).disk = disk;
+        self.faulted.insert(node);
+        self.recovering_from_fault.insert(node);
+    }
+
+    pub fn ask(&mut self, node: NodeId, request: Request) {
+        let machine = self.machine_mut(node);
+        machine.calls += 1;
+        let call = machine.calls << 8 | u64::from(node.0);
+        machine.claims.as_mut().expect("the node is up").request(machine.clock, call, request.clone());
+        self.oracle.asked(call, node, request);
+        self.answers[node.index()] = None;
+        self.run(node);
+    }
+
+    /// The streams of `origins` of which `node` lacks something, with their lengths, each origin's oldest boot first.
+    pub fn unread(&self, node: NodeId, origins: NodeSet) -> Vec<(StreamId, usize)> {
+        let cursors = &self.machine(node).disk.cursors;
+        let lengths = self.streams.iter().map(|(&id, messages)| (id, messages.len()));
+        let lacks = |&(id, length): &(StreamId, usize)| cursors.get(&id).copied().unwrap_or(0) < length;
+        lengths.filter(|(id, _)| self.is_up(node) && origins.contains(id.0)).filter(lacks).collect()
+    }
+
+    /// Hands `node` at most `count` messages of a stream. It acts on them at the next [`run`](Self::run).
+    pub fn deliver(&mut self, node: NodeId, stream: StreamId, count: usize) {
+        let machine = Rc::make_mut(&mut self.machines[node.index()]);
+        let cursor = machine.disk.cursors.entry(stream).or_default();
+        let claims = machine.claims.as_mut().expect("the node is up");
+        for message in self.streams[&stream].iter().skip(*cursor).take(count) {
+            claims.receive(machine.clock, stream.0, boot_id(stream), message);
+            *cursor += 1;
+        }
+    }
+
+    /// At most `count` messages of a stream never reach `node`, which is told so.
+    pub fn prune(&mut self, node: NodeId, stream: StreamId, count: usize) {
+        let length = self.streams[&stream].len();
+        let machine = self.machine_mut(node);
+        let cursor = machine.disk.cursors.entry(stream).or_default();
+        *cursor = length.min(cursor.saturating_add(count));
+        machine.claims.as_mut().expect("the node is up").missed(machine.clock, stream.0);
+    }
+
+    /// What `listeners` have not yet heard of the earlier boots of `origin` never reaches them.
+    pub fn lose_past(&mut self, origin: NodeId, listeners: NodeSet) {
+        let present = (origin, self.machine(origin).boots);
+        for node in listeners.iter() {
+            let past =
+                self.unread(node, NodeSet::of(origin)).into_iter().filter(|&(stream, _)| stream != present);
+            past.for_each(|(stream, _)| self.prune(node, stream, usize::MAX));
+            self.run(node);
+        }
+    }
+
+    pub fn has_timer(&self, node: NodeId) -> bool {
+        self.is_up(node) && self.claims(node).poll_at() != Time::NEVER
+    }
+
+    /// Moves the node's clock to its next timer.
+    pub fn fire_timer(&mut self, node: NodeId) {
+        if self.has_timer(node) {
+            self.machine_mut(node).clock = self.claims(node).poll_at();
+            self.run(node);
+        }
+    }
+
+    pub fn run(&mut self, node: NodeId) {
+        self.run_until_crash(node, usize::MAX);
+    }
+
+    /// Acts on the node's outputs. If it has more than `limit`, it crashes with only those done.
+    pub fn run_until_crash(&mut self, node: NodeId, limit: usize) {
+        let machine = Rc::make_mut(&mut self.machines[node.index()]);
+        let Some(claims) = &mut machine.claims else { return };
+        claims.tick(machine.clock);
+        let outputs: Vec<Output> = std::iter::from_fn(|| claims.poll()).collect();
+        let (recovered, crashes) = (claims.recovered(), outputs.len() > limit);
+        for output in outputs.into_iter().take(limit) {
+            match output {
+                Output::Save(key, Some(value)) => drop(machine.disk.saved.insert(key, value)),
+                Output::Save(key, None) => drop(machine.disk.saved.remove(&key)),
+                Output::Broadcast(message) => {
+                    self.streams.entry((node, machine.boots)).or_default().push(message.into());
+                    *machine.disk.cursors.entry((node, machine.boots)).or_default() += 1;
+                }
+                Output::Answer(call, outcome) => {
+                    self.verdict = self.verdict.clone().and(self.oracle.answered(call, &outcome));
+                    self.answers[node.index()] = Some(outcome);
+                }
+                Output::Changed(_) => {}
+            }
+        }
+        if crashes {
+            self.crash(node);
+        } else if recovered {
+            self.recovering_from_fault.remove(node);
+            if self.recovering_from_fault.is_empty() {
+                self.faulted = NodeSet::EMPTY;
+            }
+        }
+    }
+
+    /// One one-way trip: each member of `group` hears all that the members have said so far. Tells if any did.
+    pub fn trip(&mut self, group: NodeSet) -> bool {
+        let mut listeners = NodeSet::EMPTY;
+        for node in group.iter() {
+            for (stream, _) in self.unread(node, group) {
+                self.deliver(node, stream, usize::MAX);
+                listeners.insert(node);
+            }
+        }
+        listeners.iter().for_each(|node| self.run(node));
+        !listeners.is_empty()
+    }
+
+    /// Lets `group` talk until it has nothing more to say. Timers fire when the air is quiet.
+    pub fn settle(&mut self, group: NodeSet) {
+        self.settle_with(group, false);
+    }
+
+    /// With `slow_mesh`, every timer fires before the next message arrives.
+    pub fn settle_with(&mut self, group: NodeSet, slow_mesh: bool) {
+        for _ in 0..10_000 {
+            let talked = self.trip(group);
+            if !talked && !group.iter().any(|node| self.has_timer(node)) {
+                return;
+            }
+            if slow_mesh || !talked {
+                group.iter().for_each(|node| self.fire_timer(node));
+            }
+        }
+        self.fail("the team never falls silent".into());
+    }
+
+    pub fn fail(&mut self, complaint: String) {
+        self.verdict = self.verdict.clone().and(Err(complaint));
+    }
+
+    /// Lets `group` settle, and demands that all its calls are answered.
+    pub fn demand_answers(&mut self, group: NodeSet, slow_mesh: bool) {
+        self.settle_with(group, slow_mesh);
+        let stuck = self.oracle.open_calls().map(|(node, _)| node).find(|&node| group.contains(node));
+        if let Some(node) = stuck {
+            self.fail(format!("{node:?} still waits: {:?}", self.claims(node).pending()));
+        }
+    }
+}

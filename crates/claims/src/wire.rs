@@ -1,0 +1,129 @@
+//! The messages, and the encoding that they share with the saved state.
+
+use rille_types::{BootId, NodeId, NodeSet};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::register::{Ballot, Owner, Proposal};
+
+/// The first byte of every message and of every saved value.
+const VERSION: u8 = 1;
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![VERSION]).expect("plain data always fits a growing buffer")
+}
+
+/// `None` for another version, and for bytes that are damaged, missing or left over.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
+    rest.is_empty().then_some(value)
+}
+
+/// One broadcast: all that a node has to say at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub link: Link,
+    /// How many boots of its own node the sender knows, this one included.
+    pub own_boots: u32,
+    /// Only a recovered sender's items are votes.
+    pub recovered: bool,
+    /// The newest barrier that the sender waits for, or 0.
+    pub barrier: u32,
+    pub items: Vec<Item>,
+}
+
+/// Names one message of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub boot: BootId,
+    /// Counts from 0 in each boot.
+    pub number: u32,
+}
+
+/// What a listener must have heard before a message, to know all that its sender has said.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Link {
+    /// The same boot's previous message. This one has the given number.
+    Next(u32),
+    /// The last message that the sender's disk remembers. This one is its boot's first.
+    After(Position),
+    /// Nothing: this message holds the sender's whole state, and has the given number.
+    Snapshot(u32),
+}
+
+impl Link {
+    pub fn number(self) -> u32 {
+        match self {
+            Self::Next(number) | Self::Snapshot(number) => number,
+            Self::After(_) => 0,
+        }
+    }
+}
+
+/// One statement. Hearing it again, late or out of order is harmless.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Item {
+    /// About the task with this name.
+    Task(String, Fact),
+    /// The sender knows of this boot, which is also its reply to that boot's recovery.
+    Boot(NodeId, BootId),
+    /// The sender has heard this boot's barrier with this number.
+    Echo(NodeId, BootId, u32),
+    /// These nodes agree to retire that one.
+    Retire(NodeId, NodeSet),
+    /// The sender has a gap in these nodes' messages, and needs their snapshots.
+    Resend(NodeSet),
+}
+
+/// What a node can say about a task. A ballot's owner asks for votes by casting its own.
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+pub enum Fact {
+    /// The sender will accept no lower ballot.
+    Promised(Ballot),
+    /// The sender votes for this.
+    Accepted(Proposal),
+    /// This was proposed, but the sender has promised a higher ballot.
+    Overtaken(Proposal),
+    /// This majority voted for it.
+    Chosen(Proposal, NodeSet),
+}
+
+impl Fact {
+    pub fn ballot(self) -> Ballot {
+        match self {
+            Self::Promised(ballot) => ballot,
+            Self::Accepted(proposal) | Self::Overtaken(proposal) | Self::Chosen(proposal, _) => {
+                proposal.ballot
+            }
+        }
+    }
+
+    /// Whether it names only declared nodes.
+    pub fn fits(self, config: &Config) -> bool {
+        let owner = match self {
+            Self::Promised(_) => Owner::Nobody,
+            Self::Accepted(proposal) | Self::Overtaken(proposal) | Self::Chosen(proposal, _) => {
+                proposal.value.owner
+            }
+        };
+        let owner_fits = match owner {
+            Owner::Nobody => true,
+            Owner::Holder(node) | Owner::Finisher(node) => config.declares(node),
+        };
+        owner_fits && config.declares(self.ballot().node)
+    }
+}
+
+impl Message {
+    /// `None` unless it is well formed and names only declared nodes.
+    pub fn parse(bytes: &[u8], config: &Config) -> Option<Self> {
+        let fits = |item: &Item| match *item {
+            Item::Task(_, fact) => fact.fits(config),
+            Item::Boot(node, _) | Item::Echo(node, ..) => config.declares(node),
+            Item::Retire(node, voters) => config.declares(node) && config.team().covers(voters),
+            Item::Resend(_) => true,
+        };
+        decode::<Self>(bytes).filter(|message| message.items.iter().all(fits))
+    }
+}
