@@ -19,9 +19,11 @@ mod prelude;
 mod recorder;
 mod simulation;
 mod storage;
+mod swarm;
 mod trace;
 
 pub use prelude::SetupError;
 pub use recorder::{Path, PathCounts};
 pub use simulation::{Bug, Outcome, Simulation, simulate};
+pub use swarm::{Failure, Lateness, Reach, SwarmReport, swarm, swarm_case};
 pub use trace::traced;

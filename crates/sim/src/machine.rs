@@ -296,6 +296,8 @@ impl Machine {
             Trouble::Damage => {
                 self.storage.damage();
                 self.application.disk_went_back();
+                // Anything saved so far may have been in that block, so it counts as one of the lost disks.
+                self.tell(NodeChange::Rollback(Time::ZERO), world);
             }
             Trouble::Stall => self.application.stalls += 1,
             Trouble::Retire => {}

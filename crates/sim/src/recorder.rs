@@ -7,7 +7,11 @@ use rille_scenario::Scenario;
 use rille_types::{NodeId, Time};
 
 /// Something rare that a run went through. The counts show that a set of runs tested what it claims to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, strum::Display, strum::EnumIter,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Path {
     PowerCut,

@@ -1,0 +1,228 @@
+//! Draws a case from a seed, as the text of a scenario file: here its team and radio.
+
+use std::ops::RangeInclusive;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use rille_scenario::Scenario;
+
+use super::deadline::deadline_is_possible;
+
+/// About what headers take of each frame.
+pub(super) const HEADER_BYTES: f64 = 90.0;
+
+/// The scenario file of the swarm's case `seed`.
+pub fn swarm_case(seed: u64) -> String {
+    let mut draw = Draw::new(seed);
+    draw.radio();
+    draw.nodes();
+    draw.links();
+    draw.types();
+    draw.claims();
+    draw.faults();
+    let text = draw.head(seed) + &draw.tables;
+    let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
+    format!("check_deadline = {}\n{text}", deadline_is_possible(&scenario))
+}
+
+/// Some paths are reached only when several draws agree, so a few cases are made for them.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Theme {
+    Mixed,
+    /// A record of several mebibytes.
+    Giant,
+    /// More is written than the disks may hold.
+    Budget,
+}
+
+pub(super) struct Draw {
+    pub rng: Pcg64Mcg,
+    pub theme: Theme,
+    pub size: usize,
+    pub disk_faults: usize,
+    /// In seconds, as are all times here.
+    pub duration: f64,
+    pub rate_bps: f64,
+    pub mtu: usize,
+    overhead: f64,
+    broadcast: bool,
+    /// The payload bytes of bulk records that the loads add up to.
+    pub bulk_bytes: f64,
+    tables: String,
+}
+
+/// A duration as a scenario file spells it.
+pub(super) fn time(seconds: f64) -> String {
+    format!("\"{}ms\"", (seconds * 1000.0).round() as i64)
+}
+
+pub(super) fn name(node: usize) -> String {
+    format!("\"n{node}\"")
+}
+
+pub(super) fn list(items: impl IntoIterator<Item = String>) -> String {
+    format!("[{}]", items.into_iter().collect::<Vec<_>>().join(", "))
+}
+
+impl Draw {
+    fn new(seed: u64) -> Self {
+        let mut rng = Pcg64Mcg::seed_from_u64(seed);
+        let theme = match rng.random_range(0..100) {
+            0..4 => Theme::Giant,
+            4..14 => Theme::Budget,
+            _ => Theme::Mixed,
+        };
+        let sizes = match (theme, rng.random_range(0..10)) {
+            (Theme::Budget, _) => 2..=6,
+            (Theme::Giant, _) | (_, 0..3) => 2..=4,
+            (_, 3..8) => 5..=8,
+            (_, 8) => 9..=16,
+            _ => 9..=32,
+        };
+        let size = rng.random_range(sizes);
+        let disk_faults = rng.random_range(1..=(size / 2).min(3));
+        let duration = rng.random_range(20..=if size > 16 { 40 } else { 120 }).into();
+        let tables = String::new();
+        let (rate_bps, mtu, overhead, broadcast, bulk_bytes) = (0.0, 0, 0.0, true, 0.0);
+        Self {
+            rng,
+            theme,
+            size,
+            disk_faults,
+            duration,
+            rate_bps,
+            mtu,
+            overhead,
+            broadcast,
+            bulk_bytes,
+            tables,
+        }
+    }
+
+    pub fn chance(&mut self, share: f64) -> bool {
+        self.rng.random_bool(share)
+    }
+
+    pub fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+        choices[self.rng.random_range(0..N)]
+    }
+
+    pub fn uniform(&mut self, range: RangeInclusive<f64>) -> f64 {
+        self.rng.random_range(range)
+    }
+
+    /// Each order of magnitude is as likely as the next.
+    pub fn any_scale(&mut self, range: RangeInclusive<f64>) -> f64 {
+        self.uniform(range.start().ln()..=range.end().max(*range.start()).ln()).exp()
+    }
+
+    /// `usual` most of the time, and otherwise something from `range`.
+    pub fn mostly(&mut self, usual: f64, range: RangeInclusive<f64>) -> f64 {
+        if self.chance(0.7) { usual } else { self.any_scale(range) }
+    }
+
+    /// `count` different nodes, in any order.
+    pub fn some_nodes(&mut self, count: usize) -> Vec<usize> {
+        let mut nodes: Vec<_> = (0..self.size).collect();
+        nodes.shuffle(&mut self.rng);
+        nodes.truncate(count);
+        nodes
+    }
+
+    /// Starts a table.
+    pub fn table(&mut self, heading: &str) {
+        self.tables += &format!("\n{heading}\n");
+    }
+
+    pub fn set(&mut self, key: &str, value: impl std::fmt::Display) {
+        self.tables += &format!("{key} = {value}\n");
+    }
+
+    pub fn set_share(&mut self, key: &str, share: f64) {
+        self.set(key, format_args!("{share:.3}"));
+    }
+
+    pub fn airtime(&self, payload_bytes: f64) -> f64 {
+        let frames = (payload_bytes / (self.mtu as f64 - HEADER_BYTES)).ceil().max(1.0);
+        frames * self.overhead + (payload_bytes + frames * HEADER_BYTES) * 8.0 / self.rate_bps
+    }
+
+    /// How many frames it takes to reach everybody once.
+    pub fn copies(&self) -> f64 {
+        if self.broadcast { 1.0 } else { self.size as f64 - 1.0 }
+    }
+
+    fn head(&mut self, seed: u64) -> String {
+        // Far more than a working protocol needs, so that only a stuck one runs out.
+        let settle = 1200.0 + 60.0 * self.airtime(self.bulk_bytes) * self.copies();
+        let mut head = format!(
+            "name = \"swarm-{seed}\"\nseed = {seed}\nduration = {}\nsettle = {}\ndisk_faults = {}\n",
+            time(self.duration),
+            time(settle.round()),
+            self.disk_faults
+        );
+        if self.theme == Theme::Budget {
+            head += &format!("disk_budget = \"{} MiB\"\n", self.rng.random_range(4..=6));
+        }
+        head
+    }
+
+    fn radio(&mut self) {
+        let (least_rate, least_mtu) = if self.theme == Theme::Mixed { (50e3, 250) } else { (2e6, 1000) };
+        self.rate_bps = (self.any_scale(least_rate..=20e6) / 1000.0).round() * 1000.0;
+        let between = self.rng.random_range(least_mtu..=1500);
+        self.mtu = self.one_of([1500, 1500, least_mtu, between]);
+        self.overhead = self.mostly(800.0, 50.0..=1500.0).round() / 1e6;
+        // A team that could not even greet itself in a second has no use for this radio without broadcast.
+        let greetings = (self.size * (self.size - 1)) as f64 * self.airtime(0.0);
+        self.broadcast = greetings > 0.5 || self.chance(0.8);
+        self.table("[radio]");
+        self.set("rate_bps", self.rate_bps);
+        self.set("mtu", self.mtu);
+        self.set("frame_overhead_us", (self.overhead * 1e6).round());
+        self.set("broadcast", self.broadcast);
+        let queue_frames = self.mostly(64.0, 8.0..=500.0);
+        self.set("queue_frames", queue_frames.round());
+        let loss = if self.chance(0.15) { 0.0 } else { self.any_scale(0.02..=0.4) };
+        self.set_share("loss", loss);
+        let loss_burst = self.mostly(1.0, 1.0..=10.0);
+        self.set_share("loss_burst", loss_burst);
+        let retries = self.rng.random_range(0..=4);
+        self.set("unicast_retries", retries);
+        for key in ["duplicate", "reorder", "delay", "damage"] {
+            let share = self.mostly(0.0, 0.002..=0.2);
+            self.set_share(key, share);
+        }
+        let max_delay = self.any_scale(0.1..=120.0);
+        self.set("max_delay", time(max_delay));
+        self.table("[disk]");
+        let sync = self.mostly(0.005, 0.001..=0.1);
+        self.set("sync", time(sync));
+    }
+
+    fn nodes(&mut self) {
+        let sleepers = self.one_of([0.0, 0.3, 1.0]);
+        for node in 0..self.size {
+            self.table("[[node]]");
+            self.set("name", name(node));
+            let (offset, drift) = (self.clock_offset(), self.rng.random_range(-100..=100));
+            self.set("clock", format_args!("{{ offset = {}, drift_ppm = {drift} }}", time(offset)));
+            if self.chance(sleepers) {
+                let every = self.any_scale(5.0..=self.duration);
+                let (length, first) = (every * self.uniform(0.01..=0.5), every * self.uniform(0.0..=1.0));
+                let (every, length, first) = (time(every), time(length), time(first));
+                self.set("sleep", format_args!("{{ every = {every}, for = {length}, first = {first} }}"));
+            }
+            if self.chance(0.25) {
+                self.set("cursor", true);
+            }
+        }
+    }
+
+    /// From a second to decades, which going back is 1970.
+    pub fn clock_offset(&mut self) -> f64 {
+        let length = if self.chance(0.1) { 2e9 } else { self.any_scale(1.0..=2e6) };
+        if self.chance(0.5) { length } else { -length }
+    }
+}

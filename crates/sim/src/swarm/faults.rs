@@ -1,0 +1,113 @@
+//! Draws what goes wrong in a case, within the assumptions of the promises.
+
+use rand::Rng;
+
+use super::draw::{Draw, list, name, time};
+
+const KINDS: [&str; 12] = [
+    "kill",
+    "pause",
+    "cut",
+    "crash",
+    "clock-step",
+    "slow-sync",
+    "failed-sync",
+    "full-disk",
+    "stall",
+    "wipe",
+    "rollback",
+    "damage",
+];
+
+impl Draw {
+    pub fn links(&mut self) {
+        if self.chance(0.6) {
+            let scope = self.one_of(["\"mesh\"", "\"link\""]);
+            let (up, mean_up) = (self.uniform(0.2..=0.95), self.any_scale(0.3..=30.0));
+            self.table("[outages]");
+            self.set("scope", scope);
+            self.set_share("up", up);
+            self.set("mean_up", time(mean_up));
+        }
+        let (one_way, fading) = (self.chance(0.3), self.chance(0.2));
+        let entries = self.one_of([0, 0, 1, 3, 8]);
+        for entry in 0..entries {
+            let at = self.duration * (f64::from(entry) + self.uniform(0.0..=0.9)) / f64::from(entries);
+            self.table("[[topology]]");
+            self.set("at", time(if entry == 0 { 0.0 } else { at }));
+            self.topology(one_way);
+            if fading {
+                let rate_bps = self.rate_bps * self.uniform(0.3..=1.0);
+                self.set("rate_bps", rate_bps.round());
+            }
+        }
+    }
+
+    /// One group, separate groups, or a chain of groups that each share a node with the next.
+    fn topology(&mut self, one_way: bool) {
+        let order = self.some_nodes(self.size);
+        let (width, overlap) = (self.rng.random_range(1..=self.size), self.one_of([0, 1]));
+        let group = |start: usize| &order[start..(start + width + overlap).min(order.len())];
+        let groups: Vec<_> = (0..self.size).step_by(width).map(group).collect();
+        self.set("groups", list(groups.iter().map(|group| list(group.iter().copied().map(name)))));
+        let (mut lossy, mut blocked) = (Vec::new(), Vec::new());
+        for pair in groups.iter().flat_map(|group| group.windows(2)) {
+            let (a, b) = (name(pair[0]), name(pair[1]));
+            if one_way && self.chance(0.4) {
+                blocked.push(format!("{{ from = {a}, to = {b} }}"));
+            } else if self.chance(0.05) {
+                lossy.push(format!("{{ between = [{a}, {b}], loss = {:.2} }}", self.uniform(0.0..=0.7)));
+            }
+        }
+        self.set("loss", list(lossy));
+        self.set("block", list(blocked));
+    }
+
+    /// Each case has only some kinds of fault, so that one kind does not always hide another.
+    pub fn faults(&mut self) {
+        let kinds: Vec<_> = KINDS.into_iter().filter(|_| self.chance(0.45)).collect();
+        // The promises cover the loss of this many disks.
+        let frail = self.some_nodes(self.disk_faults);
+        let count = if kinds.is_empty() { 0 } else { self.any_scale(1.0..=30.0) as usize };
+        let mut at = 0.0;
+        for _ in 0..count {
+            let kind = kinds[self.rng.random_range(0..kinds.len())];
+            let node = match kind {
+                "wipe" | "rollback" | "damage" => frail[self.rng.random_range(0..frail.len())],
+                _ => self.rng.random_range(0..self.size),
+            };
+            // Faults in quick succession hit nodes that are still recovering from the last.
+            at = if self.chance(0.3) {
+                at + self.any_scale(0.001..=3.0)
+            } else {
+                self.uniform(0.0..=self.duration)
+            };
+            self.fault(at, node, kind);
+        }
+        // A node that reboots must hear from enough others to vote again, even with one of them dead.
+        let majority = self.size / 2 + 1;
+        if majority >= self.disk_faults + 2 && self.chance(0.15) {
+            let (at, node) = (self.uniform(0.0..=self.duration), self.rng.random_range(0..self.size));
+            self.fault(at, node, "retire");
+        }
+    }
+
+    fn fault(&mut self, at: f64, node: usize, kind: &str) {
+        self.table("[[fault]]");
+        self.set("at", time(at));
+        self.set("node", name(node));
+        self.set("kind", format_args!("\"{kind}\""));
+        if !matches!(kind, "crash" | "clock-step" | "failed-sync" | "damage" | "retire") {
+            let length = self.any_scale(0.01..=self.duration / 2.0);
+            self.set("for", time(length));
+        }
+        let (key, value) = match kind {
+            "rollback" => ("to", time(at * self.uniform(0.0..=1.0))),
+            "clock-step" => ("by", time(self.clock_offset())),
+            "slow-sync" => ("sync", time(self.any_scale(0.02..=5.0))),
+            "full-disk" => ("free", (self.any_scale(1e3..=4e6) as u64).to_string()),
+            _ => return,
+        };
+        self.set(key, value);
+    }
+}

@@ -1,0 +1,18 @@
+//! The swarm's cases.
+
+use std::collections::BTreeSet;
+
+use rille_scenario::Scenario;
+use rille_sim::swarm_case;
+use rille_types::MAX_RECORD_BYTES;
+
+#[test]
+fn the_cases_are_valid_and_span_what_rille_is_designed_for() {
+    let cases: Vec<_> = (1..=2000).map(|seed| Scenario::parse(&swarm_case(seed)).unwrap()).collect();
+    let sizes: BTreeSet<_> = cases.iter().map(|case| case.nodes.len()).collect();
+    assert_eq!((sizes.first(), sizes.last()), (Some(&2), Some(&32)));
+    assert!(cases.iter().flat_map(|case| &case.loads).any(|load| *load.bytes.end() == MAX_RECORD_BYTES));
+    assert!(cases.iter().any(|case| case.radio.mtu == 250 && !case.radio.broadcast));
+    let with_deadline = cases.iter().filter(|case| case.check_deadline).count();
+    assert!(with_deadline > cases.len() / 3, "only {with_deadline} cases check the deadline");
+}
