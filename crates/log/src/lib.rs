@@ -1,14 +1,48 @@
 //! One series of checksummed segments that holds sparse byte runs and a small key-value table.
+//!
+//! ```
+//! # use std::sync::Arc;
+//! # use rille_log::{Log, SimDisk};
+//! let disk = SimDisk::new(1);
+//! let mut log = Log::open(Arc::new(disk.clone()), None)?;
+//! log.insert(7, 100, b"tile");
+//! let commit = log.begin_commit(0);
+//! let outcome = commit.run(); // on any thread
+//! log.finish_commit(outcome)?;
+//!
+//! disk.crash(2);
+//! let mut bytes = Vec::new();
+//! Log::open(Arc::new(disk), None)?.read(7, 100..104, &mut bytes)?;
+//! assert_eq!(bytes, b"tile");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! `docs/disk-format.md` describes the files, and the faults that they survive.
 
+mod check;
+mod commit;
+mod compact;
 mod disk;
+mod format;
+mod open;
+mod room;
+mod runs;
+mod staged;
+mod store;
+mod table;
+mod write;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rangemap::RangeSet;
-
+pub use check::{Damage, Loss, Report, check};
 pub use disk::{Disk, DiskFile, FsDisk, SimDisk};
+use format::{Entry, SegmentNo};
+use rangemap::RangeSet;
+use store::Chunk;
+pub use write::{Commit, Committed};
 
 /// The caller's number for a sparse sequence of bytes. Numbers are small and dense.
 pub type RunNo = u32;
@@ -19,6 +53,20 @@ pub enum OpenError {
     /// The disk failed.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// Another version of Rille wrote the log.
+    #[error(
+        "{file} has format version {version}, and this Rille reads version {}; use the Rille that wrote it",
+        format::VERSION
+    )]
+    Version {
+        /// The file that says so.
+        file: String,
+        /// Its version.
+        version: u32,
+    },
+    /// Two segments have the same number.
+    #[error("{0} and {1} belong to different logs; restore a backup into an empty directory")]
+    Mixed(String, String),
 }
 
 /// Bytes could not be read. The log has taken what is damaged out of [`Log::held`].
@@ -26,106 +74,180 @@ pub enum OpenError {
 #[error("stored bytes are damaged or missing")]
 pub struct Unreadable;
 
-/// The writes and the fsync of one commit. It may run on any thread, while the log goes on being used.
-pub struct Commit {}
+/// Changes are visible at once, and durable after the next commit. A crash keeps or loses each commit whole.
+pub struct Log {
+    disk: Arc<dyn Disk>,
+    runs: runs::Runs,
+    table: table::Table,
+    staged: staged::Staged,
+    store: store::Store,
+    /// Away while a commit runs, and for good once one has failed.
+    writer: Option<write::Writer>,
+    limits: room::Limits,
+    usage: room::Usage,
+    /// Opening needs no segment below this number, so those may be compacted.
+    covered: SegmentNo,
+    seal_soon: bool,
+    opened_damaged: bool,
+    damaged_runs: BTreeSet<RunNo>,
+}
 
-impl Commit {
-    /// Blocks until everything staged before [`Log::begin_commit`] is durable.
-    pub fn run(self) -> Committed {
-        todo!()
+impl Log {
+    /// Whether opening had to skip damaged commits, so that table entries may be old or missing, and runs may
+    /// lack bytes. Each open says so until a commit has followed.
+    pub fn opened_damaged(&self) -> bool {
+        self.opened_damaged
+    }
+
+    /// Stores bytes of a run, none of which is held yet.
+    pub fn insert(&mut self, run: RunNo, offset: u64, bytes: &[u8]) {
+        let range = offset..offset + bytes.len() as u64;
+        if !range.is_empty() {
+            self.discard(run, range.clone());
+            self.staged.insert(run, offset, bytes);
+            self.runs.hold(run, range);
+        }
+    }
+
+    /// Forgets whatever is held in `range`, so that its room can be reclaimed.
+    pub fn discard(&mut self, run: RunNo, range: Range<u64>) {
+        if !range.is_empty() && self.held(run).overlaps(&range) {
+            self.forget(run, &range);
+            self.staged.discards.push(Entry::Discard(run, range));
+        }
+    }
+
+    /// Discards `range`, and adds it to [`voids`](Self::voids).
+    pub fn void(&mut self, run: RunNo, range: Range<u64>) {
+        if !range.is_empty() && (!covers(self.voids(run), &range) || self.held(run).overlaps(&range)) {
+            self.forget(run, &range);
+            self.runs.void(run, range.clone());
+            self.staged.discards.push(Entry::Void(run, range));
+        }
+    }
+
+    fn forget(&mut self, run: RunNo, range: &Range<u64>) {
+        for part in self.runs.discard(run, range.clone()) {
+            self.store.catalog.discard(run, &part);
+        }
+        self.store.tail.index.remove(run, range);
+        self.staged.remove(run, range);
+    }
+
+    /// Every run that has been written to, in order.
+    pub fn runs(&self) -> Vec<RunNo> {
+        self.runs.numbers()
+    }
+
+    /// The bytes that can be read.
+    pub fn held(&self, run: RunNo) -> &RangeSet<u64> {
+        self.runs.held(run)
+    }
+
+    /// The bytes that are never to be held again.
+    pub fn voids(&self, run: RunNo) -> &RangeSet<u64> {
+        self.runs.voids(run)
+    }
+
+    /// Appends the bytes of `range`, all of which must be held, to `out`. On an error `out` is as it was.
+    pub fn read(&mut self, run: RunNo, range: Range<u64>, out: &mut Vec<u8>) -> Result<(), Unreadable> {
+        let length = out.len();
+        self.visit(run, range, |chunk| out.extend(chunk.bytes)).inspect_err(|_| out.truncate(length))
+    }
+
+    /// Cuts a held range into the parts that were committed together, each with its commit's `wall_ms`.
+    ///
+    /// Bytes that are only staged have the time 0. Compaction gives small neighbouring parts the first one's time.
+    pub fn commit_times(
+        &mut self,
+        run: RunNo,
+        range: Range<u64>,
+    ) -> Result<Vec<(Range<u64>, u64)>, Unreadable> {
+        let mut parts: Vec<(Range<u64>, u64)> = Vec::new();
+        self.visit(run, range, |Chunk { offset, bytes, wall_ms }| match parts.last_mut() {
+            Some((part, time)) if *time == wall_ms => part.end += bytes.len() as u64,
+            _ => parts.push((offset..offset + bytes.len() as u64, wall_ms)),
+        })?;
+        Ok(parts)
+    }
+
+    fn visit(
+        &mut self,
+        run: RunNo,
+        range: Range<u64>,
+        mut sink: impl FnMut(Chunk),
+    ) -> Result<(), Unreadable> {
+        if range.is_empty() {
+            return Ok(());
+        }
+        if !covers(self.held(run), &range) {
+            return Err(Unreadable);
+        }
+        let (mut next, mut intact) = (range.start, true);
+        for (staged, bytes) in self.staged.within(run, &range).chain([(range.end..range.end, &[][..])]) {
+            if next < staged.start {
+                // An error, such as a lack of file descriptors, fails the read without condemning the bytes.
+                let stored = RangeSet::from_iter(std::iter::once(next..staged.start));
+                intact &= self.store.read(run, stored, &mut sink).unwrap_or(false);
+            }
+            if !bytes.is_empty() {
+                sink(Chunk { offset: staged.start, bytes, wall_ms: 0 });
+            }
+            next = staged.end;
+        }
+        self.drop_lost();
+        if intact { Ok(()) } else { Err(Unreadable) }
+    }
+
+    /// Stops holding what the store has found to be unreadable.
+    fn drop_lost(&mut self) {
+        while let Some((run, range)) = self.store.suspect.pop() {
+            self.seal_soon = true;
+            let mut unfound: RangeSet<_> = self.runs.held_within(run, &range).collect();
+            self.staged.within(run, &range).for_each(|(staged, _)| unfound.remove(staged));
+            if self.store.subtract_stored(run, &mut unfound, 0).is_ok() {
+                self.store.lost.extend(unfound.into_iter().map(|range| (run, range)));
+            }
+        }
+        for (run, range) in std::mem::take(&mut self.store.lost) {
+            if self.held(run).overlaps(&range) {
+                self.discard(run, range);
+                self.damaged_runs.insert(run);
+            }
+        }
+    }
+
+    /// Runs that have lost held bytes to damage since the last call. Reads and commits both find damage.
+    pub fn take_damaged(&mut self) -> Vec<RunNo> {
+        std::mem::take(&mut self.damaged_runs).into_iter().collect()
+    }
+
+    /// Sets an entry of the table.
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.table.put(key, value);
+    }
+
+    /// Removes an entry of the table.
+    pub fn delete(&mut self, key: &[u8]) {
+        self.table.delete(key);
+    }
+
+    /// Reads an entry of the table.
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.table.get(key)
+    }
+
+    /// The table's entries from `start` on, in key order.
+    pub fn entries_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        self.table.entries_from(start)
     }
 }
 
-/// The outcome of [`Commit::run`], for [`Log::finish_commit`].
-pub struct Committed {}
+/// Empty, and perhaps reversed, if the two do not overlap.
+fn intersect(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
+    left.start.max(right.start)..left.end.min(right.end)
+}
 
-/// Changes are visible at once, and durable after the next commit. A crash keeps or loses each commit whole.
-pub struct Log {}
-
-#[allow(unused_variables, clippy::ptr_arg)]
-impl Log {
-    /// Opens or creates the log. All that it then shows is durable.
-    pub fn open(disk: Arc<dyn Disk>, budget: Option<u64>) -> Result<Self, OpenError> {
-        todo!()
-    }
-    /// Whether opening had to skip damaged commits, so that table entries may be old or missing.
-    pub fn opened_damaged(&self) -> bool {
-        todo!()
-    }
-    /// Stores bytes of a run, none of which is held yet.
-    pub fn insert(&mut self, run: RunNo, offset: u64, bytes: &[u8]) {
-        todo!()
-    }
-    /// Forgets whatever is held in `range`, so that its room can be reclaimed.
-    pub fn discard(&mut self, run: RunNo, range: Range<u64>) {
-        todo!()
-    }
-    /// Discards `range`, and adds it to [`voids`](Self::voids).
-    pub fn void(&mut self, run: RunNo, range: Range<u64>) {
-        todo!()
-    }
-    /// The bytes that can be read.
-    pub fn held(&self, run: RunNo) -> &RangeSet<u64> {
-        todo!()
-    }
-    /// The bytes that are never to be held again.
-    pub fn voids(&self, run: RunNo) -> &RangeSet<u64> {
-        todo!()
-    }
-    /// Appends the held bytes of `range` to `out`. On an error `out` is as it was.
-    pub fn read(&mut self, run: RunNo, range: Range<u64>, out: &mut Vec<u8>) -> Result<(), Unreadable> {
-        todo!()
-    }
-    /// Runs that have lost bytes to damage since the last call.
-    pub fn take_damaged(&mut self) -> Vec<RunNo> {
-        todo!()
-    }
-    /// Sets an entry of the table.
-    pub fn put(&mut self, key: &[u8], value: &[u8]) {
-        todo!()
-    }
-    /// Removes an entry of the table.
-    pub fn delete(&mut self, key: &[u8]) {
-        todo!()
-    }
-    /// Reads an entry of the table.
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        todo!()
-    }
-    /// The table's entries from `start` on, in key order.
-    pub fn entries_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
-        std::iter::empty()
-    }
-    /// The size of what the next commit would write. Zero if nothing has changed.
-    pub fn staged_bytes(&self) -> usize {
-        todo!()
-    }
-    /// Whether commits would reclaim room even with nothing staged.
-    pub fn wants_upkeep(&self) -> bool {
-        todo!()
-    }
-    /// Takes all that is staged, with a bounded step of upkeep. One commit runs at a time.
-    pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
-        todo!()
-    }
-    /// After an error this `Log` must be dropped; opening it again never shows the failed commit as durable.
-    pub fn finish_commit(&mut self, outcome: Committed) -> io::Result<()> {
-        todo!()
-    }
-    /// Bytes that can still be staged within the budget and the disk's free space. Costs no system call.
-    pub fn room(&self) -> u64 {
-        todo!()
-    }
-    /// The level of [`room`](Self::room) below which the caller should stop bulk writes.
-    pub fn reserve(&self) -> u64 {
-        todo!()
-    }
-    /// Looks at the disk's free space again.
-    pub fn refresh_room(&mut self) {
-        todo!()
-    }
-    /// Bytes that the log's files take.
-    pub fn used(&self) -> u64 {
-        todo!()
-    }
+fn covers(set: &RangeSet<u64>, range: &Range<u64>) -> bool {
+    set.get(&range.start).is_some_and(|found| range.end <= found.end)
 }

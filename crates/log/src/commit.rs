@@ -1,0 +1,114 @@
+//! The two ends of a commit that run on the log's own thread.
+
+use std::io;
+use std::sync::Arc;
+
+use crate::compact::{Compaction, Moved};
+use crate::format::{Entry, Salt, SegmentName};
+use crate::staged::Encoder;
+use crate::store::{Chunk, InFlight, Tail};
+use crate::write::{Plan, Seal, Snapshot, Writer};
+use crate::{Commit, Committed, Log};
+
+impl Log {
+    /// The size of what the next commit would write. Zero if nothing has changed.
+    pub fn staged_bytes(&self) -> usize {
+        self.staged.bytes() + self.table.staged_bytes()
+    }
+
+    /// Whether commits would reclaim room or repair files even with nothing staged.
+    pub fn wants_upkeep(&self) -> bool {
+        self.wants_seal() || self.wants_compaction()
+    }
+
+    /// Sealing early leaves damage behind, and writes the checkpoint and the indexes that are due.
+    fn wants_seal(&self) -> bool {
+        self.seal_soon || self.store.tail.damaged
+    }
+
+    /// Takes all that is staged, with a bounded step of upkeep. One commit runs at a time.
+    ///
+    /// # Panics
+    /// If a commit is running or has failed, if the log is read-only, or if 2 GiB are staged.
+    pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
+        let mut writer = self.writer.take().expect("the log is writable, and its last commit succeeded");
+        let compaction = self.compact();
+        let (segment, position) = (self.store.tail.name, self.store.tail.end);
+        let (bytes, seals) = self.encode(wall_ms, &compaction, &mut writer);
+        let bytes = Arc::new(bytes);
+        self.store.files.in_flight =
+            Some(InFlight { segment: segment.number, position, bytes: bytes.clone() });
+        self.usage.in_flight = bytes.len() as u64;
+        let reserve = self.reserve_after(self.usage.in_flight);
+        let seal = seals.then(|| self.seal(writer.checkpoint.needs_everything()));
+        let plan = Plan { segment, position, bytes, seal, removed: compaction.removed, reserve };
+        Commit(Box::new((writer, plan)))
+    }
+
+    /// The commit's bytes, and whether it is its segment's last.
+    fn encode(&mut self, wall_ms: u64, compaction: &Compaction, writer: &mut Writer) -> (Vec<u8>, bool) {
+        let size =
+            self.staged_bytes() + compaction.moved.iter().map(|moved| moved.bytes.len()).sum::<usize>();
+        let wants_seal = self.wants_seal();
+        if size == 0 && compaction.removed.is_empty() && !wants_seal {
+            return (Vec::new(), false);
+        }
+        let mut commit = Encoder::new(&mut self.store.tail, size);
+        std::mem::take(&mut self.staged).encode(wall_ms, &mut commit);
+        for &Moved { run, offset, ref bytes, wall_ms } in &compaction.moved {
+            commit.data(run, Chunk { offset, bytes, wall_ms });
+        }
+        self.table.take_staged(|entry| {
+            commit.push(entry);
+            writer.checkpoint.record(entry);
+        });
+        compaction.removed.iter().for_each(|name| commit.push(&Entry::Removed(name.number)));
+        let seals = wants_seal || u64::from(commit.end()) >= self.limits.segment;
+        if seals {
+            commit.push(&Entry::Sealed);
+        }
+        (commit.finish(), seals)
+    }
+
+    /// Nothing is staged now, so the snapshot is exactly what the segments up to this one add up to.
+    fn seal(&mut self, everything: bool) -> Seal {
+        let next = SegmentName { number: self.store.tail.name.number + 1, salt: Salt(self.disk.random()) };
+        let sealed = std::mem::replace(&mut self.store.tail, Tail::new(next));
+        self.store.add_sealed(sealed);
+        self.seal_soon = false;
+
+        let mut entries = Vec::new();
+        self.runs.checkpoint(everything, &mut entries);
+        self.store.catalog.checkpoint(everything, &mut entries);
+        if everything {
+            self.table
+                .entries_from(&[])
+                .for_each(|(key, value)| Entry::Put { key, value }.encode(&mut entries));
+        }
+        let indexes = self.store.files.unwritten.iter().map(|(name, file)| (*name, file.clone())).collect();
+        Seal { next, indexes, snapshot: Snapshot { entries, tail: next.number } }
+    }
+
+    /// After an error this `Log` must be dropped; opening it again never shows the failed commit as durable.
+    pub fn finish_commit(&mut self, outcome: Committed) -> io::Result<()> {
+        let Committed { commit: Commit(commit), outcome } = outcome;
+        for name in outcome? {
+            self.store.files.unwritten.remove(&name);
+        }
+        self.store.files.in_flight = None;
+        self.take_back(commit.0);
+        Ok(())
+    }
+
+    pub(crate) fn take_back(&mut self, writer: Writer) {
+        self.usage = self.usage_with(&writer);
+        self.covered = writer.checkpoint.covered();
+        self.writer = Some(writer);
+    }
+
+    /// Commits on this thread.
+    pub fn commit(&mut self, wall_ms: u64) -> io::Result<()> {
+        let outcome = self.begin_commit(wall_ms).run();
+        self.finish_commit(outcome)
+    }
+}

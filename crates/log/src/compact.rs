@@ -1,0 +1,136 @@
+//! Reclaiming room, a bounded step in each commit: a wasteful segment's needed bytes move to the tail, and the
+//! commit that moves the last of them removes it.
+
+use std::io;
+
+use rangemap::RangeSet;
+
+use crate::format::{FRAME_BYTES, SegmentName};
+use crate::store::{Chunk, Page, Segment, cost};
+use crate::{Log, RunNo};
+
+/// A step ends with the page that takes it past this. A page locates at most 1 MiB.
+const STEP_BYTES: usize = 128 << 10;
+/// With room to spare, a segment is compacted when that keeps at most so many thousandths of it.
+const SHARE_KEPT: u64 = 250;
+/// The same, when room is running out.
+const SHARE_KEPT_WHEN_SHORT: u64 = 940;
+
+/// Bytes on their way to the tail.
+pub struct Moved {
+    pub run: RunNo,
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+    pub wall_ms: u64,
+}
+
+/// What a step adds to its commit.
+#[derive(Default)]
+pub struct Compaction {
+    pub moved: Vec<Moved>,
+    pub removed: Vec<SegmentName>,
+}
+
+enum Step {
+    /// Find out how much of the segment is needed.
+    Measure,
+    /// Move some of that.
+    Evacuate,
+}
+
+impl Log {
+    fn next_step(&self) -> Option<(Step, &Segment)> {
+        let share = if self.room() < 2 * self.reserve() { SHARE_KEPT_WHEN_SHORT } else { SHARE_KEPT };
+        let room = self.room_for_upkeep();
+        self.store.catalog.wasteful(share).filter(|segment| segment.name.number < self.covered).find_map(
+            |segment| {
+                if segment.share_kept(segment.live) <= share && u64::from(segment.live) <= room {
+                    Some((Step::Evacuate, segment))
+                } else {
+                    (segment.doubt > 0).then_some((Step::Measure, segment))
+                }
+            },
+        )
+    }
+
+    pub(crate) fn wants_compaction(&self) -> bool {
+        self.next_step().is_some()
+    }
+
+    /// A step that meets damage or an error changes nothing, and a later commit tries again.
+    pub(crate) fn compact(&mut self) -> Compaction {
+        let Some((step, segment)) = self.next_step() else { return Compaction::default() };
+        let segment = segment.clone();
+        let compaction = match step {
+            Step::Measure => self.measure(&segment).map(|()| Compaction::default()),
+            Step::Evacuate => self.evacuate(&segment),
+        };
+        self.drop_lost();
+        compaction.unwrap_or_default()
+    }
+
+    fn measure(&mut self, segment: &Segment) -> io::Result<()> {
+        let mut live = 0u32;
+        for page in &segment.pages {
+            live = live.saturating_add(cost_of(&self.needed(segment.name, page)?));
+        }
+        self.store.catalog.reassess(segment.name.number, |segment| (segment.live, segment.doubt) = (live, 0));
+        Ok(())
+    }
+
+    fn evacuate(&mut self, segment: &Segment) -> io::Result<Compaction> {
+        let (mut compaction, mut moved_cost) = (Compaction::default(), 0u32);
+        for page in &segment.pages {
+            if moved_cost as usize >= STEP_BYTES {
+                let lower = |segment: &mut Segment| segment.live = segment.live.saturating_sub(moved_cost);
+                self.store.catalog.reassess(segment.name.number, lower);
+                return Ok(compaction);
+            }
+            // What earlier steps moved has a newer copy, so it is no longer needed here.
+            let needed = self.needed(segment.name, page)?;
+            moved_cost = moved_cost.saturating_add(cost_of(&needed));
+            let intact = self.store.read(page.run, needed, &mut |chunk| compaction.add(page.run, chunk))?;
+            if !intact || !self.store.suspect.is_empty() {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+        }
+        self.store.remove(segment.name.number);
+        compaction.removed.push(segment.name);
+        Ok(compaction)
+    }
+
+    /// The held bytes of which the page has the newest copy.
+    fn needed(&mut self, segment: SegmentName, page: &Page) -> io::Result<RangeSet<u64>> {
+        if !self.runs.held(page.run).overlaps(&page.range) {
+            return Ok(RangeSet::new());
+        }
+        let Some(extents) = self.store.files.page(segment, page)? else {
+            self.store.reindex(segment)?;
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        let mut needed: RangeSet<_> =
+            extents.iter().flat_map(|extent| self.runs.held_within(page.run, &extent.range)).collect();
+        self.staged.within(page.run, &page.range).for_each(|(range, _)| needed.remove(range));
+        self.store.subtract_stored(page.run, &mut needed, segment.number + 1)?;
+        Ok(needed)
+    }
+}
+
+fn cost_of(ranges: &RangeSet<u64>) -> u32 {
+    cost(ranges.iter().map(|range| range.end - range.start).sum(), ranges.len() as u64)
+}
+
+impl Compaction {
+    /// Small neighbours are joined under the first one's time, since their framing is much of the waste.
+    fn add(&mut self, run: RunNo, Chunk { offset, bytes, wall_ms }: Chunk) {
+        match self.moved.last_mut() {
+            Some(last)
+                if (last.run, last.offset + last.bytes.len() as u64) == (run, offset)
+                    && (last.wall_ms == wall_ms || last.bytes.len() < FRAME_BYTES / 2) =>
+            {
+                last.bytes.extend(bytes);
+            }
+            _ => self.moved.push(Moved { run, offset, bytes: bytes.to_vec(), wall_ms }),
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Reading a whole file of commits, and telling a torn tail from damage.
+
+use super::{FIRST_FRAME, Frame, Salt, Span};
+
+/// What a file holds.
+pub struct Scan<'a> {
+    /// The frames that count, in order.
+    pub frames: Vec<Frame<'a>>,
+    /// Stretches that had been synced and no longer parse.
+    pub damage: Vec<Span>,
+    /// Where the next commit belongs.
+    pub end: u32,
+    /// Bytes after `end` that an unfinished commit left.
+    pub torn_bytes: u32,
+}
+
+impl<'a> Scan<'a> {
+    /// Scans a file that is known to have been synced whole, so that nothing in it is merely torn.
+    pub fn closed(salt: Salt, bytes: &'a [u8]) -> Self {
+        // Zeros at the end are room that was set aside.
+        let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u32 + 1);
+        let mut scan = Self { frames: Vec::new(), damage: Vec::new(), end: FIRST_FRAME, torn_bytes: 0 };
+        while scan.end < written {
+            let position = scan.end;
+            if let Some(frame) = Frame::parse(salt, position, &bytes[position as usize..]) {
+                scan.end = frame.span.end;
+                scan.frames.push(frame);
+                continue;
+            }
+            scan.end += 1;
+            match scan.damage.last_mut() {
+                Some(last) if last.end == position => last.end += 1,
+                _ => scan.damage.push(position..position + 1),
+            }
+        }
+        scan
+    }
+
+    /// Scans a file that was still being appended to.
+    ///
+    /// A commit starts only once the one before it is synced. So a hole before the start of the last commit
+    /// is damage, and a hole in the last commit is a write that never finished.
+    pub fn growing(salt: Salt, bytes: &'a [u8]) -> Self {
+        let mut scan = Self::closed(salt, bytes);
+        let last_start = scan.frames.iter().map(|frame| frame.commit_start).fold(FIRST_FRAME, u32::max);
+        let last_commit = &scan.frames[scan.frames.partition_point(|frame| frame.span.start < last_start)..];
+        let mut next = last_start;
+        let mut unbroken = last_commit
+            .iter()
+            .take_while(|frame| std::mem::replace(&mut next, frame.span.end) == frame.span.start);
+        let end = unbroken.find(|frame| frame.ends_commit).map_or(last_start, |frame| frame.span.end);
+        let only_proof_follows =
+            matches!(last_commit, [proof] if proof.body.is_empty() && proof.span.end == scan.end);
+
+        scan.torn_bytes = if only_proof_follows { 0 } else { scan.end - end };
+        scan.end = end;
+        scan.frames.retain(|frame| frame.span.end <= end);
+        scan.damage.retain_mut(|span| {
+            span.end = span.end.min(end);
+            span.start < span.end
+        });
+        scan
+    }
+}

@@ -1,0 +1,219 @@
+//! Opening: the checkpoint, and then the segments that it does not cover, which is usually only the tail.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use crate::format::{
+    self, CHECKPOINTS, Entry, FIRST_FRAME, NEW_CHECKPOINT, Salt, Scan, SegmentName, SegmentNo, keep_newest,
+    proof_of_sync,
+};
+use crate::room::{Limits, Usage};
+use crate::runs::Runs;
+use crate::staged::Staged;
+use crate::store::{Catalog, Store, Tail};
+use crate::write::{Checkpoint, CheckpointCopy, Reserve, TailFile, Writer};
+use crate::{Disk, Log, OpenError};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Access {
+    Write,
+    ReadOnly,
+}
+
+impl Log {
+    /// Opens or creates the log. All that it then shows is durable.
+    pub fn open(disk: Arc<dyn Disk>, budget: Option<u64>) -> Result<Self, OpenError> {
+        // A process that was killed may have left names unsynced.
+        disk.sync_names()?;
+        let files = disk.list()?;
+        let (mut log, checkpoint, tail_exists) =
+            Self::load(&disk, &files, Limits::new(budget), Access::Write)?;
+        log.drop_lost();
+        log.remove_leftovers(&files);
+        let tail = tail_exists.then(|| log.cut_tail()).transpose()?;
+        let (reserve, zeros_ahead, free) =
+            (Reserve::open(&*disk), log.limits.zeros_ahead(), disk.free_space()?);
+        log.take_back(Writer { disk, tail, checkpoint, reserve, zeros_ahead, free });
+        Ok(log)
+    }
+
+    /// Opens the log without changing any file. It can be read, and cannot commit.
+    pub fn open_read_only(disk: Arc<dyn Disk>) -> Result<Self, OpenError> {
+        let mut log = Self::load_read_only(&disk)?;
+        log.drop_lost();
+        Ok(log)
+    }
+
+    /// Leaves the bytes of missing segments held, for the caller to count.
+    pub(crate) fn load_read_only(disk: &Arc<dyn Disk>) -> Result<Self, OpenError> {
+        Ok(Self::load(disk, &disk.list()?, Limits::new(None), Access::ReadOnly)?.0)
+    }
+
+    /// Also returns whether the tail segment has a file that can be appended to.
+    fn load(
+        disk: &Arc<dyn Disk>,
+        files: &[String],
+        limits: Limits,
+        access: Access,
+    ) -> Result<(Self, Checkpoint, bool), OpenError> {
+        let segments = segments_among(files)?;
+        let (mut log, mut checkpoint) = Self::from_checkpoint(disk, limits, access)?;
+        let covered = checkpoint.covered();
+        let mut tail_exists = false;
+        let mut uncovered = segments.range(covered..).map(|(_, &name)| name).peekable();
+        // The tail is created before the checkpoint that names it.
+        log.opened_damaged = covered > 0 && uncovered.peek().is_none();
+        while let Some(name) = uncovered.next() {
+            log.opened_damaged |= name.number != log.store.tail.name.number;
+            let bytes = read_durable(&**disk, &name.file(), access)?;
+            tail_exists = log.replay(name, &bytes, uncovered.peek().is_none())?;
+        }
+        log.table.take_staged(|entry| checkpoint.record(entry));
+
+        let names = log.store.catalog.iter().map(|segment| segment.name);
+        for missing in names.filter(|name| segments.get(&name.number) != Some(name)).collect::<Vec<_>>() {
+            log.store.reindex(missing)?;
+        }
+        let tail = log.store.tail.name.number;
+        log.seal_soon |= log.opened_damaged || tail > covered || tail > 0 && checkpoint.needs_everything();
+        Ok((log, checkpoint, tail_exists))
+    }
+
+    fn from_checkpoint(
+        disk: &Arc<dyn Disk>,
+        limits: Limits,
+        access: Access,
+    ) -> Result<(Self, Checkpoint), OpenError> {
+        let [first, second] = CHECKPOINTS.map(|name| read_durable(&**disk, name, access));
+        let (first, second) = (first?, second?);
+        let mut copies =
+            [CheckpointCopy::parse(CHECKPOINTS[0], &first)?, CheckpointCopy::parse(CHECKPOINTS[1], &second)?];
+        copies.sort_by_key(|copy| copy.tail);
+        let [older, newer] = copies;
+        let checkpoint = Checkpoint::new(&newer, &older);
+
+        let (mut runs, mut catalog) = (Runs::default(), Catalog::default());
+        let table = keep_newest(newer.entries()).into_iter().filter_map(|entry| {
+            match entry {
+                Entry::Put { key, value } => return Some((key, value)),
+                Entry::Run { run, held, voids } => runs.restore(run, held.into(), voids.into()),
+                Entry::Segment(segment) if segment.name.number < checkpoint.covered() => {
+                    catalog.insert(segment.into_owned());
+                }
+                _ => {}
+            }
+            None
+        });
+        let table = table.collect();
+        catalog.forget_changes();
+        let tail = Tail::new(SegmentName { number: checkpoint.covered(), salt: Salt(disk.random()) });
+        let log = Self {
+            disk: disk.clone(),
+            runs,
+            table,
+            staged: Staged::default(),
+            store: Store::new(disk.clone(), catalog, tail),
+            writer: None,
+            limits,
+            usage: Usage::default(),
+            covered: checkpoint.covered(),
+            seal_soon: false,
+            opened_damaged: false,
+            damaged_runs: BTreeSet::new(),
+        };
+        Ok((log, checkpoint))
+    }
+
+    /// Applies a segment's commits. Returns whether it can be appended to.
+    fn replay(&mut self, name: SegmentName, bytes: &[u8], is_last: bool) -> Result<bool, OpenError> {
+        let header_intact = format::header_is_intact(&name.file(), bytes)?;
+        let scan = if is_last { Scan::growing(name.salt, bytes) } else { Scan::closed(name.salt, bytes) };
+        if is_last && !header_intact && scan.end == FIRST_FRAME {
+            // Its creation was cut short, unless the checkpoint that follows a creation says otherwise.
+            self.opened_damaged |= self.covered > 0 && name.number == self.covered;
+            self.store.tail = Tail::new(name);
+            return Ok(false);
+        }
+
+        let (mut segment, mut sealed) = (Tail::new(name), false);
+        for frame in &scan.frames {
+            segment.replay(frame, |index, entry| match entry {
+                Entry::Data { run, offset, bytes } => {
+                    self.runs.hold(run, offset..offset + bytes.len() as u64)
+                }
+                Entry::Discard(run, ref range) | Entry::Void(run, ref range) => {
+                    index.remove(run, range);
+                    self.forget(run, range);
+                    if matches!(entry, Entry::Void(..)) {
+                        self.runs.void(run, range.clone());
+                    }
+                }
+                Entry::Put { key, value } => self.table.put(key, value),
+                Entry::Delete { key } => self.table.delete(key),
+                Entry::Removed(number) => drop(self.store.remove(number)),
+                Entry::Sealed => sealed = true,
+                _ => {}
+            });
+        }
+        let lost_commits = !scan.damage.is_empty() || !is_last && !sealed;
+        self.opened_damaged |= lost_commits;
+        (segment.end, segment.damaged) = (scan.end, lost_commits || !header_intact);
+        if is_last && !sealed {
+            self.store.tail = segment;
+            return Ok(true);
+        }
+        self.store.add_sealed(segment);
+        self.store.tail = Tail::new(SegmentName { number: name.number + 1, salt: Salt(self.disk.random()) });
+        Ok(false)
+    }
+
+    /// Frames of a torn commit must be gone for good before others are written in their place.
+    fn cut_tail(&self) -> io::Result<TailFile> {
+        let Tail { name, end, .. } = self.store.tail;
+        let file = self.disk.open(&name.file())?;
+        file.truncate(end.into())?;
+        file.sync()?;
+        file.write_at(end.into(), &proof_of_sync(name.salt, end)).ok();
+        Ok(TailFile { file, size: end.into() })
+    }
+
+    /// Removes what a crash kept a commit from removing.
+    fn remove_leftovers(&self, files: &[String]) {
+        let is_removed = |name: SegmentName| {
+            name.number < self.store.tail.name.number && self.store.catalog.get(name.number).is_none()
+        };
+        for file in files {
+            if file == NEW_CHECKPOINT || SegmentName::parse(file).is_some_and(is_removed) {
+                self.disk.remove(file).ok();
+            }
+        }
+    }
+}
+
+fn segments_among(files: &[String]) -> Result<BTreeMap<SegmentNo, SegmentName>, OpenError> {
+    let mut segments = BTreeMap::new();
+    for name in files.iter().filter(|file| file.ends_with(".log")).filter_map(|file| SegmentName::parse(file))
+    {
+        if let Some(other) = segments.insert(name.number, name) {
+            return Err(OpenError::Mixed(other.file(), name.file()));
+        }
+    }
+    Ok(segments)
+}
+
+/// What the medium holds of a file, or nothing if there is no such file.
+///
+/// The page cache may hold more: bytes that a killed process never synced, which are synced here, and bytes
+/// whose fsync failed, which no later fsync will write and which are dropped here.
+fn read_durable(disk: &dyn Disk, name: &str, access: Access) -> io::Result<Vec<u8>> {
+    let file = match disk.open(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        file => file?,
+    };
+    if access == Access::Write {
+        file.sync()?;
+    }
+    file.forget_cache()?;
+    format::read_whole(&*file)
+}

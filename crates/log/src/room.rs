@@ -1,0 +1,105 @@
+//! How much more the log may write.
+
+use crate::Log;
+use crate::format::BLOCK;
+use crate::write::Writer;
+
+/// Opening reads one segment, so this bounds the time to start.
+const LARGEST_SEGMENT: u64 = 8 << 20;
+const SMALLEST_SEGMENT: u64 = 32 << 10;
+/// About an hour of poses.
+const LARGEST_RESERVE: u64 = 4 << 20;
+
+/// The sizes that follow from the budget.
+pub struct Limits {
+    pub budget: u64,
+    /// A segment is sealed by the commit that takes it to this size.
+    pub segment: u64,
+    pub reserve: u64,
+}
+
+impl Limits {
+    pub fn new(budget: Option<u64>) -> Self {
+        let budget = budget.unwrap_or(u64::MAX);
+        let segment = (budget / 32).clamp(SMALLEST_SEGMENT, LARGEST_SEGMENT);
+        Self { budget, segment, reserve: (budget / 16).min(LARGEST_RESERVE) }
+    }
+
+    pub fn zeros_ahead(&self) -> u64 {
+        self.segment / 32
+    }
+}
+
+/// The state of the files after the last commit, which stays known while the next one runs.
+#[derive(Default)]
+pub struct Usage {
+    /// All files but the reserve.
+    files: u64,
+    reserve: u64,
+    free: u64,
+    /// The part of the budget that compaction and checkpoints need, and that callers are not offered.
+    headroom: u64,
+    /// The size of the running commit.
+    pub in_flight: u64,
+}
+
+impl Log {
+    /// Bytes that can still be staged within the budget and the disk's free space. Costs no system call.
+    ///
+    /// It counts the preallocated reserve, which keeps commits working when another process fills the disk.
+    /// The log does not refuse what is staged beyond it; that commit may pass the budget, or fail.
+    pub fn room(&self) -> u64 {
+        let room = self.room_in_budget().min(self.usage.free.saturating_add(self.usage.reserve));
+        room.saturating_sub(self.staged_bytes() as u64 + self.usage.in_flight)
+    }
+
+    /// The level of [`room`](Self::room) below which the caller should stop bulk writes.
+    pub fn reserve(&self) -> u64 {
+        self.limits.reserve + self.limits.segment
+    }
+
+    /// Looks at the disk's free space again.
+    pub fn refresh_room(&mut self) {
+        self.usage.free = self.disk.free_space().unwrap_or(self.usage.free);
+        if let Some(writer) = &mut self.writer {
+            writer.free = self.usage.free;
+        }
+    }
+
+    /// Bytes that the log's files take, the reserve included.
+    pub fn used(&self) -> u64 {
+        self.usage.files + self.usage.reserve
+    }
+
+    fn room_in_budget(&self) -> u64 {
+        self.limits.budget.saturating_sub(self.usage.files + self.usage.headroom)
+    }
+
+    /// The room that compaction may fill before it removes a segment.
+    pub(crate) fn room_for_upkeep(&self) -> u64 {
+        let on_disk = self.usage.free.saturating_add(self.usage.reserve / 2);
+        self.limits
+            .budget
+            .saturating_sub(self.usage.files)
+            .min(on_disk)
+            .saturating_sub(self.staged_bytes() as u64)
+    }
+
+    /// The reserve is a part of the budget, so it shrinks as the last of the budget is used.
+    pub(crate) fn reserve_after(&self, commit_bytes: u64) -> u64 {
+        let step = (self.limits.reserve / 4).next_multiple_of(BLOCK).max(BLOCK);
+        self.room_in_budget().saturating_sub(commit_bytes).min(4 * step) / step * step
+    }
+
+    pub(crate) fn usage_with(&self, writer: &Writer) -> Usage {
+        let Limits { budget, segment, .. } = self.limits;
+        let one_compaction = self.store.catalog.largest_footprint().min(budget / 4).max(segment);
+        Usage {
+            files: self.store.catalog.footprint() + writer.footprint(),
+            reserve: writer.reserve.size(),
+            free: writer.free,
+            headroom: one_compaction + segment / 2 + 4 * BLOCK + writer.checkpoint.headroom(),
+            in_flight: 0,
+        }
+    }
+}

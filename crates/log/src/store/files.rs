@@ -1,0 +1,115 @@
+//! Reading from segments and index files, through small caches.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::num::NonZero;
+use std::sync::Arc;
+
+use lru::LruCache;
+use rustc_hash::FxBuildHasher;
+
+use super::index::{Extent, Page};
+use crate::format::{self, SegmentName, SegmentNo, Span};
+use crate::{Disk, DiskFile};
+
+const OPEN_FILES: NonZero<usize> = NonZero::new(128).unwrap();
+/// A page takes up to 6 KiB, and locates up to 1 MiB.
+const CACHED_PAGES: NonZero<usize> = NonZero::new(384).unwrap();
+
+/// The bytes of the commit that is running, which the file may not have yet.
+pub struct InFlight {
+    pub segment: SegmentNo,
+    pub position: u32,
+    pub bytes: Arc<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kind {
+    Segment,
+    Index,
+}
+
+/// Errors say only that a file could not be opened just now. Missing and unreadable contents are damage, and
+/// come back as zeros for the checksums to find.
+pub struct Files {
+    disk: Arc<dyn Disk>,
+    open: LruCache<(SegmentNo, Kind), Arc<dyn DiskFile>, FxBuildHasher>,
+    pages: LruCache<(SegmentNo, u32), Box<[Extent]>, FxBuildHasher>,
+    pub in_flight: Option<InFlight>,
+    /// Index files that are not on the disk yet.
+    pub unwritten: BTreeMap<SegmentName, Arc<Vec<u8>>>,
+}
+
+impl Files {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self {
+            disk,
+            open: LruCache::with_hasher(OPEN_FILES, FxBuildHasher),
+            pages: LruCache::with_hasher(CACHED_PAGES, FxBuildHasher),
+            in_flight: None,
+            unwritten: BTreeMap::new(),
+        }
+    }
+
+    fn file(&mut self, name: SegmentName, kind: Kind) -> io::Result<Option<&dyn DiskFile>> {
+        let open = || self.disk.open(&if kind == Kind::Index { name.index_file() } else { name.file() });
+        match self.open.try_get_or_insert((name.number, kind), open) {
+            Ok(file) => Ok(Some(&**file)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn fill(&mut self, name: SegmentName, kind: Kind, position: u32, buffer: &mut [u8]) -> io::Result<()> {
+        if self.file(name, kind)?.is_none_or(|file| file.read_at(position.into(), buffer).is_err()) {
+            buffer.fill(0);
+        }
+        Ok(())
+    }
+
+    /// Replaces `buffer` with a part of a segment.
+    pub fn read(&mut self, name: SegmentName, span: Span, buffer: &mut Vec<u8>) -> io::Result<()> {
+        buffer.resize(span.len(), 0);
+        let mut written = span.len();
+        if let Some(commit) = &self.in_flight
+            && commit.segment == name.number
+            && commit.position < span.end
+        {
+            written = commit.position.saturating_sub(span.start) as usize;
+            let skipped = span.start.saturating_sub(commit.position) as usize;
+            buffer[written..].copy_from_slice(&commit.bytes[skipped..][..span.len() - written]);
+        }
+        if written == 0 { Ok(()) } else { self.fill(name, Kind::Segment, span.start, &mut buffer[..written]) }
+    }
+
+    pub fn read_whole(&mut self, name: SegmentName) -> io::Result<Vec<u8>> {
+        self.file(name, Kind::Segment)?.map_or(Ok(Vec::new()), format::read_whole)
+    }
+
+    /// The extents of a page, or `None` if it is damaged.
+    pub fn page(&mut self, name: SegmentName, page: &Page) -> io::Result<Option<&[Extent]>> {
+        let key = (name.number, page.position);
+        if !self.pages.contains(&key) {
+            let extents = if let Some(file) = self.unwritten.get(&name) {
+                page.decode(name.salt, &file[page.position as usize..])
+            } else {
+                let mut bytes = vec![0; page.size.into()];
+                self.fill(name, Kind::Index, page.position, &mut bytes)?;
+                page.decode(name.salt, &bytes)
+            };
+            let Some(extents) = extents else { return Ok(None) };
+            self.pages.put(key, extents);
+        }
+        Ok(self.pages.get(&key).map(|extents| &**extents))
+    }
+
+    /// Lets go of a segment that is removed, or whose index is replaced.
+    pub fn forget(&mut self, name: SegmentName, pages: &[Page]) {
+        self.open.pop(&(name.number, Kind::Segment));
+        self.open.pop(&(name.number, Kind::Index));
+        self.unwritten.remove(&name);
+        for page in pages {
+            self.pages.pop(&(name.number, page.position));
+        }
+    }
+}

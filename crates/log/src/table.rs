@@ -1,0 +1,99 @@
+//! The key-value table, which lives in memory.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use crate::format::Entry;
+
+struct Value {
+    bytes: Box<[u8]>,
+    /// Whether its key is in `Table::staged`.
+    staged: bool,
+}
+
+#[derive(Default)]
+pub struct Table {
+    values: BTreeMap<Box<[u8]>, Value>,
+    /// Keys that the next commit writes, once each however often they changed.
+    staged: Vec<Box<[u8]>>,
+    staged_bytes: usize,
+}
+
+impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
+    fn from_iter<I: IntoIterator<Item = (&'a [u8], &'a [u8])>>(pairs: I) -> Self {
+        let values =
+            pairs.into_iter().map(|(key, value)| (key.into(), Value { bytes: value.into(), staged: false }));
+        Self { values: values.collect(), ..Self::default() }
+    }
+}
+
+impl Table {
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.values.get(key).map(|value| &*value.bytes)
+    }
+
+    pub fn entries_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        let values = self.values.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
+        values.map(|(key, value)| (&**key, &*value.bytes))
+    }
+
+    pub fn put(&mut self, key: &[u8], bytes: &[u8]) {
+        let replaced = match self.values.get_mut(key) {
+            Some(value) if *value.bytes == *bytes => return,
+            Some(value) => {
+                let replaced = std::mem::replace(&mut value.staged, true).then_some(value.bytes.len());
+                if value.bytes.len() == bytes.len() {
+                    value.bytes.copy_from_slice(bytes);
+                } else {
+                    value.bytes = bytes.into();
+                }
+                replaced
+            }
+            None => {
+                self.values.insert(key.into(), Value { bytes: bytes.into(), staged: true });
+                None
+            }
+        };
+        self.stage(key, replaced, bytes.len());
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        if let Some(value) = self.values.remove(key) {
+            self.stage(key, value.staged.then_some(value.bytes.len()), 0);
+        }
+    }
+
+    /// `replaced` is the length of the value that was already staged for this key, if any.
+    fn stage(&mut self, key: &[u8], replaced: Option<usize>, length: usize) {
+        self.staged_bytes += length;
+        match replaced {
+            Some(replaced) => self.staged_bytes -= replaced,
+            None => {
+                self.staged_bytes += key.len() + 3;
+                self.staged.push(key.into());
+            }
+        }
+    }
+
+    pub fn staged_bytes(&self) -> usize {
+        self.staged_bytes
+    }
+
+    pub fn take_staged(&mut self, mut each: impl FnMut(&Entry)) {
+        // A key that was deleted and put again is listed twice.
+        self.staged.sort_unstable();
+        self.staged.dedup();
+        for key in &self.staged {
+            match self.values.get_mut(key) {
+                Some(value) => {
+                    value.staged = false;
+                    each(&Entry::Put { key, value: &value.bytes });
+                }
+                None => each(&Entry::Delete { key }),
+            }
+        }
+        self.staged.clear();
+        self.staged.shrink_to(256);
+        self.staged_bytes = 0;
+    }
+}

@@ -1,0 +1,193 @@
+//! All that writes to the disk. It travels with each commit, so the log's own thread never waits for an fsync.
+
+mod checkpoint;
+mod reserve;
+
+use std::io;
+use std::sync::Arc;
+
+pub use checkpoint::{CHECKPOINT_SALT, Checkpoint, CheckpointCopy, Snapshot};
+pub use reserve::Reserve;
+
+use crate::format::{self, BLOCK, FIRST_FRAME, SegmentName, proof_of_sync};
+use crate::{Disk, DiskFile};
+
+/// Commits below this size are written over zeros, because an fsync that must also record a new file size
+/// writes two or three times the blocks. Larger ones are appended, which saves writing their room twice.
+const SMALL_COMMIT: usize = 16 << 10;
+
+/// The file of the tail segment.
+pub struct TailFile {
+    pub file: Arc<dyn DiskFile>,
+    /// Its length, zeros included.
+    pub size: u64,
+}
+
+pub struct Writer {
+    pub disk: Arc<dyn Disk>,
+    /// `None` until the file exists.
+    pub tail: Option<TailFile>,
+    pub checkpoint: Checkpoint,
+    pub reserve: Reserve,
+    /// How many zeros to lay ahead of small commits.
+    pub zeros_ahead: u64,
+    /// The disk's free space when it was last looked at.
+    pub free: u64,
+}
+
+/// What one commit does.
+pub struct Plan {
+    pub segment: SegmentName,
+    pub position: u32,
+    /// Empty if there is nothing to write.
+    pub bytes: Arc<Vec<u8>>,
+    pub seal: Option<Seal>,
+    /// Segments that this commit declares removed.
+    pub removed: Vec<SegmentName>,
+    /// The size that the reserve should have.
+    pub reserve: u64,
+}
+
+/// The work that follows a segment's last commit.
+pub struct Seal {
+    pub next: SegmentName,
+    pub indexes: Vec<(SegmentName, Arc<Vec<u8>>)>,
+    pub snapshot: Snapshot,
+}
+
+/// The writes and the fsync of one commit. It may run on any thread, while the log goes on being used.
+#[must_use = "the log cannot commit again until it has this commit's outcome"]
+pub struct Commit(pub(crate) Box<(Writer, Plan)>);
+
+/// The outcome of [`Commit::run`], for [`Log::finish_commit`](crate::Log::finish_commit).
+pub struct Committed {
+    pub(crate) commit: Commit,
+    /// The segments whose index files were written.
+    pub(crate) outcome: io::Result<Vec<SegmentName>>,
+}
+
+impl Commit {
+    /// Blocks until everything staged before [`Log::begin_commit`](crate::Log::begin_commit) is durable.
+    pub fn run(mut self) -> Committed {
+        let (writer, plan) = &mut *self.0;
+        let outcome = writer.run(plan);
+        Committed { commit: self, outcome }
+    }
+}
+
+impl Writer {
+    /// The room that the tail and the checkpoints take.
+    pub fn footprint(&self) -> u64 {
+        self.tail.as_ref().map_or(0, |tail| format::in_blocks(tail.size)) + self.checkpoint.footprint()
+    }
+
+    fn run(&mut self, plan: &Plan) -> io::Result<Vec<SegmentName>> {
+        let before = self.footprint() + self.reserve.size();
+        self.reserve.shrink_to(plan.reserve);
+        if !plan.bytes.is_empty() {
+            self.commit(plan)?;
+        }
+
+        // The commit is durable, and stays a success whatever follows. Upkeep that fails is tried again by the
+        // next seal or the next open, and a disk that is broken for good fails the next commit.
+        for name in &plan.removed {
+            self.disk.remove(&name.file()).ok();
+            self.disk.remove(&name.index_file()).ok();
+        }
+        let indexed = plan.seal.as_ref().map(|seal| self.seal(plan, seal)).unwrap_or_default();
+        self.checkpoint.condense_journal();
+        if plan.seal.is_some() || !plan.removed.is_empty() || self.footprint() + self.reserve.size() != before
+        {
+            self.refresh_free();
+        }
+        if self.reserve.grow_to(&*self.disk, plan.reserve, self.free) {
+            self.refresh_free();
+        }
+        Ok(indexed)
+    }
+
+    pub fn refresh_free(&mut self) {
+        self.free = self.disk.free_space().unwrap_or(self.free);
+    }
+
+    fn commit(&mut self, plan: &Plan) -> io::Result<()> {
+        let written = loop {
+            match self.write(plan) {
+                Err(error) if reserve::is_lack_of_room(&error) && self.reserve.release(plan.bytes.len()) => {}
+                outcome => break outcome,
+            }
+        };
+        let Some(TailFile { file, .. }) = &self.tail else { return written };
+        // An fsync is never tried again: Linux may have dropped the pages, and would then report success.
+        if let Err(error) = written.and_then(|()| file.sync()) {
+            // Opening reads the medium and not the cache, so it would be right even if this failed too.
+            file.truncate(plan.position.into()).and_then(|()| file.sync()).ok();
+            return Err(error);
+        }
+        if plan.seal.is_none() {
+            let end = plan.position + plan.bytes.len() as u32;
+            file.write_at(end.into(), &proof_of_sync(plan.segment.salt, end)).ok();
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, plan: &Plan) -> io::Result<()> {
+        let tail = match &mut self.tail {
+            Some(tail) => tail,
+            None => self.tail.insert(create_segment(&*self.disk, plan.segment)?),
+        };
+        tail.file.write_at(plan.position.into(), &plan.bytes)?;
+        let end = u64::from(plan.position) + plan.bytes.len() as u64;
+        if end > tail.size {
+            tail.size = end;
+            if plan.bytes.len() < SMALL_COMMIT && plan.seal.is_none() {
+                tail.lay_zeros(self.zeros_ahead);
+            }
+        }
+        Ok(())
+    }
+
+    fn seal(&mut self, plan: &Plan, seal: &Seal) -> Vec<SegmentName> {
+        if let Some(sealed) = self.tail.take() {
+            sealed.file.truncate(u64::from(plan.position) + plan.bytes.len() as u64).ok();
+        }
+        let disk = &*self.disk;
+        let written =
+            seal.indexes.iter().filter(|(name, bytes)| write_file(disk, &name.index_file(), bytes).is_ok());
+        let indexed = written.map(|(name, _)| *name).collect();
+        self.tail = create_segment(disk, seal.next).ok();
+        match self.tail {
+            Some(_) => self.checkpoint.write(disk, &seal.snapshot),
+            None => self.checkpoint.skip(),
+        }
+        indexed
+    }
+}
+
+impl TailFile {
+    /// Goes block by block: one large write makes Linux cache large folios, each of which it then counts as
+    /// written whole at every commit. Stops early on a full disk.
+    fn lay_zeros(&mut self, bytes: u64) {
+        let goal = format::in_blocks(self.size + bytes);
+        while self.size < goal {
+            let zeros = &[0; BLOCK as usize][(self.size % BLOCK) as usize..];
+            if self.file.write_at(self.size, zeros).is_err() {
+                break;
+            }
+            self.size += zeros.len() as u64;
+        }
+    }
+}
+
+fn create_segment(disk: &dyn Disk, name: SegmentName) -> io::Result<TailFile> {
+    let file = write_file(disk, &name.file(), &format::header())?;
+    disk.sync_names()?;
+    Ok(TailFile { file, size: FIRST_FRAME.into() })
+}
+
+/// Makes a file with durable contents, or none.
+fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn DiskFile>> {
+    let file = disk.create(name)?;
+    let written = file.write_at(0, bytes).and_then(|()| file.sync());
+    written.map(|()| file).inspect_err(|_| drop(disk.remove(name)))
+}
