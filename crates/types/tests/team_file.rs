@@ -1,0 +1,158 @@
+//! Team files as people write them, right and wrong.
+
+use std::time::Duration;
+
+use rille_types::{
+    DurationText, FileError, NodeTable, OffsetText, Policy, TeamFile, Transport, TransportTable, TypeTable, Urgency,
+};
+
+const GOOD: &str = r#"name = "Équipe Kestrel"
+disk_budget = "2 GB"
+
+[radio]
+mtu = 1200
+
+[transport]
+kind = "multicast"
+interface = "wlan0"
+
+[[node]]
+name = "lander"
+
+[[node]]
+name = "rôver 1"
+interface = "mesh0"
+
+[[type]]
+name = "pose"
+policy = "latest"
+urgency = "time-sensitive"
+expiry = "2s"
+
+[[type]]
+name = "trouvaille n°1"
+policy = "all"
+urgency = "mission-critical"
+"#;
+
+fn refusal(text: &str) -> FileError {
+    TeamFile::parse(text).expect_err("the file should be refused")
+}
+
+#[test]
+fn a_good_file_gives_its_values_and_the_defaults() {
+    let deployment = TeamFile::parse(GOOD).unwrap();
+    let team = &deployment.team;
+    assert_eq!((team.name.as_str(), team.disk_faults, team.disk_budget), ("Équipe Kestrel", 1, Some(2_000_000_000)));
+    assert_eq!(team.nodes, ["lander", "rôver 1"]);
+    assert_eq!((team.radio.rate_bps, team.radio.mtu, team.radio.broadcast), (1_000_000, 1200, true));
+    assert_eq!(team.types[0].limits.unwrap().expiry, Duration::from_secs(2));
+    let finding = &team.types[1];
+    assert_eq!((finding.name.as_str(), finding.limits, finding.compress), ("trouvaille n°1", None, true));
+
+    let destination = "239.255.74.55:7455".parse().unwrap();
+    let on = |interface: &str| Transport::Shared { interface: interface.into(), destination };
+    assert_eq!(deployment.transports, [on("wlan0"), on("mesh0")]);
+}
+
+#[test]
+fn files_as_people_save_them_read_like_the_clean_one() {
+    let variants = [
+        GOOD.replace('\n', "\r\n"),
+        format!("\u{feff}{GOOD}"),
+        GOOD.replace("latest", "Latest").replace("time-sensitive", "TIME-SENSITIVE").replace("2s", "2S"),
+        GOOD.replace("mission-critical", "mission_critical").replace("multicast", "Multicast"),
+        GOOD.replace("mission-critical", "Mission Critical").replace("\"2 GB\"", "2_000_000_000"),
+    ];
+    for variant in variants {
+        assert_eq!(TeamFile::parse(&variant), TeamFile::parse(GOOD), "{variant}");
+    }
+}
+
+#[test]
+fn a_mistake_is_reported_with_its_line_its_cause_and_a_fix() {
+    // What to replace, with what; the line, and words of the cause and of the fix.
+    let cases = [
+        ("mtu = 1200", "mtu = 9000", 5, "9000", "250 to 1500"),
+        ("mtu = 1200", "mut = 1200", 5, "`mut`", "spelling"),
+        ("mtu = 1200", "mtu = \"big\"", 5, "big", "kind"),
+        ("mtu = 1200", "rate_bps = 1", 5, "rate of 1", "1_000_000"),
+        ("mtu = 1200", "broadcast = false", 5, "contradicts", "unicast"),
+        ("\"wlan0\"", "“wlan0”", 9, "quoted", "straight"),
+        ("interface = \"wlan0\"", "", 8, "`interface`", "wlan0"),
+        ("\"wlan0\"", "\"wlan0\"\ngroup = \"10.0.0.1\"", 10, "not a multicast", "239."),
+        ("\"wlan0\"", "\"wlan0\"\nshim = \"127.0.0.1:1\"", 10, "no `shim`", "remove"),
+        ("\"mesh0\"", "\"my radio\"", 16, "my radio", "ip link"),
+        ("multicast", "unicast", 11, "`address` for \"lander\"", "10.0.0.2"),
+        ("rôver 1", "lander", 15, "two nodes", "its own"),
+        ("rôver 1", "../up", 15, "directory", "without `/`"),
+        ("trouvaille n°1", "pose", 25, "two types", "its own"),
+        ("\"latest\"", "\"newest\"", 20, "`none`, `latest`, `all`", "value"),
+        ("policy = \"all\"\n", "", 24, "`policy`", "add"),
+        ("expiry = \"2s\"", "", 21, "no `expiry`", "expiry = "),
+        ("\"2s\"", "2", 22, "\"90s\"", "value"),
+        ("\"2s\"", "\"0s\"", 22, "expire as they are written", "longer"),
+        ("\"2s\"", "\"2s\"\nmax_rate = nan", 23, "above zero", "records a second"),
+        ("\"mission-critical\"", "\"key\"\nexpiry = \"1s\"", 28, "time-sensitive types", "remove"),
+        ("disk_budget = \"2 GB\"", "disk_budget = 20", 2, "20 B", "20 GB"),
+        ("disk_budget = \"2 GB\"", "disk_faults = 2", 2, "2 lost disks", "1 to 1"),
+        ("disk_budget = \"2 GB\"", "format = 2", 2, "format 2", "version"),
+    ];
+    for (right, wrong, line, cause, fix) in cases {
+        let text = GOOD.replace(right, wrong);
+        for text in [format!("\u{feff}{}", text.replace('\n', "\r\n")), text] {
+            let error = refusal(&text);
+            assert_eq!(error.line.as_ref().map(|line| line.0), Some(line), "{wrong}: {error}");
+            assert!(error.cause.contains(cause) && error.fix.contains(fix), "{wrong}: {error}");
+        }
+    }
+}
+
+#[test]
+fn a_team_has_2_to_32_nodes() {
+    let team = |size| (0..size).map(|index| format!("[[node]]\nname = \"n{index}\"\n")).collect::<String>();
+    assert!(refusal(&team(0)).cause.contains("has 0"));
+    assert!(refusal(&team(1)).cause.contains("has 1"));
+    assert_eq!(TeamFile::parse(&team(32)).unwrap().team.disk_faults, 2);
+    assert_eq!(refusal(&team(33)).line.unwrap().0, 65);
+}
+
+#[test]
+fn without_a_transport_nothing_is_named_to_send_to() {
+    assert_eq!(TeamFile::parse("node = [{ name = 'a' }, { name = 'b' }]").unwrap().transports, []);
+}
+
+#[test]
+fn unicast_addresses_take_the_transport_port_unless_they_have_one() {
+    let text = "transport = { kind = 'unicast', port = 9 }\n\
+                node = [{ name = 'a', address = '192.0.2.1' }, { name = 'b', address = '192.0.2.1:10' }]";
+    let deployment = TeamFile::parse(text).unwrap();
+    let addresses = vec!["192.0.2.1:9".parse().unwrap(), "192.0.2.1:10".parse().unwrap()];
+    assert_eq!(deployment.transports[1], Transport::Unicast { interface: None, addresses });
+    assert!(!deployment.team.radio.broadcast);
+    assert!(refusal(&text.replace(":10", ":9")).cause.contains("two nodes are at 192.0.2.1:9"));
+}
+
+#[test]
+fn a_written_file_reads_back_the_same() {
+    let pose = TypeTable::new("po\"se", Policy::Latest, Urgency::TimeSensitive);
+    let file = TeamFile {
+        disk_budget: Some(bytesize::ByteSize(123_456_789)),
+        transport: Some(TransportTable::emulated("127.0.0.1:7000".parse().unwrap())),
+        nodes: vec![NodeTable::named("a b"), NodeTable::named("é")],
+        types: vec![TypeTable { expiry: Some(DurationText(Duration::from_millis(1500))), ..pose }],
+        ..TeamFile::default()
+    };
+    assert_eq!(TeamFile::parse(&file.to_toml()).unwrap(), file.check().unwrap());
+}
+
+#[test]
+fn durations_and_offsets() {
+    for (text, millis) in [("250ms", 250), ("1.5s", 1500), ("20M", 1_200_000), (" 1h 30m", 5_400_000)] {
+        assert_eq!(text.parse(), Ok(DurationText(Duration::from_millis(millis))));
+    }
+    assert_eq!("-3h".parse(), Ok(OffsetText { micros: -10_800_000_000 }));
+    for text in ["", "5", "-1s", "1,5s", "soon"] {
+        assert!(text.parse::<DurationText>().is_err(), "{text}");
+    }
+}

@@ -1,0 +1,78 @@
+//! What the server adds to the protocol: limits, flow control and metrics.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rille_client::{Error, NewRecord};
+use rille_types::MAX_RECORD_BYTES;
+
+use crate::harness::{Team, in_time, next_record, random_bytes};
+
+#[tokio::test]
+async fn the_largest_record_passes_and_one_byte_more_is_refused() {
+    let team = Team::pair();
+    let a = team.start("a").await;
+    let payload = random_bytes(MAX_RECORD_BYTES);
+    a.client.write("map.coarse", "giant", payload.clone()).await.unwrap();
+    assert!(a.client.get("map.coarse", "giant").await.unwrap().record.unwrap().payload == payload);
+    assert!(next_record(&mut a.follow("map.coarse").await).await.payload == payload);
+    let refused = a.client.write("map.coarse", "giant", vec![0; MAX_RECORD_BYTES + 1]).await;
+    assert!(matches!(refused, Err(Error::TooLarge(_))), "{refused:?}");
+}
+
+#[tokio::test]
+async fn a_write_stream_answers_in_order_and_outlasts_a_refusal() {
+    const REQUESTS: usize = 10_000;
+    let team = Team::pair();
+    let a = team.start("a").await;
+    let (writer, mut receipts) = a.client.write_stream().await.unwrap();
+    let is_wrong = |number| number % 1000 == 7;
+    tokio::spawn(async move {
+        for number in 0..REQUESTS {
+            let kind = if is_wrong(number) { "fnding" } else { "finding" };
+            writer.send([NewRecord::new(kind, number.to_string(), "x")]).await.unwrap();
+        }
+    });
+    for number in 0..REQUESTS {
+        match in_time("a reply", receipts.next()).await.unwrap() {
+            Ok(receipts) => assert_eq!(receipts[0].key, number.to_string()),
+            Err(error) => assert!(is_wrong(number) && error.to_string().contains("\"fnding\""), "{error}"),
+        }
+    }
+    assert!(in_time("the end", receipts.next()).await.is_none());
+}
+
+#[tokio::test]
+async fn stuck_subscribers_cost_little_memory_and_lose_nothing() {
+    const TILES: usize = 1000;
+    let team = Team::pair();
+    let a = team.start("a").await;
+    let mut stuck = [a.follow("map.fine").await, a.follow("map.fine").await];
+    let mut poses = a.follow("pose").await;
+    let (tile, before) = (random_bytes(100_000), a.resident_bytes());
+    for number in 0..TILES {
+        a.client.write("map.fine", &number.to_string(), tile.clone()).await.unwrap();
+    }
+    let grown = a.resident_bytes().saturating_sub(before);
+    assert!(grown < 20_000_000, "the node grew by {grown} bytes, with 200 MB unread");
+
+    a.client.write("pose", "a", "here").await.unwrap();
+    assert_eq!(next_record(&mut poses).await.payload, "here");
+    for number in 0..TILES {
+        assert_eq!(next_record(&mut stuck[0]).await.key, number.to_string());
+    }
+}
+
+#[tokio::test]
+async fn metrics_keep_names_as_text() {
+    let team = Team::init(&["--name", "K\n2", "--nodes", r#"a,rôver "1" \ x"#]);
+    let a = team.start_with("a", &[], &["--metrics", "127.0.0.1:0"]).await;
+    let line = a.logged("serving metrics").await.remove(0);
+    let address = line.split_once("http://").unwrap().1.strip_suffix("/metrics").unwrap();
+
+    let (mut connection, mut page) = (TcpStream::connect(address).unwrap(), String::new());
+    connection.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    connection.read_to_string(&mut page).unwrap();
+    assert!(page.contains(r#"rille_peer_up{node="a",peer="rôver \"1\" \\ x",team="K\n2"} 0"#), "{page}");
+    assert!(page.contains("# TYPE rille_sent_bytes_total counter"), "{page}");
+}

@@ -1,0 +1,76 @@
+//! `rille init`, and directories that are wrong.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use rille_daemon::Identity;
+
+use crate::harness::{Team, refusal, rille};
+
+fn mode(path: PathBuf) -> u32 {
+    fs::metadata(path).unwrap().permissions().mode() & 0o777
+}
+
+#[test]
+fn a_new_team_has_one_private_key_and_names_nowhere_to_send() {
+    let team = Team::init(&["--nodes", "Rôver \"1\", lander", "--name", "Équipe {x}"]);
+    let [rover, lander] = ["Rôver \"1\"", "lander"].map(|name| Identity::read(&team.dir(name)).unwrap());
+    assert_eq!((rover.name(), lander.name(), &*rover.team.name), ("Rôver \"1\"", "lander", "Équipe {x}"));
+    assert!(rover.key == lander.key && rover.key != Identity::read(&Team::init(&[]).dir("lander")).unwrap().key);
+    assert_eq!(rover.transport, None);
+    assert_eq!((mode(team.path().join("team.key")), mode(team.dir("lander").key_file())), (0o600, 0o600));
+}
+
+#[test]
+fn running_it_again_refreshes_team_files_and_never_makes_a_second_new_disk() {
+    let team = Team::init(&["--nodes", "a,b"]);
+    let key = Identity::read(&team.dir("b")).unwrap().key;
+    fs::remove_dir_all(team.dir("b").path()).unwrap();
+    team.edit(".", |text| text.replace("mtu = 1500", "mtu = 1200"));
+    assert!(rille(team.path(), &["init", "."]).status.success());
+
+    let [a, b] = ["a", "b"].map(|name| Identity::read(&team.dir(name)).unwrap());
+    assert_eq!((a.team.radio.mtu, b.team.radio.mtu), (1200, 1200));
+    assert!(a.key == key && b.key == key);
+    assert!(team.dir("a").log().exists() && !team.dir("b").log().exists());
+
+    assert!(refusal(team.path(), &["init", ".", "--mtu", "600"]).contains("exists already"));
+    team.edit(".", |text| text + "[[node]]\nname = 'c'\n");
+    assert!(refusal(team.path(), &["init", "."]).contains("nodes cannot change"));
+}
+
+#[test]
+fn wrong_options_make_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let cases: [(&[&str], &str); 5] = [
+        (&["--nodes", "solo"], "2 to 32"),
+        (&["--nodes", "a,team.key"], "in the way"),
+        (&["--mtu", "9000"], "250 to 1500"),
+        (&["--addresses", "192.0.2.1"], "3 nodes and 1 addresses"),
+        (&["--from", "missing.toml"], "missing.toml"),
+    ];
+    for (options, words) in cases {
+        let said = refusal(root.path(), &[&["init", "team"], options].concat());
+        assert!(said.contains(words), "{said}");
+        assert!(!root.path().join("team").exists());
+    }
+}
+
+#[test]
+fn a_node_says_what_is_wrong_with_its_directory() {
+    let team = Team::init(&["--nodes", "a,b,c,d"]);
+    let says = |dir, words: &[&str]| {
+        let said = refusal(team.path(), &["node", dir]);
+        assert!(words.iter().all(|word| said.contains(word)), "{said}");
+    };
+    says(".", &["not a node's directory", "rille init"]);
+    team.edit("a", |text| format!("\n\ndisk_fault = 1\n{text}"));
+    says("a", &["a/team.toml: line 3", "unknown field `disk_fault`", "fix: "]);
+    fs::write(team.dir("b").key_file(), "secret").unwrap();
+    says("b", &["b/team.key", "64 hexadecimal digits"]);
+    fs::write(team.dir("c").name_file(), "\u{feff}z\r\n").unwrap();
+    says("c", &["names \"z\"", "a, b, c, d"]);
+    fs::write(team.dir("d").name_file(), "a\n").unwrap();
+    says("d", &["cannot open d/log"]);
+}

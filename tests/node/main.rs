@@ -1,0 +1,9 @@
+//! Real `rille node` processes, on real disks and sockets.
+
+mod api;
+mod disk;
+mod harness;
+mod hosts;
+mod init;
+mod lifecycle;
+mod network;
