@@ -86,5 +86,8 @@ async fn a_failed_commit_fails_its_write_and_starts_a_new_boot() {
     assert_ne!(a.client.status().await.unwrap().boot, boot);
     carry(&a, &b, "after").await;
     arrives(&a, "before").await;
-    assert_eq!([next_record(&mut findings).await.key, next_record(&mut findings).await.key], ["before", "after"]);
+    assert_eq!(
+        [next_record(&mut findings).await.key, next_record(&mut findings).await.key],
+        ["before", "after"]
+    );
 }

@@ -48,7 +48,9 @@ pub async fn eventually<T, E: Debug>(what: &str, mut look: impl AsyncFnMut() -> 
     loop {
         match look().await {
             Ok(value) => return value,
-            Err(seen) => assert!(started.elapsed() < PATIENCE, "timed out waiting for {what}; last saw {seen:?}"),
+            Err(seen) => {
+                assert!(started.elapsed() < PATIENCE, "timed out waiting for {what}; last saw {seen:?}")
+            }
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
@@ -121,7 +123,8 @@ impl Node {
     pub fn spawn(dir: &NodeDir, wrapper: &[&str], options: &[&str]) -> Self {
         let words = [wrapper, &[RILLE, "node", dir.path().to_str().unwrap()], options].concat();
         let mut command = Command::new(words[0]);
-        let mut process = command.args(&words[1..]).env_remove("RILLE_LOG").stderr(Stdio::piped()).spawn().unwrap();
+        let mut process =
+            command.args(&words[1..]).env_remove("RILLE_LOG").stderr(Stdio::piped()).spawn().unwrap();
         let log = Arc::new(Mutex::new(Vec::new()));
         let (lines, kept) = (BufReader::new(process.stderr.take().unwrap()).lines(), log.clone());
         let name = dir.path().file_name().unwrap().to_owned();
@@ -209,8 +212,15 @@ pub async fn arrives(at: &Node, key: &str) {
 
 /// Runs a system command. Its output on failure is the error.
 pub fn system(words: &[&str]) -> Result<(), String> {
-    let output = Command::new(words[0]).args(&words[1..]).output().map_err(|error| format!("{}: {error}", words[0]))?;
-    if output.status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&output.stderr).trim().to_owned()) }
+    let output = Command::new(words[0])
+        .args(&words[1..])
+        .output()
+        .map_err(|error| format!("{}: {error}", words[0]))?;
+    if output.status.success() {
+        Ok(())
+    } else {
+        Err(String::from_utf8_lossy(&output.stderr).trim().to_owned())
+    }
 }
 
 /// Says that a test cannot run here. It writes past the test harness, which hides the output of a pass.

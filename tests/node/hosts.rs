@@ -13,7 +13,8 @@ impl Hosts {
     /// Hosts named `a`, `b` and `c`, with no radio yet. Says why if they cannot be made.
     pub fn new() -> Option<Self> {
         static NETWORKS: AtomicUsize = AtomicUsize::new(0);
-        let prefix = format!("rille-test-{}-{}", std::process::id(), NETWORKS.fetch_add(1, Ordering::Relaxed));
+        let prefix =
+            format!("rille-test-{}-{}", std::process::id(), NETWORKS.fetch_add(1, Ordering::Relaxed));
         let mut hosts = Self { prefix, made: Vec::new() };
         for host in ["switch", "a", "b", "c"] {
             let namespace = hosts.namespace(host);
@@ -38,7 +39,10 @@ impl Hosts {
 
     /// Gives `host` an interface `radio0`. Its port on the switch is `to-HOST`.
     pub fn plug_in(&self, host: &str, address: &str) {
-        self.ip("switch", &format!("link add to-{host} type veth peer radio0 netns {}", self.namespace(host)));
+        self.ip(
+            "switch",
+            &format!("link add to-{host} type veth peer radio0 netns {}", self.namespace(host)),
+        );
         self.ip("switch", &format!("link set to-{host} master air up"));
         self.ip(host, &format!("address add {address} dev radio0"));
         self.ip(host, "link set radio0 up");

@@ -17,7 +17,9 @@ fn a_new_team_has_one_private_key_and_names_nowhere_to_send() {
     let team = Team::init(&["--nodes", "Rôver \"1\", lander", "--name", "Équipe {x}"]);
     let [rover, lander] = ["Rôver \"1\"", "lander"].map(|name| Identity::read(&team.dir(name)).unwrap());
     assert_eq!((rover.name(), lander.name(), &*rover.team.name), ("Rôver \"1\"", "lander", "Équipe {x}"));
-    assert!(rover.key == lander.key && rover.key != Identity::read(&Team::init(&[]).dir("lander")).unwrap().key);
+    assert!(
+        rover.key == lander.key && rover.key != Identity::read(&Team::init(&[]).dir("lander")).unwrap().key
+    );
     assert_eq!(rover.transport, None);
     assert_eq!((mode(team.path().join("team.key")), mode(team.dir("lander").key_file())), (0o600, 0o600));
 }

@@ -22,7 +22,8 @@ async fn a_saved_write_outlasts_a_crash_and_its_stale_socket() {
 async fn sigterm_stops_a_node_that_has_open_calls() {
     let team = Team::pair();
     let a = team.start("a").await;
-    let (_subscription, client) = (a.follow("finding").await, a.client.clone().with_patience(Default::default()));
+    let (_subscription, client) =
+        (a.follow("finding").await, a.client.clone().with_patience(Default::default()));
     let claim = tokio::spawn(async move { client.claim("ridge").await });
     let pending = async || a.client.status().await.unwrap().pending_claims.pop().ok_or(());
     assert_eq!(eventually("a pending claim", pending).await.subject, "ridge");
@@ -86,7 +87,9 @@ async fn a_port_in_use_is_named_and_taken_once_it_is_free() {
 #[tokio::test]
 async fn a_type_that_one_node_lacks_is_named_while_the_others_flow() {
     let team = Team::pair();
-    let add = |text: String| text.replacen("[[type]]", "[[type]]\nname = 'spectrum'\npolicy = 'all'\nurgency = 'key'\n[[type]]", 1);
+    let add = |text: String| {
+        text.replacen("[[type]]", "[[type]]\nname = 'spectrum'\npolicy = 'all'\nurgency = 'key'\n[[type]]", 1)
+    };
     team.edit("a", add);
     let (a, b) = (team.start("a").await, team.start("b").await);
     a.client.write("spectrum", "early", "lines").await.unwrap();
@@ -113,7 +116,8 @@ async fn fresh_poses_pass_between_clocks_that_disagree() {
             from.client.write("pose", key, "here").await.unwrap();
             to.client.get("pose", key).await.unwrap().record.ok_or("no pose")
         };
-        let left = eventually("a pose", look).await.expires.unwrap().saturating_sub(rille_client::clock::now());
+        let left =
+            eventually("a pose", look).await.expires.unwrap().saturating_sub(rille_client::clock::now());
         assert!(left.as_millis() <= 2001, "{left:?} is more than the type's expiry");
     }
 }

@@ -14,16 +14,24 @@ fn pair(transport: &[&str]) -> Team {
 async fn three_nodes_share_records_and_claims(transport: &[&str]) {
     let Some(hosts) = Hosts::connected() else { return };
     let team = Team::init(&[&["--nodes", "a,b,c"], transport].concat());
-    let (a, b, c) = (hosts.start(&team, "a").await, hosts.start(&team, "b").await, hosts.start(&team, "c").await);
+    let (a, b, c) =
+        (hosts.start(&team, "a").await, hosts.start(&team, "b").await, hosts.start(&team, "c").await);
     carry(&a, &b, "from a").await;
     arrives(&c, "from a").await;
     carry(&c, &a, "from c").await;
     assert!(matches!(in_time("a grant", b.client.claim("ridge")).await, Ok(Outcome::Granted { .. })));
-    assert_eq!(in_time("a refusal", c.client.claim("ridge")).await, Ok(Outcome::Refused { holder: "b".into() }));
+    assert_eq!(
+        in_time("a refusal", c.client.claim("ridge")).await,
+        Ok(Outcome::Refused { holder: "b".into() })
+    );
     for node in [&a, &b, &c] {
         node.healthy().await;
         let counters = node.client.status().await.unwrap().counters.unwrap();
-        assert_eq!((counters.frames_rejected, counters.frames_replayed), (0, 0), "own frames are not counted");
+        assert_eq!(
+            (counters.frames_rejected, counters.frames_replayed),
+            (0, 0),
+            "own frames are not counted"
+        );
     }
 }
 
@@ -71,7 +79,8 @@ async fn the_interface_comes_and_goes(transport: &[&str]) {
     outlasts(&a, &b, "radio0 is down", || hosts.ip("a", "link set radio0 up")).await;
 
     hosts.ip("a", "address flush dev radio0");
-    outlasts(&a, &b, "radio0 has no IPv4 address", || hosts.ip("a", "address add 192.0.2.77/24 dev radio0")).await;
+    outlasts(&a, &b, "radio0 has no IPv4 address", || hosts.ip("a", "address add 192.0.2.77/24 dev radio0"))
+        .await;
 
     // Made anew between two looks, so that only its index tells.
     hosts.ip("a", "link delete radio0");
@@ -146,7 +155,8 @@ async fn another_teams_frames_change_nothing() {
     let stranger = hosts.start_on("c", &theirs, "b").await;
     stranger.client.write("finding", "foreign", "x").await.unwrap();
     let (a, b) = (hosts.start(&ours, "a").await, hosts.start(&ours, "b").await);
-    let rejected = async || a.client.status().await.unwrap().counters.filter(|all| all.frames_rejected > 0).ok_or(0);
+    let rejected =
+        async || a.client.status().await.unwrap().counters.filter(|all| all.frames_rejected > 0).ok_or(0);
     crate::harness::eventually("a rejected frame", rejected).await;
     carry(&b, &a, "ours").await;
     assert_eq!(crate::harness::next_record(&mut a.follow("finding").await).await.key, "ours");

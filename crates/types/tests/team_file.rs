@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use rille_types::{
-    DurationText, FileError, NodeTable, OffsetText, Policy, TeamFile, Transport, TransportTable, TypeTable, Urgency,
+    DurationText, FileError, NodeTable, OffsetText, Policy, TeamFile, Transport, TransportTable, TypeTable,
+    Urgency,
 };
 
 const GOOD: &str = r#"name = "Équipe Kestrel"
@@ -43,7 +44,10 @@ fn refusal(text: &str) -> FileError {
 fn a_good_file_gives_its_values_and_the_defaults() {
     let deployment = TeamFile::parse(GOOD).unwrap();
     let team = &deployment.team;
-    assert_eq!((team.name.as_str(), team.disk_faults, team.disk_budget), ("Équipe Kestrel", 1, Some(2_000_000_000)));
+    assert_eq!(
+        (team.name.as_str(), team.disk_faults, team.disk_budget),
+        ("Équipe Kestrel", 1, Some(2_000_000_000))
+    );
     assert_eq!(team.nodes, ["lander", "rôver 1"]);
     assert_eq!((team.radio.rate_bps, team.radio.mtu, team.radio.broadcast), (1_000_000, 1200, true));
     assert_eq!(team.types[0].limits.unwrap().expiry, Duration::from_secs(2));
