@@ -58,7 +58,12 @@ commands! {
     Top => top,
 
     // Trying a team on an emulated radio.
+    Run => run,
+    Up => up,
+    Radio => radio,
     Sim => sim,
+    Merge => merge,
+    Tether => tether,
 
     // Everything else.
     Completions => completions,

@@ -16,6 +16,7 @@ macro_rules! embed {
 const BUILTIN: &[(&str, &str)] = embed!(
     "backlog",
     "chatter",
+    "demo",
     "fading",
     "havoc",
     "kestrel",

@@ -1,0 +1,82 @@
+//! The calls that claim, release and complete tasks.
+
+use std::convert::Infallible;
+
+use anyhow::{Context, Result};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use rille_check::{Observation, Outcome, Request};
+use rille_client::Error;
+use rille_scenario::{PlannedClaim, TaskKeeper};
+use rille_types::Time;
+use tokio::sync::watch;
+
+use super::{Plan, Session};
+
+impl Session<'_> {
+    /// Makes the calls that `tasks` asks for, while the node is awake.
+    pub async fn claim(
+        &self,
+        tasks: &mut TaskKeeper,
+        plan: &mut Plan<PlannedClaim>,
+        mut awake: watch::Receiver<bool>,
+    ) -> Result<Infallible> {
+        let clock = &self.recorder.clock;
+        let mut calls = FuturesUnordered::new();
+        loop {
+            let due = if *awake.borrow_and_update() { tasks.poll_at() } else { Time::NEVER };
+            tokio::select! {
+                () = self.recorder.reach(plan.peek().map_or(Time::NEVER, |claim| claim.at)) => {
+                    tasks.claim(plan.next().expect("only a planned claim is ever due"));
+                }
+                () = clock.sleep_until(due) => calls.extend(tasks.poll(clock.now()).map(|call| self.ask(call))),
+                Some(answer) = calls.next() => {
+                    let (request, outcome) = answer?;
+                    tasks.answered(clock.now(), &request, &outcome);
+                }
+                Ok(()) = awake.changed() => {}
+            }
+        }
+    }
+
+    async fn ask(&self, request: Request) -> Result<(Request, Outcome)> {
+        let Self { node, recorder, .. } = *self;
+        loop {
+            let call = recorder.new_call();
+            recorder.observe(Observation::ClaimCalled { call, node, request: request.clone() });
+            match self.send(&request).await {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::OutcomeUnknown(_))) => {
+                    recorder.observe(Observation::ClaimCutOff { call });
+                }
+                answer => {
+                    let outcome = answer.with_context(|| format!("it refused {request:?}"))?;
+                    recorder.observe(Observation::ClaimAnswered { call, outcome: outcome.clone() });
+                    return Ok((request, outcome));
+                }
+            }
+        }
+    }
+
+    async fn send(&self, request: &Request) -> Result<Outcome> {
+        use rille_client::Outcome as Answer;
+        let answer = match request {
+            Request::Claim(task) => self.client.claim(task).await?,
+            Request::Release(task) => self.client.release(task).await?,
+            Request::Complete(task) => self.client.complete(task).await?,
+            Request::Mine => {
+                let tasks = self.client.my_tasks().await?;
+                return Ok(Outcome::Mine(tasks.into_iter().map(|task| (task.name, task.fence)).collect()));
+            }
+            Request::Retire(dead) => {
+                self.client.retire(&self.recorder.team.nodes[dead.index()]).await?;
+                Answer::Done
+            }
+        };
+        Ok(match answer {
+            Answer::Granted { fence } => Outcome::Granted { fence },
+            Answer::Refused { holder } => Outcome::Refused { holder: self.recorder.node_id(&holder)? },
+            Answer::AlreadyCompleted { by } => Outcome::AlreadyCompleted { by: self.recorder.node_id(&by)? },
+            Answer::Done => Outcome::Done,
+            Answer::NotHolder => Outcome::NotHolder,
+        })
+    }
+}

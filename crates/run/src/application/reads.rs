@@ -1,0 +1,62 @@
+//! The subscription to every type, and reads of what it delivered.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rille_check::Observation;
+use rille_client::{Error, Event, Policy, Start, Subscription, Token};
+
+use super::Session;
+
+/// Often enough to catch a value that regresses, and rare enough to add little to a node's load.
+const READ_GAP: Duration = Duration::from_secs(1);
+
+impl Session<'_> {
+    pub fn kinds(&self) -> impl Iterator<Item = &str> {
+        self.scenario.team.types.iter().map(|def| def.name.as_str())
+    }
+
+    /// Follows every type from `token`. The subscription is kept in `slot`, where it outlives this future.
+    pub async fn subscribe(&self, slot: &mut Option<Subscription>, token: &Token) -> Result<Infallible> {
+        let subscription = self.client.subscribe(self.kinds(), Start::Token(token.clone())).await;
+        self.take_events(slot.insert(subscription.context("it refused a subscription")?)).await?;
+        bail!("it ended a subscription")
+    }
+
+    pub async fn take_events(&self, subscription: &mut Subscription) -> Result<()> {
+        let Self { node, recorder, .. } = *self;
+        while let Some(event) = subscription.next().await.context("its subscription failed")? {
+            recorder.observe(match event {
+                Event::Gap(place) => Observation::Gap { node, place: recorder.record_id(&place)? },
+                Event::Record(record) => {
+                    let is_latest = record.policy == Policy::Latest;
+                    let record = recorder.record(record)?;
+                    if is_latest {
+                        self.to_read.set(Some((record.id.kind, record.key.clone())));
+                    }
+                    Observation::Delivered { node, record }
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Now and then, reads the `latest` key that was delivered last.
+    pub async fn read_back(&self) -> Result<Infallible> {
+        let Self { node, recorder, .. } = *self;
+        loop {
+            tokio::time::sleep(READ_GAP).await;
+            let Some((kind, key)) = self.to_read.take() else { continue };
+            let called = recorder.clock.now();
+            let values =
+                match self.client.get_each_origin(&recorder.team.types[kind.index()].name, &key).await {
+                    Err(Error::CatchingUp(_)) => continue,
+                    answer => answer.context("it refused a read")?,
+                };
+            let records = values.records.into_iter().map(|record| recorder.record(record));
+            let records = records.collect::<Result<_>>()?;
+            recorder.observe(Observation::Read { node, called, kind, key, each_origin: true, records });
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Runs any number of independent teams at once, and shows how far they are.
+
+use std::io::{IsTerminal, Write};
+use std::ops::{Range, RangeInclusive};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rille_check::Report;
+use rille_scenario::Scenario;
+use rille_types::Time;
+use tokio::sync::{Barrier, watch};
+
+use crate::disk::Workspace;
+use crate::team::{self, Progress};
+use crate::{interruption, limits, resize, runtime};
+
+/// The gap between two teams' starts. Without it, every team's rovers would boot at the same instants.
+const STAGGER: Duration = Duration::from_millis(100);
+/// Beyond this, the runner itself may have made a record late.
+const HIGH_LAG: Duration = Duration::from_millis(100);
+
+/// Which teams to run, and where.
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    /// The teams' numbers. Team `n` has the scenario's seed plus `n`, so hosts can share out a range.
+    pub teams: Range<u64>,
+    /// Sizes that the teams take in turn, instead of the scenario's. A smaller team has the last nodes.
+    pub sizes: Option<RangeInclusive<usize>>,
+    /// An empty directory in which to keep the nodes' files, instead of a temporary one.
+    pub dir: Option<PathBuf>,
+}
+
+impl Fleet {
+    fn scenario_of(&self, scenario: &Scenario, number: u64) -> Result<Scenario> {
+        let sizes: Vec<_> = self.sizes.clone().into_iter().flatten().collect();
+        let mut own = match number.checked_rem(sizes.len() as u64) {
+            Some(turn) => resize::keep_last(scenario, sizes[turn as usize])?,
+            None => scenario.clone(),
+        };
+        own.seed = scenario.seed.wrapping_add(number);
+        Ok(own)
+    }
+}
+
+/// Plays `scenario` with every team of `fleet`, and shows progress on standard error.
+///
+/// The nodes are this same program, which must have the commands `node` and `tether`.
+pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
+    limits::check_playable(scenario)?;
+    let scenarios = fleet.teams.clone().map(|number| fleet.scenario_of(scenario, number));
+    let scenarios = scenarios.collect::<Result<Vec<_>>>()?;
+    // Signals are caught before anything exists that would have to be cleaned up.
+    let runtime = runtime()?;
+    let interruption = runtime.block_on(async { interruption() })?;
+    let workspace = Workspace::new(fleet.dir.as_deref())?;
+    limits::check_machine(&scenarios, workspace.path())?;
+    let nodes: usize = scenarios.iter().map(|scenario| scenario.nodes.len()).sum();
+    eprintln!("{}: {nodes} node processes in {}", scenario.name, workspace.path().display());
+
+    let start = Start { prepared: Barrier::new(scenarios.len()), abandoned: watch::Sender::new(false) };
+    let outcomes = std::thread::scope(|scope| {
+        let (mut threads, mut teams) = (Vec::new(), Vec::new());
+        for (place, (number, scenario)) in fleet.teams.clone().zip(&scenarios).enumerate() {
+            let (progress, watcher) = watch::channel(Progress::default());
+            let (root, start) = (workspace.path().join(format!("team-{number}")), &start);
+            let thread =
+                std::thread::Builder::new().name(format!("team-{number}")).spawn_scoped(scope, move || {
+                    start
+                        .run_team(scenario, &root, place, &progress)
+                        .with_context(|| format!("team {number}"))
+                });
+            threads
+                .push(thread.inspect_err(|_| start.abandon()).context("cannot start a thread for a team")?);
+            teams.push(watcher);
+        }
+        runtime.block_on(async {
+            tokio::select! {
+                () = show_progress(scenario, &teams) => {}
+                () = interruption => start.abandon(),
+            }
+        });
+        let join = |thread: std::thread::ScopedJoinHandle<_>| {
+            thread.join().unwrap_or_else(|_| bail!("a team panicked"))
+        };
+        threads.into_iter().map(join).collect::<Result<Vec<_>>>()
+    })?;
+    let reports = outcomes.into_iter().collect::<Option<_>>().context("the run was interrupted")?;
+    Report::merge(reports).context("there are no teams to run")
+}
+
+/// What makes the teams start together, and stop together if one cannot go on.
+struct Start {
+    prepared: Barrier,
+    abandoned: watch::Sender<bool>,
+}
+
+impl Start {
+    fn abandon(&self) {
+        self.abandoned.send_replace(true);
+    }
+
+    /// Gives `None` if the run is abandoned.
+    fn run_team(
+        &self,
+        scenario: &Scenario,
+        root: &Path,
+        place: usize,
+        progress: &watch::Sender<Progress>,
+    ) -> Result<Option<Report>> {
+        let guard = scopeguard::guard((), |()| self.abandon());
+        let mut abandoned = self.abandoned.subscribe();
+        let gate = async {
+            self.prepared.wait().await;
+            tokio::time::sleep(STAGGER * place as u32).await;
+        };
+        let report = runtime()?.block_on(async {
+            tokio::select! {
+                report = team::run(scenario, root, gate, progress) => report.map(Some),
+                _ = abandoned.wait_for(|&abandoned| abandoned) => Ok(None),
+            }
+        })?;
+        scopeguard::ScopeGuard::into_inner(guard);
+        Ok(report)
+    }
+}
+
+/// Returns when every team's thread has ended. A terminal gets one line that changes, a file a line now and then.
+async fn show_progress(scenario: &Scenario, teams: &[watch::Receiver<Progress>]) {
+    const POLL: Duration = Duration::from_millis(200);
+    let on_terminal = std::io::stderr().is_terminal();
+    let (erase, end, polls_per_line) = if on_terminal { ("\r\x1b[K", "", 1) } else { ("", "\n", 50) };
+    let mut polls = 0u64;
+    while teams.iter().any(|team| team.has_changed().is_ok()) {
+        tokio::time::sleep(POLL).await;
+        polls += 1;
+        if polls.is_multiple_of(polls_per_line) {
+            let teams: Vec<_> = teams.iter().map(|team| *team.borrow()).collect();
+            // A closed standard error is no reason to end a run.
+            let _ = write!(std::io::stderr(), "{erase}{}{end}", describe(scenario, &teams));
+        }
+    }
+    let _ = write!(std::io::stderr(), "{erase}");
+    if let Some(lag) = teams.iter().map(|team| team.borrow().lag).max().filter(|&lag| lag > HIGH_LAG) {
+        tracing::warn!("the runner was up to {} ms late, so this machine was overloaded", lag.as_millis());
+    }
+}
+
+fn describe(scenario: &Scenario, teams: &[Progress]) -> String {
+    let Some(now) = teams.iter().map(|team| team.now).min().flatten() else {
+        return "preparing disks and starting nodes".into();
+    };
+    let now = teams.iter().filter_map(|team| team.now).max().filter(|_| now >= scenario.end()).unwrap_or(now);
+    let phase = if now < scenario.end() {
+        format!("{} of {} s", (now - Time::ZERO).as_secs(), scenario.duration.as_secs())
+    } else {
+        format!("settling for {} s", (now - scenario.end()).as_secs())
+    };
+    let delivered = teams.iter().map(|team| team.delivered_share).sum::<f64>() / teams.len() as f64;
+    let violations: u64 = teams.iter().map(|team| team.violations).sum();
+    let lag = teams.iter().map(|team| team.lag).max().unwrap_or_default().as_millis();
+    format!(
+        "{phase}: {:.0}% delivered, {violations} violations, runner at most {lag} ms late",
+        delivered * 100.0
+    )
+}

@@ -1,0 +1,97 @@
+//! A team, or just its radio, left running for a person to try.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use rille_scenario::{Change, Scenario};
+use rille_types::{NodeDir, NodeId, NodeSet, Time};
+
+use crate::clock::Clock;
+use crate::disk::{self, Workspace};
+use crate::recorder::Recorder;
+use crate::shim::{Shim, set_link};
+use crate::team::Team;
+use crate::{interruption, limits, runtime};
+
+/// Runs the scenario's team without its traffic until Ctrl-C or SIGTERM, and calls `ready` once it serves.
+///
+/// Its outages, sleeps and faults are played for its duration. After that everybody is awake and in range.
+/// The files are kept in `dir`, or else are temporary.
+pub fn up(scenario: &Scenario, dir: Option<&Path>, ready: impl FnOnce(&[NodeDir])) -> Result<()> {
+    let scenario = &healing(scenario)?;
+    runtime()?.block_on(async {
+        let interruption = interruption()?;
+        let workspace = Workspace::new(dir)?;
+        let dirs = disk::make_team(workspace.path(), scenario)?;
+        let recorder = Recorder::new(scenario);
+        let session = async {
+            let mut team = Team::start(scenario, &recorder, &dirs).await?;
+            recorder.clock.start_in(Duration::ZERO);
+            ready(&dirs);
+            team.play(&mut [], async |shim| narrate(scenario, &recorder.clock, shim).await).await
+        };
+        tokio::select! {
+            Err(error) = session => Err(error),
+            () = interruption => Ok(()),
+        }
+    })
+}
+
+/// Runs the scenario's radio at `address` until Ctrl-C or SIGTERM, and tells `ready` where it listens.
+///
+/// It starts and stops no node, so a sleep or a power cut only switches that node's radio off.
+pub fn radio(scenario: &Scenario, address: SocketAddr, ready: impl FnOnce(SocketAddr)) -> Result<()> {
+    let scenario = &healing(scenario)?;
+    runtime()?.block_on(async {
+        let interruption = interruption()?;
+        let clock = Clock::default();
+        clock.start_in(Duration::ZERO);
+        let shim = Shim::start(address, scenario, clock.clone())?;
+        ready(shim.address);
+        tokio::select! {
+            never = narrate(scenario, &clock, &shim) => match never {},
+            () = interruption => Ok(()),
+        }
+    })
+}
+
+/// The scenario with a phase of settling, which is what wakes everybody at its end.
+fn healing(scenario: &Scenario) -> Result<Scenario> {
+    limits::check_playable(scenario)?;
+    Ok(Scenario { settle: scenario.settle.max(Duration::from_secs(1)), ..scenario.clone() })
+}
+
+/// Logs what the timeline does, so that a person knows why a node has gone quiet.
+async fn narrate(scenario: &Scenario, clock: &Clock, shim: &Shim) -> Infallible {
+    let name = |node: NodeId| &scenario.team.nodes[node.index()];
+    let size = scenario.nodes.len();
+    let mut timeline = scenario.timeline().peekable();
+    let mut reach = vec![NodeSet::EMPTY; size];
+    let mut told_links = None;
+    loop {
+        let next_change = timeline.peek().map_or(Time::NEVER, |&(at, _)| at);
+        clock.sleep_until(next_change.min(clock.now() + Duration::from_secs(1))).await;
+        shim.observations().for_each(drop);
+        while let Some((_, change)) = timeline.next_if(|&(at, _)| at <= clock.now()) {
+            match change {
+                Change::Link { from, to, loss } => set_link(&mut reach, from, to, loss.is_some()),
+                Change::Rate(rate_bps) => tracing::info!("the channel now carries {rate_bps} bits a second"),
+                Change::PowerOff(node) => tracing::info!("{} loses power", name(node)),
+                Change::PowerOn(node) => tracing::info!("{} has power again", name(node)),
+                Change::Pause(node) => tracing::info!("{} is paused", name(node)),
+                Change::Resume(node) => tracing::info!("{} is resumed", name(node)),
+                Change::Wipe(node) => tracing::info!("{} loses its disk", name(node)),
+                Change::Rollback(node, _) => tracing::info!("{} gets an old disk", name(node)),
+                Change::End => tracing::info!("from now on everybody is awake and in range"),
+                _ => {}
+            }
+        }
+        let links = reach.iter().map(|listeners| listeners.len()).sum::<usize>().div_ceil(2);
+        if told_links.replace(links) != Some(links) {
+            tracing::info!("{links} of {} links are up", size * (size - 1) / 2);
+        }
+    }
+}

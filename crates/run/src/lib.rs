@@ -1,0 +1,50 @@
+//! Plays a scenario in real time, with one `rille node` process for each node.
+//!
+//! Each team has two threads. One is its radio ([`shim`]). The other starts, freezes and kills its nodes
+//! ([`member`]), and runs their applications ([`application`]), which use only the public API and tell the
+//! checker what they sent and got ([`recorder`]). Each part follows the scenario's timeline by itself, on the
+//! team's [`clock`].
+//!
+//! - [`run`]: any number of teams with their traffic, and a report;
+//! - [`up`]: one team without traffic, for a person to try;
+//! - [`radio`]: the radio alone.
+
+#![allow(rustdoc::private_intra_doc_links)]
+
+mod application;
+mod clock;
+mod disk;
+mod fleet;
+mod interactive;
+mod limits;
+mod member;
+mod process;
+mod recorder;
+mod resize;
+mod shim;
+mod stock;
+mod team;
+mod tether;
+
+pub use fleet::{Fleet, run};
+pub use interactive::{radio, up};
+pub use stock::always_connected;
+pub use tether::tether;
+
+/// A runtime for one thread. Teams share nothing, so a busy one cannot delay another's calls.
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}
+
+/// Starts to catch the signals that ask a program to end. The future is ready once one has come.
+fn interruption() -> std::io::Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

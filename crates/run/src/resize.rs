@@ -1,0 +1,49 @@
+//! Makes a smaller team of a scenario's, so that one run can mix sizes.
+
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow, ensure};
+use rille_scenario::Scenario;
+use rille_types::{NodeId, NodeSet};
+
+/// The scenario with only its last `size` nodes. The public scenarios list their idle landers first.
+pub(crate) fn keep_last(scenario: &Scenario, size: usize) -> Result<Scenario> {
+    let full = scenario.nodes.len();
+    ensure!((2..=full).contains(&size), "a team of this scenario can have 2 to {full} nodes, not {size}");
+    let dropped = full - size;
+    let renumber = |nodes: &mut NodeSet| {
+        *nodes = NodeSet(nodes.0 >> dropped);
+        !nodes.is_empty()
+    };
+
+    let mut smaller = scenario.clone();
+    smaller.nodes.drain(..dropped);
+    smaller.team_file.nodes.drain(..dropped);
+    smaller.team_file.disk_faults = smaller.team_file.disk_faults.map(|faults| faults.min(size / 2));
+    smaller.team = Arc::new(smaller.team_file.check().map_err(|mistake| anyhow!("{mistake:?}"))?.team);
+    for topology in &mut smaller.topology {
+        topology.loss = topology.loss[dropped..].iter().map(|row| row[dropped..].to_vec()).collect();
+    }
+    smaller.loads.retain_mut(|load| renumber(&mut load.nodes));
+    smaller.claim_loads.retain_mut(|load| renumber(&mut load.nodes));
+    smaller.faults.retain(|fault| fault.node.index() >= dropped);
+    smaller.faults.iter_mut().for_each(|fault| fault.node = NodeId(fault.node.0 - dropped as u8));
+    Ok(smaller)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_nodes_keep_their_loads_and_faults() {
+        let havoc = Scenario::load("havoc").unwrap();
+        let small = keep_last(&havoc, 3).unwrap();
+        assert_eq!(small.team.nodes, ["rover-4", "rover-5", "rover-6"]);
+        assert_eq!(small.nodes, havoc.nodes[5..]);
+        assert!(small.loads.iter().all(|load| load.nodes == NodeSet::all(3)));
+        assert_eq!(small.faults.iter().map(|fault| fault.node).collect::<Vec<_>>(), [NodeId(0)]);
+        assert_eq!(small.topology[0].loss.iter().map(Vec::len).collect::<Vec<_>>(), [3; 3]);
+        assert!(keep_last(&havoc, 9).is_err() && keep_last(&havoc, 1).is_err());
+    }
+}

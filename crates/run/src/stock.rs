@@ -1,0 +1,110 @@
+//! Puts a scenario's history and backlog in place before time 0, through the public API.
+//!
+//! This is a boot of its own, which ends in a power cut. So the run's figures include a start on the full
+//! disk, and leave out the work of filling it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::{select_all, try_join_all};
+use rille_check::Phase;
+use rille_client::Client;
+use rille_scenario::{RadioSpec, Scenario, Topology};
+use rille_types::{NodeDir, Time};
+
+use crate::application::Application;
+use crate::clock::Clock;
+use crate::disk;
+use crate::process::NodeProcess;
+use crate::shim::{ANY_PORT, Shim};
+
+/// The rate of the perfect radio that spreads history: the most that Rille is designed for.
+const SPREAD_RATE_BPS: u64 = 20_000_000;
+const SPREAD_POLL: Duration = Duration::from_millis(200);
+/// Spreading has failed if the debt stays the same for this long.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Leaves the nodes off.
+pub(crate) async fn fill(
+    scenario: &Scenario,
+    dirs: &[NodeDir],
+    applications: &mut [Application<'_>],
+) -> Result<()> {
+    if scenario.loads.iter().all(|load| load.history == 0 && load.backlog == 0) {
+        return Ok(());
+    }
+    let (perfect, clock) = (with_perfect_radio(scenario), Clock::default());
+    let mut shim = Shim::start(ANY_PORT, &perfect, clock.clone())?;
+    disk::tune(dirs, &perfect.team_file, shim.address)?;
+    let starts = dirs.iter().zip(&scenario.nodes).map(|(dir, &spec)| NodeProcess::start(dir, spec));
+    let mut processes = try_join_all(starts).await.context("a node did not start")?;
+
+    let work = async {
+        if scenario.loads.iter().any(|load| load.history > 0) {
+            clock.start_in(Duration::ZERO);
+            try_join_all(applications.iter().map(|app| app.save_stock(Phase::History))).await?;
+            spread(dirs, &shim).await?;
+        }
+        // Nobody else may get a backlog.
+        shim.switch_off();
+        try_join_all(applications.iter().map(|app| app.save_stock(Phase::Backlog))).await?;
+        try_join_all(applications.iter_mut().map(Application::read_stock)).await
+    };
+    tokio::select! {
+        done = work => done.map(drop)?,
+        (cause, node, _) = select_all(processes.iter_mut().map(|process| Box::pin(process.death()))) => {
+            return Err(cause.context(format!("{} failed", scenario.team.nodes[node])));
+        }
+    }
+    try_join_all(processes.into_iter().map(NodeProcess::kill)).await?;
+    applications.iter_mut().try_for_each(Application::power_cut)
+}
+
+/// The same team, always awake and in range on a fast radio without loss.
+fn with_perfect_radio(scenario: &Scenario) -> Scenario {
+    let mut perfect = always_connected(scenario, 0.0);
+    let (rate_bps, mtu) = (SPREAD_RATE_BPS, 1500);
+    perfect.radio =
+        RadioSpec { rate_bps, mtu, frame_overhead: Duration::ZERO, broadcast: true, ..perfect.radio };
+    perfect.team_file.radio = rille_types::Radio { rate_bps, mtu, broadcast: true }.into();
+    perfect
+}
+
+/// The same team without outages, sleeps or faults, in which everybody hears everybody.
+pub fn always_connected(scenario: &Scenario, loss: f64) -> Scenario {
+    let size = scenario.nodes.len();
+    let everybody = Topology {
+        at: Time::ZERO,
+        loss: vec![vec![Some(loss); size]; size],
+        rate_bps: None,
+        mtu: None,
+        block_broadcast: false,
+    };
+    let mut steady =
+        Scenario { outages: None, topology: vec![everybody], faults: Vec::new(), ..scenario.clone() };
+    steady.nodes.iter_mut().for_each(|node| node.sleep = None);
+    steady.radio.loss = loss;
+    steady
+}
+
+/// Waits until no node owes another anything.
+async fn spread(dirs: &[NodeDir], shim: &Shim) -> Result<()> {
+    let clients: Vec<_> = dirs.iter().map(|dir| Client::new(dir.socket())).collect();
+    let (mut last_debt, mut since) = (0, Instant::now());
+    loop {
+        tokio::time::sleep(SPREAD_POLL).await;
+        shim.observations().for_each(drop);
+        let statuses = try_join_all(clients.iter().map(Client::status)).await?;
+        let peers = statuses.iter().flat_map(|status| &status.peers);
+        let debt: u64 = peers.map(|peer| peer.owed_mission_critical + peer.owed_key).sum();
+        if debt == 0 {
+            return Ok(());
+        } else if debt != last_debt {
+            (last_debt, since) = (debt, Instant::now());
+        }
+        ensure!(
+            since.elapsed() < SPREAD_PATIENCE,
+            "the history has stopped spreading, with {debt} bytes owed"
+        );
+    }
+}

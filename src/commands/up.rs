@@ -1,0 +1,66 @@
+//! `rille up`
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use rille_scenario::Scenario;
+use rille_types::{NodeDir, Policy};
+
+/// Start a team on an emulated radio, to try by hand until Ctrl-C
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    setting: Setting,
+    /// Keep the nodes' directories and logs here, instead of in a temporary directory
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+/// Which team and radio to play without traffic.
+#[derive(clap::Args)]
+pub struct Setting {
+    /// A scenario file or name, for its team, outages, sleeps and faults. Without one: the demo's team, always
+    /// awake and in range
+    scenario: Option<PathBuf>,
+    /// Use this seed instead of the scenario's
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+}
+
+impl Setting {
+    pub fn load(&self) -> Result<Scenario> {
+        let mut scenario = Scenario::load(self.scenario.as_deref().unwrap_or(Path::new("demo")))?;
+        if self.scenario.is_none() {
+            scenario = rille_run::always_connected(&scenario, scenario.radio.loss);
+        }
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        Ok(scenario)
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let scenario = args.setting.load()?;
+    rille_run::up(&scenario, args.dir.as_deref(), |dirs| introduce(&scenario, dirs))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn introduce(scenario: &Scenario, dirs: &[NodeDir]) {
+    let quote = |word: &str| shell_words::quote(word).into_owned();
+    let paths: Vec<_> = dirs.iter().map(|dir| quote(&dir.path().to_string_lossy())).collect();
+    let types = &scenario.team.types;
+    println!("{} nodes are running:", dirs.len());
+    paths.iter().for_each(|path| println!("  {path}"));
+    println!("Their types: {}", types.iter().map(|def| def.name.as_str()).collect::<Vec<_>>().join(", "));
+
+    let (first, last) = (&paths[0], &paths[paths.len() - 1]);
+    println!("\nIn another terminal, try:");
+    if let Some(def) = types.iter().find(|def| def.policy == Policy::Latest && def.limits.is_none()) {
+        let kind = quote(&def.name);
+        println!("  rille put --node {last} {kind} skylight basalt");
+        println!("  rille get --node {first} {kind} skylight");
+    }
+    println!("  rille claim --node {last} survey-1");
+    println!("  rille status --node {first}");
+    println!("\nCtrl-C ends the team.");
+}
