@@ -223,7 +223,7 @@ impl Sight {
 
 /// The newest write of `newest`'s slot that no lost disk excuses.
 fn newest_survivor(facts: &Facts, newest: Entry) -> Option<Entry> {
-    if !p1_saved::left_origin(facts, &newest) {
+    if !may_be_lost(facts, &newest) {
         return Some(newest);
     }
     let entries = facts.history.stream(newest.origin, newest.kind).entries();

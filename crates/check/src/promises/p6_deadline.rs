@@ -15,7 +15,8 @@ use crate::figures::UrgentTally;
 use crate::history::{Call, Entry, Rank, Write};
 use crate::violation::Violations;
 
-const DEADLINE: Duration = Duration::from_millis(500);
+/// From the call to `write` until a neighbour's application has the record.
+pub const DEADLINE: Duration = Duration::from_millis(500);
 /// A teammate counts as relayed if only relays join it to the writer for this long.
 const RELAY_WINDOW: Duration = Duration::from_secs(2);
 /// Leaves room for observations that come slightly out of order.
@@ -94,15 +95,17 @@ impl Deadline {
     pub fn delivered(&mut self, facts: &Facts, at: Time, node: NodeId, entry: &Entry) {
         let Some(lane) = self.lanes.get_mut(&(entry.origin, entry.kind, entry.write.slot)) else { return };
         let supersedes = facts.def(entry.kind).policy == Policy::Latest;
+        let mut found = false;
         for watch in lane.watches.iter_mut().rev() {
             let arrival = &mut watch.arrivals[node.index()];
             let is_older = watch.rank.map_or(watch.called < entry.write.called, |rank| rank < entry.rank);
             if watch.rank == Some(entry.rank) {
+                found = true;
                 watch.received.insert(node);
                 *arrival = at.min(*arrival);
             } else if is_older && supersedes && *arrival == Time::NEVER {
                 *arrival = at;
-            } else if is_older && watch.called + GRACE < entry.write.called {
+            } else if is_older && (found || watch.called + GRACE < entry.write.called) {
                 break;
             }
         }

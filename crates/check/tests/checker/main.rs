@@ -1,0 +1,13 @@
+//! Feeds the checker made-up histories: broken ones for each promise, and small ones whose figures are known.
+
+mod figures;
+mod integrity;
+mod p1_saved;
+mod p2_replicated;
+mod p3_order;
+mod p4_latest;
+mod p5_expiry;
+mod p6_deadline;
+mod p7_claims;
+mod report;
+mod story;

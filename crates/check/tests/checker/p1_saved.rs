@@ -1,0 +1,53 @@
+use rille_check::{NodeChange, Promise};
+use rille_types::Time;
+
+use crate::story::*;
+
+#[test]
+fn objects_to_a_saved_write_that_a_crash_loses() {
+    let mut story = Story::new();
+    let record = story.at(1.0).write(A, FINDING);
+    story.deliver(&record, &[A]);
+    story.at(2.0).restart(A, None);
+    assert!(!story.is_settled());
+    assert_eq!(story.breaks(Promise::P1, "never got a's finding written at 1.000 s").violation_count, 2);
+}
+
+#[test]
+fn objects_to_a_gap_in_place_of_a_saved_local_write() {
+    let mut story = Story::new();
+    let record = story.at(1.0).write(A, DIARY);
+    story.at(2.0).restart(A, None);
+    story.gap(&record, A);
+    story.breaks(Promise::P1, "needless gap");
+}
+
+#[test]
+fn a_write_that_was_cut_off_need_not_turn_up() {
+    let mut story = Story::new();
+    story.at(1.0).call(A, FINDING);
+    assert!(!story.is_settled());
+    story.restart(A, None);
+    let next = story.at(3.0).write(A, FINDING);
+    story.deliver(&next, &[A, B, C]);
+    assert!(story.is_settled());
+    story.keeps_all();
+}
+
+#[test]
+fn a_write_that_was_cut_off_is_owed_to_all_once_it_turns_up() {
+    let mut story = Story::new();
+    let record = story.at(1.0).call(A, FINDING);
+    story.restart(A, None);
+    story.at(3.0).deliver(&record, &[A, B]);
+    assert_eq!(story.breaks(Promise::P3, "never got").violations[0].node, "c");
+}
+
+#[test]
+fn a_rollback_excuses_only_the_writes_after_its_time() {
+    let mut story = Story::new();
+    story.at(1.0).write(A, DIARY);
+    story.at(10.0).write(A, DIARY);
+    story.at(20.0).restart(A, Some(NodeChange::Rollback(Time(5_000_000))));
+    assert_eq!(story.breaks(Promise::P1, "written at 1.000 s").violation_count, 1);
+}

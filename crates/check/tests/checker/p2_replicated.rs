@@ -1,0 +1,52 @@
+use rille_check::{Observation, Promise};
+
+use crate::story::*;
+
+#[test]
+fn objects_to_replication_with_nobody_in_range() {
+    let mut story = Story::unsettled();
+    story.link(&[(B, C)]);
+    let record = story.at(1.0).write(A, FINDING);
+    story.at(2.0).observe(Observation::Replicated(record.id));
+    story.breaks(Promise::P2, "no other node has been in range");
+}
+
+#[test]
+fn objects_to_losing_a_replicated_write_or_those_before_it_with_one_disk() {
+    let mut story = Story::new();
+    let [_, replicated, _] = [1.0, 2.0, 3.0].map(|at| story.at(at).write(A, FINDING));
+    story.observe(Observation::Replicated(replicated.id));
+    story.at(4.0).wipe(A);
+    assert_eq!(story.breaks(Promise::P2, "never got").violation_count, 2 * 3);
+}
+
+#[test]
+fn objects_to_losing_a_replicated_value() {
+    let mut story = Story::new();
+    let value = story.at(1.0).write(A, TILE);
+    story.observe(Observation::Replicated(value.id));
+    story.at(2.0).write(A, TILE);
+    story.at(4.0).wipe(A);
+    story.breaks(Promise::P2, "did not end with a's tile written at 1.000 s");
+}
+
+#[test]
+fn two_lost_disks_may_lose_a_replicated_write() {
+    let mut story = Story::new();
+    let record = story.at(1.0).write(A, FINDING);
+    story.deliver(&record, &[A, B]);
+    story.observe(Observation::Replicated(record.id));
+    story.at(4.0).wipe(A);
+    assert!(!story.is_settled());
+    story.wipe(B);
+    assert!(story.is_settled());
+    story.keeps_all();
+}
+
+#[test]
+fn objects_to_the_expiry_of_a_lasting_record() {
+    let mut story = Story::unsettled();
+    let record = story.write(A, FINDING);
+    story.at(9.0).observe(Observation::Expired(record.id));
+    story.breaks(Promise::P2, "its type never does");
+}

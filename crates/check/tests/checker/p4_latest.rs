@@ -1,0 +1,97 @@
+use rille_check::{Promise, Record, RecordId};
+use rille_types::BootId;
+
+use crate::story::*;
+
+#[test]
+fn objects_to_an_older_value_after_a_newer_one() {
+    let mut story = Story::unsettled();
+    let [old, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
+    story.deliver(&new, &[B]);
+    story.at(3.0).restart(B, None);
+    story.deliver(&old, &[B]);
+    story.breaks(Promise::P4, "after it had seen a newer value");
+}
+
+#[test]
+fn objects_to_an_older_write_whatever_its_version_says() {
+    let mut story = Story::unsettled();
+    let old = Record { version: 900, ..story.at(1.0).call(A, TILE) };
+    story.restart(A, None);
+    let new = story.at(3.0).write_version(A, 5);
+    story.deliver(&new, &[B]);
+    story.deliver(&old, &[B]);
+    story.breaks(Promise::P4, "after it had seen a newer value");
+}
+
+#[test]
+fn objects_to_a_write_that_loses_to_a_value_that_its_writer_had_seen() {
+    for seen in [true, false] {
+        let mut story = Story::unsettled();
+        let theirs = story.write_version(B, 900);
+        story.deliver(&theirs, if seen { &[A] } else { &[C] });
+        story.at(1.0).write_version(A, 900);
+        if seen {
+            story.breaks(Promise::P4, "does not beat b's version 900");
+        } else {
+            story.keeps_all();
+        }
+    }
+}
+
+#[test]
+fn objects_to_reads_that_go_back() {
+    let read = |each_origin, answer: &[usize]| {
+        let mut story = Story::unsettled();
+        let values = [story.write(C, TILE), story.write(A, TILE), story.write(A, TILE)];
+        story.deliver(&values[2], &[B]);
+        let answer: Vec<_> = answer.iter().map(|&index| &values[index]).collect();
+        story.at(1.0).read(B, TILE, each_origin, &answer);
+        story
+    };
+    read(true, &[0, 2]).keeps_all();
+    read(false, &[2]).keeps_all();
+    for (each_origin, answer) in [(true, &[1][..]), (true, &[0]), (false, &[0]), (false, &[])] {
+        read(each_origin, answer).breaks(Promise::P4, "read an older value of a's tile");
+    }
+}
+
+#[test]
+fn objects_to_a_team_that_does_not_converge() {
+    let mut story = Story::new();
+    let [old, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
+    story.deliver(&old, &[C]);
+    story.deliver(&new, &[A, B]);
+    assert!(!story.is_settled());
+    assert_eq!(story.breaks(Promise::P4, "did not end with").violations[0].node, "c");
+}
+
+#[test]
+fn after_a_lost_disk_the_newer_value_must_be_stamped_above_the_older() {
+    for restamp in [true, false] {
+        let mut story = Story::new();
+        let old = story.write_version(A, 900);
+        story.deliver(&old, &[B]);
+        story.at(1.0).wipe(A);
+        let new = story.at(3.0).write_version(A, 5);
+        story.deliver(&new, &[A, C]);
+        story.deliver(&old, &[C]);
+        if restamp {
+            story.deliver(&Record { id: RecordId { seq: 99, ..new.id }, version: 901, ..new }, &[A, B, C]);
+            story.keeps_all();
+        } else {
+            assert_eq!(story.breaks(Promise::P4, "did not end with").violation_count, 2);
+        }
+    }
+}
+
+#[test]
+fn objects_to_stamping_a_stale_value_above_a_newer_one() {
+    let mut story = Story::unsettled();
+    let [stale, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
+    story.deliver(&new, &[B]);
+    story.at(3.0).wipe(A);
+    let id = RecordId { boot: BootId::from_u64(2), ..stale.id };
+    story.deliver(&Record { id, version: 901, ..stale }, &[B]);
+    story.breaks(Promise::P4, "after it had seen a newer value");
+}

@@ -1,0 +1,151 @@
+use rille_check::{Outcome, Promise, Request};
+use rille_types::NodeId;
+
+use crate::story::*;
+
+fn claim() -> Request {
+    Request::Claim("crater".to_owned())
+}
+
+fn release() -> Request {
+    Request::Release("crater".to_owned())
+}
+
+impl Story {
+    fn exchange(&mut self, node: NodeId, request: Request, outcome: Outcome) {
+        let call = self.ask(node, request);
+        self.answer(call, outcome);
+    }
+}
+
+/// `a` has held the task since 1 s, with fencing number 5.
+fn held() -> Story {
+    let mut story = Story::new();
+    story.at(1.0).exchange(A, claim(), Outcome::Granted { fence: 5 });
+    story.at(2.0);
+    story
+}
+
+#[test]
+fn objects_to_a_double_grant_even_if_the_holder_has_lost_its_disk() {
+    let mut story = held();
+    story.wipe(A);
+    story.exchange(B, claim(), Outcome::Granted { fence: 6 });
+    story.breaks(Promise::P7, "which a has held since 1.000 s");
+}
+
+#[test]
+fn a_release_that_is_under_way_allows_both_a_grant_and_a_refusal() {
+    let mut story = held();
+    let releasing = story.ask(A, release());
+    story.at(3.0).exchange(C, claim(), Outcome::Refused { holder: A });
+    story.at(4.0).exchange(B, claim(), Outcome::Granted { fence: 6 });
+    story.answer(releasing, Outcome::Done);
+    story.keeps_all();
+}
+
+#[test]
+fn objects_to_a_fencing_number_that_does_not_rise() {
+    for (node, fence) in [(B, 4), (B, 5), (A, 5)] {
+        let mut story = held();
+        story.exchange(A, claim(), Outcome::Granted { fence: 5 });
+        story.at(3.0).exchange(A, release(), Outcome::Done);
+        story.at(4.0).exchange(node, claim(), Outcome::Granted { fence });
+        story.breaks(Promise::P7, "after a had 5");
+    }
+}
+
+#[test]
+fn objects_to_a_refusal_that_names_a_former_holder() {
+    let mut story = held();
+    story.exchange(A, release(), Outcome::Done);
+    story.at(3.0).exchange(B, claim(), Outcome::Refused { holder: A });
+    story.breaks(Promise::P7, "has not held it since the call at 3.000 s");
+}
+
+#[test]
+fn a_refusal_may_name_a_rival_only_if_that_one_may_have_won() {
+    let mut story = Story::new();
+    let rival = story.ask(A, claim());
+    story.exchange(B, claim(), Outcome::Refused { holder: A });
+    story.answer(rival, Outcome::Refused { holder: B });
+    assert_eq!(story.breaks(Promise::P7, "was refused").violation_count, 2);
+
+    let mut story = Story::new();
+    story.ask(A, claim());
+    story.restart(A, None);
+    story.at(9.0).exchange(B, claim(), Outcome::Refused { holder: A });
+    story.keeps_all();
+}
+
+#[test]
+fn a_grant_needs_a_majority_which_need_not_be_there_at_once() {
+    for meets in [false, true] {
+        let mut story = Story::new();
+        story.link(&[(B, C)]);
+        let call = story.at(1.0).ask(A, claim());
+        story.at(2.0).link(if meets { &[(A, B)] } else { &[] });
+        story.at(3.0).link(&[]);
+        story.at(4.0).answer(call, Outcome::Granted { fence: 1 });
+        if meets {
+            story.keeps_all();
+        } else {
+            story.breaks(Promise::P7, "no majority can have heard");
+        }
+    }
+}
+
+#[test]
+fn objects_to_taking_a_task_away() {
+    let mut story = held();
+    story.exchange(A, release(), Outcome::NotHolder);
+    story.breaks(Promise::P7, "does not hold");
+
+    let mut story = held();
+    story.wipe(A);
+    story.exchange(A, Request::Mine, Outcome::Mine(Vec::new()));
+    story.breaks(Promise::P7, "left out");
+}
+
+#[test]
+fn retiring_the_holder_frees_its_task() {
+    let mut story = held();
+    story.exchange(B, Request::Retire(A), Outcome::Done);
+    story.exchange(C, claim(), Outcome::Granted { fence: 6 });
+    story.keeps_all();
+}
+
+#[test]
+fn completion_is_final_and_cannot_be_made_up() {
+    let mut story = held();
+    story.exchange(A, Request::Complete("crater".to_owned()), Outcome::Done);
+    story.exchange(C, claim(), Outcome::AlreadyCompleted { by: A });
+    story.exchange(B, claim(), Outcome::Granted { fence: 6 });
+    assert_eq!(story.breaks(Promise::P7, "had been completed").violation_count, 1);
+
+    let mut story = held();
+    story.exchange(C, claim(), Outcome::AlreadyCompleted { by: A });
+    story.breaks(Promise::P7, "which it did not");
+}
+
+#[test]
+fn objects_to_a_claim_that_is_pending_after_settling() {
+    let mut story = Story::new();
+    story.ask(A, claim());
+    assert!(!story.is_settled());
+    assert_eq!(story.breaks(Promise::P7, "no answer").claims.pending, 1);
+}
+
+#[test]
+fn delays_count_from_the_first_call_and_only_some_are_connected() {
+    let mut story = Story::new();
+    let call = story.at(1.0).ask(A, claim());
+    story.at(1.05).answer(call, Outcome::Granted { fence: 1 });
+    story.at(10.0).ask(B, claim());
+    story.at(11.0).restart(B, None);
+    story.at(12.0).exchange(B, claim(), Outcome::Refused { holder: A });
+    let claims = story.finish().claims;
+    assert_eq!((claims.granted, claims.refused, claims.pending, claims.cut_off), (1, 1, 0, 0));
+    assert_eq!((claims.delay_ms.p50, claims.delay_ms.max), (Some(50.0), Some(2000.0)));
+    assert_eq!((claims.connected_delay_ms.count, claims.connected_delay_ms.max), (1, Some(50.0)));
+}
