@@ -1,7 +1,9 @@
 //! The connection to a node, and when a call is tried again.
 
 use std::error::Error as _;
+use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,8 @@ use crate::{Error, MAX_MESSAGE_BYTES, Result};
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A try that lasted this long had reached the node, so its failure starts a new outage.
 const WAS_CONNECTED: Duration = Duration::from_secs(1);
+/// The most that a socket's address holds. A deeper directory is reached through a handle.
+const ADDRESS_BYTES: usize = 107;
 
 /// Whether a call may be sent again when the node might already have acted on it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,7 +70,7 @@ impl Connection {
         let target = Arc::clone(&socket);
         let connector = tower::service_fn(move |_| {
             let target = Arc::clone(&target);
-            async move { io::Result::Ok(TokioIo::new(UnixStream::connect(&*target).await?)) }
+            async move { connect(&target).await.map(TokioIo::new) }
         });
         let channel = Endpoint::from_static("http://localhost").connect_with_connector_lazy(connector);
         let node = NodeClient::new(channel).max_decoding_message_size(usize::MAX);
@@ -107,6 +111,17 @@ impl Connection {
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+}
+
+async fn connect(socket: &Path) -> io::Result<UnixStream> {
+    match socket.parent().zip(socket.file_name()) {
+        Some((directory, name)) if socket.as_os_str().len() > ADDRESS_BYTES => {
+            let directory = File::open(directory)?;
+            UnixStream::connect(Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd())).join(name))
+                .await
+        }
+        _ => UnixStream::connect(socket).await,
     }
 }
 

@@ -1,0 +1,62 @@
+"""The client of a Rille node: `Client` blocks, and `AsyncClient` is for asyncio.
+
+    with rille.Client("rover-1") as client:
+        client.write("finding", "skylight-4", b"basalt, 12 m wide")
+        for event in client.subscribe(["finding"]):
+            print(event)
+
+Both reconnect after the node restarts, keep `latest` values from regressing, check expiry as they hand a
+record over, and never repeat a write that may have been saved.
+"""
+
+from ._blocking import ClaimWatch, Client, Subscription
+from ._client import AsyncClient
+from ._errors import (
+    CatchingUp,
+    DiskFull,
+    Error,
+    Invalid,
+    NodeDown,
+    OutcomeUnknown,
+    OverRate,
+    Retired,
+    TooLarge,
+)
+from ._records import Gap, NewRecord, Receipt, Record, RecordId, Value, Values
+from ._streams import AsyncClaimWatch, AsyncSubscription
+from ._tasks import AlreadyCompleted, Done, Granted, NotHolder, Outcome, Refused, Task
+from .rille_pb2 import Peer, Status
+
+__all__ = [
+    "AlreadyCompleted",
+    "AsyncClaimWatch",
+    "AsyncClient",
+    "AsyncSubscription",
+    "CatchingUp",
+    "ClaimWatch",
+    "Client",
+    "DiskFull",
+    "Done",
+    "Error",
+    "Gap",
+    "Granted",
+    "Invalid",
+    "NewRecord",
+    "NodeDown",
+    "NotHolder",
+    "Outcome",
+    "OutcomeUnknown",
+    "OverRate",
+    "Peer",
+    "Receipt",
+    "Record",
+    "RecordId",
+    "Refused",
+    "Retired",
+    "Status",
+    "Subscription",
+    "Task",
+    "TooLarge",
+    "Value",
+    "Values",
+]

@@ -1,0 +1,138 @@
+"""The blocking client: the asynchronous one, over a transport that blocks instead of suspending."""
+
+import functools
+import os
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+
+from ._client import AsyncClient
+from ._records import Gap, Record
+from ._streams import AsyncSubscription, ResumingStream
+from ._tasks import Task
+from ._transport import BlockingTransport
+
+P = ParamSpec("P")
+R = TypeVar("R")
+Item = TypeVar("Item")
+S = TypeVar("S", bound="_Stream[Any]")
+
+
+def _finish(coroutine: Coroutine[Any, Any, R]) -> R:
+    """Runs a coroutine that never suspends."""
+    try:
+        coroutine.send(None)
+    except StopIteration as stop:
+        result: R = stop.value
+        return result
+    raise AssertionError("a blocking transport never suspends")
+
+
+def _forward(method: Callable[Concatenate[Any, P], R]) -> Callable[Concatenate[Any, P], R]:
+    """Makes a method of `_inner` a method of its wrapper, with the same signature and documentation."""
+    return functools.wraps(method)(lambda self, /, *args, **options: method(self._inner, *args, **options))
+
+
+def _block(method: Callable[Concatenate[Any, P], Coroutine[Any, Any, R]]) -> Callable[Concatenate[Any, P], R]:
+    """The same for a coroutine, which it runs to its end."""
+    return _forward(functools.wraps(method)(lambda *args, **options: _finish(method(*args, **options))))
+
+
+class _Stream(Generic[Item]):
+    def __init__(self, inner: ResumingStream[Item]) -> None:
+        self._inner = inner
+
+    def next(self, timeout: float | None = None) -> Item | None:
+        """The next item, or None at the end. A `TimeoutError` loses nothing."""
+        return _finish(self._inner.next(timeout))
+
+    def next_received(self) -> Item | None:
+        """The next item if it has already arrived."""
+        return self._inner.next_received()
+
+    def close(self) -> None:
+        """Ends the stream, also for a reader that waits in another thread."""
+        _finish(self._inner.close())
+
+    def __iter__(self) -> Iterator[Item]:
+        while (item := self.next()) is not None:
+            yield item
+
+    def __enter__(self: S) -> S:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Subscription(_Stream[Record | Gap]):
+    """An open subscription: an iterable of records and gaps, for one reader at a time."""
+
+    token = _forward(AsyncSubscription.token)
+
+
+class ClaimWatch(_Stream[Task]):
+    """An iterable of every known task, and then of each change."""
+
+
+class _NeverSuspends(AsyncClient):
+    _transport = BlockingTransport
+
+
+class Client:
+    """A blocking client of one node, with the calls of `AsyncClient`. Threads may share it."""
+
+    def __init__(self, node: str | os.PathLike[str] | None = None, *, patience: float = 10.0) -> None:
+        """Takes the same arguments as `AsyncClient`."""
+        self._inner = _NeverSuspends(node, patience=patience)
+
+    write = _block(AsyncClient.write)
+    write_batch = _block(AsyncClient.write_batch)
+    wait_replicated = _block(AsyncClient.wait_replicated)
+    get = _block(AsyncClient.get)
+    get_each_origin = _block(AsyncClient.get_each_origin)
+    acknowledge = _block(AsyncClient.acknowledge)
+    delete_cursor = _block(AsyncClient.delete_cursor)
+    claim = _block(AsyncClient.claim)
+    release = _block(AsyncClient.release)
+    complete = _block(AsyncClient.complete)
+    my_tasks = _block(AsyncClient.my_tasks)
+    retire = _block(AsyncClient.retire)
+    claims = _block(AsyncClient.claims)
+    status = _block(AsyncClient.status)
+    close = _block(AsyncClient.close)
+    save_floors = _forward(AsyncClient.save_floors)
+    restore_floors = _forward(AsyncClient.restore_floors)
+    forget_floors = _forward(AsyncClient.forget_floors)
+
+    def scan(self, kind: str, prefix: str = "", *, each_origin: bool = False) -> Iterator[Record]:
+        """The current values of the keys that start with `prefix`, in order of key. It is no snapshot."""
+        records = self._inner.scan(kind, prefix, each_origin=each_origin)
+
+        async def step() -> Record | None:
+            return await anext(records, None)
+
+        while (record := _finish(step())) is not None:
+            yield record
+
+    def subscribe(
+        self,
+        kinds: str | Iterable[str],
+        *,
+        token: bytes | None = None,
+        cursor: str | None = None,
+        now: bool = False,
+        follow: bool = True,
+    ) -> Subscription:
+        """Follows the records of some types. See `AsyncClient.subscribe`."""
+        opening = self._inner.subscribe(kinds, token=token, cursor=cursor, now=now, follow=follow)
+        return Subscription(_finish(opening))
+
+    def watch_claims(self) -> ClaimWatch:
+        """Gives every known task, and then each change. It waits out any restart of the node."""
+        return ClaimWatch(_finish(self._inner.watch_claims()))
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,205 @@
+"""The calls of the API."""
+
+import os
+from collections.abc import AsyncIterator, Iterable
+from pathlib import Path
+from typing import ClassVar, TypeVar
+from weakref import WeakSet
+
+from . import rille_pb2 as proto
+from ._connection import Connection
+from ._errors import Invalid, TooLarge
+from ._progress import Floors, token_from_bytes
+from ._records import NewRecord, Receipt, Record, Value, Values, id_from, record_from
+from ._streams import AsyncClaimWatch, AsyncSubscription
+from ._tasks import Outcome, Task, outcome_from, tasks_from
+from ._transport import AsyncioTransport, Transport
+
+_SOCKET = "rille.sock"
+_MAX_MESSAGE_BYTES = 17 << 20
+
+S = TypeVar("S", AsyncSubscription, AsyncClaimWatch)
+
+
+class AsyncClient:
+    """A client of one node, for asyncio. A `timeout` is in seconds, and ends in `TimeoutError`."""
+
+    _transport: ClassVar[type[Transport]] = AsyncioTransport
+
+    def __init__(self, node: str | os.PathLike[str] | None = None, *, patience: float = 10.0) -> None:
+        """`node` is the node's directory or its socket: by default `$RILLE_NODE`, or the current directory.
+
+        The node need not be running yet. A call waits `patience` seconds for a node that is down before it
+        raises `NodeDown`; `math.inf` waits for ever.
+        """
+        path = Path(os.environ.get("RILLE_NODE", ".") if node is None else node).absolute()
+        socket = path if path.suffix == ".sock" or path.is_socket() else path / _SOCKET
+        self._connection = Connection(socket, patience, self._transport)
+        self._floors = Floors()
+        self._streams: WeakSet[AsyncSubscription | AsyncClaimWatch] = WeakSet()
+
+    async def write(self, kind: str, key: str, payload: bytes) -> Receipt:
+        """Saves one record of type `kind`, and returns once it is fsynced."""
+        return (await self.write_batch([NewRecord(kind, key, payload)]))[0]
+
+    async def write_batch(self, records: Iterable[tuple[str, str, bytes]]) -> list[Receipt]:
+        """Saves records (type, key, payload) with one fsync. The node accepts all of them or none."""
+        request = proto.WriteRequest()
+        for kind, key, payload in records:
+            request.records.add(kind=kind, key=key, payload=payload, after=self._floors.highest(kind, key))
+        # Refused before it is sent, while its outcome is still known.
+        if (size := request.ByteSize()) > _MAX_MESSAGE_BYTES:
+            raise TooLarge(f"the request has {size} bytes; a record may have 16 MiB, and a batch 17 MiB")
+        receipts = (await self._connection.call("Write", request, proto.WriteReply, once=True)).receipts
+        self._lift_floors(receipts)
+        return [Receipt(id_from(receipt.id), receipt.key, receipt.version) for receipt in receipts]
+
+    async def wait_replicated(self, receipt: Receipt, *, timeout: float | None = None) -> bool:
+        """Waits until another node has fsynced the record. Returns False if it expired first."""
+        request = proto.Receipt(id=receipt.id._asdict(), key=receipt.key, version=receipt.version)
+        reply = await self._connection.call("WaitReplicated", request, proto.Replication, timeout=timeout)
+        return not reply.expired
+
+    async def get(self, kind: str, key: str) -> Value:
+        """The value of a key that all nodes converge on, for a `latest` or `none` type."""
+        records, in_step = await self._read_key(kind, key, each_origin=False)
+        return Value(records[0] if records else None, in_step)
+
+    async def get_each_origin(self, kind: str, key: str) -> Values:
+        """Every origin's value of a key."""
+        return await self._read_key(kind, key, each_origin=True)
+
+    async def scan(self, kind: str, prefix: str = "", *, each_origin: bool = False) -> AsyncIterator[Record]:
+        """The current values of the keys that start with `prefix`, in order of key. It is no snapshot."""
+        start: str | None = ""
+        while start is not None:
+            floors, unchecked = self._floors.of_page(kind, prefix, start)
+            request = proto.ScanRequest(
+                kind=kind, prefix=prefix, start=start or None, each_origin=each_origin, floors=floors
+            )
+            page = await self._connection.call("Scan", request, proto.Values)
+            # The page ends where the floors that the node has checked do.
+            ends = (page.next if page.HasField("next") else None, unchecked)
+            start = min((end for end in ends if end is not None), default=None)
+            records = [record for record in page.records if unchecked is None or record.key < unchecked]
+            self._lift_floors(records)
+            for record in map(record_from, records):
+                if not record.is_expired():
+                    yield record
+
+    async def subscribe(
+        self,
+        kinds: str | Iterable[str],
+        *,
+        token: bytes | None = None,
+        cursor: str | None = None,
+        now: bool = False,
+        follow: bool = True,
+    ) -> AsyncSubscription:
+        """Follows the records of some types, this node's own included. It waits out any restart of the node.
+
+        It starts after a stored `token`, after what a named `cursor` has acknowledged, or `now`; with none of
+        those, at the beginning. Without `follow`, it ends once the node has no more to deliver.
+        """
+        if (token is not None) + (cursor is not None) + now > 1:
+            raise Invalid("a subscription starts from just one of `token`, `cursor` and `now`")
+        request = proto.SubscribeRequest(
+            kinds=[kinds] if isinstance(kinds, str) else kinds,
+            token=None if token is None else token_from_bytes(token),
+            cursor=cursor,
+            now=proto.Empty() if now else None,
+            until_caught_up=not follow,
+        )
+        return await self._open(AsyncSubscription(self._connection, self._floors, request))
+
+    async def acknowledge(self, cursor: str, token: bytes) -> None:
+        """Moves a named cursor to a subscription's token, and returns once that is fsynced."""
+        request = proto.AcknowledgeRequest(cursor=cursor, token=token_from_bytes(token))
+        await self._connection.call("Acknowledge", request, proto.Empty)
+
+    async def delete_cursor(self, cursor: str) -> None:
+        """Forgets a named cursor, so that it no longer keeps records from being pruned."""
+        await self._connection.call("DeleteCursor", proto.DeleteCursorRequest(cursor=cursor), proto.Empty)
+
+    async def claim(self, task: str, *, timeout: float | None = None) -> Outcome:
+        """Takes a task, once a majority agrees. A timeout does not withdraw the claim: ask again."""
+        return await self._ask("Claim", task, timeout, once=False)
+
+    async def release(self, task: str, *, timeout: float | None = None) -> Outcome:
+        """Gives a task back. After `OutcomeUnknown` or a timeout, `NotHolder` may mean that it worked."""
+        return await self._ask("Release", task, timeout, once=True)
+
+    async def complete(self, task: str, *, timeout: float | None = None) -> Outcome:
+        """Finishes a task for good. After `OutcomeUnknown` or a timeout, ask again."""
+        return await self._ask("Complete", task, timeout, once=True)
+
+    async def my_tasks(self, *, timeout: float | None = None) -> list[Task]:
+        """The tasks that this node holds, once a majority has confirmed them."""
+        return tasks_from(await self._connection.call("MyTasks", proto.Empty(), proto.Tasks, timeout=timeout))
+
+    async def retire(self, dead: str, *, timeout: float | None = None) -> None:
+        """Removes a dead node from the team for good, and frees its tasks and what it is owed."""
+        await self._connection.call("Retire", proto.RetireRequest(node=dead), proto.Empty, timeout=timeout)
+
+    async def claims(self) -> list[Task]:
+        """Every task that this node has heard of. Returns at once, so it may be out of date."""
+        return tasks_from(await self._connection.call("ListClaims", proto.Empty(), proto.Tasks))
+
+    async def watch_claims(self) -> AsyncClaimWatch:
+        """Gives every known task, and then each change. It waits out any restart of the node."""
+        return await self._open(AsyncClaimWatch(self._connection))
+
+    async def status(self) -> proto.Status:
+        """The team, the links, what each peer is owed, and what is wrong."""
+        return await self._connection.call("GetStatus", proto.Empty(), proto.Status)
+
+    def save_floors(self) -> bytes:
+        """The versions of `latest` values that this client has seen, for the application to store."""
+        return self._floors.to_bytes()
+
+    def restore_floors(self, saved: bytes) -> None:
+        """Raises this client's floors to those of an earlier `save_floors`."""
+        self._floors.restore(saved)
+
+    def forget_floors(self, kind: str, prefix: str = "") -> None:
+        """Drops the floors of a type's keys that start with `prefix`. Those keys may then regress.
+
+        That frees their memory, and lets reads go on when a version that was seen is lost with a disk.
+        """
+        self._floors.forget(kind, prefix)
+
+    async def close(self) -> None:
+        """Closes the connection, and ends this client's subscriptions and watches."""
+        for stream in list(self._streams):
+            await stream.close()
+        await self._connection.close()
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _read_key(self, kind: str, key: str, *, each_origin: bool) -> Values:
+        floors = self._floors.of_key(kind, key)
+        request = proto.GetRequest(kind=kind, key=key, each_origin=each_origin, floors=floors)
+        values = await self._connection.call("Get", request, proto.Values)
+        self._lift_floors(values.records)
+        fresh = [record for record in map(record_from, values.records) if not record.is_expired()]
+        return Values(fresh, values.in_step)
+
+    def _lift_floors(self, seen: Iterable[proto.Record | proto.Receipt]) -> None:
+        for value in seen:
+            if value.policy == proto.POLICY_LATEST:
+                self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)
+
+    async def _ask(self, method: str, task: str, timeout: float | None, *, once: bool) -> Outcome:
+        request = proto.TaskRequest(task=task)
+        return outcome_from(
+            await self._connection.call(method, request, proto.Outcome, timeout=timeout, once=once)
+        )
+
+    async def _open(self, stream: S) -> S:
+        await stream._start()
+        self._streams.add(stream)
+        return stream

@@ -1,0 +1,109 @@
+"""The connection to a node, and when a call is tried again."""
+
+import math
+import os
+import time
+import weakref
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar, cast
+from urllib.parse import quote
+
+import grpc
+from google.protobuf.message import Message
+
+from ._errors import REFUSALS, Invalid, NodeDown, OutcomeUnknown
+from ._transport import Transport
+
+# The pause between tries, in seconds.
+_RETRY_PAUSE = 0.05
+# A try that lasted this many seconds had reached the node, so its failure starts a new outage.
+_WAS_CONNECTED = 1.0
+# How gRPC starts the text of a call that never had a connection. Any other failure may have reached the node.
+_NOT_SENT = "failed to connect to all addresses"
+# The most that a socket's address holds. A deeper directory is reached through a handle.
+_ADDRESS_BYTES = 107
+
+T = TypeVar("T")
+M = TypeVar("M", bound=Message)
+
+
+class Deadline:
+    """The end of a caller's `timeout`."""
+
+    def __init__(self, timeout: float | None) -> None:
+        self._end = math.inf if timeout is None else time.monotonic() + timeout
+
+    def left(self) -> float | None:
+        return None if self._end == math.inf else max(0.0, self._end - time.monotonic())
+
+
+def _raise_if_answered(error: grpc.RpcError) -> str:
+    """Raises a refusal or a timeout as what it is. Otherwise the connection failed, and this returns how."""
+    call = cast(grpc.Call, error)
+    if call.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+        raise TimeoutError("the node has not answered in time") from None
+    if refusal := REFUSALS.get(call.code()):
+        raise refusal(call.details()) from None
+    return call.details() or call.code().name
+
+
+class Connection:
+    def __init__(self, socket: Path, patience: float, transport: type[Transport]) -> None:
+        self.socket = socket
+        self.patience = patience
+        self.transport = transport(f"unix://{quote(bytes(self._address()))}")
+        self.closed = False
+
+    def _address(self) -> Path:
+        if len(bytes(self.socket)) <= _ADDRESS_BYTES:
+            return self.socket
+        directory = os.open(self.socket.parent, os.O_PATH)
+        weakref.finalize(self, os.close, directory)
+        return Path(f"/proc/self/fd/{directory}/{self.socket.name}")
+
+    def separate(self) -> "Connection":
+        return Connection(self.socket, self.patience, type(self.transport))
+
+    async def call(
+        self,
+        method: str,
+        request: Message,
+        reply: type[M],
+        *,
+        timeout: float | None = None,
+        once: bool = False,
+    ) -> M:
+        """Makes a call. With `once`, it is not repeated if the node may have acted on it."""
+        deadline = Deadline(timeout)
+        answer = await self.retry(
+            lambda: self.transport.call(method, request, deadline.left()), deadline, once
+        )
+        return reply.FromString(answer)
+
+    async def retry(self, attempt: Callable[[], Awaitable[T]], deadline: Deadline, once: bool = False) -> T:
+        """Tries again while the node is down and patience lasts."""
+        down_since = time.monotonic()
+        while not self.closed:
+            started = time.monotonic()
+            try:
+                return await attempt()
+            except grpc.RpcError as error:
+                cause = _raise_if_answered(error)
+            if once and not cause.startswith(_NOT_SENT):
+                raise OutcomeUnknown(
+                    f"the node went away, so the call may or may not have taken effect: {cause}"
+                )
+            now = time.monotonic()
+            if now - started >= _WAS_CONNECTED:
+                down_since = now
+            if now - down_since >= self.patience:
+                raise NodeDown(f"no node answers at {self.socket}: {cause}")
+            if deadline.left() == 0:
+                raise TimeoutError(f"no node has answered at {self.socket} in time")
+            await self.transport.sleep(_RETRY_PAUSE)
+        raise Invalid("this client or stream is closed")
+
+    async def close(self) -> None:
+        self.closed = True
+        await self.transport.close()

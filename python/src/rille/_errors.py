@@ -1,0 +1,51 @@
+"""Why a call failed."""
+
+import grpc
+
+
+class Error(Exception):
+    """A failed call. Except after `OutcomeUnknown`, a failed write has changed nothing."""
+
+
+class Invalid(Error):
+    """The call can never work as it stands."""
+
+
+class TooLarge(Error):
+    """A record, key or name is past a limit."""
+
+
+class OverRate(Error):
+    """A time-sensitive type's rate budget is spent."""
+
+
+class DiskFull(Error):
+    """The disk or its budget has no room for this class."""
+
+
+class CatchingUp(Error):
+    """The node runs, but its disk is behind what its peers or this client have seen. Try again later."""
+
+
+class Retired(Error):
+    """The team has retired this node."""
+
+
+class NodeDown(Error):
+    """The node could not be reached for as long as the client's patience lasted."""
+
+
+class OutcomeUnknown(Error):
+    """The node went away during a call that is not safe to repeat. It may or may not have taken effect."""
+
+
+# As the `.proto` lists them.
+REFUSALS: dict[grpc.StatusCode, type[Error]] = {
+    grpc.StatusCode.INVALID_ARGUMENT: Invalid,
+    grpc.StatusCode.UNIMPLEMENTED: Invalid,
+    grpc.StatusCode.OUT_OF_RANGE: TooLarge,
+    grpc.StatusCode.RESOURCE_EXHAUSTED: OverRate,
+    grpc.StatusCode.FAILED_PRECONDITION: DiskFull,
+    grpc.StatusCode.ABORTED: CatchingUp,
+    grpc.StatusCode.PERMISSION_DENIED: Retired,
+}

@@ -1,0 +1,134 @@
+"""What a client remembers so that nothing repeats or regresses: tokens and floors.
+
+Both are stored as a tag, which names the content and the format's version, and then a protobuf message. The
+Rust client uses the same bytes.
+"""
+
+import threading
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import islice, takewhile
+from typing import TypeVar
+
+from google.protobuf.message import DecodeError, Message
+from sortedcontainers import SortedList
+
+from . import rille_pb2 as proto
+from ._errors import Invalid
+from ._records import RecordId
+
+# The most keys whose floors one request carries, so that requests stay small however much a client has seen.
+KEYS_IN_REQUEST = 1024
+
+_TOKEN_TAG = b"RT1"
+_FLOORS_TAG = b"RF1"
+
+M = TypeVar("M", bound=Message)
+
+
+def _decode(saved: bytes, tag: bytes, kind: type[M], name: str) -> M:
+    problem = f"these bytes are not {name} saved by this version of Rille"
+    if not saved.startswith(tag):
+        raise Invalid(problem)
+    try:
+        return kind.FromString(saved[len(tag) :])
+    except DecodeError as error:
+        raise Invalid(problem) from error
+
+
+def token_from_bytes(saved: bytes) -> proto.Token:
+    return _decode(saved, _TOKEN_TAG, proto.Token, "a token")
+
+
+class Token:
+    """How far a subscriber has read."""
+
+    def __init__(self, start: proto.Token) -> None:
+        self._marks = {(mark.kind, mark.origin, mark.boot): (mark.seq, mark.version) for mark in start.marks}
+
+    def advance(self, place: RecordId, replaces: Iterable[int], version: int) -> None:
+        """Moves past an event, by the rule in the `.proto`."""
+        for boot in replaces:
+            self._marks.pop((place.kind, place.origin, boot), None)
+        stream = place[:3]
+        _, highest = self._marks.get(stream, (0, 0))
+        self._marks[stream] = (place.seq, max(version, highest))
+
+    def message(self) -> proto.Token:
+        return proto.Token(
+            marks=[
+                proto.Mark(kind=kind, origin=origin, boot=boot, seq=seq, version=version)
+                for (kind, origin, boot), (seq, version) in sorted(self._marks.items())
+            ]
+        )
+
+    def to_bytes(self) -> bytes:
+        return _TOKEN_TAG + self.message().SerializeToString()
+
+
+class Floors:
+    """The highest version seen of `latest` values, for each type, key and origin. Safe across threads."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        # By type, origin and key: a few large tables take far less memory than a small one for each key.
+        self._versions: defaultdict[str, defaultdict[str, dict[str, int]]] = defaultdict(
+            lambda: defaultdict(dict)
+        )
+        self._keys: defaultdict[str, SortedList[str]] = defaultdict(SortedList)
+
+    def lift(self, kind: str, key: str, origin: str, version: int) -> bool:
+        """Notes a version. Returns False if it is below the floor."""
+        with self._lock:
+            versions = self._versions[kind][origin]
+            floor = versions.get(key)
+            if floor is None and key not in self._keys[kind]:
+                self._keys[kind].add(key)
+            if floor is not None and version < floor:
+                return False
+            versions[key] = version
+            return True
+
+    def highest(self, kind: str, key: str) -> int:
+        """The highest version of a key from any origin, or zero."""
+        with self._lock:
+            return max((versions.get(key, 0) for versions in self._versions[kind].values()), default=0)
+
+    def of_key(self, kind: str, key: str) -> list[proto.Floor]:
+        with self._lock:
+            return self._messages(kind, [key])
+
+    def of_page(self, kind: str, prefix: str, start: str) -> tuple[list[proto.Floor], str | None]:
+        """The floors of the first keys from `start` that have `prefix`, and the first key left out."""
+        with self._lock:
+            keys = list(islice(self._with_prefix(kind, prefix, start), KEYS_IN_REQUEST + 1))
+            unchecked = keys.pop() if len(keys) > KEYS_IN_REQUEST else None
+            return self._messages(kind, keys), unchecked
+
+    def forget(self, kind: str, prefix: str) -> None:
+        with self._lock:
+            for key in list(self._with_prefix(kind, prefix, "")):
+                self._keys[kind].remove(key)
+                for versions in self._versions[kind].values():
+                    versions.pop(key, None)
+
+    def to_bytes(self) -> bytes:
+        with self._lock:
+            floors = [floor for kind, keys in self._keys.items() for floor in self._messages(kind, keys)]
+        return _FLOORS_TAG + proto.Floors(floors=floors).SerializeToString()
+
+    def restore(self, saved: bytes) -> None:
+        for floor in _decode(saved, _FLOORS_TAG, proto.Floors, "a set of floors").floors:
+            self.lift(floor.kind, floor.key, floor.origin, floor.version)
+
+    def _with_prefix(self, kind: str, prefix: str, start: str) -> Iterable[str]:
+        # Python orders strings by code point, which is the order of their UTF-8 bytes that the node uses.
+        return takewhile(lambda key: key.startswith(prefix), self._keys[kind].irange(max(prefix, start)))
+
+    def _messages(self, kind: str, keys: Iterable[str]) -> list[proto.Floor]:
+        return [
+            proto.Floor(kind=kind, key=key, origin=origin, version=versions[key])
+            for key in keys
+            for origin, versions in self._versions[kind].items()
+            if key in versions
+        ]

@@ -1,0 +1,78 @@
+"""Records, as applications give and get them."""
+
+import time
+from typing import NamedTuple
+
+from . import rille_pb2 as proto
+
+
+class RecordId(NamedTuple):
+    """A record's identity, which is never reused."""
+
+    kind: str
+    origin: str
+    boot: int
+    seq: int
+
+
+class NewRecord(NamedTuple):
+    """A record to save."""
+
+    kind: str
+    key: str
+    payload: bytes
+
+
+class Receipt(NamedTuple):
+    """Proof of a saved write."""
+
+    id: RecordId
+    key: str
+    version: int
+
+
+class Record(NamedTuple):
+    """A record as applications get it."""
+
+    id: RecordId
+    key: str
+    version: int
+    """Orders the values of a key: the highest wins. Zero for bulk `all` records."""
+    payload: bytes
+    expires: float | None
+    """For a time-sensitive record: when it expires, by `time.clock_gettime(time.CLOCK_BOOTTIME)`."""
+
+    def is_expired(self) -> bool:
+        """Whether it has expired by now. It had not when the client handed it over."""
+        return self.expires is not None and time.clock_gettime(time.CLOCK_BOOTTIME) >= self.expires
+
+
+class Gap(NamedTuple):
+    """Records of an `all` or `none` stream, up to `place`, expired, were pruned or were lost with a disk."""
+
+    place: RecordId
+
+
+class Value(NamedTuple):
+    """The winning value of one key."""
+
+    record: Record | None
+    """None if the key has no value, or it has expired."""
+    in_step: bool
+    """Whether the node has been level with a peer, for this type, since it booted."""
+
+
+class Values(NamedTuple):
+    """Some current values, in order of key and then origin. Expired ones are left out."""
+
+    records: list[Record]
+    in_step: bool
+
+
+def id_from(message: proto.RecordId) -> RecordId:
+    return RecordId(message.kind, message.origin, message.boot, message.seq)
+
+
+def record_from(message: proto.Record) -> Record:
+    expires = message.expires_us / 1e6 if message.HasField("expires_us") else None
+    return Record(id_from(message.id), message.key, message.version, message.payload, expires)

@@ -1,0 +1,196 @@
+"""Records and claims as they arrive, across restarts of the node."""
+
+import math
+from abc import ABC, abstractmethod
+from collections import deque
+from typing import Generic, TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from . import rille_pb2 as proto
+from ._connection import Connection, Deadline
+from ._errors import Invalid
+from ._progress import Floors, Token
+from ._records import Gap, Record, id_from, record_from
+from ._tasks import Task, tasks_from
+from ._transport import Stream
+
+Item = TypeVar("Item")
+S = TypeVar("S", bound="ResumingStream[Record | Gap] | ResumingStream[Task]")
+
+
+class ResumingStream(ABC, Generic[Item]):
+    """A streaming call that is made again whenever it breaks. For one reader at a time."""
+
+    _method: str
+
+    def __init__(self, connection: Connection, *, finite: bool) -> None:
+        self._connection = connection.separate()
+        self._finite = finite
+        self._stream: Stream | None = None
+
+    @abstractmethod
+    def _request(self) -> Message:
+        """The request that goes on from what has been handed over."""
+
+    @abstractmethod
+    def _take(self, message: bytes) -> None:
+        """Keeps the items of a message."""
+
+    @abstractmethod
+    def next_received(self) -> Item | None:
+        """The next item if it has already arrived."""
+
+    async def next(self, timeout: float | None = None) -> Item | None:
+        """The next item, or None at the end. A `TimeoutError` or a cancellation loses nothing."""
+        deadline = Deadline(timeout)
+        while not self._connection.closed:
+            if (item := self.next_received()) is not None:
+                return item
+            if not await self._receive(deadline):
+                await self.close()
+        return None
+
+    async def close(self) -> None:
+        """Ends the stream."""
+        # In this order, so that a reader that the broken stream wakes does not reconnect.
+        await self._connection.close()
+        self._drop_stream()
+
+    async def _start(self) -> None:
+        """Waits for the first message, so that a bad request or an absent node is reported at once."""
+        try:
+            await self._receive(Deadline(None))
+        except BaseException:
+            await self.close()
+            raise
+        if not self._finite:
+            self._connection.patience = math.inf
+
+    async def _receive(self, deadline: Deadline) -> bool:
+        """Waits for one message. Returns False at the end."""
+        try:
+            message = await self._connection.retry(lambda: self._read(deadline), deadline)
+        except (Invalid, ValueError):
+            if self._connection.closed:  # By another thread or task.
+                return False
+            raise
+        if message is not None:
+            self._take(message)
+        return message is not None or not self._finite
+
+    async def _read(self, deadline: Deadline) -> bytes | None:
+        stream = self._stream = self._stream or self._connection.transport.stream(
+            self._method, self._request()
+        )
+        try:
+            message = await stream.read(deadline.left())
+        except grpc.RpcError:
+            self._drop_stream()
+            raise
+        if message is None:
+            self._drop_stream()
+        return message
+
+    def _drop_stream(self) -> None:
+        stream, self._stream = self._stream, None
+        if stream:
+            stream.close()
+
+    def __aiter__(self: S) -> S:
+        return self
+
+    async def __anext__(self) -> Item:
+        if (item := await self.next()) is None:
+            raise StopAsyncIteration
+        return item
+
+    async def __aenter__(self: S) -> S:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+
+class AsyncSubscription(ResumingStream[Record | Gap]):
+    """An open subscription: an asynchronous iterator of records and gaps."""
+
+    _method = "Subscribe"
+
+    def __init__(self, connection: Connection, floors: Floors, request: proto.SubscribeRequest) -> None:
+        super().__init__(connection, finite=request.until_caught_up)
+        self._floors = floors
+        self._subscribe = request
+        self._received: deque[proto.Event] = deque()
+        # Covers exactly the events that have left `_received`. None until the node has said where they start.
+        self._token: Token | None = None
+
+    def token(self) -> bytes:
+        """The place just after the last event that was handed over.
+
+        Store it in the same transaction as that event's results, and each record is processed exactly once.
+        """
+        assert self._token, "a subscription is handed out only once it has started"
+        return self._token.to_bytes()
+
+    def next_received(self) -> Record | Gap | None:
+        """The next event if it has already arrived. Use it to store the token once for a batch."""
+        while self._token and self._received:
+            event = self._received.popleft()
+            place, message = id_from(event.place), event.record
+            self._token.advance(place, event.replaces, message.version)
+            if not event.HasField("record"):
+                return Gap(place)
+            record = record_from(message)
+            if message.policy != proto.POLICY_LATEST:
+                return Gap(place) if record.is_expired() else record
+            is_current = self._floors.lift(record.id.kind, record.key, record.id.origin, record.version)
+            if is_current and not record.is_expired():
+                return record
+        return None
+
+    def _request(self) -> Message:
+        request = self._subscribe
+        if self._token:
+            request.token.CopyFrom(self._token.message())
+        # A bounded share of the floors: `next_received` applies all of them.
+        del request.floors[:]
+        for kind in request.kinds:
+            request.floors.extend(self._floors.of_page(kind, "", "")[0])
+        # One lower, because a value that was only written or read through this client is still news to a
+        # subscription. It is the token that keeps a value from coming twice.
+        for floor in request.floors:
+            floor.version = max(floor.version - 1, 0)
+        return request
+
+    def _take(self, message: bytes) -> None:
+        events = proto.Events.FromString(message)
+        if events.HasField("start"):
+            self._token = Token(events.start)
+        self._received.extend(events.events)
+
+
+class AsyncClaimWatch(ResumingStream[Task]):
+    """An asynchronous iterator of every known task, and then of each change."""
+
+    _method = "WatchClaims"
+
+    def __init__(self, connection: Connection) -> None:
+        super().__init__(connection, finite=False)
+        self._received: deque[Task] = deque()
+        # Each reconnection starts with the whole list, of which only the changes are news.
+        self._told: dict[str, Task] = {}
+
+    def next_received(self) -> Task | None:
+        """The next change if it has already arrived."""
+        return self._received.popleft() if self._received else None
+
+    def _request(self) -> Message:
+        return proto.Empty()
+
+    def _take(self, message: bytes) -> None:
+        for task in tasks_from(proto.Tasks.FromString(message)):
+            if self._told.get(task.name) != task:
+                self._told[task.name] = task
+                self._received.append(task)

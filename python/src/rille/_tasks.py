@@ -1,0 +1,86 @@
+"""Tasks, and the answers to claims on them. An answer is true if the request worked."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from . import rille_pb2 as proto
+from ._errors import Error
+
+State = Literal["free", "held", "unconfirmed", "completed"]
+
+_STATES: dict[int, State] = {
+    proto.Task.STATE_FREE: "free",
+    proto.Task.STATE_HELD: "held",
+    proto.Task.STATE_UNCONFIRMED: "unconfirmed",
+    proto.Task.STATE_COMPLETED: "completed",
+}
+
+
+@dataclass(frozen=True)
+class Task:
+    """What a node has learned of a task."""
+
+    name: str
+    state: State
+    node: str | None
+    """The node that holds it, or has completed it."""
+    fence: int
+    """The fencing number of its newest known grant."""
+
+
+@dataclass(frozen=True)
+class Granted:
+    """The task is this node's. `fence` is higher than that of every earlier grant of the task."""
+
+    fence: int
+
+
+@dataclass(frozen=True)
+class Done:
+    """The release or completion has a majority."""
+
+
+class _No:
+    def __bool__(self) -> Literal[False]:
+        return False
+
+
+@dataclass(frozen=True)
+class Refused(_No):
+    """Another node held the task at some moment during the call."""
+
+    holder: str
+
+
+@dataclass(frozen=True)
+class AlreadyCompleted(_No):
+    """The task was completed earlier."""
+
+    by: str
+
+
+@dataclass(frozen=True)
+class NotHolder(_No):
+    """This node does not hold the task that it tried to release or complete."""
+
+
+Outcome = Granted | Done | Refused | AlreadyCompleted | NotHolder
+
+
+def tasks_from(message: proto.Tasks) -> list[Task]:
+    return [Task(task.name, _STATES[task.state], task.node or None, task.fence) for task in message.tasks]
+
+
+def outcome_from(message: proto.Outcome) -> Outcome:
+    match message.kind:
+        case proto.Outcome.KIND_GRANTED:
+            return Granted(message.fence)
+        case proto.Outcome.KIND_REFUSED:
+            return Refused(message.node)
+        case proto.Outcome.KIND_ALREADY_COMPLETED:
+            return AlreadyCompleted(message.node)
+        case proto.Outcome.KIND_DONE:
+            return Done()
+        case proto.Outcome.KIND_NOT_HOLDER:
+            return NotHolder()
+    raise Error("the node's answer has no known outcome; is it of another version?")

@@ -1,0 +1,145 @@
+"""The two ways of waiting for gRPC. All else is written once, as coroutines over a `Transport`.
+
+The coroutines of `BlockingTransport` block instead of suspending, so they run without an event loop.
+"""
+
+import asyncio
+import queue
+import threading
+import time
+from functools import cached_property
+from typing import Any, Protocol
+
+import grpc
+from google.protobuf.message import Message
+
+_SERVICE = "/rille.v1.Node/"
+_OPTIONS = [
+    # The default authority is the socket's path, which is not a valid host name.
+    ("grpc.default_authority", "localhost"),
+    ("grpc.max_receive_message_length", -1),
+    # The default backoff grows to two minutes, and urgent records are due a second after a boot.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 100),
+    # Each transport has its own connection, so that a stream that is not read holds up nothing else.
+    ("grpc.use_local_subchannel_pool", 1),
+]
+
+
+class Stream(Protocol):
+    """The messages of a streaming call."""
+
+    async def read(self, timeout: float | None) -> bytes | None:
+        """The next message, or None at the end. A timeout or a cancellation loses nothing."""
+
+    def close(self) -> None: ...
+
+
+class Transport(Protocol):
+    """One connection, made when it is needed and again after it breaks. Failures are `grpc.RpcError`."""
+
+    def __init__(self, target: str) -> None: ...
+
+    async def call(self, method: str, request: Message, timeout: float | None) -> bytes: ...
+
+    def stream(self, method: str, request: Message) -> Stream: ...
+
+    async def sleep(self, seconds: float) -> None: ...
+
+    async def close(self) -> None: ...
+
+
+class AsyncioTransport:
+    def __init__(self, target: str) -> None:
+        self._target = target
+
+    @cached_property
+    def _channel(self) -> grpc.aio.Channel:
+        # Made at first use, because a channel belongs to the event loop that is running then.
+        return grpc.aio.insecure_channel(self._target, _OPTIONS)
+
+    async def call(self, method: str, request: Message, timeout: float | None) -> bytes:
+        call: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(_SERVICE + method)
+        return await call(request.SerializeToString(), timeout=timeout)
+
+    def stream(self, method: str, request: Message) -> Stream:
+        call: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_SERVICE + method)
+        return _AsyncioStream(call(request.SerializeToString()))
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    async def close(self) -> None:
+        await self._channel.close()
+
+
+class _AsyncioStream:
+    def __init__(self, call: "grpc.aio.UnaryStreamCall[bytes, bytes]") -> None:
+        self._call = call
+        # Cancelling gRPC's read would cancel the whole call, so it runs as a task that outlives a wait.
+        self._reading: asyncio.Task[Any] | None = None
+
+    async def read(self, timeout: float | None) -> bytes | None:
+        reading = self._reading = self._reading or asyncio.ensure_future(self._call.read())
+        if not (await asyncio.wait([reading], timeout=timeout))[0]:
+            raise TimeoutError
+        self._reading = None
+        message = None if reading.cancelled() else reading.result()
+        return message if isinstance(message, bytes) else None
+
+    def close(self) -> None:
+        self._call.cancel()
+        if self._reading and not self._reading.cancel() and not self._reading.cancelled():
+            self._reading.exception()  # Or asyncio would log a failure that nobody has looked at.
+
+
+class BlockingTransport:
+    def __init__(self, target: str) -> None:
+        self._channel = grpc.insecure_channel(target, _OPTIONS)
+
+    async def call(self, method: str, request: Message, timeout: float | None) -> bytes:
+        call: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(_SERVICE + method)
+        return call(request.SerializeToString(), timeout=timeout)
+
+    def stream(self, method: str, request: Message) -> Stream:
+        call: grpc.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_SERVICE + method)
+        return _BlockingStream(call(request.SerializeToString()))
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)
+
+    async def close(self) -> None:
+        self._channel.close()
+
+
+class _BlockingStream:
+    """gRPC's blocking read has no timeout, so a thread does the reading, one message ahead."""
+
+    def __init__(self, call: "grpc._CallIterator[bytes]") -> None:
+        self._call = call
+        self._messages: queue.SimpleQueue[bytes | grpc.RpcError | None] = queue.SimpleQueue()
+        self._room = threading.Semaphore(1)
+        threading.Thread(target=self._pump, name="rille-stream", daemon=True).start()
+
+    def _pump(self) -> None:
+        try:
+            for message in self._call:
+                self._room.acquire()
+                self._messages.put(message)
+            self._messages.put(None)
+        except grpc.RpcError as error:
+            self._messages.put(error)
+
+    async def read(self, timeout: float | None) -> bytes | None:
+        try:
+            message = self._messages.get(timeout=timeout)
+        except queue.Empty:
+            raise TimeoutError from None
+        self._room.release()
+        if isinstance(message, grpc.RpcError):
+            raise message
+        return message
+
+    def close(self) -> None:
+        self._call.cancel()
+        self._room.release(2)  # For the message that the thread holds, and one that may be on its way.

@@ -1,0 +1,39 @@
+"""Claims on tasks."""
+
+import pytest
+from conftest import LONG, Node
+
+import rille
+
+
+def test_a_task_from_first_claim_to_completion(team: list[Node]) -> None:
+    lander, rover = team[0].client, team[1].client
+    first = lander.claim("pit", timeout=LONG)
+    assert isinstance(first, rille.Granted)
+    refusal = rover.claim("pit", timeout=LONG)
+    assert refusal == rille.Refused("lander") and not refusal
+    assert rover.release("pit", timeout=LONG) == rille.NotHolder()
+    assert lander.release("pit", timeout=LONG)
+    second = rover.claim("pit", timeout=LONG)
+    assert isinstance(second, rille.Granted) and second.fence > first.fence
+
+    team[1].restart()
+    assert rover.my_tasks(timeout=LONG) == [rille.Task("pit", "held", "rover-1", second.fence)]
+    assert rover.complete("pit", timeout=LONG) == rille.Done()
+    assert lander.claim("pit", timeout=LONG) == rille.AlreadyCompleted("rover-1")
+    assert lander.claims() == [rille.Task("pit", "completed", "rover-1", second.fence)]
+
+
+def test_a_watch_does_not_repeat_itself_after_a_restart(team: list[Node]) -> None:
+    watch = team[0].client.watch_claims()
+    for name in ("pit", "ridge"):
+        assert team[1].client.claim(name, timeout=LONG)
+        task = watch.next(LONG)
+        assert task and (task.name, task.state, task.node) == (name, "held", "rover-1")
+        team[0].restart()
+
+
+def test_a_claim_without_a_majority_stays_pending(alone: Node) -> None:
+    with pytest.raises(TimeoutError):
+        alone.client.claim("pit", timeout=0.3)
+    assert [pending.subject for pending in alone.client.status().pending_claims] == ["pit"]

@@ -1,0 +1,107 @@
+"""Writing and reading."""
+
+import os
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from conftest import LONG, PAST_EXPIRY, Node, eventually
+
+import rille
+
+
+def payload(client: rille.Client, kind: str, key: str) -> bytes | None:
+    record = client.get(kind, key).record
+    return record.payload if record else None
+
+
+def test_a_value_reaches_teammates_and_a_later_write_beats_it(team: list[Node]) -> None:
+    lander, rover = team[0].client, team[1].client
+    assert lander.wait_replicated(lander.write("map.coarse", "é 1", b"first"), timeout=LONG)
+    eventually(lambda: payload(rover, "map.coarse", "é 1") == b"first")
+    rover.write("map.coarse", "é 1", b"second")
+    eventually(lambda: payload(lander, "map.coarse", "é 1") == b"second")
+    each = lander.get_each_origin("map.coarse", "é 1").records
+    assert [(record.id.origin, record.payload) for record in each] == [
+        ("lander", b"first"),
+        ("rover-1", b"second"),
+    ]
+
+
+def test_a_scan_of_more_keys_than_one_request_has_floors_for(alone: Node) -> None:
+    keys = [f"b/{index:05}" for index in range(3000)]
+    alone.client.write_batch(("map.coarse", key, b"x") for key in ["a", *keys, "c"])
+    assert [record.key for record in alone.client.scan("map.coarse", "b/")] == keys
+
+
+def test_the_largest_record_passes_and_a_larger_one_is_refused(alone: Node) -> None:
+    largest = os.urandom(16 << 20)
+    alone.client.write("diagnostics", "dump", largest)
+    assert payload(alone.client, "diagnostics", "dump") == largest
+    for extra in (1, 2 << 20):
+        with pytest.raises(rille.TooLarge):
+            alone.client.write("diagnostics", "dump", largest + bytes(extra))
+
+
+def test_refusals_name_their_cause_and_change_nothing(alone: Node) -> None:
+    with pytest.raises(rille.Invalid, match="nonsense"):
+        alone.client.write_batch([("map.coarse", "k", b"x"), ("nonsense", "k", b"x")])
+    assert payload(alone.client, "map.coarse", "k") is None
+    with pytest.raises(rille.OverRate):
+        for _ in range(1000):
+            alone.client.write_batch([("warning", "k", b"x")] * 50)
+
+
+def test_an_expired_value_is_not_returned(alone: Node) -> None:
+    receipt = alone.client.write("pose", "lander", b"here")
+    assert not alone.client.wait_replicated(receipt, timeout=LONG)
+    time.sleep(PAST_EXPIRY)
+    assert payload(alone.client, "pose", "lander") is None
+
+
+def test_a_wait_without_teammates_times_out(alone: Node) -> None:
+    with pytest.raises(TimeoutError):
+        alone.client.wait_replicated(alone.client.write("finding", "k", b"x"), timeout=0.2)
+
+
+def test_an_absent_node_is_down_and_a_write_waits_for_it(stopped: list[Node]) -> None:
+    node = stopped[0]
+    with rille.Client(node.directory, patience=0) as hasty, pytest.raises(rille.NodeDown, match="lander"):
+        hasty.write("finding", "k", b"never")
+    starter = threading.Timer(0.3, node.start)
+    starter.start()
+    assert node.client.write("finding", "k", b"x").id.origin == "lander"
+    starter.join()
+
+
+def test_a_write_of_unknown_outcome_is_not_repeated(alone: Node) -> None:
+    alone.pause()
+    restarter = threading.Timer(1, alone.restart)
+    restarter.start()
+    with pytest.raises(rille.OutcomeUnknown):
+        alone.client.write("finding", "k", b"x")
+    restarter.join()
+    assert list(alone.client.subscribe("finding", follow=False)) == []
+
+
+def test_stored_floors_keep_an_old_disk_from_answering(alone: Node) -> None:
+    alone.client.write("map.coarse", "k", b"old")
+    with alone.rolled_back_afterwards():
+        lost = alone.client.write("map.coarse", "k", b"lost")
+    with rille.Client(alone.directory) as successor:
+        successor.restore_floors(alone.client.save_floors())
+        with pytest.raises(rille.CatchingUp):
+            successor.get("map.coarse", "k")
+        with pytest.raises(rille.CatchingUp):
+            list(successor.scan("map.coarse"))
+        assert successor.write("map.coarse", "k", b"new").version > lost.version
+
+
+def test_a_directory_too_deep_for_a_socket_address(stopped: list[Node], tmp_path: Path) -> None:
+    node = Node(stopped[0].directory.rename(tmp_path / ("50% deep #é " * 10)))
+    try:
+        node.start()
+        assert node.client.status().node == "lander"
+    finally:
+        node.kill()

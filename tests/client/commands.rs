@@ -1,0 +1,162 @@
+//! The commands that talk to a node.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use serde_json::{Value, json};
+
+use crate::team::{self, Node};
+
+/// Runs a command that must exit with `status`, and returns its output and its errors.
+fn finish(command: &mut Command, status: i32) -> (String, String) {
+    let output = command.output().unwrap();
+    let [out, errors] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert_eq!(output.status.code(), Some(status), "{command:?}\n{out}{errors}");
+    (out, errors)
+}
+
+fn text(node: &Node, arguments: &[&str], status: i32) -> String {
+    finish(&mut node.command(arguments), status).0
+}
+
+fn objects(node: &Node, arguments: &[&str], status: i32) -> Vec<Value> {
+    let lines = finish(node.command(arguments).arg("--json"), status).0;
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn a_binary_file_reaches_a_teammate_intact() {
+    let (team, [lander, rover, _spare]) = team::running();
+    let file = team.path().join("tile.bin");
+    fs::write(&file, b"\x89PNG\0\xff").unwrap();
+    let put =
+        objects(&rover, &["put", "map.coarse", "3/4", "--file", file.to_str().unwrap(), "--replicated"], 0);
+    assert_eq!(put[0]["state"], "replicated");
+
+    let heard = objects(&lander, &["sub", "map.coarse", "--count", "1"], 0);
+    assert_eq!((&heard[0]["base64"], &heard[0]["origin"]), (&json!("iVBORwD/"), &json!("rover-1")));
+    assert_eq!(
+        lander.command(&["get", "map.coarse", "3/4", "--raw"]).output().unwrap().stdout,
+        b"\x89PNG\0\xff"
+    );
+    assert_eq!(
+        text(&lander, &["scan", "map.coarse", "3/"], 0),
+        "map.coarse  3/4  rover-1  0x89504e4700ff (6 B)\n"
+    );
+    assert_eq!(text(&lander, &["get", "map.coarse", "3/5"], 3), "");
+}
+
+#[test]
+fn users_text_cannot_drive_the_terminal() {
+    let (_team, node) = team::alone();
+    let hostile = "é\x1b[2J\u{9b}\r";
+    let mut printed = text(&node, &["put", "map.coarse", hostile, hostile], 0);
+    printed += &text(&node, &["sub", "--no-follow", "--cursor", hostile], 0);
+    printed += &text(&node, &["claim", hostile, "--timeout", "100ms"], 4);
+    for command in
+        [&["get", "map.coarse", hostile][..], &["scan", "map.coarse"], &["status"], &["status", "--json"]]
+    {
+        printed += &text(&node, command, 0);
+    }
+    printed += &finish(&mut node.command(&["get", hostile, "k"]), 1).1;
+    assert!(printed.contains('é') && !printed.contains(['\x1b', '\u{9b}', '\r']), "{printed:?}");
+    assert_eq!(objects(&node, &["get", "map.coarse", hostile], 0)[0]["text"], hostile);
+}
+
+#[test]
+fn a_cursor_goes_on_where_it_stopped() {
+    let (_team, node) = team::alone();
+    for key in ["a", "b", "c"] {
+        text(&node, &["put", "finding", key, "-1.5"], 0);
+    }
+    assert_eq!(
+        text(&node, &["sub", "finding", "--cursor", "log", "-c", "1"], 0),
+        "finding  a  lander  -1.5\n"
+    );
+    let rest = objects(&node, &["sub", "finding", "--cursor", "log", "--no-follow"], 0);
+    assert_eq!(rest.iter().map(|record| &record["key"]).collect::<Vec<_>>(), ["b", "c"]);
+    assert_eq!(objects(&node, &["status"], 0)[0]["cursors"], json!(["log"]));
+    text(&node, &["sub", "--delete-cursor", "log"], 0);
+    assert_eq!(objects(&node, &["status"], 0)[0]["cursors"], json!([]));
+}
+
+#[test]
+fn sub_follows_across_a_restart() {
+    let (_team, mut node) = team::alone();
+    let mut sub = node.command(&["sub", "finding", "--count", "2"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(sub.stdout.take().unwrap()).lines();
+    for key in ["a", "b"] {
+        text(&node, &["put", "finding", key, "x"], 0);
+        assert_eq!(lines.next().unwrap().unwrap(), format!("finding  {key}  lander  x"));
+        node.kill();
+        node.start();
+    }
+    assert!(sub.wait().unwrap().success());
+}
+
+#[test]
+fn a_task_changes_hands() {
+    let (_team, [lander, rover, _spare]) = team::running();
+    let first = objects(&lander, &["claim", "pit"], 0)[0]["fence"].as_u64().unwrap();
+    assert_eq!(text(&rover, &["claim", "pit"], 3), "refused: lander holds pit\n");
+    assert_eq!(objects(&rover, &["complete", "pit"], 3)[0]["outcome"], "not-holder");
+    assert_eq!(text(&lander, &["release", "pit"], 0), "released pit\n");
+    let second = objects(&rover, &["claim", "pit"], 0)[0]["fence"].as_u64().unwrap();
+    assert!(second > first);
+    let held = json!({"task": "pit", "state": "held", "node": "rover-1", "fence": second});
+    assert_eq!(objects(&rover, &["claims", "--mine"], 0), [held]);
+    assert_eq!(text(&rover, &["complete", "pit"], 0), "completed pit\n");
+    assert!(text(&rover, &["claims"], 0).contains("pit   completed  rover-1"));
+}
+
+#[test]
+fn retiring_a_dead_node_frees_its_task() {
+    let (_team, [lander, rover, mut dead]) = team::running();
+    for (node, task) in [(&lander, "a"), (&rover, "b"), (&dead, "pit")] {
+        text(node, &["claim", task], 0);
+    }
+    dead.kill();
+    assert!(finish(&mut lander.command(&["retire", "rover-2"]), 1).1.contains("--yes"));
+    assert_eq!(text(&lander, &["retire", "rover-2", "--yes"], 0), "retired rover-2\n");
+    assert_eq!(objects(&lander, &["claim", "pit"], 0)[0]["outcome"], "granted");
+    assert_eq!(objects(&lander, &["status"], 0)[0]["peers"][1]["link"], "retired");
+}
+
+#[test]
+fn without_teammates_waits_time_out_and_status_shows_the_debt() {
+    let (_team, node) = team::alone();
+    let put = ["put", "finding", "k", "ice", "--replicated", "--timeout", "200ms"];
+    assert_eq!(text(&node, &put, 4), "saved finding k\n");
+    assert_eq!(text(&node, &["put", "warning", "k", "stop", "--replicated"], 3), "expired warning k\n");
+    assert_eq!(objects(&node, &["claim", "pit", "--timeout", "200ms"], 4)[0]["outcome"], "pending");
+    let status = &objects(&node, &["status"], 0)[0];
+    assert_eq!(status["pending_claims"][0]["subject"], "pit");
+    assert_eq!(status["peers"][0]["link"], "down");
+    assert!(status["peers"][0]["owed_bytes"]["mission_critical"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn errors_say_what_to_do() {
+    let (team, [mut node, ..]) = team::stopped();
+    let status = |path| finish(team::rille().args(["status", "--node"]).arg(path), 1).1;
+    assert!(status(node.path.clone()).contains(&format!("rille node {}", node.path.display())));
+    assert!(status(team.path().join("nowhere")).contains("--node or RILLE_NODE"));
+
+    node.start();
+    assert!(finish(&mut node.command(&["put", "posee", "k", "x"]), 1).1.contains("pose, warning"));
+    assert!(
+        finish(&mut node.command(&["put", "finding", "k", "--file", "/dev/zero"]), 1).1.contains("16 MiB")
+    );
+    assert!(finish(&mut node.command(&["top"]), 1).1.contains("needs a terminal"));
+}
+
+#[test]
+fn a_directory_too_deep_for_a_socket_address_works() {
+    let (team, [mut node, ..]) = team::stopped();
+    let deep = team.path().join("deep é ".repeat(20));
+    fs::rename(&node.path, &deep).unwrap();
+    node.path = deep;
+    node.start();
+    assert_eq!(objects(&node, &["status"], 0)[0]["node"], "lander");
+}

@@ -1,0 +1,5 @@
+//! The Rust client and the client commands, against real `rille node` processes.
+
+mod commands;
+mod library;
+mod team;
