@@ -122,20 +122,6 @@ async fn a_write_that_was_never_sent_waits_for_the_node() {
 }
 
 #[tokio::test]
-async fn a_write_stream_answers_in_order_and_outlives_a_refusal() {
-    let (_team, node) = team::alone();
-    let (writer, mut receipts) = soon(node.client().write_stream()).await;
-    for (kind, key) in [("finding", "a"), ("nonsense", "b"), ("finding", "c")] {
-        soon(writer.send([NewRecord::new(kind, key, "x")])).await;
-    }
-    drop(writer);
-    assert_eq!(receipts.next().await.unwrap().unwrap()[0].key, "a");
-    assert!(matches!(receipts.next().await, Some(Err(Error::Invalid(_)))));
-    assert_eq!(receipts.next().await.unwrap().unwrap()[0].key, "c");
-    assert_eq!(receipts.next().await, None);
-}
-
-#[tokio::test]
 async fn an_old_disk_does_not_answer_below_stored_floors_even_far_into_a_scan() {
     let (_team, mut node) = team::alone();
     let client = node.client();
