@@ -38,7 +38,7 @@ impl Report {
             (format!("{:.3}", self.picture_share), "picture share".to_owned()),
             (format!("{:.3}", self.delivered_share), "delivered share".to_owned()),
             (format!("{:.2} Mbit/s", self.goodput_bps / 1e6), "goodput".to_owned()),
-            (self.urgent.late.to_string(), format!("late of {} urgent deliveries", self.urgent.count)),
+            (format!("{} late", self.urgent.late), format!("of {} urgent", self.urgent.count)),
         ];
         html! {
             header {

@@ -1,0 +1,48 @@
+# The checker
+
+## The problem
+
+One checker has to serve the simulator, where observations come in exact order, and the runner, where a delivery can
+overtake its write's receipt and calls can overlap. `reunion` has 4 million history records and over 10 million
+deliveries, and the whole simulation has 4 GB.
+
+## Options
+
+Only the last of each group was built; the others were dropped on paper.
+
+**Where the history lives.**
+- Log every observation and judge at the end, as the peers' scorer does. At about 40 bytes a delivery that is 900 MB
+  for 22 million, and the end of `settle` needs an online answer anyway.
+- Keep 48 bytes a write, a cursor for each reader and boot, and nothing for a delivery. Measured with
+  `cargo bench -p rille-check` (6.8 million writes, 22 million deliveries): 5.2, 5.4 and 5.2 s, 319,470 KiB, on a
+  machine with a load of 17.
+
+**What the origin's order is.**
+- The order of the calls. My first plan. It is wrong when calls overlap, and each write that a crash cut off becomes a
+  special case in every promise.
+- A write enters its stream at the first sight of its identity, sorted by sequence, and a separate check demands that
+  this order respects calls that do not overlap. Cut-off writes then need no case at all. The cost: a node that swapped
+  two pipelined writes would not be caught.
+
+**Who was a neighbour for 500 ms.**
+- Update every open write whenever a link changes.
+- Keep one snapshot for each change, and ask afterwards. The same list gives relayed teammates, connected majorities,
+  the usable time, the timeline, and whether a majority can have heard a claim at all.
+
+**Merging.** Percentiles cannot be merged, so a report carries its histograms and sums. That makes the JSON of a
+six-minute run about 47 kB, most of it histograms written as strings so that `jq` output stays short.
+
+## Compared with the peers' scorer
+
+I gave both the same made-up deliveries (random delays, 10% of urgent and `latest` records dropped) on the schedules of
+`kestrel-short`, `tube-short` and `patchy-short`. `picture_share`, `delivered_share`, `worst_node_share`,
+`goodput_bps`, each type's share, `urgent.count` and `urgent.late` agreed in every printed digit. Percentiles differed
+by the histogram's rounding (435.1 against 436 ms).
+
+## Readings of the scenario format
+
+- `air.bytes` covers `settle` too, or `air.amplification` would reward leaving records undelivered. `busy_share` and
+  the account cover `duration`.
+- A link counts as usable from the moment both nodes run, not a second later. That is the less flattering choice.
+- A claim that is pending at the end has an infinite delay.
+- Records lost with a disk stay in the denominators.
