@@ -15,7 +15,7 @@ const EXTENTS_IN_PAGE: usize = 256;
 const CUTS_AT_GAPS: usize = 24;
 
 /// Adjacent bytes of a run, and the frames that hold them in order, among other things.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub range: Range<u64>,
     pub frames: Span,
@@ -56,7 +56,9 @@ impl Page {
 
 #[derive(Default)]
 struct RunIndex {
-    extents: RangeMap<u64, Span>,
+    /// The map joins neighbours of equal value. An extent's range as it was added keeps apart those that share
+    /// frames without lying there in order.
+    extents: RangeMap<u64, Extent>,
     /// The end of the frame that was added last.
     newest: u32,
     /// Extents that start before this may not grow: their frames would take in replaced or damaged data.
@@ -77,14 +79,14 @@ impl OpenIndex {
         let index = self.runs.entry(run).or_default();
         let before = range.start.checked_sub(1).and_then(|offset| index.extents.get_key_value(&offset));
         let (range, frames) = match before {
-            Some((before, frames))
+            Some((before, Extent { frames, .. }))
                 if frames.start >= index.barrier && (frames.start..frame.end).len() <= FRAME_BYTES =>
             {
                 (before.start..range.end, frames.start..frame.end)
             }
             _ => (range, frame.clone()),
         };
-        index.extents.insert(range, frames);
+        index.extents.insert(range.clone(), Extent { range, frames });
         index.newest = frame.end;
     }
 
@@ -103,7 +105,7 @@ impl OpenIndex {
     pub fn overlapping(&self, run: RunNo, range: &Range<u64>) -> impl Iterator<Item = Extent> {
         let extents =
             self.runs.get(&run).into_iter().flat_map(|index| index.extents.overlapping(range.clone()));
-        extents.map(|(range, frames)| Extent { range: range.clone(), frames: frames.clone() })
+        extents.map(|(range, added)| Extent { range: range.clone(), frames: added.frames.clone() })
     }
 
     /// The number of bytes that it locates.
@@ -124,7 +126,7 @@ impl OpenIndex {
             let clusters = extents.chunk_by(|(left, _), (right, _)| right.start - left.end <= narrow);
             for extents in clusters.flat_map(|cluster| cluster.chunks(EXTENTS_IN_PAGE)) {
                 let mut end = 0;
-                let row = |(range, frames): &(&Range<u64>, &Span)| {
+                let row = |(range, Extent { frames, .. }): &(&Range<u64>, &Extent)| {
                     let distance = range.start - std::mem::replace(&mut end, range.end);
                     (distance, (range.end - range.start) as u16, frames.start, frames.len() as u16)
                 };
