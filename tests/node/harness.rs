@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -81,7 +82,8 @@ impl Team {
         static TEAMS: AtomicU8 = AtomicU8::new(0);
         let [.., high, low] = std::process::id().to_be_bytes();
         let host = format!("127.{high}.{low}.{}", 2 + TEAMS.fetch_add(1, Ordering::Relaxed));
-        let addresses = format!("{host}:7455,{host}:7456");
+        let free = [(); 2].map(|()| UdpSocket::bind((host.as_str(), 0)).unwrap());
+        let addresses = free.map(|socket| socket.local_addr().unwrap().to_string()).join(",");
         Self::init(&["--nodes", "a,b", "--addresses", &addresses, "--rate-bps", "20000000"])
     }
 
