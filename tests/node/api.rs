@@ -2,9 +2,10 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use rille_client::{Error, NewRecord};
-use rille_types::MAX_RECORD_BYTES;
+use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES};
 
 use crate::harness::{Team, in_time, next_record, random_bytes};
 
@@ -40,6 +41,29 @@ async fn a_write_stream_answers_in_order_and_outlasts_a_refusal() {
         }
     }
     assert!(in_time("the end", receipts.next()).await.is_none());
+}
+
+#[tokio::test]
+async fn the_largest_batch_gets_its_receipts_and_a_larger_one_saves_nothing() {
+    let team = Team::pair();
+    let a = team.start("a").await;
+    let batch = |key: &str, count| vec![NewRecord::new("finding", key.repeat(MAX_KEY_BYTES), ""); count];
+    assert!(matches!(a.client.write_batch(batch("n", 32_769)).await, Err(Error::TooLarge(_))));
+    assert_eq!(a.client.write_batch(batch("y", 32_768)).await.unwrap().len(), 32_768);
+    assert!(next_record(&mut a.follow("finding").await).await.key.starts_with('y'));
+}
+
+#[tokio::test]
+async fn a_write_stream_whose_replies_are_not_read_holds_up_nobody_else() {
+    let team = Team::pair();
+    let a = team.start("a").await;
+    let (writer, _unread) = a.client.write_stream().await.unwrap();
+    let batch = vec![NewRecord::new("finding", "k".repeat(MAX_KEY_BYTES), vec![0; 2000]); 1000];
+    // Until the node has stopped taking them.
+    while tokio::time::timeout(Duration::from_secs(1), writer.send(batch.clone())).await.is_ok() {}
+    in_time("another client's write", a.client.write("map.fine", "giant", vec![0; MAX_RECORD_BYTES]))
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

@@ -70,8 +70,17 @@ impl Shared {
 
     /// Gives the node an input, after which the driver polls it.
     pub fn give_input<T>(&self, action: impl FnOnce(&mut Boot, Time) -> T) -> Result<T, Down> {
-        self.input.notify_one();
+        self.wake_driver();
         self.with_boot(action)
+    }
+
+    /// Has the driver poll the node once the caller yields.
+    pub fn wake_driver(&self) {
+        self.input.notify_one();
+    }
+
+    pub fn boot_id(&self) -> Result<BootId, Down> {
+        self.with_boot(|boot, _| boot.id)
     }
 
     /// Like [`with_boot`](Self::with_boot), for a caller whose call or subscription belongs to the boot `id`.
@@ -84,7 +93,7 @@ impl Shared {
             .ok_or_else(|| self.why_ended())
     }
 
-    /// Returns after [`give_input`](Self::give_input).
+    /// Returns after [`wake_driver`](Self::wake_driver).
     pub async fn input_given(&self) {
         self.input.notified().await;
     }

@@ -96,7 +96,7 @@ impl node_server::Node for Calls {
         &self,
         requests: Request<Streaming<proto::WriteRequest>>,
     ) -> Reply<Self::WriteStreamStream> {
-        Ok(Response::new(Box::pin(self.writer.clone().stream(requests.into_inner()))))
+        Ok(Response::new(Box::pin(self.writer.clone().stream(requests.into_inner())?)))
     }
 
     async fn wait_replicated(&self, request: Request<proto::Receipt>) -> Reply<proto::Replication> {

@@ -1,14 +1,13 @@
 //! Writes, single and streamed, with a bound on what may wait for the disk.
 
-use std::collections::VecDeque;
-use std::pin::pin;
 use std::sync::Arc;
 
 use rille_client::proto::{self, WriteRequest, WriteStreamReply};
 use rille_core::{Notice, Write};
-use rille_types::Urgency;
-use tokio::sync::{Semaphore, oneshot};
-use tokio_stream::{Stream, StreamExt};
+use rille_types::{BootId, Urgency};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio_stream::Stream;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Result, Status, Streaming};
 
 use super::{replies, requests};
@@ -19,8 +18,10 @@ use crate::shared::Shared;
 const UNSAVED_BYTES: usize = 4 << 20;
 /// What a record costs beside its payload, roughly.
 const RECORD_OVERHEAD_BYTES: usize = 128;
-/// Requests of one stream that may wait for their replies.
-const STREAM_DEPTH: usize = 4096;
+/// With the longest names and keys, the receipts of this many records still fit in one reply.
+const MAX_BATCH_RECORDS: usize = 32_768;
+/// Records of one stream whose replies have not been sent.
+const UNANSWERED_RECORDS: usize = 16_384;
 
 #[derive(Clone)]
 pub struct Writer {
@@ -38,55 +39,55 @@ impl Writer {
 
     /// Returns once the records are saved.
     pub async fn write(&self, request: WriteRequest) -> Result<Vec<proto::Receipt>> {
-        self.saved(&mut self.submit(request).await).await
+        self.saved(self.submit(self.shared.boot_id()?, request).await).await
     }
 
     /// One reply for each request, in order. Requests are taken while earlier ones wait, so they share commits.
+    ///
+    /// A stream belongs to one boot, so that a later write cannot pass one that a failed commit has lost.
     pub fn stream(
         self,
-        mut requests: Streaming<WriteRequest>,
-    ) -> impl Stream<Item = Result<WriteStreamReply>> {
-        let submitter = self.clone();
-        let submissions = async_stream::try_stream! {
-            while let Some(request) = requests.message().await? {
-                yield submitter.submit(request).await;
+        requests: Streaming<WriteRequest>,
+    ) -> Result<impl Stream<Item = Result<WriteStreamReply>>> {
+        let (queue, mut queued) = mpsc::unbounded_channel();
+        // A task of its own: a stream whose replies are not read is not polled, and must not sit on `room`.
+        let submitter = tokio::spawn(self.clone().submit_all(self.shared.boot_id()?, requests, queue));
+        let submitter = AbortOnDropHandle::new(submitter);
+        Ok(async_stream::try_stream! {
+            while let Some((submitted, _place)) = queued.recv().await {
+                yield stream_reply(self.saved(submitted).await)?;
             }
-        };
-        async_stream::stream! {
-            let mut submissions = pin!(submissions);
-            let mut waiting: VecDeque<Submitted> = VecDeque::new();
-            // How the requests ended. What was accepted before an error is still answered.
-            let mut end: Option<Result<()>> = None;
-            while end.is_none() || !waiting.is_empty() {
-                let has_room = end.is_none() && waiting.len() < STREAM_DEPTH;
-                tokio::select! {
-                    biased;
-                    Some(saved) = async { Some(self.saved(waiting.front_mut()?).await) } => {
-                        waiting.pop_front();
-                        yield stream_reply(saved);
-                    }
-                    next = submissions.next(), if has_room => match next {
-                        Some(Ok(submitted)) => waiting.push_back(submitted),
-                        Some(Err(error)) => end = Some(Err(error)),
-                        None => end = Some(Ok(())),
-                    }
-                }
-            }
-            if let Some(Err(error)) = end {
-                yield Err(error);
-            }
-        }
+            submitter.await.map_err(|error| Status::internal(error.to_string()))??;
+        })
     }
 
-    async fn submit(&self, request: WriteRequest) -> Submitted {
+    async fn submit_all(
+        self,
+        boot: BootId,
+        mut requests: Streaming<WriteRequest>,
+        queue: mpsc::UnboundedSender<(Submitted, Option<OwnedSemaphorePermit>)>,
+    ) -> Result<()> {
+        let unanswered = Arc::new(Semaphore::new(UNANSWERED_RECORDS));
+        while let Some(request) = requests.message().await? {
+            let place = take(&unanswered, request.records.len().clamp(1, UNANSWERED_RECORDS)).await;
+            let _ = queue.send((self.submit(boot, request).await, place));
+        }
+        Ok(())
+    }
+
+    async fn submit(&self, boot: BootId, request: WriteRequest) -> Submitted {
+        if request.records.len() > MAX_BATCH_RECORDS {
+            let count = request.records.len();
+            return Err(Status::out_of_range(format!(
+                "a batch has {count} records, and may have {MAX_BATCH_RECORDS}"
+            )));
+        }
         let records = requests::writes(self.shared.team(), request)?;
-        let room = match self.bulk_bytes(&records).min(UNSAVED_BYTES) {
-            0 => None,
-            bytes => self.room.clone().acquire_many_owned(bytes as u32).await.ok(),
-        };
-        let wall_ms = self.shared.clock.wall_ms();
-        self.shared.give_input(|boot, now| {
-            let call = boot.node.write(now, wall_ms, records).map_err(replies::refusal)?;
+        let room = take(&self.room, self.bulk_bytes(&records).min(UNSAVED_BYTES)).await;
+        self.shared.wake_driver();
+        self.shared.with_same_boot(boot, |boot, now| {
+            let call =
+                boot.node.write(now, self.shared.clock.wall_ms(), records).map_err(replies::refusal)?;
             Ok(boot.answer_to(call, room))
         })?
     }
@@ -99,10 +100,8 @@ impl Writer {
         bulk.map(|record| record.payload.len() + record.key.len() + RECORD_OVERHEAD_BYTES).sum()
     }
 
-    /// It may be cancelled, and called again.
-    async fn saved(&self, submitted: &mut Submitted) -> Result<Vec<proto::Receipt>> {
-        let answer = submitted.as_mut().map_err(|refusal| refusal.clone())?;
-        match answer.await.map_err(|_| self.shared.why_ended())? {
+    async fn saved(&self, submitted: Submitted) -> Result<Vec<proto::Receipt>> {
+        match submitted?.await.map_err(|_| self.shared.why_ended())? {
             Notice::Saved(_, receipts) => Ok(receipts
                 .into_iter()
                 .map(|receipt| replies::receipt(self.shared.team(), receipt))
@@ -112,8 +111,13 @@ impl Writer {
     }
 }
 
-/// A refusal is one reply. The end of the boot ends the stream, since later writes must not pass a lost one.
-fn stream_reply(saved: Result<Vec<proto::Receipt>, Status>) -> Result<WriteStreamReply> {
+/// Waits for `amount` of `room`. Whoever needs none does not queue behind those who do.
+async fn take(room: &Arc<Semaphore>, amount: usize) -> Option<OwnedSemaphorePermit> {
+    if amount == 0 { None } else { room.clone().acquire_many_owned(amount as u32).await.ok() }
+}
+
+/// A refusal is one reply. The end of the boot ends the stream.
+fn stream_reply(saved: Result<Vec<proto::Receipt>>) -> Result<WriteStreamReply> {
     match saved {
         Ok(receipts) => Ok(WriteStreamReply { receipts, refusal: None }),
         Err(error) if matches!(error.code(), Code::Unavailable | Code::Internal) => Err(error),
