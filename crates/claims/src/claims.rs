@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use crate::barrier::Barriers;
+use crate::bids::Bids;
 use crate::calls::Calls;
 use crate::job::{Goal, Job};
 use crate::peers::Peers;
@@ -30,6 +31,7 @@ pub struct Claims {
     pub(crate) tasks: Tasks,
     pub(crate) peers: Peers,
     pub(crate) barriers: Barriers,
+    pub(crate) bids: Bids,
     pub(crate) retirements: Retirements,
     pub(crate) calls: Calls,
     /// This node's last message.
@@ -66,6 +68,7 @@ impl Claims {
             tasks: Tasks::default(),
             peers: Peers::new(&config),
             barriers: Barriers::default(),
+            bids: Bids::default(),
             retirements: Retirements::default(),
             calls: Calls::default(),
             sent: None,
@@ -124,6 +127,7 @@ impl Claims {
         if self.barriers.advance(echoes_needed, &self.peers) {
             self.calls.stir_all();
         }
+        self.accept_bids();
         self.advance_calls();
         // A team of one passes its barriers alone, so no message will wake it.
         self.woken = echoes_needed == 0 && self.barriers.is_due();

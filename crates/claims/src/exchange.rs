@@ -29,6 +29,9 @@ impl Claims {
                     if self.recovered && fact.ballot().node == from {
                         self.tasks.mark_due(&task);
                     }
+                    if votes {
+                        self.bids.hear_vote(&task, from, boot, fact);
+                    }
                     if let Some(job) = self.calls.jobs.get_mut(&task).and_then(|queue| queue.front_mut()) {
                         if votes {
                             job.hear_vote(from, boot, fact);

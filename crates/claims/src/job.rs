@@ -1,12 +1,11 @@
 //! The proposer: one call's way to an answer about one task.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use crate::barrier::Barriers;
-use crate::peers::Peers;
+use crate::peers::{Peers, Votes};
 use crate::register::{Ballot, Owner, Proposal, Register, Value};
 use crate::wire::Fact;
 use crate::{Config, Outcome};
@@ -47,9 +46,12 @@ pub enum Step {
 #[derive(Clone, Debug, Hash)]
 struct Round {
     ballot: Ballot,
+    /// The free value that its bid builds on, if it made one. It may then propose from no other.
+    bid: Option<Value>,
     /// `None` while it collects promises.
     value: Option<Value>,
-    votes: BTreeMap<NodeId, BootId>,
+    promises: Votes,
+    acceptances: Votes,
 }
 
 /// Time left to another node's round. It is counted in barriers, so it stretches with the mesh's delay, and a node
@@ -100,8 +102,10 @@ impl Job {
     /// Takes a fact that a recovered teammate said in an unbroken chain.
     pub fn hear_vote(&mut self, from: NodeId, boot: BootId, fact: Fact) {
         let Some(round) = self.round.as_mut().filter(|round| round.ballot == fact.ballot()) else { return };
-        if matches!((fact, round.value), (Fact::Promised(_), None) | (Fact::Accepted(_), Some(_))) {
-            round.votes.insert(from, boot);
+        match fact {
+            Fact::Promised(_) => round.promises.insert(from, boot),
+            Fact::Accepted(_) => round.acceptances.insert(from, boot),
+            _ => {}
         }
     }
 
@@ -158,15 +162,20 @@ impl Job {
         if Some(ballot) <= register.promised {
             return Step::Wait(Time::NEVER); // Only a forged ballot can use up the round numbers.
         }
-        self.round = Some(Round { ballot, value: None, votes: BTreeMap::new() });
+        let base = register.accepted_value();
+        let bid = (self.goal == Goal::Claim && base.owner == Owner::Nobody).then_some(base);
+        let (promises, acceptances) = Default::default();
+        self.round = Some(Round { ballot, bid, value: None, promises, acceptances });
+        self.floor = self.floor.and(Some(Some(ballot)));
         self.patience = None;
         self.rounds_started += 1;
-        Step::Say(Fact::Promised(ballot))
+        Step::Say(bid.map_or(Fact::Promised(ballot), |base| Fact::Bid(ballot, base.fence)))
     }
 
     /// `None` if this node has no round that is still the highest.
     fn drive_round(&mut self, register: &Register, context: &Context) -> Option<Step> {
-        let next = self.change(register.accepted_value(), context);
+        let base = register.accepted_value();
+        let next = self.change(base, context);
         let round = self.round.as_mut().filter(|round| Some(round.ballot) > register.chosen_ballot())?;
         let (ballot, me) = (round.ballot, context.config.me);
         let highest = register.promised == Some(ballot);
@@ -174,18 +183,23 @@ impl Job {
         if highest && context.recovered {
             voters.insert(me);
         }
-        if voters.len() < context.config.majority() {
+        // Teammates may have counted the promises for a bid before this node could.
+        let bid_taken = round.value.is_none() && register.accepted_ballot() == Some(ballot);
+        if voters.len() < context.config.majority() && !bid_taken {
             return highest.then_some(Step::Wait(Time::NEVER));
         }
         match round.value {
             Some(value) => Some(Step::Say(Fact::Chosen(Proposal { ballot, value }, voters))),
-            None if highest => {
-                *round = Round { ballot, value: Some(next), votes: BTreeMap::new() };
+            None if !highest => None,
+            None if !bid_taken && round.bid.is_some_and(|bid| bid != base) => {
+                Some(self.start_round(register, context.config))
+            }
+            None => {
+                round.value = Some(next);
                 self.floor = Some(Some(ballot));
-                self.held |= register.accepted_value().owner == Owner::Holder(me);
+                self.held |= base.owner == Owner::Holder(me);
                 Some(Step::Say(Fact::Accepted(Proposal { ballot, value: next })))
             }
-            None => None,
         }
     }
 
@@ -220,7 +234,7 @@ impl Job {
         };
         let mine = value.owner == Owner::Holder(me);
         match self.goal {
-            Goal::Claim if free => Value { owner: Owner::Holder(me), fence: value.fence.saturating_add(1) },
+            Goal::Claim if free => value.granted_to(me),
             Goal::Release if mine => Value { owner: Owner::Nobody, ..value },
             Goal::Complete if mine => Value { owner: Owner::Finisher(me), ..value },
             _ => value,
@@ -243,7 +257,8 @@ impl Job {
 }
 
 impl Round {
+    /// The teammates that have answered its present phase.
     fn voters(&self, peers: &Peers) -> NodeSet {
-        self.votes.iter().filter(|&(&node, &boot)| peers.counts(node, boot)).map(|(&node, _)| node).collect()
+        if self.value.is_some() { &self.acceptances } else { &self.promises }.voters(peers)
     }
 }

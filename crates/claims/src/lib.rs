@@ -12,6 +12,7 @@
 
 mod api;
 mod barrier;
+mod bids;
 mod calls;
 mod claims;
 mod exchange;

@@ -4,7 +4,7 @@
 //! its predecessor, and this module follows that chain. Safety therefore rests on nothing that the host says about
 //! order or loss.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use rille_types::{BootId, NodeId, NodeSet};
@@ -22,6 +22,21 @@ pub struct Head {
     pub own_boots: u32,
     pub recovered: bool,
     pub barrier: u32,
+}
+
+/// The teammates that have voted for something, and the boots in which they did.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Votes(BTreeMap<NodeId, BootId>);
+
+impl Votes {
+    pub fn insert(&mut self, node: NodeId, boot: BootId) {
+        self.0.insert(node, boot);
+    }
+
+    /// Those whose votes still count.
+    pub fn voters(&self, peers: &Peers) -> NodeSet {
+        self.0.iter().filter(|&(&node, &boot)| peers.counts(node, boot)).map(|(&node, _)| node).collect()
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -44,7 +59,7 @@ pub struct Peers {
     unsaved_heads: NodeSet,
     /// The teammates whose snapshots this node waits for.
     gaps: NodeSet,
-    gaps_unsaid: bool,
+    unsaid_gaps: NodeSet,
     #[cfg(test)]
     pub skip_boot_check: bool,
 }
@@ -59,7 +74,7 @@ impl Peers {
             unsaved_boots: BTreeSet::new(),
             unsaved_heads: NodeSet::EMPTY,
             gaps: NodeSet::EMPTY,
-            gaps_unsaid: false,
+            unsaid_gaps: NodeSet::EMPTY,
             #[cfg(test)]
             skip_boot_check: false,
         }
@@ -119,14 +134,16 @@ impl Peers {
             return false;
         }
 
-        if let Link::Snapshot(_) = message.link {
-            peer.knows_me = false;
-        }
         let Message { own_boots, recovered, barrier, .. } = *message;
         peer.head = Some(Head { position, own_boots, recovered, barrier });
         peer.knows_me |= knows_me;
-        peer.gap_in = None;
-        self.gaps.remove(from);
+        if let Link::Snapshot(_) = message.link {
+            peer.knows_me = knows_me;
+            if peer.gap_in == Some(boot) || peer.newest_head().is_some() {
+                peer.gap_in = None;
+                self.gaps.remove(from);
+            }
+        }
         self.unsaved_heads.insert(from);
         true
     }
@@ -134,7 +151,7 @@ impl Peers {
     /// Asks `node` for a snapshot.
     pub fn report_gap(&mut self, node: NodeId) {
         self.gaps.insert(node);
-        self.gaps_unsaid = true;
+        self.unsaid_gaps.insert(node);
     }
 
     /// The teammates' heads, whether or not a later boot has replaced them.
@@ -186,8 +203,9 @@ impl Peers {
         } else {
             items.extend(unsaid.into_iter().map(|(node, boot)| Item::Boot(node, boot)));
         }
-        if (take(&mut self.gaps_unsaid) || snapshot) && !self.gaps.is_empty() {
-            items.push(Item::Resend(self.gaps));
+        let gaps = take(&mut self.unsaid_gaps) | if snapshot { self.gaps } else { NodeSet::EMPTY };
+        if !gaps.is_empty() {
+            items.push(Item::Resend(gaps));
         }
     }
 

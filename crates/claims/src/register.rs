@@ -29,6 +29,12 @@ pub struct Value {
     pub fence: u64,
 }
 
+impl Value {
+    pub fn granted_to(self, node: NodeId) -> Self {
+        Self { owner: Owner::Holder(node), fence: self.fence.saturating_add(1) }
+    }
+}
+
 /// A ballot and the only value that it ever carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Proposal {
@@ -57,7 +63,7 @@ impl Register {
         if news {
             (self.promised, self.promised_unsaid) = (ballot, true);
         }
-        if let Fact::Accepted(proposal) | Fact::Overtaken(proposal) | Fact::Chosen(proposal, _) = fact
+        if let Some(proposal) = fact.proposal()
             && ballot > self.accepted_ballot()
         {
             (self.accepted, self.accepted_unsaid, news) = (Some(proposal), true, true);
@@ -68,8 +74,7 @@ impl Register {
             (self.chosen, news) = (Some((proposal, voters)), true);
             // A majority without this node stands behind it, so nobody depends on hearing it from here.
             if !voters.contains(me) {
-                self.promised_unsaid &= self.promised > ballot;
-                self.accepted_unsaid &= self.accepted_ballot() > ballot;
+                self.mark_said(fact);
             }
         }
         news
@@ -96,6 +101,13 @@ impl Register {
     /// The highest ballot, unless it is known to have been chosen.
     pub fn open_ballot(&self) -> Option<Ballot> {
         self.promised.filter(|_| self.promised > self.chosen_ballot())
+    }
+
+    /// Nothing that `fact` covers needs saying any more.
+    pub fn mark_said(&mut self, fact: Fact) {
+        let ballot = Some(fact.ballot());
+        self.promised_unsaid &= self.promised > ballot;
+        self.accepted_unsaid &= self.accepted_ballot() > fact.proposal().and(ballot);
     }
 
     pub fn has_unsaid(&self) -> bool {

@@ -61,6 +61,9 @@ impl Claims {
             reason += &format!(
                 "; this node cannot vote until {needed} teammates answer its restart, and {replies} have"
             );
+            if self.teammates().len() < needed {
+                reason += "; too few are left after retirements, unless disk_faults is lowered";
+            }
             silent |= self.teammates() - repliers;
         }
         if recovering > 0 {

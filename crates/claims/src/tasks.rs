@@ -15,8 +15,8 @@ pub struct Tasks {
     registers: BTreeMap<String, Register>,
     /// Tasks whose unsaid facts go into the next message.
     due: BTreeSet<String>,
-    /// This node's rounds that have just ended. Only a round's owner counts votes, so it tells the others.
-    outcomes: Vec<(String, Fact)>,
+    /// The steps of this node's own rounds, for the next message.
+    announcements: Vec<(String, Fact)>,
     unsaved: BTreeSet<String>,
 }
 
@@ -46,10 +46,9 @@ impl Tasks {
 
     /// Has this node's own step in a round said.
     pub fn announce(&mut self, task: &str, fact: Fact) {
-        match fact {
-            Fact::Chosen(..) => self.outcomes.push((task.into(), fact)),
-            _ => self.mark_due(task),
-        }
+        self.registers.entry(task.into()).or_default().mark_said(fact);
+        self.unsaved.insert(task.into());
+        self.announcements.push((task.into(), fact));
     }
 
     /// Ends recovery. This node may have voted for anything that it learned meanwhile, so it says all that again.
@@ -66,7 +65,7 @@ impl Tasks {
     }
 
     pub fn say_due(&mut self, items: &mut Vec<Item>) {
-        items.extend(self.outcomes.drain(..).map(|(task, fact)| Item::Task(task, fact)));
+        items.extend(self.announcements.drain(..).map(|(task, fact)| Item::Task(task, fact)));
         for task in take(&mut self.due) {
             if let Some(register) = self.registers.get_mut(&task).filter(|register| register.has_unsaid()) {
                 items.extend(register.take_unsaid().map(|fact| Item::Task(task.clone(), fact)));

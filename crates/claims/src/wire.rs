@@ -87,26 +87,33 @@ pub enum Fact {
     Overtaken(Proposal),
     /// This majority voted for it.
     Chosen(Proposal, NodeSet),
+    /// A promise by the ballot's owner, who will claim the task with it if that is free at this fencing number, and
+    /// will otherwise propose nothing with it.
+    Bid(Ballot, u64),
 }
 
 impl Fact {
     pub fn ballot(self) -> Ballot {
         match self {
-            Self::Promised(ballot) => ballot,
+            Self::Promised(ballot) | Self::Bid(ballot, _) => ballot,
             Self::Accepted(proposal) | Self::Overtaken(proposal) | Self::Chosen(proposal, _) => {
                 proposal.ballot
             }
         }
     }
 
+    pub fn proposal(self) -> Option<Proposal> {
+        match self {
+            Self::Promised(_) | Self::Bid(..) => None,
+            Self::Accepted(proposal) | Self::Overtaken(proposal) | Self::Chosen(proposal, _) => {
+                Some(proposal)
+            }
+        }
+    }
+
     /// Whether it names only declared nodes.
     pub fn fits(self, config: &Config) -> bool {
-        let owner = match self {
-            Self::Promised(_) => Owner::Nobody,
-            Self::Accepted(proposal) | Self::Overtaken(proposal) | Self::Chosen(proposal, _) => {
-                proposal.value.owner
-            }
-        };
+        let owner = self.proposal().map_or(Owner::Nobody, |proposal| proposal.value.owner);
         let owner_fits = match owner {
             Owner::Nobody => true,
             Owner::Holder(node) | Owner::Finisher(node) => config.declares(node),

@@ -175,17 +175,18 @@ fn contest(size: usize, disk_faults: usize) -> Model {
 }
 
 /// Five nodes, where the first has a majority's promises and one other node has voted for its proposal.
-fn proposal_in_flight(disk_faults: usize, depth: usize) -> Model {
-    let (three, two) = (NodeSet(0b111), NodeSet(0b11));
-    let opening = vec![Move::Ask(0), Move::Trip(three), Move::Trip(three), Move::Settle(two)];
-    Model { opening, depth, ..contest(5, disk_faults) }
+fn proposal_in_flight(depth: usize) -> Model {
+    let (second, third) = (NodeSet(0b011), NodeSet(0b101));
+    let opening =
+        vec![Move::Ask(0), Move::Settle(second), Move::Trip(third), Move::Trip(third), Move::Settle(second)];
+    Model { opening, depth, ..contest(5, 2) }
 }
 
-/// The same, after that other node has lost its disk and recovered without hearing the first.
+/// Five nodes, where the last has one promise, from a node that has since lost its disk and recovered from the rest.
 fn vote_forgotten(depth: usize) -> Model {
-    let mut model = proposal_in_flight(1, depth);
-    model.opening.extend([Move::Wipe(NodeId(1)), Move::Settle(NodeSet(0b11110))]);
-    model
+    let (pair, rest) = (NodeSet(0b10010), NodeSet(0b01111));
+    let opening = vec![Move::Ask(1), Move::Settle(pair), Move::Wipe(NodeId(1)), Move::Settle(rest)];
+    Model { opening, depth, ..contest(5, 1) }
 }
 
 fn assert_safe(name: &str, model: Model) {
@@ -237,7 +238,7 @@ fn deep_four_nodes_with_two_lost_disks() {
 #[test]
 #[ignore = "takes minutes"]
 fn deep_five_nodes_with_a_proposal_in_flight() {
-    assert_safe("5 nodes, proposal in flight", proposal_in_flight(2, 4));
+    assert_safe("5 nodes, proposal in flight", proposal_in_flight(4));
 }
 
 #[test]

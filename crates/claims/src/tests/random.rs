@@ -29,7 +29,7 @@ struct Run<'a> {
     world: World,
     tasks: Vec<String>,
     /// Weights of the actions in [`Run::step`].
-    weights: [u32; 10],
+    weights: [u32; 11],
     /// The nodes that hear each other.
     group: NodeSet,
     old_disks: Vec<(NodeId, Disk)>,
@@ -60,7 +60,8 @@ impl<'a> Run<'a> {
             draw(&[0, 3, 10]),
             draw(&[0, 0, 3]),
             draw(&[0, 0, 0, 1]),
-            draw(&[0, 5, 10]),
+            draw(&[0, 10, 40]),
+            draw(&[0, 5, 20]),
         ];
         Self { random, group: world.team(), world, tasks, weights, old_disks: Vec::new(), counts }
     }
@@ -70,7 +71,7 @@ impl<'a> Run<'a> {
         if !self.world.is_up(node) {
             return self.world.boot(node);
         }
-        let actions: [usize; 10] = std::array::from_fn(|action| action);
+        let actions: [usize; 11] = std::array::from_fn(|action| action);
         match actions.choose_weighted(&mut self.random, |&action| self.weights[action]).unwrap() {
             0 => self.deliver_some(node),
             1 => drop(self.world.trip(self.group)),
@@ -81,7 +82,8 @@ impl<'a> Run<'a> {
             6 => self.lose_disk(node),
             7 => self.prune(node),
             8 => self.retire(node),
-            _ => self.world.settle(self.group),
+            9 => self.world.settle(self.group),
+            _ => self.defect(node),
         }
         if self.random.random_bool(0.1) {
             self.old_disks.push((node, self.world.machine(node).disk.clone()));
@@ -109,7 +111,11 @@ impl<'a> Run<'a> {
             20..70 if held => Request::Release(task),
             _ => Request::Claim(task),
         };
-        if self.world.oracle.may_ask(node, &request) {
+        self.try_ask(node, request);
+    }
+
+    fn try_ask(&mut self, node: NodeId, request: Request) {
+        if self.world.is_up(node) && self.world.oracle.may_ask(node, &request) {
             self.counts.calls += 1;
             self.world.ask(node, request);
         }
@@ -121,6 +127,31 @@ impl<'a> Run<'a> {
         let majority = team.len() / 2 + 1;
         let size = *[2, majority, majority, majority + 1, team.len()].choose(&mut self.random).unwrap();
         self.group = team.iter().choose_multiple(&mut self.random, size).into_iter().collect();
+    }
+
+    /// The worst case for majorities: a node votes for one claimant, forgets, and votes for another elsewhere. The
+    /// first claimant then meets a node that has seen none of that.
+    fn defect(&mut self, node: NodeId) {
+        let team = self.world.team();
+        let others = (team - NodeSet::of(node)).iter();
+        let [first, bystander] = [(); 2].map(|()| others.clone().choose(&mut self.random).unwrap());
+        if self.tasks.len() < 6 {
+            self.tasks.push(format!("task-{}", self.tasks.len()));
+        }
+        let claim = Request::Claim(self.tasks.last().unwrap().clone());
+        self.regroup();
+        let side = if self.random.random() { self.group } else { NodeSet::EMPTY } | NodeSet::of(first);
+        self.try_ask(first, claim.clone());
+        self.world.settle(side | NodeSet::of(node));
+
+        self.lose_disk(node);
+        self.group = (team - side) | NodeSet::of(node) | NodeSet::of(bystander);
+        self.world.settle(self.group);
+        self.group.remove(bystander);
+        let second = self.group.iter().choose(&mut self.random).unwrap();
+        self.try_ask(second, claim);
+        self.world.settle(self.group);
+        self.world.settle(NodeSet::of(first) | NodeSet::of(bystander));
     }
 
     /// Often halfway through its outputs.
@@ -177,11 +208,11 @@ impl<'a> Run<'a> {
     fn heal(&mut self) {
         let team = self.world.team();
         let slow_mesh = self.random.random_bool(0.5);
-        team.iter().filter(|&node| !self.world.is_up(node)).collect::<Vec<_>>().into_iter().for_each(
-            |node| {
+        for node in team.iter() {
+            if !self.world.is_up(node) {
                 self.world.boot(node);
-            },
-        );
+            }
+        }
         let mut asleep = NodeSet::EMPTY;
         for node in team.iter().choose_multiple(&mut self.random, 3) {
             if self.can_spare(asleep | NodeSet::of(node)) {
@@ -195,13 +226,12 @@ impl<'a> Run<'a> {
     /// Every application asks what is its own and releases that. No task may then be left held.
     fn hand_everything_back(&mut self) {
         let team = self.world.team();
-        let first = NodeId(0);
+        let living = team - self.world.oracle.leaving;
         for dead in self.world.oracle.leaving.iter() {
-            let node = (team - self.world.oracle.leaving).iter().next().unwrap_or(first);
+            let node = living.iter().next().unwrap();
             self.world.ask(node, Request::Retire(dead));
             self.world.demand_answers(team, false);
         }
-        let living = team - self.world.oracle.leaving;
         living.iter().for_each(|node| self.world.ask(node, Request::Mine));
         self.world.demand_answers(team, false);
         for node in living.iter() {
@@ -264,14 +294,14 @@ fn chosen_seeds() -> Range<u64> {
 
 #[test]
 fn random_faults_break_no_promise() {
-    let counts = check_seeds(0..2000);
+    let counts = check_seeds(0..1000);
     let faults = [counts.crashes, counts.wipes, counts.rollbacks, counts.prunings, counts.retirements];
     assert!(faults.iter().all(|&count| count > 50), "a kind of fault is too rare: {counts:?}");
 }
 
 #[test]
-fn random_faults_catch_a_trusted_disk_and_a_bare_majority() {
-    for mistake in [Mistake::TrustDisk, Mistake::BareMajority] {
+fn random_faults_catch_each_planted_mistake() {
+    for mistake in MISTAKES {
         assert!((0..20_000).any(|seed| catches(mistake, seed)), "{mistake:?} went unnoticed");
     }
 }

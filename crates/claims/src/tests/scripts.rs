@@ -84,7 +84,7 @@ fn a_team_of_one_needs_nobody() {
 fn costs_in_a_team_of_eight() {
     let world = &mut World::settled(8, 2, None);
     let costs = [cost(world, A, claim()), cost(world, B, claim()), cost(world, A, release())];
-    assert_eq!(costs, [(4, 17, 454), (2, 8, 119), (4, 17, 445)]);
+    assert_eq!(costs, [(3, 17, 455), (2, 8, 119), (4, 17, 445)]);
 }
 
 #[test]
@@ -118,16 +118,16 @@ fn a_whole_team_that_wants_one_task_agrees_however_slow_the_mesh() {
 
 #[test]
 fn a_round_whose_owner_falls_asleep_is_finished_by_another() {
-    for trips in 1..=4 {
+    let awake = group([B, C, D, E]);
+    for (heard_by, expected) in
+        [(group([A, B]), Outcome::Granted { fence: 1 }), (awake | group([A]), Outcome::Refused { holder: A })]
+    {
         let world = &mut World::settled(5, 2, None);
         world.ask(A, claim());
-        (0..trips).for_each(|_| assert!(world.trip(world.team())));
+        world.trip(heard_by);
         world.crash(A);
-        world.settle(world.team());
-        let answer = call(world, B, claim());
-        let expected =
-            if trips == 1 { Outcome::Granted { fence: 1 } } else { Outcome::Refused { holder: A } };
-        assert_eq!(answer, expected, "after {trips} trips");
+        world.settle(awake);
+        assert_eq!(call_within(world, awake, C, claim()), Some(expected));
     }
 }
 
@@ -135,13 +135,37 @@ fn a_round_whose_owner_falls_asleep_is_finished_by_another() {
 fn a_dead_boots_claim_cannot_surface_after_mine() {
     let world = &mut World::settled(5, 1, None);
     world.ask(A, claim());
-    world.trip(group([A, B, C]));
-    world.trip(group([A, B, C]));
-    world.trip(group([A, B])); // Only B has the value.
+    world.settle(group([A, B]));
+    world.trip(group([A, C]));
+    world.trip(group([A, C]));
+    world.trip(group([A, B])); // A has three promises, and only B has heard its value.
     world.swap_disk(A, Disk::default());
     world.boot(A);
     world.lose_past(A, world.team());
     assert_eq!(call_within(world, group([A, C, D, E]), A, Request::Mine), Some(Outcome::Mine(vec![])));
+    assert_eq!(call(world, B, claim()), Outcome::Granted { fence: 1 });
+}
+
+#[test]
+fn a_dead_boots_bid_that_arrives_late_is_not_taken() {
+    let world = &mut World::settled(5, 1, None);
+    world.ask(A, claim());
+    world.swap_disk(A, Disk::default());
+    world.boot(A);
+    let late_bid = (A, 1);
+    while world.answers[A.index()].is_none() {
+        if world.oracle.may_ask(A, &Request::Mine) {
+            world.ask(A, Request::Mine);
+        }
+        for node in world.team().iter() {
+            for (stream, _) in world.unread(node, world.team()) {
+                world.deliver(node, stream, if stream == late_bid { 0 } else { usize::MAX });
+            }
+            world.run(node);
+        }
+    }
+    assert_eq!(world.answers[A.index()], Some(Outcome::Mine(vec![])));
+    world.settle(world.team());
     assert_eq!(call(world, B, claim()), Outcome::Granted { fence: 1 });
 }
 
@@ -187,6 +211,18 @@ fn retiring_needs_a_majority_and_frees_the_tasks() {
 }
 
 #[test]
+fn a_team_that_retirement_has_made_too_small_to_recover_says_so() {
+    let world = &mut World::settled(3, 1, None);
+    assert_eq!(call_within(world, group([A, B]), A, Request::Retire(C)), Some(Outcome::Done));
+    world.boot(A);
+    assert_eq!(call_within(world, group([A, B]), A, claim()), None);
+    assert!(world.claims(A).pending()[0].reason.contains("unless disk_faults is lowered"));
+    world.disk_faults = 0;
+    world.boot(A);
+    assert_eq!(call_within(world, group([A, B]), A, claim()), Some(Outcome::Granted { fence: 1 }));
+}
+
+#[test]
 fn a_restart_resends_no_settled_task_and_a_pruned_past_comes_as_snapshots() {
     let world = &mut World::settled(8, 2, None);
     let awake = world.team() - group([B]);
@@ -209,6 +245,20 @@ fn a_restart_resends_no_settled_task_and_a_pruned_past_comes_as_snapshots() {
     world.run(B);
     assert_eq!(call(world, B, Request::Claim("task-3-3".into())), Outcome::Refused { holder: A });
     assert!(world.claims(B).recovered() && world.claims(B).tasks().len() == 2000);
+}
+
+#[test]
+fn a_boot_heard_before_the_end_of_its_predecessor_is_still_followed() {
+    let world = &mut World::settled(2, 0, None);
+    world.ask(A, claim());
+    world.trip(group([A, B]));
+    world.ask(B, Request::Mine);
+    world.boot(B);
+    world.deliver(A, (B, 2), usize::MAX);
+    world.deliver(A, (B, 1), usize::MAX);
+    world.run(A);
+    world.settle(world.team());
+    assert_eq!(world.answers[A.index()], Some(Outcome::Granted { fence: 1 }));
 }
 
 #[test]

@@ -162,12 +162,12 @@ impl World {
         self.run(node);
     }
 
-    /// The streams of `origins` of which `node` lacks something, with their lengths, each origin's oldest boot first.
+    /// The streams of `origins` of which `node` lacks messages, and how many. Each origin's oldest boot comes first.
     pub fn unread(&self, node: NodeId, origins: NodeSet) -> Vec<(StreamId, usize)> {
         let cursors = &self.machine(node).disk.cursors;
-        let lengths = self.streams.iter().map(|(&id, messages)| (id, messages.len()));
-        let lacks = |&(id, length): &(StreamId, usize)| cursors.get(&id).copied().unwrap_or(0) < length;
-        lengths.filter(|(id, _)| self.is_up(node) && origins.contains(id.0)).filter(lacks).collect()
+        let streams = self.streams.iter().filter(|(id, _)| self.is_up(node) && origins.contains(id.0));
+        let unread = streams.map(|(id, messages)| (*id, messages.len() - cursors.get(id).unwrap_or(&0)));
+        unread.filter(|&(_, count)| count > 0).collect()
     }
 
     /// Hands `node` at most `count` messages of a stream. It acts on them at the next [`run`](Self::run).
