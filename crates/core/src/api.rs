@@ -6,6 +6,9 @@ use bytes::Bytes;
 use rille_claims::{Outcome, TaskView};
 use rille_types::{BootId, NodeId, Time, TypeId};
 
+/// Versions from a client or a wall clock count only up to this, which leaves room above them for ever.
+pub const MAX_VERSION: u64 = 1 << 52;
+
 /// A record to save.
 #[derive(Clone, Debug)]
 pub struct Write {

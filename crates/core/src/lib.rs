@@ -1,8 +1,28 @@
 //! Rille's protocol, as a state machine without I/O. Start at [`Node`].
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `node` | The public calls, and the order in which the other parts run. |
+//! | `store` | Runs and current values on the log. |
+//! | `subscription` | Reading streams in order, from a token. |
+//! | `link` | Sessions, clocks and pacing. |
+//! | `urgent` | Time-sensitive records. |
+//! | `bulk` | Everything else that is owed: summaries, repair and mixing. |
+//! | `wire` | The frame format. |
 
 mod api;
+mod bucket;
+mod bulk;
+mod codec;
+mod link;
 mod node;
+mod schema;
 mod status;
+mod store;
+mod subscription;
+mod tempo;
+mod urgent;
+mod wire;
 
 pub use api::*;
 pub use node::{Config, Node, OpenError, Transmit};

@@ -1,0 +1,153 @@
+//! Gives up on bytes that nobody has, so that they do not block their stream for ever.
+//!
+//! An inquiry names a hole, and gathers the signature of each node that cannot fill it. The origin signs first.
+//! Otherwise a node could sign, then get the bytes from the origin, and so hold the only copy of a replicated record
+//! when the origin loses its disk and signs too.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use rille_log::RunNo;
+use rille_types::{NodeSet, Time};
+
+use super::{Bulk, Context};
+use crate::wire::{Ancestry, Draft, Item};
+
+/// How long a hole must stand before anything is said about it.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// The holes of one run that are inquired about at once.
+const AT_ONCE: usize = 8;
+/// How long a node carries an inquiry for others.
+const LIFETIME: Duration = Duration::from_secs(6 * 3600);
+const RETELLINGS: u8 = 2;
+
+#[derive(Default)]
+pub struct Holes {
+    /// For each run with a hole: its prefix, and since when nothing has been done about it.
+    stuck: BTreeMap<RunNo, (u64, Time)>,
+    inquiries: BTreeMap<(RunNo, u64), Inquiry>,
+    pub given_up: u64,
+}
+
+struct Inquiry {
+    end: u64,
+    signed: NodeSet,
+    started: Time,
+    /// For how many more frames it is news.
+    tellings: u8,
+    untold: NodeSet,
+}
+
+impl Inquiry {
+    fn retell(&mut self) {
+        (self.tellings, self.untold) = (RETELLINGS, NodeSet(u32::MAX));
+    }
+}
+
+impl Holes {
+    pub fn arrived(&mut self, now: Time) {
+        self.inquiries.retain(|_, inquiry| now < inquiry.started + LIFETIME);
+        self.inquiries.values_mut().for_each(Inquiry::retell);
+    }
+}
+
+impl Bulk {
+    pub fn holes_given_up(&self) -> u64 {
+        self.holes.given_up
+    }
+
+    /// Reminds neighbours of holes that stand, and inquires about those that may be beyond filling.
+    pub(super) fn chase_holes(&mut self, cx: &mut Context) {
+        let open = cx
+            .store
+            .bulk_runs()
+            .filter(|(no, run)| run.prefix() < if cx.store.is_current(*no) { run.top() } else { run.end });
+        let before = std::mem::take(&mut self.holes.stuck);
+        let since = |no, prefix| {
+            before.get(&no).filter(|(old, _)| *old == prefix).map_or(cx.now, |(_, since)| *since)
+        };
+        self.holes.stuck = open.map(|(no, run)| (no, (run.prefix(), since(no, run.prefix())))).collect();
+        let patience = PATIENCE.max(self.tempo.idle_beacon * 2);
+        let mut overdue: Vec<_> = self.holes.stuck.iter().map(|(no, (_, since))| (*since, *no)).collect();
+        overdue.retain(|(since, _)| *since + patience < cx.now);
+        overdue.sort_unstable();
+        for (_, no) in overdue.into_iter().take(2) {
+            self.holes.stuck.insert(no, (cx.store[no].prefix(), cx.now));
+            self.remind(cx, no);
+            let end = if cx.store.is_current(no) { cx.store[no].top() } else { cx.store[no].end };
+            let holes: Vec<_> = cx.store[no].done.gaps(&(0..end)).take(AT_ONCE).collect();
+            for hole in holes {
+                if self.may_be_lost(cx, no, hole.start) {
+                    self.take_lack(cx, no, hole, NodeSet::EMPTY);
+                }
+            }
+        }
+    }
+
+    fn may_be_lost(&self, cx: &Context, no: RunNo, offset: u64) -> bool {
+        let (view, origin) = (&self.views[no as usize], cx.store[no].name.origin);
+        let pruned: NodeSet =
+            view.known.iter().filter(|node| view.nodes[node.index()].pruned > offset).collect();
+        let holders = (view.spread.at(offset).done & cx.sharing(no)) - pruned;
+        holders.is_empty()
+            && (origin == cx.store.me || cx.store.retired.contains(origin) || !pruned.is_empty())
+    }
+
+    pub(super) fn take_lack(&mut self, cx: &mut Context, no: RunNo, mut range: Range<u64>, signed: NodeSet) {
+        let (store, key) = (&*cx.store, (no, range.start));
+        for ranges in [store.log.held(no), store.log.voids(no)] {
+            range.end =
+                ranges.overlapping(&range).next().map_or(range.end, |known| known.start.max(range.start));
+            if range.is_empty() {
+                self.holes.inquiries.remove(&key);
+                return;
+            }
+        }
+        if store.is_current(no) && range.end > store[no].top() {
+            return;
+        }
+        let fresh = Inquiry { end: range.end, signed, started: cx.now, tellings: 0, untold: NodeSet::EMPTY };
+        let inquiry = self.holes.inquiries.entry(key).or_insert(fresh);
+        let before = (inquiry.end, inquiry.signed);
+        (inquiry.end, inquiry.signed) = (inquiry.end.min(range.end), inquiry.signed | signed);
+        let origin = store[no].name.origin;
+        if origin == store.me || (inquiry.signed | store.retired).contains(origin) {
+            inquiry.signed.insert(store.me);
+        }
+        if (inquiry.end, inquiry.signed) != before
+            || inquiry.signed != signed
+            || inquiry.started == cx.now
+            || signed.is_empty()
+        {
+            inquiry.retell();
+        }
+        if inquiry.signed.covers(store.teammates() | NodeSet::of(store.me)) {
+            let (name, lost) = (store[no].name, range.start..inquiry.end);
+            // Whoever knew what precedes the run would have said so by now.
+            cx.store.meet(name, Ancestry::First);
+            if cx.store.put_void(no, &lost) {
+                tracing::warn!(?name, ?lost, "no teammate has these bytes; subscribers are told of a gap");
+                self.holes.given_up += 1;
+                self.tell(cx, no, lost);
+                self.wake(no);
+            }
+        }
+    }
+
+    pub(super) fn fill_inquiries(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+        for (&(no, start), inquiry) in &mut self.holes.inquiries {
+            let (range, signed) = (start..inquiry.end, inquiry.signed);
+            if inquiry.tellings == 0 || (inquiry.untold & listeners).is_empty() {
+                continue;
+            }
+            if !self.names.push(cx.store, no, listeners, draft, |run| Item::Lack { run, range, signed }) {
+                return;
+            }
+            inquiry.untold -= listeners;
+            if (inquiry.untold & cx.links.neighbours).is_empty() {
+                (inquiry.tellings, inquiry.untold) = (inquiry.tellings - 1, NodeSet(u32::MAX));
+            }
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! Takes in what neighbours send and say about runs.
+
+use std::ops::Range;
+
+use rille_log::RunNo;
+use rille_types::{NodeId, NodeSet};
+
+use super::{Bulk, Context, NodeView};
+use crate::Counters;
+use crate::wire::{Ancestry, Item, Label, Mix, Summary};
+
+impl Bulk {
+    /// Takes one item of a frame of `from`. Items that are not about runs are ignored.
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, item: &Item, counters: &mut Counters) {
+        let me = cx.store.me;
+        match item {
+            Item::Mix(mix) => self.take_mix(cx, from, mix, counters),
+            Item::Summary(summary) => {
+                if let Some(no) = self.resolve(cx, from, &summary.run) {
+                    self.take_summary(cx, from, no, summary);
+                }
+            }
+            Item::Void { run, range } => {
+                if let Some(no) = self.resolve(cx, from, run) {
+                    self.overhear(cx, from, no, range);
+                    if may_fill(cx, no, range) {
+                        cx.store.put_void(no, range);
+                    }
+                    self.tell(cx, no, range.clone());
+                }
+            }
+            Item::Hearsay { run, node, acked } => {
+                if let Some(no) = self.resolve(cx, from, run) {
+                    self.take_hearsay(cx, no, *node, *acked);
+                }
+            }
+            Item::Lack { run, range, signed } => {
+                if let Some(no) = self.resolve(cx, from, run) {
+                    self.take_lack(cx, no, range.clone(), *signed);
+                }
+            }
+            Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),
+            Item::AskLevel { epoch } => self.level.asked(cx, from, *epoch),
+            Item::Level { node, epoch, behind, kinds } if *node == me => {
+                self.level.answered(cx, from, *epoch, *behind, kinds);
+            }
+            _ => {}
+        }
+    }
+
+    fn resolve(&mut self, cx: &mut Context, from: NodeId, label: &Label) -> Option<RunNo> {
+        let runs = cx.store.run_count();
+        let no = self.names.resolve(cx.store, from, cx.links.session(from), label)?;
+        self.add_views(cx);
+        if no as usize >= runs {
+            self.introduce(cx, no);
+        }
+        if matches!(label.meaning, Some((_, Ancestry::Unknown))) && cx.store[no].ancestry != Ancestry::Unknown
+        {
+            self.names.retell_run(from, no);
+            self.introduce(cx, no);
+        }
+        Some(no)
+    }
+
+    /// Sets what can be taken for granted about `node` and a run, before it has said anything.
+    pub(super) fn presume(&mut self, cx: &Context, no: RunNo, node: NodeId) {
+        let (run, view) = (&cx.store[no], &mut self.views[no as usize]);
+        let session = cx.links.peer(node).session.as_ref();
+        if node == run.name.origin && session.is_some_and(|session| session.boot == run.name.boot) {
+            view.spread.mark_done(0..u64::MAX, NodeSet::of(node));
+            view.nodes[node.index()].prefix = u64::MAX;
+            view.known.insert(node);
+        } else if cx.store.is_current(no) && run.sent == 0 {
+            view.known.insert(node);
+        }
+    }
+
+    /// Starts afresh with a new boot of `node`, whose disk may be old or empty.
+    pub fn new_session(&mut self, cx: &Context, node: NodeId) {
+        self.add_views(cx);
+        self.names.forget(node);
+        self.level.forget(node);
+        self.neighbours.remove(node);
+        for (no, _) in cx.store.bulk_runs() {
+            let view = &mut self.views[no as usize];
+            view.spread.forget(NodeSet::of(node));
+            view.known.remove(node);
+            view.nodes[node.index()] = NodeView { moved_at: cx.now, ..NodeView::default() };
+            self.presume(cx, no, node);
+            if !cx.store.is_covered(no) {
+                self.teller.missed(no, node, 0);
+            }
+        }
+    }
+
+    /// Follows neighbours as they come and go.
+    pub fn follow_links(&mut self, cx: &Context) {
+        let before = std::mem::replace(&mut self.neighbours, cx.links.neighbours);
+        for node in (before - self.neighbours).iter() {
+            self.teller.left(node, cx.links.session(node).heard_at);
+        }
+        let arrived = self.neighbours - before;
+        if arrived.is_empty() {
+            return;
+        }
+        self.add_views(cx);
+        for node in arrived.iter() {
+            self.teller.arrived(cx.now, node);
+        }
+        self.holes.arrived(cx.now);
+        for (no, run) in cx.store.bulk_runs() {
+            let view = &self.views[no as usize];
+            if (arrived & view.known).iter().any(|node| view.nodes[node.index()].prefix < run.end) {
+                self.wake(no);
+            }
+        }
+    }
+
+    fn take_summary(&mut self, cx: &mut Context, from: NodeId, no: RunNo, summary: &Summary) {
+        let top = summary.ranges.last().map_or(summary.prefix, |range| range.end);
+        cx.store.learn_end(no, summary.extent.map_or(top, |extent| extent.end.max(top)));
+        if summary.ask {
+            self.introduce(cx, no);
+        }
+        let name = cx.store[no].name;
+        let is_writer = (name.origin, name.boot) == (from, cx.links.session(from).boot);
+        let (view, sender) = (&mut self.views[no as usize], NodeSet::of(from));
+        let node = &mut view.nodes[from.index()];
+        if let Some(extent) = summary.extent {
+            node.pruned = extent.pruned;
+        }
+        // A writer needs none of its run, unless its disk has damaged some.
+        let prefix = if is_writer && summary.extent.is_none_or(|extent| extent.end == summary.prefix) {
+            u64::MAX
+        } else {
+            summary.prefix
+        };
+        // It has lost bytes that it had, or has not kept bytes that it sent.
+        if prefix < u64::MAX && view.spread.at(prefix).done.contains(from) {
+            view.spread.forget(sender);
+            node.prefix = 0;
+        }
+        view.spread.mark_done(node.prefix..prefix, sender);
+        for range in &summary.ranges {
+            view.spread.mark_done(range.clone(), sender);
+        }
+        if !summary.ranges.is_empty()
+            || prefix.saturating_sub(node.prefix) > self.tempo.frame_bytes as u64 / 2
+        {
+            self.unconfirmed_frames = 0;
+        }
+        if prefix != node.prefix || !view.known.contains(from) {
+            node.moved_at = cx.now;
+        }
+        (node.prefix, node.rooted, node.told_at) = (prefix, summary.rooted, cx.links.session(from).spoke_at);
+        view.known.insert(from);
+        self.wake(no);
+        self.acknowledge(cx, no, from, if prefix == u64::MAX { prefix } else { summary.durable });
+        if summary.rooted {
+            self.take_ancestors(cx, from, no);
+        }
+    }
+
+    /// Notes that `from` has fsynced all that precedes a run.
+    fn take_ancestors(&mut self, cx: &mut Context, from: NodeId, mut no: RunNo) {
+        while let Some((parent, len)) = cx.store[no].parent {
+            let view = &mut self.views[parent as usize];
+            let node = &mut view.nodes[from.index()];
+            if node.rooted && node.prefix >= len && cx.store[parent].acked[from.index()] >= len {
+                // The rest of the chain was marked with it, unless more of the chain has been learned since.
+                if cx.store[parent]
+                    .parent
+                    .is_none_or(|(next, _)| self.views[next as usize].known.contains(from))
+                {
+                    return;
+                }
+            } else {
+                (node.prefix, node.rooted) = (node.prefix.max(len), true);
+                view.spread.mark_done(0..len, NodeSet::of(from));
+                // If the run goes on beyond the fork, the node has yet to say what it has of that.
+                if cx.store[parent].end <= len {
+                    view.known.insert(from);
+                }
+                self.acknowledge(cx, parent, from, cx.store[parent].acked[from.index()].max(len));
+            }
+            no = parent;
+        }
+    }
+
+    /// Notes that `from` has sent `range`, which others have probably heard too.
+    fn overhear(&mut self, cx: &Context, from: NodeId, no: RunNo, range: &Range<u64>) {
+        self.views[no as usize].spread.mark_sent(
+            range.clone(),
+            NodeSet::of(from),
+            cx.links.earshot(from),
+            cx.now,
+        );
+        self.wake(no);
+    }
+
+    /// Recovers each segment that this node needs, if it holds the others that overlap it.
+    fn take_mix(&mut self, cx: &mut Context, from: NodeId, mix: &Mix, counters: &mut Counters) {
+        let runs: Vec<_> = mix.segments.iter().map(|segment| self.resolve(cx, from, &segment.run)).collect();
+        let (mut useful, mut blocked) = (0, 0);
+        for (index, segment) in mix.segments.iter().enumerate() {
+            let Some(no) = runs[index] else {
+                blocked += segment.len();
+                continue;
+            };
+            self.overhear(cx, from, no, &segment.range);
+            let needed: Vec<_> = cx.store[no].done.gaps(&segment.range).collect();
+            for range in needed {
+                let at = segment.at + (range.start - segment.range.start) as usize;
+                let place = at..at + (range.end - range.start) as usize;
+                match unmix(cx, mix, &runs, index, place.clone()).filter(|_| may_fill(cx, no, &range)) {
+                    Some(bytes) if cx.store.has_room(cx.class(no)) => {
+                        cx.store.put(no, range.start, &bytes);
+                        useful += bytes.len();
+                        self.tell(cx, no, range);
+                    }
+                    _ => blocked += place.len(),
+                }
+            }
+        }
+        let useful = useful.min(mix.body.len());
+        let blocked = blocked.min(mix.body.len() - useful);
+        if useful + blocked == 0
+            && mix.segments.iter().all(|segment| segment.at > 0 || segment == &mix.segments[0])
+        {
+            self.correct(cx, from, mix, &runs);
+        }
+        counters.bulk_useful += useful as u64;
+        counters.bulk_undecodable += blocked as u64;
+        counters.bulk_duplicate += (mix.body.len() - useful - blocked) as u64;
+    }
+
+    /// Tells again of bytes that this node holds, if no other listener can have needed them.
+    fn correct(&mut self, cx: &Context, from: NodeId, mix: &Mix, runs: &[Option<RunNo>]) {
+        for (segment, no) in mix.segments.iter().zip(runs.iter().flatten()) {
+            let others = cx.links.earshot(from);
+            if self.views[*no as usize].spread.at(segment.range.start).done.covers(others) {
+                self.tell(cx, *no, segment.range.clone());
+            }
+        }
+    }
+}
+
+/// Whether a peer may supply `range`. Of this boot's own run it can only return what damage has taken.
+fn may_fill(cx: &Context, no: RunNo, range: &Range<u64>) -> bool {
+    let run = &cx.store[no];
+    run.ancestry != Ancestry::Unknown && (!cx.store.is_current(no) || range.end <= run.sent)
+}
+
+/// The bytes of segment `index` that lie at `place` in the body.
+fn unmix(
+    cx: &mut Context,
+    mix: &Mix,
+    runs: &[Option<RunNo>],
+    index: usize,
+    place: Range<usize>,
+) -> Option<Vec<u8>> {
+    let mut overlaps = Vec::new();
+    for (other, segment) in mix.segments.iter().enumerate().filter(|(other, _)| *other != index) {
+        let (start, end) = (segment.at.max(place.start), (segment.at + segment.len()).min(place.end));
+        if start < end {
+            let offset = segment.range.start + (start - segment.at) as u64;
+            let range = offset..offset + (end - start) as u64;
+            overlaps.push((
+                runs[other].filter(|no| cx.store.holds(*no, &range))?,
+                range,
+                start - place.start,
+            ));
+        }
+    }
+    let mut bytes = mix.body[place].to_vec();
+    for (no, range, at) in overlaps {
+        super::mix::xor(&mut bytes[at..], &cx.store.read(no, range)?);
+    }
+    Some(bytes)
+}

@@ -1,0 +1,194 @@
+//! Spreads runs through the team.
+//!
+//! Nothing is queued for anybody. Each node says what it holds (`tell`), keeps track of what its neighbours hold
+//! (`learn`), and fills each frame with the bytes that they lack most (`offer`, `mix`). Every message only adds to
+//! what is known, so one that is lost, repeated or late costs air and never an answer.
+
+mod hearsay;
+mod holes;
+mod learn;
+mod level;
+mod mix;
+mod names;
+mod offer;
+mod spread;
+mod tell;
+
+use std::collections::BTreeSet;
+
+use rille_log::RunNo;
+use rille_types::{NodeId, NodeSet, Time};
+
+use self::hearsay::Hearsay;
+use self::holes::Holes;
+pub use self::level::Level;
+pub use self::mix::Plan;
+use self::names::Names;
+use self::spread::Spread;
+use self::tell::Teller;
+use crate::link::Links;
+use crate::store::Store;
+use crate::tempo::{Class, Tempo};
+use crate::wire::Draft;
+
+pub struct Bulk {
+    tempo: Tempo,
+    /// For each run, what is known of it elsewhere.
+    views: Vec<View>,
+    /// The runs of which a neighbour may lack something.
+    active: BTreeSet<RunNo>,
+    /// The neighbours as this module last saw them.
+    neighbours: NodeSet,
+    /// For each type, what a byte of it is worth to one listener.
+    weights: Vec<f32>,
+    names: Names,
+    teller: Teller,
+    hearsay: Hearsay,
+    holes: Holes,
+    pub level: Level,
+    /// Whether there may be more to send than when that was last asked.
+    news: bool,
+    /// Frames filled since one carried key records that were waiting.
+    key_starved: u32,
+    /// Large frames sent since a neighbour last showed that it had got one.
+    pub unconfirmed_frames: u32,
+}
+
+#[derive(Clone)]
+struct View {
+    spread: Spread,
+    /// The nodes whose present boot has said what it holds.
+    known: NodeSet,
+    nodes: Vec<NodeView>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct NodeView {
+    /// The first byte that it needs.
+    prefix: u64,
+    pruned: u64,
+    rooted: bool,
+    /// When it made its last summary.
+    told_at: Time,
+    /// When its prefix last moved, or it had nothing to wait for.
+    moved_at: Time,
+}
+
+/// What the parts of this module work on.
+pub struct Context<'a> {
+    pub now: Time,
+    pub store: &'a mut Store,
+    pub links: &'a Links,
+}
+
+impl Bulk {
+    pub fn new(store: &Store, tempo: Tempo, audiences: &[NodeSet]) -> Self {
+        let size = store.schema.team.nodes.len();
+        Self {
+            views: Vec::new(),
+            active: BTreeSet::new(),
+            neighbours: NodeSet::EMPTY,
+            weights: offer::weights(&store.schema),
+            names: Names::new(size),
+            teller: Teller::new(audiences, size),
+            hearsay: Hearsay::default(),
+            holes: Holes::default(),
+            level: Level::new(store),
+            news: false,
+            key_starved: 0,
+            unconfirmed_frames: 0,
+            tempo,
+        }
+    }
+
+    /// Gives each run that the store has met a view.
+    fn add_views(&mut self, cx: &Context) {
+        let team = &cx.store.schema.team;
+        while self.views.len() < cx.store.run_count() {
+            let no = self.views.len() as RunNo;
+            let nodes = vec![NodeView { moved_at: cx.now, ..NodeView::default() }; team.nodes.len()];
+            self.views.push(View { spread: Spread::default(), known: NodeSet::EMPTY, nodes });
+            if cx.store.get(no).is_some_and(|run| cx.store.schema.is_bulk(run.name.kind)) {
+                for node in team.everyone().iter() {
+                    self.presume(cx, no, node);
+                }
+            }
+        }
+    }
+
+    /// Notes that a run has new bytes that may be sent.
+    pub fn grown(&mut self, cx: &Context, no: RunNo) {
+        self.add_views(cx);
+        if cx.store.schema.is_bulk(cx.store[no].name.kind) {
+            self.wake(no);
+        }
+    }
+
+    /// Notes that damage has taken bytes of a run, which peers must send again.
+    pub fn damaged(&mut self, cx: &Context, no: RunNo) {
+        self.add_views(cx);
+        if cx.store.schema.is_bulk(cx.store[no].name.kind) {
+            self.introduce(cx, no);
+        }
+    }
+
+    fn wake(&mut self, no: RunNo) {
+        self.active.insert(no);
+        self.news = true;
+    }
+
+    /// Whether there may be more to send than at the last call.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.news)
+    }
+
+    /// The bytes of a class that are held here and that `node` is not known to have.
+    pub fn owed(&self, store: &Store, node: NodeId, class: Class) -> u64 {
+        let runs = store.bulk_runs().filter(|(_, run)| Class::of(&store.schema, run.name.kind) == class);
+        let owed = |(no, run): (RunNo, &crate::store::Run)| -> u64 {
+            let unacked = run.acked[node.index()].min(run.top())..run.top();
+            let clip = |range: &std::ops::Range<u64>| range.start.max(unacked.start)..range.end;
+            let lacking = |range: std::ops::Range<u64>| match self.views.get(no as usize) {
+                Some(view) => view.spread.lacking(range, node),
+                None => range.end - range.start,
+            };
+            store.log.held(no).overlapping(&unacked).map(clip).map(lacking).sum()
+        };
+        runs.map(owed).sum()
+    }
+
+    /// Once a second or so: follows up on what has gone unanswered.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.add_views(cx);
+        self.ask_unknown(cx);
+        self.chase_holes(cx);
+    }
+
+    /// When news for the outlet is worth a frame, and when news of claims is.
+    pub fn due(&self, outlet: usize) -> (Time, Time) {
+        self.teller.due(outlet)
+    }
+
+    /// Adds whatever this node has to say about runs.
+    pub fn fill_control(&mut self, cx: &mut Context, outlet: usize, listeners: NodeSet, draft: &mut Draft) {
+        self.add_views(cx);
+        self.names.fill(listeners, draft);
+        self.fill_summaries(cx, outlet, listeners, draft);
+        self.fill_inquiries(cx, listeners, draft);
+        let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
+        self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
+        self.level.fill(cx, listeners, draft);
+        self.fill_hearsay(cx, listeners, draft);
+    }
+}
+
+impl Context<'_> {
+    fn class(&self, no: RunNo) -> Class {
+        Class::of(&self.store.schema, self.store[no].name.kind)
+    }
+
+    /// The neighbours that may be sent a run.
+    fn sharing(&self, no: RunNo) -> NodeSet {
+        self.links.sharing(self.store[no].name.kind)
+    }
+}

@@ -1,0 +1,144 @@
+//! Short names for runs on the wire.
+//!
+//! A run's name and ancestry take up to 20 bytes, too many for every segment. Each boot numbers the runs that it
+//! speaks of, and spells a number out until every listener has had two chances to hear it. One that missed both asks.
+
+use rille_log::RunNo;
+use rille_types::{NodeId, NodeSet};
+
+use crate::link::Session;
+use crate::store::Store;
+use crate::wire::{Ancestry, Draft, Item, Label, RunName};
+
+/// Bounds the memory that a peer's aliases take. A boot that speaks of more runs than this is not understood.
+const MAX_ALIASES: u32 = 1 << 20;
+
+pub struct Names {
+    /// For each run that this boot has spoken of, its alias.
+    aliases: Vec<Option<u32>>,
+    /// For each alias, the listeners that have been told it once, and twice.
+    told: Vec<[NodeSet; 2]>,
+    /// For each peer, what its aliases mean.
+    theirs: Vec<Vec<Meaning>>,
+    unknown: Vec<(NodeId, u32)>,
+}
+
+#[derive(Clone, Copy)]
+enum Meaning {
+    Unknown,
+    /// A run of a type that this node does not have.
+    Foreign,
+    Run(RunNo),
+}
+
+impl Names {
+    pub fn new(team_size: usize) -> Self {
+        Self {
+            aliases: Vec::new(),
+            told: Vec::new(),
+            theirs: vec![Vec::new(); team_size],
+            unknown: Vec::new(),
+        }
+    }
+
+    /// How to name a run to `listeners`. Call [`told`](Self::told) if the label is sent.
+    pub fn label(&mut self, store: &Store, no: RunNo, listeners: NodeSet) -> Label {
+        self.aliases.resize(store.run_count(), None);
+        let alias = *self.aliases[no as usize].get_or_insert_with(|| {
+            self.told.push([NodeSet::EMPTY; 2]);
+            self.told.len() as u32 - 1
+        });
+        let spelled =
+            !self.told[alias as usize][1].covers(listeners) || store[no].ancestry == Ancestry::Unknown;
+        Label { alias, meaning: spelled.then(|| (store[no].name, store[no].ancestry)) }
+    }
+
+    pub fn told(&mut self, label: &Label, listeners: NodeSet) {
+        if label.meaning.is_some_and(|(_, ancestry)| ancestry != Ancestry::Unknown) {
+            let [once, twice] = &mut self.told[label.alias as usize];
+            *twice |= *once & listeners;
+            *once |= listeners;
+        }
+    }
+
+    /// Adds an item about a run to `draft`, if it fits.
+    pub fn push<'a>(
+        &mut self,
+        store: &Store,
+        no: RunNo,
+        listeners: NodeSet,
+        draft: &mut Draft,
+        item: impl FnOnce(Label) -> Item<'a>,
+    ) -> bool {
+        let label = self.label(store, no, listeners);
+        let fits = draft.push(&item(label));
+        if fits {
+            self.told(&label, listeners);
+        }
+        fits
+    }
+
+    /// Spells `alias` out again for `node`.
+    pub fn retell(&mut self, node: NodeId, alias: u32) {
+        if let Some(told) = self.told.get_mut(alias as usize) {
+            told.iter_mut().for_each(|nodes| nodes.remove(node));
+        }
+    }
+
+    /// The same, by run.
+    pub fn retell_run(&mut self, node: NodeId, no: RunNo) {
+        if let Some(&Some(alias)) = self.aliases.get(no as usize) {
+            self.retell(node, alias);
+        }
+    }
+
+    /// Starts afresh with a new boot of `node`.
+    pub fn forget(&mut self, node: NodeId) {
+        self.theirs[node.index()].clear();
+        self.told.iter_mut().flatten().for_each(|nodes| nodes.remove(node));
+        self.unknown.retain(|(owner, _)| *owner != node);
+    }
+
+    /// The run that `from` means by `label`.
+    pub fn resolve(
+        &mut self,
+        store: &mut Store,
+        from: NodeId,
+        session: &Session,
+        label: &Label,
+    ) -> Option<RunNo> {
+        if label.alias >= MAX_ALIASES || !session.kinds.is_known() {
+            return None;
+        }
+        let (theirs, index) = (&mut self.theirs[from.index()], label.alias as usize);
+        if let Some((name, ancestry)) = label.meaning {
+            let in_team = name.origin.index() < store.schema.team.nodes.len();
+            let kind = session
+                .kinds
+                .ours(&store.schema, name.kind)
+                .filter(|&kind| in_team && store.schema.is_bulk(kind));
+            let name = kind.map(|kind| RunName { kind, ..name });
+            // Only this boot can start a run of its own.
+            let name = name.filter(|name| {
+                (name.origin, name.boot) != (store.me, store.boot) || store.find(name).is_some()
+            });
+            theirs.resize(theirs.len().max(index + 1), Meaning::Unknown);
+            theirs[index] = name.map_or(Meaning::Foreign, |name| Meaning::Run(store.meet(name, ancestry)));
+        }
+        match theirs.get(index) {
+            Some(Meaning::Run(no)) => return Some(*no),
+            Some(Meaning::Foreign) => {}
+            _ if self.unknown.len() < 64 && !self.unknown.contains(&(from, label.alias)) => {
+                self.unknown.push((from, label.alias));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Asks the nodes of `audience` about their aliases that were not understood.
+    pub fn fill(&mut self, audience: NodeSet, draft: &mut Draft) {
+        self.unknown
+            .retain(|&(node, alias)| !audience.contains(node) || !draft.push(&Item::Unknown { node, alias }));
+    }
+}

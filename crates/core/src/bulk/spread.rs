@@ -1,0 +1,145 @@
+//! Which nodes have which bytes of a run, as far as this node knows.
+
+use std::ops::Range;
+
+use rille_types::{NodeId, NodeSet, Time};
+
+/// The state of the bytes from `start` up to the next span's start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Span {
+    pub start: u64,
+    /// The nodes that do not need them.
+    pub done: NodeSet,
+    /// The other nodes that they were last sent to.
+    pub flying: NodeSet,
+    /// When they should have arrived there.
+    pub flown: Time,
+}
+
+/// Spans in order, from byte zero on without end. Neighbouring spans differ.
+#[derive(Clone, Debug)]
+pub struct Spread(Vec<Span>);
+
+impl Default for Spread {
+    fn default() -> Self {
+        Self(vec![Span::default()])
+    }
+}
+
+impl Spread {
+    fn index_of(&self, offset: u64) -> usize {
+        self.0.partition_point(|span| span.start <= offset) - 1
+    }
+
+    pub fn at(&self, offset: u64) -> &Span {
+        &self.0[self.index_of(offset)]
+    }
+
+    /// The spans from the one that holds `offset` on, each with its end.
+    pub fn from(&self, offset: u64) -> impl Iterator<Item = (&Span, u64)> {
+        let spans = &self.0[self.index_of(offset)..];
+        spans.iter().zip(spans[1..].iter().map(|span| span.start).chain([u64::MAX]))
+    }
+
+    /// How many bytes of `range` `node` needs.
+    pub fn lacking(&self, range: Range<u64>, node: NodeId) -> u64 {
+        let spans = self.from(range.start).take_while(|(span, _)| span.start < range.end);
+        spans
+            .filter(|(span, _)| !span.done.contains(node))
+            .map(|(span, end)| end.min(range.end) - span.start.max(range.start))
+            .sum()
+    }
+
+    pub fn mark_done(&mut self, range: Range<u64>, nodes: NodeSet) {
+        let mut overlapping = self.from(range.start).take_while(|(span, _)| span.start < range.end);
+        if overlapping.any(|(span, _)| !span.done.covers(nodes)) {
+            drop(overlapping);
+            self.update(range, |span| span.done |= nodes);
+        }
+    }
+
+    /// Notes that `sender` has sent `range`, and that it should reach `listeners` at `flown`.
+    pub fn mark_sent(&mut self, range: Range<u64>, sender: NodeSet, listeners: NodeSet, flown: Time) {
+        self.update(range, |span| {
+            span.done |= sender;
+            span.flying |= listeners;
+            span.flown = span.flown.max(flown);
+        });
+    }
+
+    pub fn forget(&mut self, nodes: NodeSet) {
+        self.update(0..u64::MAX, |span| {
+            span.done -= nodes;
+            span.flying -= nodes;
+        });
+    }
+
+    fn update(&mut self, range: Range<u64>, change: impl Fn(&mut Span)) {
+        if range.is_empty() {
+            return;
+        }
+        let first = self.split(range.start);
+        let end = if range.end == u64::MAX { self.0.len() } else { self.split(range.end) };
+        for span in &mut self.0[first..end] {
+            change(span);
+            span.flying -= span.done;
+            if span.flying.is_empty() {
+                span.flown = Time::ZERO;
+            }
+        }
+        let (mut kept, last) = (first.saturating_sub(1), end.min(self.0.len() - 1));
+        for index in kept + 1..=last {
+            if (Span { start: self.0[kept].start, ..self.0[index] }) != self.0[kept] {
+                kept += 1;
+                self.0[kept] = self.0[index];
+            }
+        }
+        self.0.drain(kept + 1..=last);
+    }
+
+    /// Makes a span start at `offset`, and returns its index.
+    fn split(&mut self, offset: u64) -> usize {
+        let index = self.index_of(offset);
+        if self.0[index].start == offset {
+            return index;
+        }
+        self.0.insert(index + 1, Span { start: offset, ..self.0[index] });
+        index + 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn agrees_with_a_state_for_each_byte() {
+        let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+        let (mut spread, mut bytes) = (Spread::default(), [(NodeSet::EMPTY, NodeSet::EMPTY); 64]);
+        for _ in 0..5000 {
+            let (start, nodes) = (rng.random_range(0..60), NodeSet(1 << rng.random_range(0..3)));
+            let range = start..start + rng.random_range(0..5);
+            let slice = start as usize..range.end as usize;
+            match rng.random_range(0..20) {
+                0 => {
+                    spread.forget(nodes);
+                    bytes.iter_mut().for_each(|byte| *byte = (byte.0 - nodes, byte.1 - nodes));
+                }
+                1..10 => {
+                    spread.mark_done(range, nodes);
+                    bytes[slice].iter_mut().for_each(|byte| *byte = (byte.0 | nodes, byte.1 - nodes));
+                }
+                _ => {
+                    spread.mark_sent(range, NodeSet::EMPTY, nodes, Time(1));
+                    bytes[slice].iter_mut().for_each(|byte| byte.1 |= nodes - byte.0);
+                }
+            }
+            for (offset, byte) in (0..).zip(bytes) {
+                assert_eq!((spread.at(offset).done, spread.at(offset).flying), byte);
+            }
+            assert!(spread.0.windows(2).all(|pair| Span { start: pair[0].start, ..pair[1] } != pair[0]));
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Decides when this node says what it holds of each run.
+//!
+//! A summary gives the run's prefix and the ranges around what is new, so its cost follows holes and not records.
+//! On a broadcast radio news goes out twice. A neighbour that was away is told again from where it left.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use rangemap::RangeSet;
+use rille_log::RunNo;
+use rille_types::{NodeId, NodeSet, Time};
+
+use super::{Bulk, Context};
+use crate::tempo::{Class, knob, ms};
+use crate::wire::{Draft, Extent, Item, Summary};
+
+/// The most that a summary takes without its ranges, and that each range takes in practice.
+const SUMMARY_BYTES: usize = 20;
+const RANGE_BYTES: usize = 5;
+/// How far back summaries are remembered, for a neighbour that turns out to have missed them.
+const MEMORY: Duration = Duration::from_secs(30);
+/// The runs asked about at each tick.
+const ASKS: usize = 24;
+
+pub struct Teller {
+    outlets: Vec<Outlet>,
+    /// For each node, the runs that it has missed news of, and from which byte on.
+    missed: Vec<BTreeMap<RunNo, u64>>,
+    /// Recent summaries: when, to whom, of which run, and their first new byte.
+    recent: VecDeque<(Time, NodeSet, RunNo, u64)>,
+}
+
+struct Outlet {
+    audience: NodeSet,
+    pending: BTreeMap<RunNo, Telling>,
+    /// The earliest of `pending`, and the earliest about claims.
+    due: (Time, Time),
+}
+
+#[derive(Default)]
+struct Telling {
+    due: Time,
+    news: RangeSet<u64>,
+    /// News that has been told once.
+    again: RangeSet<u64>,
+    /// Whether this is more than a second telling.
+    fresh: bool,
+    extent: bool,
+    ask: bool,
+}
+
+impl Teller {
+    pub fn new(audiences: &[NodeSet], team_size: usize) -> Self {
+        let outlet =
+            |&audience| Outlet { audience, pending: BTreeMap::new(), due: (Time::NEVER, Time::NEVER) };
+        Self {
+            outlets: audiences.iter().map(outlet).collect(),
+            missed: vec![BTreeMap::new(); team_size],
+            recent: VecDeque::new(),
+        }
+    }
+
+    pub fn due(&self, outlet: usize) -> (Time, Time) {
+        self.outlets[outlet].due
+    }
+
+    /// Plans a summary for those outlets that reach any of `nodes`.
+    fn plan(&mut self, nodes: NodeSet, no: RunNo, due: Time, claims: bool, change: impl Fn(&mut Telling)) {
+        for outlet in self.outlets.iter_mut().filter(|outlet| !(outlet.audience & nodes).is_empty()) {
+            let telling = outlet.pending.entry(no).or_insert_with(|| Telling { due, ..Telling::default() });
+            telling.due = telling.due.min(due);
+            change(telling);
+            outlet.due = (outlet.due.0.min(due), if claims { outlet.due.1.min(due) } else { outlet.due.1 });
+        }
+    }
+
+    pub fn missed(&mut self, no: RunNo, node: NodeId, from: u64) {
+        let first = self.missed[node.index()].entry(no).or_insert(from);
+        *first = from.min(*first);
+    }
+
+    /// Notes that a neighbour has gone, and was last heard at `heard_at`.
+    pub fn left(&mut self, node: NodeId, heard_at: Time) {
+        let unheard = self.recent.iter().rev().take_while(|(at, ..)| *at + ms(100) > heard_at);
+        for (.., no, from) in unheard.filter(|(_, to, ..)| to.contains(node)).copied().collect::<Vec<_>>() {
+            self.missed(no, node, from);
+        }
+    }
+
+    pub fn arrived(&mut self, now: Time, node: NodeId) {
+        for (no, from) in std::mem::take(&mut self.missed[node.index()]) {
+            self.plan(NodeSet::of(node), no, now, false, |telling| {
+                telling.news.insert(from..u64::MAX);
+                telling.extent |= from == 0;
+            });
+        }
+    }
+}
+
+impl Bulk {
+    /// Plans to tell that this node does not need `range`.
+    pub(super) fn tell(&mut self, cx: &Context, no: RunNo, range: Range<u64>) {
+        let class = cx.class(no);
+        let due = cx.now + self.tempo.summary_delay(class);
+        self.teller.plan(cx.store.teammates(), no, due, false, |telling| {
+            telling.news.insert(range.clone());
+            telling.fresh = true;
+        });
+    }
+
+    /// Plans to tell all about a run, soon.
+    pub fn introduce(&mut self, cx: &Context, no: RunNo) {
+        self.teller.plan(cx.store.teammates(), no, cx.now, cx.class(no) == Class::Claims, |telling| {
+            telling.news.insert(0..u64::MAX);
+            telling.extent = true;
+        });
+    }
+
+    /// Plans to tell where this node stands in a run, in case that was missed.
+    pub(super) fn remind(&mut self, cx: &Context, no: RunNo) {
+        self.teller.plan(cx.links.neighbours, no, cx.now, false, |telling| telling.extent = true);
+    }
+
+    /// Asks about the runs that a neighbour has said nothing of. An answer about a run usually settles its
+    /// ancestors too, so they wait for it.
+    pub(super) fn ask_unknown(&mut self, cx: &Context) {
+        let settled_in = |node: &NodeId| cx.links.session(*node).since + self.tempo.brisk_beacon * 3 < cx.now;
+        let neighbours: NodeSet = cx.links.neighbours.iter().filter(settled_in).collect();
+        let unknown = |no: RunNo| (neighbours & cx.sharing(no)) - self.views[no as usize].known;
+        let asks: Vec<_> = (cx.store.bulk_runs())
+            .filter(|(no, run)| !unknown(*no).is_empty() && run.end > 0)
+            .map(|(no, run)| {
+                (no, run.children.iter().fold(unknown(no), |nodes, child| nodes - unknown(*child)))
+            })
+            .filter(|(_, nodes)| !nodes.is_empty())
+            .take(ASKS)
+            .collect();
+        for (no, nodes) in asks {
+            nodes.iter().for_each(|node| self.names.retell_run(node, no));
+            self.teller
+                .plan(nodes, no, cx.now, false, |telling| (telling.ask, telling.extent) = (true, true));
+        }
+    }
+
+    pub(super) fn fill_summaries(
+        &mut self,
+        cx: &Context,
+        outlet: usize,
+        listeners: NodeSet,
+        draft: &mut Draft,
+    ) {
+        if self.teller.outlets[outlet].due.0 > cx.now {
+            return;
+        }
+        let pending = self.teller.outlets[outlet].pending.iter();
+        let mut due: Vec<_> =
+            pending.filter(|(_, telling)| telling.due <= cx.now).map(|(no, t)| (t.due, *no)).collect();
+        due.sort_unstable();
+        for (_, no) in due {
+            if draft.room() < SUMMARY_BYTES || !self.fill_summary(cx, outlet, no, listeners, draft) {
+                break;
+            }
+        }
+        let outlet = &mut self.teller.outlets[outlet];
+        let earliest = outlet.pending.values().map(|telling| telling.due).min();
+        outlet.due = (earliest.unwrap_or(Time::NEVER), Time::NEVER);
+        while self.teller.recent.pop_front_if(|(at, ..)| *at + MEMORY < cx.now).is_some() {}
+    }
+
+    fn fill_summary(
+        &mut self,
+        cx: &Context,
+        outlet: usize,
+        no: RunNo,
+        listeners: NodeSet,
+        draft: &mut Draft,
+    ) -> bool {
+        let (run, telling) = (&cx.store[no], &self.teller.outlets[outlet].pending[&no]);
+        let (prefix, most) = (run.prefix(), ((draft.room() - SUMMARY_BYTES) / RANGE_BYTES).min(200));
+        let news: RangeSet<u64> = telling.news.iter().chain(telling.again.iter()).cloned().collect();
+        let mut ranges: Vec<Range<u64>> = Vec::new();
+        let mut untold_from = None;
+        for range in news.iter().flat_map(|news| run.done.overlapping(news)) {
+            if range.start > prefix && ranges.last() != Some(range) {
+                if ranges.len() == most {
+                    untold_from = Some(range.start);
+                    break;
+                }
+                ranges.push(range.clone());
+            }
+        }
+        if untold_from.is_some() && ranges.len() < 4 {
+            return false;
+        }
+        // Bytes of this boot's own run do not exist for others until they are durable.
+        let (prefix, end) = if cx.store.is_current(no) {
+            ranges.retain(|range| range.end <= run.sent);
+            (run.durable(), run.durable().max(run.sent))
+        } else {
+            (prefix, run.end)
+        };
+        let extent =
+            (telling.extent || cx.store.is_current(no)).then_some(Extent { end, pruned: run.pruned });
+        let (durable, rooted, ask) = (run.durable(), run.rooted, telling.ask);
+        let summary = |run| Item::Summary(Summary { run, prefix, durable, rooted, ask, extent, ranges });
+        if !self.names.push(cx.store, no, listeners, draft, summary) {
+            return false;
+        }
+        self.note_told(cx, outlet, no, listeners, untold_from);
+        true
+    }
+
+    fn note_told(
+        &mut self,
+        cx: &Context,
+        outlet: usize,
+        no: RunNo,
+        listeners: NodeSet,
+        untold_from: Option<u64>,
+    ) {
+        let Outlet { audience, pending, .. } = &mut self.teller.outlets[outlet];
+        let (audience, mut told) = (*audience, pending.remove(&no).expect("it was due"));
+        let run = &cx.store[no];
+        let from = told.news.first().map_or(run.prefix(), |range| range.start);
+        if let Some(untold_from) = untold_from {
+            told.news.remove(0..untold_from);
+            told.again.remove(0..untold_from);
+            pending.insert(no, Telling { extent: false, ask: false, ..told });
+        } else if told.fresh && cx.store.schema.team.radio.broadcast || run.durable() < run.prefix() {
+            let due = cx.now + self.tempo.summary_delay(cx.class(no)).mul_f64(knob("AGAIN", 1.0));
+            let again = if told.fresh { told.news } else { RangeSet::new() };
+            pending.insert(no, Telling { due, again, ..Telling::default() });
+        }
+        self.teller.recent.push_back((cx.now, listeners, no, from));
+        for node in (audience - listeners).iter() {
+            self.teller.missed(no, node, from);
+        }
+    }
+}

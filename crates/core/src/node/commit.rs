@@ -1,0 +1,93 @@
+//! Group commits, and all that must wait for one (P1).
+
+use std::io;
+use std::time::Duration;
+
+use rille_log::{Commit, Committed};
+use rille_types::Time;
+
+use super::Node;
+use super::write::Accepted;
+use crate::tempo::{Class, ms};
+use crate::{Notice, store, urgent};
+
+/// How long changes may wait that a restart would simply make again.
+pub const LAZY: Duration = Duration::from_secs(5);
+
+/// How long received bytes may wait. Each commit wears the flash, and on a rover one usually comes sooner anyway.
+pub fn delay(class: Class) -> Duration {
+    match class {
+        Class::Claims => Duration::ZERO,
+        Class::MissionCritical => ms(100),
+        Class::Key => ms(250),
+    }
+}
+
+#[derive(Default)]
+pub struct Commits {
+    due: Option<Time>,
+    /// News that must not be told before what is staged now is durable.
+    notices: Vec<Notice>,
+    running: Option<Running>,
+}
+
+struct Running {
+    ranges: store::Staged,
+    urgent: urgent::Staged,
+    writes: Vec<Accepted>,
+    notices: Vec<Notice>,
+}
+
+impl Commits {
+    pub fn due(&self) -> Time {
+        self.due.filter(|_| self.running.is_none()).unwrap_or(Time::NEVER)
+    }
+
+    /// Has a commit start within `delay`, or as soon after that as the running one ends.
+    pub fn within(&mut self, now: Time, delay: Duration) {
+        self.due = Some(self.due.unwrap_or(Time::NEVER).min(now + delay));
+    }
+
+    pub fn tell_after(&mut self, now: Time, notice: Notice) {
+        self.notices.push(notice);
+        self.within(now, Duration::ZERO);
+    }
+}
+
+impl Node {
+    /// The commit to run now, if any. `wall_ms` is the Unix time, which no promise rests on.
+    pub fn poll_commit(&mut self, now: Time, wall_ms: u64) -> Option<Commit> {
+        if self.commits.due() > now {
+            return None;
+        }
+        let writes = self.writer.stage(&mut self.store, self.urgent.is_brisk(now));
+        self.commits.due = self.writer.has_backlog().then_some(now);
+        self.commits.running = Some(Running {
+            ranges: self.store.take_staged(),
+            urgent: self.urgent.take_staged(),
+            writes,
+            notices: std::mem::take(&mut self.commits.notices),
+        });
+        self.counters.commits += 1;
+        Some(self.store.log.begin_commit(wall_ms))
+    }
+
+    /// After an error, fail every open call, drop the node and open it again as a new boot.
+    pub fn handle_commit(&mut self, now: Time, outcome: Committed) -> io::Result<()> {
+        self.store.log.finish_commit(outcome)?;
+        let Running { ranges, urgent, writes, notices } =
+            self.commits.running.take().expect("a running commit");
+        let grown = self.store.settle(ranges);
+        self.urgent.settle(now, urgent);
+        for write in writes {
+            self.finish_write(now, write);
+        }
+        self.notices.extend(notices);
+        self.runs_grew(now, &grown);
+        self.check_waits(&grown);
+        if self.store.log.wants_upkeep() {
+            self.commits.within(now, Duration::ZERO);
+        }
+        Ok(())
+    }
+}

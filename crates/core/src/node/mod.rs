@@ -1,0 +1,277 @@
+//! The state machine that drivers run.
+
+mod claims;
+mod commit;
+mod read;
+mod receive;
+mod report;
+mod transmit;
+mod waits;
+mod write;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_log::{Disk, Log, RunNo};
+use rille_types::{BootId, NodeId, Team, TeamKey, Time};
+
+use self::claims::ClaimsHost;
+use self::commit::Commits;
+use self::transmit::Outlet;
+use self::waits::Waits;
+use self::write::Writer;
+use crate::bulk::{Bulk, Context};
+use crate::link::Links;
+use crate::link::pacer::Pacer;
+use crate::schema::Schema;
+use crate::store::{self, Store};
+use crate::subscription::{Subscription, cursors};
+use crate::tempo::{Class, Tempo};
+use crate::urgent::Urgent;
+use crate::wire::Sealer;
+use crate::{CallId, Counters, FrameBytes, Notice, SubscriptionId};
+
+/// How often chores are done, and every how many times the slow ones.
+const TICK: Duration = Duration::from_millis(500);
+const SLOW_TICKS: u64 = 60;
+
+/// Who a node is.
+#[derive(Clone)]
+pub struct Config {
+    /// Its team.
+    pub team: Arc<Team>,
+    /// The team's secret.
+    pub key: TeamKey,
+    /// Its place in the team.
+    pub me: NodeId,
+    /// Fresh random bits at every start. Nonces and record identities rest on them.
+    pub boot: BootId,
+}
+
+/// Why a node could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The log could not be opened.
+    #[error(transparent)]
+    Log(#[from] rille_log::OpenError),
+    /// The first commit failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The directory does not fit the team file.
+    #[error("{0}")]
+    Mismatch(String),
+}
+
+/// A frame to give to the radio at once.
+#[derive(Clone, Debug)]
+pub struct Transmit {
+    /// The addressee, or `None` for a broadcast.
+    pub to: Option<NodeId>,
+    /// The UDP payload.
+    pub frame: Vec<u8>,
+    /// What its bytes are for.
+    pub bytes: FrameBytes,
+}
+
+/// One node of a team.
+///
+/// A driver makes any number of input calls, or reaches [`poll_at`](Self::poll_at), and then:
+/// 1. calls [`poll_frame`](Self::poll_frame) until it gives `None`, which also runs the timers;
+/// 2. calls [`poll_commit`](Self::poll_commit), runs the commit elsewhere, and later gives its outcome to
+///    [`handle_commit`](Self::handle_commit);
+/// 3. calls [`poll_notice`](Self::poll_notice) until it gives `None`;
+/// 4. sleeps until the next input or [`poll_at`](Self::poll_at).
+pub struct Node {
+    schema: Arc<Schema>,
+    tempo: Tempo,
+    sealer: Sealer,
+    store: Store,
+    links: Links,
+    pacer: Pacer,
+    urgent: Urgent,
+    bulk: Bulk,
+    claims: ClaimsHost,
+    writer: Writer,
+    commits: Commits,
+    waits: Waits,
+    outlets: Vec<Outlet>,
+    subscriptions: BTreeMap<SubscriptionId, Subscription>,
+    notices: VecDeque<Notice>,
+    /// The last number given to a call or a subscription.
+    last_id: u64,
+    /// The stamp of the last frame.
+    stamp: Time,
+    /// When a frame is next due, as of the last [`poll_frame`](Self::poll_frame).
+    frame_at: Time,
+    tick_at: Time,
+    ticks: u64,
+    counters: Counters,
+    /// Holds each frame's body while it is read.
+    scratch: Vec<u8>,
+}
+
+impl Node {
+    /// Marks an empty disk as that of a brand-new node, which has no past to catch up with. Blocks on the disk.
+    pub fn format(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<(), OpenError> {
+        let mut log = Log::open(disk, team.disk_budget)?;
+        store::format(&mut log, team, me);
+        let outcome = log.begin_commit(0).run();
+        Ok(log.finish_commit(outcome)?)
+    }
+
+    /// Starts a boot.
+    pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
+        let Config { team, key, me, boot } = config;
+        let (schema, tempo) = (Arc::new(Schema::new(team.clone())), Tempo::new(&team));
+        let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
+        let outlets = Outlet::all(&team, me);
+        let audiences: Vec<_> = outlets.iter().map(|outlet| outlet.audience).collect();
+        let mut node = Self {
+            sealer: Sealer::new(&key),
+            links: Links::new(schema.clone(), me, boot, now),
+            pacer: Pacer::new(&tempo, team.nodes.len(), now),
+            urgent: Urgent::new(&store, tempo.clone(), now),
+            bulk: Bulk::new(&store, tempo.clone(), &audiences),
+            claims: ClaimsHost::new(&mut store, now),
+            writer: Writer::new(&store, now),
+            commits: Commits::default(),
+            waits: Waits::default(),
+            outlets,
+            subscriptions: BTreeMap::new(),
+            notices: VecDeque::new(),
+            last_id: 0,
+            stamp: Time::ZERO,
+            frame_at: now,
+            tick_at: now + TICK,
+            ticks: 0,
+            counters: Counters::default(),
+            scratch: Vec::new(),
+            schema,
+            tempo,
+            store,
+        };
+        let runs: Vec<_> = node.store.runs().map(|(no, _)| no).collect();
+        for &no in &runs {
+            node.store.close_local_holes(no);
+        }
+        node.runs_grew(now, &runs);
+        Ok(node)
+    }
+
+    /// The next news for applications.
+    pub fn poll_notice(&mut self) -> Option<Notice> {
+        self.notices.pop_front()
+    }
+
+    /// When to poll again if nothing else happens.
+    pub fn poll_at(&self) -> Time {
+        self.frame_at.min(self.tick_at).min(self.commits.due()).min(self.claims.poll_at())
+    }
+
+    fn next_call(&mut self) -> CallId {
+        self.last_id += 1;
+        CallId(self.last_id)
+    }
+
+    /// The bulk protocol, with what it works on.
+    fn bulk(&mut self, now: Time) -> (&mut Bulk, Context<'_>) {
+        (&mut self.bulk, Context { now, store: &mut self.store, links: &self.links })
+    }
+
+    /// Passes newly durable bytes on to all that reads or sends them.
+    fn runs_grew(&mut self, now: Time, runs: &[RunNo]) {
+        for &no in runs {
+            self.apply(now, no);
+            let (bulk, cx) = self.bulk(now);
+            bulk.grown(&cx, no);
+            if self.store.is_current(no) && self.store[no].name.kind == self.schema.claims {
+                self.outlets.iter_mut().for_each(|outlet| outlet.has_claims = true);
+            }
+        }
+        self.run_claims(now, runs);
+        self.wake_subscriptions(runs);
+        self.follow_store(now);
+    }
+
+    fn wake_subscriptions(&mut self, grown: &[RunNo]) {
+        for (id, subscription) in &mut self.subscriptions {
+            if subscription.wake(&self.store, &self.urgent.board, grown) {
+                self.notices.push_back(Notice::Readable(*id));
+            }
+        }
+    }
+
+    /// Acts on what the store has found out while it was being used.
+    fn follow_store(&mut self, now: Time) {
+        for no in std::mem::take(&mut self.store.damaged) {
+            tracing::warn!(run = ?self.store[no].name, "stored bytes are damaged; asking peers for them");
+            self.counters.damaged_reads += 1;
+            self.store.close_local_holes(no);
+            let (bulk, cx) = self.bulk(now);
+            bulk.damaged(&cx, no);
+        }
+        self.bulk.level.follow(&mut self.store);
+        if let Some(class) = self.store.staged_class() {
+            self.commits.within(now, commit::delay(class));
+        }
+        if self.urgent.has_staged() {
+            self.commits.within(now, Duration::ZERO);
+        }
+    }
+
+    fn run_timers(&mut self, now: Time) {
+        self.links.expire(now);
+        let (bulk, cx) = self.bulk(now);
+        bulk.follow_links(&cx);
+        if self.claims.poll_at() <= now {
+            self.run_claims(now, &[]);
+        }
+        if self.tick_at <= now {
+            (self.tick_at, self.ticks) = (now + TICK, self.ticks + 1);
+            self.tick(now);
+        }
+        self.follow_store(now);
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.urgent.sweep(now, &mut self.store);
+        self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
+        let (bulk, mut cx) = self.bulk(now);
+        bulk.tick(&mut cx);
+        self.store.log.refresh_room();
+        let tight = self.is_tight();
+        if tight || self.ticks.is_multiple_of(SLOW_TICKS) {
+            self.store.save_acks();
+            self.store.drop_stale();
+        }
+        if tight {
+            self.prune(now);
+        }
+        if self.store.log.wants_upkeep() {
+            self.commits.within(now, Duration::ZERO);
+        } else if self.store.log.staged_bytes() > 0 {
+            self.commits.within(now, commit::LAZY);
+        }
+    }
+
+    /// Whether room should be made before writes have to be refused.
+    fn is_tight(&self) -> bool {
+        let log = &self.store.log;
+        let headroom = ((log.room() + log.used()) / 4).min(256 << 20).max(self.writer.refused_bytes);
+        log.room() < self.store.room_kept_from(Class::Key) + headroom
+    }
+
+    fn prune(&mut self, now: Time) {
+        self.writer.refused_bytes = 0;
+        let places = cursors::places(&mut self.store);
+        let passed =
+            |store: &Store, no| places.iter().map(|place| place.passed(store, no)).min().unwrap_or(u64::MAX);
+        let pruned = self.store.prune(passed);
+        if !pruned.is_empty() {
+            self.commits.within(now, Duration::ZERO);
+            self.wake_subscriptions(&pruned);
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Reads of current values (P4), subscriptions and named cursors.
+
+use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+
+use super::Node;
+use super::write::check_name;
+use crate::store::table::Current;
+use crate::subscription::{Subscription, cursors};
+use crate::{
+    CallId, Event, Floor, Keys, Notice, Read, Record, RecordId, Refusal, Start, Subscribe, SubscriptionId,
+    Token, Values,
+};
+
+impl Node {
+    /// Reads current values.
+    pub fn read(&mut self, now: Time, read: &Read) -> Result<Values, Refusal> {
+        let def = self.type_def(read.kind)?;
+        if def.policy == Policy::All {
+            return Err(Refusal::Invalid(format!(
+                "{:?} has policy `all`, so it has no current values: subscribe to it",
+                def.name
+            )));
+        }
+        let is_urgent = def.limits.is_some();
+        self.take_floors(now, &read.floors)?;
+        let (first, prefix) = match &read.keys {
+            Keys::One(key) => (key, None),
+            Keys::Prefix { prefix, from } => {
+                (from.as_ref().map_or(prefix, |from| from.max(prefix)), Some(prefix))
+            }
+        };
+        check_name("a key", first)?;
+        let wanted = |key: &str| prefix.map_or(key == first, |prefix| key.starts_with(prefix));
+        let values = if is_urgent {
+            Ok(self.read_board(now, read, first, wanted))
+        } else {
+            self.read_table(read, first, wanted)
+        };
+        self.follow_store(now);
+        values
+    }
+
+    fn read_board(&self, now: Time, read: &Read, first: &str, wanted: impl Fn(&str) -> bool) -> Values {
+        let mut records: Vec<Record> = Vec::new();
+        for record in self.urgent.board.values(now, read.kind, first).take_while(|record| wanted(&record.key))
+        {
+            let outranks = |floor: &Floor| match read.each_origin {
+                true => floor.origin == record.id.origin && floor.version > record.version,
+                false => (floor.version, floor.origin) > (record.version, record.id.origin),
+            };
+            if read
+                .floors
+                .iter()
+                .any(|floor| floor.kind == read.kind && floor.key == record.key && outranks(floor))
+            {
+                continue;
+            }
+            match records.last_mut().filter(|last| !read.each_origin && last.key == record.key) {
+                Some(last) if record.version >= last.version => *last = record.clone(),
+                Some(_) => {}
+                None => records.push(record.clone()),
+            }
+        }
+        Values { records, next: None, in_step: self.counters.frames_received > 0 }
+    }
+
+    fn read_table(
+        &mut self,
+        read: &Read,
+        first: &str,
+        wanted: impl Fn(&str) -> bool,
+    ) -> Result<Values, Refusal> {
+        let name = &self.schema[read.kind].name;
+        if self.bulk.level.catching_up().contains(&read.kind) {
+            return Err(Refusal::CatchingUp(format!(
+                "this node's disk is empty or old, and it has yet to regain {name:?} from a peer"
+            )));
+        }
+        let (page, next) = self.store.page(read.kind, first, &wanted);
+        let rank = |value: &Current| (value.version, self.store[value.run].name.origin);
+        let on_page =
+            |key: &str| key >= first && wanted(key) && next.as_deref().is_none_or(|next| key < next);
+        let is_local = self.schema[read.kind].policy == Policy::None;
+        for floor in
+            read.floors.iter().filter(|floor| floor.kind == read.kind && on_page(&floor.key) && !is_local)
+        {
+            let values =
+                page.binary_search_by(|(key, _)| key.cmp(&floor.key)).map_or(&[][..], |index| &page[index].1);
+            let meets = |(version, origin)| {
+                (version, origin) >= (floor.version, floor.origin)
+                    && (!read.each_origin || origin == floor.origin)
+            };
+            if !values.iter().map(rank).any(meets) {
+                return Err(Refusal::CatchingUp(format!(
+                    "this client has seen a newer {name:?} value of key {:?} than this node has",
+                    floor.key
+                )));
+            }
+        }
+        let mut values: Vec<Current> = Vec::new();
+        for (_, of_key) in page {
+            match read.each_origin {
+                true => values.extend(of_key),
+                false => values.extend(of_key.into_iter().max_by_key(rank)),
+            }
+        }
+        let mut records = Vec::with_capacity(values.len());
+        for value in values {
+            let run = self.store[value.run].name;
+            let id = RecordId { kind: read.kind, origin: run.origin, boot: run.boot, seq: value.end };
+            match self.store.fetch(value).and_then(|content| content.into_record(id)) {
+                Some(record) => records.push(record),
+                None if is_local || self.store.log.voids(value.run).overlaps(&(value.start..value.end)) => {}
+                None => {
+                    return Err(Refusal::CatchingUp(format!(
+                        "a {name:?} value is damaged on this disk, and is being fetched again"
+                    )));
+                }
+            }
+        }
+        Ok(Values { records, next, in_step: self.bulk.level.is_level(read.kind) })
+    }
+
+    /// Learns from the versions that a client has seen, which this node's disk may have lost.
+    fn take_floors(&mut self, now: Time, floors: &[Floor]) -> Result<(), Refusal> {
+        for floor in floors {
+            self.check_stream(floor.kind, floor.origin)?;
+            self.check_version(floor.version)?;
+            self.store.saw_lost_past |= floor.origin == self.store.me && floor.version > self.store.clock;
+            self.store.clock = self.store.clock.max(floor.version);
+        }
+        self.follow_store(now);
+        Ok(())
+    }
+
+    fn check_stream(&self, kind: TypeId, origin: NodeId) -> Result<(), Refusal> {
+        self.type_def(kind)?;
+        match origin.index() < self.schema.team.nodes.len() {
+            true => Ok(()),
+            false => Err(Refusal::Invalid(format!("the team has no node number {}", origin.0))),
+        }
+    }
+
+    fn check_token(&self, token: &Token) -> Result<(), Refusal> {
+        token.0.iter().try_for_each(|(&(kind, origin, _), mark)| {
+            self.check_stream(kind, origin)?;
+            match mark.seq >> 46 {
+                0 => self.check_version(mark.version),
+                _ => Err(Refusal::Invalid(format!(
+                    "{} is not a sequence number that a node has given out",
+                    mark.seq
+                ))),
+            }
+        })
+    }
+
+    /// Opens a subscription. Also returns the token of its starting place.
+    pub fn subscribe(&mut self, now: Time, request: Subscribe) -> Result<(SubscriptionId, Token), Refusal> {
+        let Subscribe { kinds, start, floors } = request;
+        kinds.iter().try_for_each(|kind| self.type_def(*kind).map(drop))?;
+        self.take_floors(now, &floors)?;
+        let token = match &start {
+            Start::Token(token) => self.check_token(token).map(|()| token.clone())?,
+            Start::Now => Subscription::token_of_all(&self.store, &self.urgent.board, &kinds),
+            Start::Cursor(name) => {
+                check_cursor_name(name)?;
+                cursors::save(&mut self.store, name, &kinds, &Token::default());
+                self.commits.within(now, std::time::Duration::ZERO);
+                cursors::load(&self.store, name).1
+            }
+        };
+        for (&(_, origin, boot), mark) in token.0.iter().filter(|(_, mark)| mark.version > 0) {
+            self.take_version(now, origin, boot, mark.version);
+        }
+        let mut subscription = Subscription::new(&mut self.store, &self.urgent.board, &kinds, &token, floors);
+        if matches!(start, Start::Now) {
+            subscription.skip_posts();
+        }
+        let id = SubscriptionId(self.next_call().0);
+        self.subscriptions.insert(id, subscription);
+        self.follow_store(now);
+        Ok((id, token))
+    }
+
+    /// Learns of a version that a boot gave out, so that its node's later boots can be made to outrank it.
+    pub(super) fn take_version(&mut self, now: Time, origin: NodeId, boot: BootId, version: u64) {
+        if origin != self.store.me {
+            self.urgent.note_version(origin, boot, version);
+        } else if boot != self.store.boot {
+            self.urgent.outrank(now, &mut self.store, version);
+            self.wake_subscriptions(&[]);
+        }
+    }
+
+    /// The subscription's next event. After a `None`, [`Notice::Readable`] says when to ask again.
+    pub fn next_event(&mut self, now: Time, subscription: SubscriptionId) -> Option<Event> {
+        self.subscriptions.get_mut(&subscription)?.next(now, &mut self.store, &self.urgent.board)
+    }
+
+    /// Closes a subscription.
+    pub fn unsubscribe(&mut self, subscription: SubscriptionId) {
+        self.subscriptions.remove(&subscription);
+    }
+
+    /// Moves a named cursor to `token`, or deletes it. Answered by [`Notice::CursorSaved`].
+    pub fn set_cursor(&mut self, now: Time, name: &str, token: Option<&Token>) -> Result<CallId, Refusal> {
+        check_cursor_name(name)?;
+        match token {
+            Some(token) => {
+                self.check_token(token).map(|()| cursors::save(&mut self.store, name, &[], token))?
+            }
+            None => cursors::delete(&mut self.store, name),
+        }
+        let call = self.next_call();
+        self.commits.tell_after(now, Notice::CursorSaved(call));
+        Ok(call)
+    }
+}
+
+fn check_cursor_name(name: &str) -> Result<(), Refusal> {
+    if name == cursors::CLAIMS {
+        return Err(Refusal::Invalid("a cursor needs a name".into()));
+    }
+    check_name("a cursor's name", name)
+}

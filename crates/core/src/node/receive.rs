@@ -1,0 +1,107 @@
+//! Checks each frame, and hands its items to the parts that they are for.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, Time};
+
+use super::Node;
+use crate::bulk::Context;
+use crate::link::Arrival;
+use crate::wire::{self, Envelope, Item, Preamble};
+
+impl Node {
+    /// Takes a UDP payload. Returns its sender if it is authentic and fresh.
+    pub fn handle_frame(&mut self, now: Time, frame: &[u8]) -> Option<NodeId> {
+        let mut body = std::mem::take(&mut self.scratch);
+        let envelope = self
+            .sealer
+            .open(frame, &mut body)
+            .filter(|envelope| envelope.sender.index() < self.schema.team.nodes.len());
+        let sender = match envelope.and_then(|envelope| Some((envelope, wire::parse(&body)?))) {
+            Some((envelope, _)) if envelope.sender == self.store.me => {
+                self.counters.frames_replayed += u64::from(envelope.boot != self.store.boot);
+                None
+            }
+            Some((envelope, (preamble, items))) => {
+                self.take_frame(now, envelope, preamble, &items, frame.len())
+            }
+            None => {
+                self.counters.frames_rejected += 1;
+                None
+            }
+        };
+        self.scratch = body;
+        sender
+    }
+
+    fn take_frame(
+        &mut self,
+        now: Time,
+        envelope: Envelope,
+        preamble: Preamble,
+        items: &[Item],
+        size: usize,
+    ) -> Option<NodeId> {
+        let (me, from) = (self.store.me, envelope.sender);
+        let echo = items.iter().find_map(|item| match item {
+            Item::Echo(echo) if echo.node == me => Some(echo),
+            _ => None,
+        });
+        let (first, wait) = match self.links.receive(now, envelope, preamble, echo, self.tempo.airtime(size))
+        {
+            Arrival::Fresh { first, wait } => (first, wait),
+            Arrival::Stranger => return None,
+            Arrival::Replayed => {
+                self.counters.frames_replayed += 1;
+                return None;
+            }
+        };
+        self.counters.frames_received += 1;
+        self.pacer.observe(from, wait);
+        let (bulk, cx) = self.bulk(now);
+        if first {
+            bulk.new_session(&cx, from);
+        }
+        bulk.follow_links(&cx);
+        let mut frontiers = &[][..];
+        for item in items {
+            match item {
+                Item::Frontiers(list) => frontiers = list,
+                _ => self.take_item(now, envelope, item),
+            }
+        }
+        self.urgent.acknowledge(from, frontiers);
+        let acknowledged = self.bulk.take_acknowledged();
+        self.check_waits(&acknowledged);
+        self.wake_subscriptions(&[]);
+        Some(from)
+    }
+
+    fn take_item(&mut self, now: Time, envelope: Envelope, item: &Item) {
+        let (me, from) = (self.store.me, envelope.sender);
+        match *item {
+            Item::Echo(echo) if (echo.node, echo.boot) == (me, self.store.boot) && echo.version > 0 => {
+                self.urgent.outrank(now, &mut self.store, echo.version);
+            }
+            Item::Type { kind, count, fingerprint, name } => {
+                self.links.learn_type(from, kind, count, fingerprint, name)
+            }
+            Item::Wait { node, millis } if node == me => self.pacer.complained(Duration::from_millis(millis)),
+            Item::Part(part) => {
+                if self.urgent.receive(now, &mut self.store, &self.links, envelope, &part) {
+                    self.links.greet(now, from);
+                }
+            }
+            Item::Save { seq } if self.store.log.room() > self.store.log.reserve() / 8 => {
+                self.urgent.save(&mut self.store, envelope, seq);
+            }
+            Item::Saved { origin, boot, seq } if (origin, boot) == (me, self.store.boot) => {
+                self.urgent.saved(seq, |notice| self.notices.push_back(notice));
+            }
+            _ => {
+                let mut cx = Context { now, store: &mut self.store, links: &self.links };
+                self.bulk.receive(&mut cx, from, item, &mut self.counters);
+            }
+        }
+    }
+}

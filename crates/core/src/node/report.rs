@@ -1,0 +1,126 @@
+//! Works out a node's status.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, Time};
+
+use super::Node;
+use crate::subscription::cursors;
+use crate::tempo::Class;
+use crate::{Counters, Link, PeerStatus, Status};
+
+/// How long after a boot silence is worth a word.
+const SILENCE: Duration = Duration::from_secs(5);
+/// So many large frames without a sign of receipt are not chance.
+const UNCONFIRMED_FRAMES: u32 = 200;
+
+impl Node {
+    /// A snapshot of links, debts and problems.
+    pub fn status(&self, now: Time) -> Status {
+        let others = self.schema.team.everyone().iter().filter(|node| *node != self.store.me);
+        let peers: Vec<_> = others.map(|node| self.peer_status(now, node)).collect();
+        Status {
+            boot: self.store.boot,
+            problems: peers
+                .iter()
+                .filter_map(|peer| self.peer_problem(now, peer))
+                .chain(self.own_problems(now))
+                .collect(),
+            peers,
+            catching_up: self.bulk.level.catching_up().to_vec(),
+            in_step: self.bulk.level.is_all_level() && self.counters.frames_received > 0,
+            voting: self.claims.machine.recovered(),
+            pending_claims: self.claims.machine.pending(),
+            cursors: cursors::names(&self.store).into_iter().filter(|name| name != cursors::CLAIMS).collect(),
+            disk_used: self.store.log.used(),
+            disk_room: self.store.log.room(),
+            channel_share: self.pacer.share(),
+            queue_delay: self.pacer.delay(),
+            counters: self.counters(),
+        }
+    }
+
+    /// Totals since this boot.
+    pub fn counters(&self) -> Counters {
+        Counters {
+            urgent_repeats: self.urgent.repeat_count,
+            holes_given_up: self.bulk.holes_given_up(),
+            ..self.counters
+        }
+    }
+
+    fn peer_status(&self, now: Time, node: NodeId) -> PeerStatus {
+        let last_heard = self.links.last_heard(node).map(|at| now - at);
+        let link = match () {
+            () if self.store.retired.contains(node) => Link::Retired,
+            () if self.links.neighbours.contains(node) => Link::Up,
+            () if self.links.heard.contains(node) || self.links.is_calling(now, node) => Link::OneWay,
+            () => Link::Down,
+        };
+        let owed = |class| if link == Link::Retired { 0 } else { self.bulk.owed(&self.store, node, class) };
+        let (owed_mission_critical, owed_key) = (owed(Class::MissionCritical), owed(Class::Key));
+        let loss = self.links.peer(node).loss;
+        let frames = (owed_mission_critical + owed_key) as f64
+            / (self.tempo.frame_bytes as f64 * 0.9 * (1.0 - loss).max(0.01));
+        // While this node is sending at its limit, that is the share to expect. Otherwise it would get most of the air.
+        let share = if self.pacer.is_hungry() && link == Link::Up { self.pacer.share() } else { 0.8 };
+        PeerStatus {
+            node,
+            link,
+            last_heard,
+            loss,
+            owed_mission_critical,
+            owed_key,
+            owed_time_sensitive: self.urgent.owed(now, node),
+            drain: self.tempo.full_frame.mul_f64(frames / share),
+        }
+    }
+
+    fn peer_problem(&self, now: Time, status: &PeerStatus) -> Option<String> {
+        let (name, peer) = (&self.schema.team.nodes[status.node.index()], self.links.peer(status.node));
+        if peer.other_roster {
+            return Some(format!(
+                "The team file of {name:?} has another list of nodes or another `disk_faults`, so nothing is \
+                 exchanged with it. Give every node the same list, in the same order."
+            ));
+        }
+        let differences =
+            peer.session.as_ref().map(|session| session.kinds.differences(&self.schema)).unwrap_or_default();
+        if !differences.is_empty() {
+            return Some(format!(
+                "The team file of {name:?} differs: {}. The other types keep flowing.",
+                differences.join("; ")
+            ));
+        }
+        (status.link == Link::OneWay && now - self.links.born > SILENCE).then(|| {
+            format!("This node hears {name:?}, which does not hear it. Check for blocked broadcast or a firewall on the way there.")
+        })
+    }
+
+    fn own_problems(&self, now: Time) -> impl Iterator<Item = String> {
+        let (counters, radio) = (&self.counters, self.schema.team.radio);
+        let silent = now - self.links.born > SILENCE
+            && self.store.teammates().iter().all(|node| self.links.last_heard(node).is_none());
+        let problems = [
+            (silent && counters.frames_rejected > 0).then(|| {
+                format!("{} frames have come, but none was made with this node's key and wire format. Compare the key files.", counters.frames_rejected)
+            }),
+            (silent && counters.frames_rejected == 0).then(|| match radio.broadcast {
+                true => "No teammate has been heard since this boot. If one is in range, broadcast and multicast may be \
+                         blocked: use the unicast transport."
+                    .into(),
+                false => "No teammate has been heard since this boot. If one is in range, check its address.".into(),
+            }),
+            (self.bulk.unconfirmed_frames > UNCONFIRMED_FRAMES && !self.links.neighbours.is_empty()).then(|| {
+                format!("Small frames reach the neighbours, but large ones do not. `mtu` ({}) is probably too high for the radio.", radio.mtu)
+            }),
+            (!self.store.has_room(Class::Key)).then(|| {
+                "The disk or its budget is full, so bulk records are refused. Free space, bring absent teammates into \
+                 range or retire them, or delete named cursors that nobody reads."
+                    .into()
+            }),
+            self.store.retired.contains(self.store.me).then(|| "The team has retired this node.".into()),
+        ];
+        problems.into_iter().flatten()
+    }
+}

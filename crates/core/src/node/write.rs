@@ -1,0 +1,261 @@
+//! Takes applications' writes: checks them, gives them identities, and feeds them to commits.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use rille_log::RunNo;
+use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId};
+
+use super::Node;
+use crate::bucket::Bucket;
+use crate::store::record::{Content, Payload};
+use crate::store::{Store, table};
+use crate::tempo::Class;
+use crate::{CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, Write};
+
+/// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.
+const BRISK_COMMIT_BYTES: usize = 1 << 20;
+const QUIET_COMMIT_BYTES: usize = 8 << 20;
+/// A write this small joins the next commit whatever else is in it.
+const SMALL_WRITE_BYTES: usize = 64 << 10;
+/// A time-sensitive type may use this many seconds of its budget at once.
+const BURST_SECONDS: f64 = 2.0;
+
+pub struct Writer {
+    queue: VecDeque<Accepted>,
+    /// For each time-sensitive type, its budgets of records and of bytes.
+    budgets: Vec<Option<[Bucket; 2]>>,
+    /// For each time-sensitive type that numbers its records, the last number.
+    counts: Vec<u64>,
+    /// The largest write that was refused for lack of room since the last pruning.
+    pub refused_bytes: u64,
+}
+
+/// A write on its way to the disk.
+pub struct Accepted {
+    call: Option<CallId>,
+    at: Time,
+    receipts: Vec<Receipt>,
+    /// Its time-sensitive records, by their place in `receipts`.
+    urgent: Vec<(usize, Record)>,
+    /// What has yet to be staged: run, offset and bytes.
+    chunks: VecDeque<(RunNo, u64, Bytes)>,
+    bytes: usize,
+}
+
+impl Writer {
+    pub fn new(store: &Store, now: Time) -> Self {
+        let budgets = |def: &TypeDef| {
+            let limits = def.limits.filter(|_| def.policy != Policy::None)?;
+            let bucket = |rate: f64, one: f64| Bucket::new(rate, rate * BURST_SECONDS + one, now);
+            Some([bucket(limits.max_rate, 1.0), bucket(limits.max_byte_rate, limits.max_bytes as f64)])
+        };
+        let count = |kind| table::load(&store.log, &store.type_key(table::COUNT, kind)).unwrap_or(0);
+        Self {
+            queue: VecDeque::new(),
+            budgets: store.schema.types.iter().map(budgets).collect(),
+            counts: store.schema.ids().map(count).collect(),
+            refused_bytes: 0,
+        }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Stages a commit's worth, each run in order. Returns the writes that this completes.
+    pub fn stage(&mut self, store: &mut Store, brisk: bool) -> Vec<Accepted> {
+        let mut left = if brisk { BRISK_COMMIT_BYTES } else { QUIET_COMMIT_BYTES };
+        let (mut held_up, mut complete) = (Vec::new(), Vec::new());
+        for mut write in std::mem::take(&mut self.queue) {
+            if !write.receipts.iter().any(|receipt| held_up.contains(&receipt.id.kind)) {
+                let mut allowed = if write.bytes <= SMALL_WRITE_BYTES { write.bytes } else { left };
+                while let Some((no, offset, bytes)) = write.chunks.front_mut().filter(|_| allowed > 0) {
+                    let len = bytes.len().min(allowed);
+                    store.put(*no, *offset, &bytes[..len]);
+                    bytes.advance(len);
+                    *offset += len as u64;
+                    (allowed, left, write.bytes) =
+                        (allowed - len, left.saturating_sub(len), write.bytes - len);
+                    write.chunks.pop_front_if(|(.., bytes)| bytes.is_empty());
+                }
+            }
+            if write.chunks.is_empty() {
+                complete.push(write);
+            } else {
+                held_up.extend(write.receipts.iter().map(|receipt| receipt.id.kind));
+                held_up.sort_unstable();
+                held_up.dedup();
+                self.queue.push_back(write);
+            }
+        }
+        complete
+    }
+}
+
+impl Node {
+    /// Accepts all of `records` or none. Answered by [`Notice::Saved`].
+    pub fn write(&mut self, now: Time, wall_ms: u64, records: Vec<Write>) -> Result<CallId, Refusal> {
+        if self.store.retired.contains(self.store.me) {
+            return Err(Refusal::Retired);
+        }
+        records.iter().try_for_each(|record| self.check_record(record))?;
+        self.check_room(&records)?;
+        self.spend_budgets(now, &records)?;
+        let call = self.next_call();
+        self.accept(now, wall_ms, Some(call), records);
+        Ok(call)
+    }
+
+    /// The definition of a type that an application has named.
+    pub(super) fn type_def(&self, kind: TypeId) -> Result<&TypeDef, Refusal> {
+        let def = self.schema.team.types.get(kind.index());
+        def.ok_or_else(|| Refusal::Invalid(format!("the team file has no type number {}", kind.0)))
+    }
+
+    fn check_record(&self, Write { kind, key, payload, after }: &Write) -> Result<(), Refusal> {
+        let def = self.type_def(*kind)?;
+        check_name("a key", key)?;
+        let limit = def.limits.map_or(MAX_RECORD_BYTES, |limits| limits.max_bytes);
+        if payload.len() > limit {
+            let (name, size) = (&def.name, payload.len());
+            let hint = if def.limits.is_some() { "; raise its `max_bytes` in the team file" } else { "" };
+            return Err(Refusal::TooLarge(format!(
+                "a {name:?} record may have {limit} bytes, and this has {size}{hint}"
+            )));
+        }
+        self.check_version(*after)
+    }
+
+    pub(super) fn check_version(&self, version: u64) -> Result<(), Refusal> {
+        match version <= self.store.clock.max(MAX_VERSION) {
+            true => Ok(()),
+            false => Err(Refusal::Invalid(format!("{version} is not a version that a node has given out"))),
+        }
+    }
+
+    fn check_room(&mut self, records: &[Write]) -> Result<(), Refusal> {
+        let kept = |record: &Write| match self.schema.is_urgent(record.kind) {
+            true => self.store.log.reserve() / 8,
+            false => self.store.room_kept_from(Class::of(&self.schema, record.kind)),
+        };
+        let bytes: usize = records.iter().map(|record| record.key.len() + record.payload.len() + 32).sum();
+        let queued: usize = self.writer.queue.iter().map(|write| write.bytes).sum();
+        let room =
+            self.store.log.room().saturating_sub(records.iter().map(kept).max().unwrap_or(0) + queued as u64);
+        if bytes as u64 <= room {
+            return Ok(());
+        }
+        self.writer.refused_bytes = self.writer.refused_bytes.max(bytes as u64);
+        Err(Refusal::DiskFull(format!(
+            "the write needs {bytes} bytes and the disk or its budget has {room} for its class. The rest is owed to \
+             teammates or held by named cursors: see `rille status`"
+        )))
+    }
+
+    fn spend_budgets(&mut self, now: Time, records: &[Write]) -> Result<(), Refusal> {
+        let mut spent: Vec<(TypeId, [Bucket; 2])> = Vec::new();
+        for record in records {
+            let earlier =
+                spent.iter().rev().find(|(kind, _)| *kind == record.kind).map(|(_, buckets)| *buckets);
+            let Some([mut count, mut bytes]) = earlier.or(self.writer.budgets[record.kind.index()]) else {
+                continue;
+            };
+            if !count.spend(now, 1.0) || !bytes.spend(now, record.payload.len() as f64) {
+                let def = &self.schema[record.kind];
+                let limits = def.limits.expect("only time-sensitive types have budgets");
+                return Err(Refusal::OverRate(format!(
+                    "a node may write {} {:?} records and {} bytes of them a second; write less often, or set \
+                     `max_rate` in the team file",
+                    limits.max_rate, def.name, limits.max_byte_rate
+                )));
+            }
+            spent.push((record.kind, [count, bytes]));
+        }
+        for (kind, buckets) in spent {
+            self.writer.budgets[kind.index()] = Some(buckets);
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, now: Time, wall_ms: u64, call: Option<CallId>, records: Vec<Write>) {
+        let (receipts, clock) = (Vec::with_capacity(records.len()), self.store.clock);
+        let mut write =
+            Accepted { call, at: now, receipts, urgent: Vec::new(), chunks: VecDeque::new(), bytes: 0 };
+        for Write { kind, key, payload, after } in records {
+            let (def, store) = (&self.schema[kind], &mut self.store);
+            let is_urgent = def.limits.is_some();
+            store.clock = store.clock.max(after);
+            let version =
+                if is_urgent || def.policy != Policy::All { store.next_version(wall_ms) } else { 0 };
+            let stored = if def.compress && !is_urgent { Payload::smallest } else { Payload::plain };
+            let content = Content { key, version, payload: stored(payload.clone()) };
+            let no = store.own_run(kind);
+            let (start, bytes) = store.reserve(no, &content);
+            let mut id =
+                RecordId { kind, origin: store.me, boot: store.boot, seq: start + bytes.len() as u64 };
+            if is_urgent {
+                if def.policy != Policy::Latest {
+                    self.writer.counts[kind.index()] += 1;
+                    id.seq = self.writer.counts[kind.index()];
+                    let key = store.type_key(table::COUNT, kind);
+                    table::save(&mut store.log, &key, &id.seq);
+                }
+                let expires = Some(self.urgent.expires(kind, now.0 as i64));
+                write.urgent.push((
+                    write.receipts.len(),
+                    Record { id, key: content.key.clone(), version, payload, expires },
+                ));
+            }
+            write.bytes += bytes.len();
+            write.chunks.push_back((no, start, bytes.into()));
+            write.receipts.push(Receipt { id, key: content.key, version });
+        }
+        if self.store.clock != clock {
+            self.store.save_clock();
+        }
+        self.writer.queue.push_back(write);
+        self.commits.within(now, Duration::ZERO);
+    }
+
+    pub(super) fn finish_write(
+        &mut self,
+        now: Time,
+        Accepted { call, at, mut receipts, urgent, .. }: Accepted,
+    ) {
+        for (index, record) in urgent {
+            receipts[index].id = self.urgent.publish(now, &mut self.store, record, at);
+        }
+        self.notices.extend(call.map(|call| Notice::Saved(call, receipts)));
+    }
+
+    /// Enters a run's new records in the table of current values, and writes again those that a lost past overtook.
+    pub(super) fn apply(&mut self, now: Time, no: RunNo) {
+        let kind = self.store[no].name.kind;
+        if !self.schema.is_tabled(kind) {
+            return;
+        }
+        let again = |content: Content| {
+            Some(Write { kind, key: content.key, payload: content.payload.open()?, after: 0 })
+        };
+        let overtaken: Vec<_> = self.store.apply(no).into_iter().filter_map(again).collect();
+        if !overtaken.is_empty() {
+            self.accept(now, 0, None, overtaken);
+        }
+    }
+}
+
+/// Checks a key, or the name of a task or a cursor.
+pub(super) fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
+    if name.len() > MAX_KEY_BYTES {
+        return Err(Refusal::TooLarge(format!(
+            "{what} may have {MAX_KEY_BYTES} bytes, and this has {}",
+            name.len()
+        )));
+    }
+    match name.contains('\0') {
+        true => Err(Refusal::Invalid(format!("{what} may not contain a zero byte"))),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,83 @@
+//! The team's types as the protocol sees them, and the digests that show whether a peer agrees.
+
+use std::ops::Index;
+use std::sync::Arc;
+
+use rille_types::{Policy, Team, TypeDef, TypeId, Urgency};
+
+/// The team's types, followed by the hidden one that carries claim messages.
+pub struct Schema {
+    pub team: Arc<Team>,
+    pub types: Vec<TypeDef>,
+    pub claims: TypeId,
+    /// Covers the node names in order, and the disk faults that claims survive.
+    pub roster_digest: u32,
+    /// Covers the type names in order, with their fingerprints.
+    pub types_digest: u32,
+}
+
+impl Schema {
+    pub fn new(team: Arc<Team>) -> Self {
+        let mut types = team.types.clone();
+        types.push(TypeDef {
+            name: String::new(),
+            policy: Policy::All,
+            urgency: Urgency::MissionCritical,
+            priority: 0,
+            limits: None,
+            compress: false,
+        });
+        let listed: Vec<_> = types.iter().map(|def| (&def.name, fingerprint(def))).collect();
+        Self {
+            claims: TypeId(team.types.len() as u8),
+            roster_digest: digest(&(&team.nodes, team.disk_faults)),
+            types_digest: digest(&listed),
+            types,
+            team,
+        }
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = TypeId> + use<> {
+        (0..self.types.len() as u8).map(TypeId)
+    }
+
+    pub fn is_urgent(&self, kind: TypeId) -> bool {
+        self[kind].limits.is_some()
+    }
+
+    /// Whether the type's runs are owed to teammates.
+    pub fn is_bulk(&self, kind: TypeId) -> bool {
+        !self.is_urgent(kind) && self[kind].policy != Policy::None
+    }
+
+    /// Whether the type is `latest` and travels in runs.
+    pub fn is_bulk_latest(&self, kind: TypeId) -> bool {
+        !self.is_urgent(kind) && self[kind].policy == Policy::Latest
+    }
+
+    /// Whether the store keeps a current value for each of the type's keys.
+    pub fn is_tabled(&self, kind: TypeId) -> bool {
+        !self.is_urgent(kind) && self[kind].policy != Policy::All
+    }
+
+    /// Whether any type is owed to neighbours within 500 ms.
+    pub fn has_urgent(&self) -> bool {
+        self.types.iter().any(|def| def.limits.is_some() && def.policy != Policy::None)
+    }
+}
+
+impl Index<TypeId> for Schema {
+    type Output = TypeDef;
+    fn index(&self, kind: TypeId) -> &TypeDef {
+        &self.types[kind.index()]
+    }
+}
+
+/// Covers what two nodes must agree on to exchange a type. Priorities and budgets may differ.
+pub fn fingerprint(def: &TypeDef) -> u32 {
+    digest(&(def.policy, def.urgency, def.limits.map(|limits| limits.expiry)))
+}
+
+fn digest(value: &impl serde::Serialize) -> u32 {
+    crc32fast::hash(&crate::store::table::encode(value))
+}

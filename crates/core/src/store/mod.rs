@@ -1,0 +1,366 @@
+//! Runs on the log: what this node holds, and how much of it is durable.
+//!
+//! A run is the sequence of bytes that one boot of one node wrote to one type. Each run names the one before it,
+//! so a stream is a chain of runs; a lost disk starts a new chain, and an old disk forks one. A node's own runs
+//! and those that it relays are stored alike.
+
+mod current;
+mod open;
+mod prune;
+pub mod reader;
+pub mod record;
+mod run;
+pub mod table;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut, Range};
+use std::sync::Arc;
+
+use rille_log::{Log, RunNo};
+use rille_types::{BootId, NodeId, NodeSet, TypeId};
+
+pub use open::format;
+pub use run::Run;
+
+use crate::schema::Schema;
+use crate::tempo::Class;
+use crate::wire::{Ancestry, RunName};
+
+/// Ranges that became done, and are durable once their commit is.
+pub type Staged = Vec<(RunNo, Range<u64>)>;
+
+pub struct Store {
+    pub log: Log,
+    pub schema: Arc<Schema>,
+    pub me: NodeId,
+    pub boot: BootId,
+    /// The nodes that are owed nothing any more.
+    pub retired: NodeSet,
+    /// `None` for the runs of a type that the team file no longer has.
+    runs: Vec<Option<Run>>,
+    by_name: BTreeMap<RunName, RunNo>,
+    /// For each type, its number on this disk.
+    pub type_numbers: Vec<u16>,
+    /// For each type, what this boot's run follows.
+    own_ancestry: Vec<Ancestry>,
+    staged: Staged,
+    /// Runs whose acknowledgements have changed since they were saved.
+    unsaved_acks: BTreeSet<RunNo>,
+    /// The highest version given out or seen.
+    pub clock: u64,
+    /// Whether something has shown a past of this node that its disk does not have.
+    pub saw_lost_past: bool,
+    /// Runs that have lost bytes to damage, for the protocol to fetch again.
+    pub damaged: Vec<RunNo>,
+}
+
+impl Store {
+    pub fn find(&self, name: &RunName) -> Option<RunNo> {
+        self.by_name.get(name).copied()
+    }
+
+    /// One more than the highest run number.
+    pub fn run_count(&self) -> usize {
+        self.runs.len()
+    }
+
+    pub fn get(&self, no: RunNo) -> Option<&Run> {
+        self.runs[no as usize].as_ref()
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = (RunNo, &Run)> {
+        self.runs.iter().enumerate().filter_map(|(no, run)| Some((no as RunNo, run.as_ref()?)))
+    }
+
+    /// The runs that teammates are owed.
+    pub fn bulk_runs(&self) -> impl Iterator<Item = (RunNo, &Run)> {
+        self.runs().filter(|(_, run)| self.schema.is_bulk(run.name.kind))
+    }
+
+    /// The teammates that have not been retired.
+    pub fn teammates(&self) -> NodeSet {
+        self.schema.team.everyone() - self.retired - NodeSet::of(self.me)
+    }
+
+    /// Whether this boot writes the run.
+    pub fn is_current(&self, no: RunNo) -> bool {
+        let name = self[no].name;
+        name.origin == self.me && name.boot == self.boot
+    }
+
+    /// Finds or adds a run, and learns its ancestry.
+    pub fn meet(&mut self, name: RunName, ancestry: Ancestry) -> RunNo {
+        let no = self.find(&name).unwrap_or_else(|| {
+            let no = self.runs.len() as RunNo;
+            self.runs.push(Some(Run::new(name, self.schema.team.nodes.len())));
+            self.by_name.insert(name, no);
+            self.save_run(no);
+            no
+        });
+        if self[no].ancestry == Ancestry::Unknown && ancestry != Ancestry::Unknown {
+            self.link(no, ancestry);
+            self.save_run(no);
+            // Readers that waited for the ancestry look again when the commit is done.
+            self.staged.push((no, 0..0));
+        }
+        no
+    }
+
+    fn link(&mut self, no: RunNo, ancestry: Ancestry) {
+        self[no].ancestry = ancestry;
+        if let Ancestry::After { boot, len } = ancestry {
+            let parent = self.meet(RunName { boot, ..self[no].name }, Ancestry::Unknown);
+            // No honest node names a descendant as its parent, and every walk up a chain relies on that.
+            if parent != no
+                && (self[no].children.is_empty() || self.ancestors(parent).all(|(run, _)| run != no))
+            {
+                self[no].parent = Some((parent, len));
+                self[parent].children.push(no);
+                self.learn_end(parent, len);
+            }
+        }
+        self.update_rooted(no);
+    }
+
+    /// The runs before `no` in its stream, nearest first, with how much of each precedes it.
+    pub fn ancestors(&self, no: RunNo) -> impl Iterator<Item = (RunNo, u64)> {
+        std::iter::successors(self[no].parent, |(parent, _)| self[*parent].parent)
+    }
+
+    /// Whether saying that a child is rooted says all that there is to say about this run.
+    pub fn is_covered(&self, no: RunNo) -> bool {
+        let run = &self[no];
+        let covers = |child: &Run| child.rooted && child.parent.is_some_and(|(_, len)| len >= run.end);
+        run.children.iter().any(|&child| covers(&self[child]))
+    }
+
+    fn update_rooted(&mut self, first: RunNo) {
+        let mut open = vec![first];
+        while let Some(no) = open.pop() {
+            let rooted = match self[no].parent {
+                Some((parent, len)) => self[parent].rooted && self[parent].durable() >= len,
+                None => self[no].ancestry != Ancestry::Unknown,
+            };
+            if std::mem::replace(&mut self[no].rooted, rooted) != rooted || no == first {
+                open.extend(&self[no].children);
+            }
+        }
+    }
+
+    /// Notes that a run is at least `end` long.
+    pub fn learn_end(&mut self, no: RunNo, end: u64) {
+        if end > self[no].end && !self.is_current(no) {
+            self.saw_lost_past |= self[no].name.origin == self.me;
+            self[no].end = end;
+        }
+    }
+
+    /// This boot's run of a type, which starts with its first write.
+    pub fn own_run(&mut self, kind: TypeId) -> RunNo {
+        let name = RunName { kind, origin: self.me, boot: self.boot };
+        self.find(&name).unwrap_or_else(|| {
+            let no = self.meet(name, self.own_ancestry[kind.index()]);
+            let key = self.type_key(table::HEAD, kind);
+            table::save(&mut self.log, &key, &no);
+            no
+        })
+    }
+
+    /// Gives `content` the next place in a run that only this node writes. The caller [`put`](Self::put)s the bytes.
+    pub fn reserve(&mut self, no: RunNo, content: &record::Content) -> (u64, Vec<u8>) {
+        let start = self[no].end;
+        let bytes = record::encode(&self[no].name, start, content);
+        self[no].end += bytes.len() as u64;
+        (start, bytes)
+    }
+
+    /// Adds a record to a run that only this node writes.
+    pub fn append(&mut self, no: RunNo, content: &record::Content) {
+        let (start, bytes) = self.reserve(no, content);
+        self.put(no, start, &bytes);
+    }
+
+    /// Stores bytes that this node needs.
+    pub fn put(&mut self, no: RunNo, offset: u64, bytes: &[u8]) {
+        self.log.insert(no, offset, bytes);
+        self.stage(no, offset..offset + bytes.len() as u64);
+    }
+
+    /// Gives up the bytes of `range` that this node needs. Returns whether there were any.
+    pub fn put_void(&mut self, no: RunNo, range: &Range<u64>) -> bool {
+        let needed: Vec<_> = self[no].done.gaps(range).collect();
+        for gap in &needed {
+            self.log.void(no, gap.clone());
+            self.stage(no, gap.clone());
+        }
+        !needed.is_empty()
+    }
+
+    fn stage(&mut self, no: RunNo, range: Range<u64>) {
+        self.learn_end(no, range.end);
+        self[no].done.insert(range.clone());
+        match self.staged.last_mut() {
+            Some((last, before)) if *last == no && before.end == range.start => before.end = range.end,
+            _ => self.staged.push((no, range)),
+        }
+    }
+
+    /// What the commit that starts now will make durable.
+    pub fn take_staged(&mut self) -> Staged {
+        std::mem::take(&mut self.staged)
+    }
+
+    /// The most pressing class that waits for a commit.
+    pub fn staged_class(&self) -> Option<Class> {
+        self.staged.iter().map(|(no, _)| Class::of(&self.schema, self[*no].name.kind)).min()
+    }
+
+    /// Marks a commit's ranges as durable. Returns the runs that grew.
+    pub fn settle(&mut self, staged: Staged) -> Vec<RunNo> {
+        let mut grown = Vec::with_capacity(staged.len());
+        for (no, range) in staged {
+            if !range.is_empty() {
+                self[no].settled.insert(range);
+            }
+            grown.push(no);
+        }
+        grown.sort_unstable();
+        grown.dedup();
+        for &no in &grown {
+            if !self[no].children.is_empty() {
+                self.update_rooted(no);
+            }
+        }
+        self.note_damage();
+        grown
+    }
+
+    /// If the byte at `offset` is durably void or pruned, the end of that range.
+    fn gone_until(&self, no: RunNo, offset: u64) -> Option<u64> {
+        let run = &self[no];
+        if offset < run.pruned {
+            return Some(run.pruned);
+        }
+        Some(self.log.voids(no).get(&offset)?.end.min(run.settled.get(&offset)?.end))
+    }
+
+    /// The end of the durable bytes that are held from `offset` on.
+    fn readable_until(&self, no: RunNo, offset: u64) -> u64 {
+        let ends = self.log.held(no).get(&offset).zip(self[no].settled.get(&offset));
+        ends.map_or(offset, |(held, settled)| held.end.min(settled.end))
+    }
+
+    /// Whether records of a class may be stored. Bulk stops first, so that poses, warnings and claims go on.
+    pub fn has_room(&self, class: Class) -> bool {
+        self.log.room() > self.room_kept_from(class)
+    }
+
+    /// The room that a class must leave for those before it.
+    pub fn room_kept_from(&self, class: Class) -> u64 {
+        match class {
+            Class::Claims => 0,
+            Class::MissionCritical => self.log.reserve(),
+            Class::Key => self.log.reserve() * 5 / 4,
+        }
+    }
+
+    pub fn holds(&self, no: RunNo, range: &Range<u64>) -> bool {
+        self.log.held(no).get(&range.start).is_some_and(|held| held.end >= range.end)
+    }
+
+    /// Bytes of a run, unless some are not held or turn out to be damaged.
+    pub fn read(&mut self, no: RunNo, range: Range<u64>) -> Option<Vec<u8>> {
+        if !self.holds(no, &range) {
+            return None;
+        }
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        let outcome = self.log.read(no, range, &mut bytes);
+        self.note_damage();
+        outcome.ok().map(|()| bytes)
+    }
+
+    /// Makes damaged bytes needed again.
+    fn note_damage(&mut self) {
+        for no in self.log.take_damaged() {
+            if self.runs.get(no as usize).is_none_or(Option::is_none) {
+                continue;
+            }
+            let done = self.stored_ranges(no);
+            let run = &mut self[no];
+            run.settled = run.settled.intersection(&done).collect();
+            run.done = done;
+            self.update_rooted(no);
+            self.damaged.push(no);
+        }
+    }
+
+    /// Gives up what damage has taken from a run that no peer has.
+    pub fn close_local_holes(&mut self, no: RunNo) {
+        let end = if self.is_current(no) { self[no].top() } else { self[no].end };
+        if !self.schema.is_bulk(self[no].name.kind) && end > 0 {
+            self.meet(self[no].name, Ancestry::First);
+            self.put_void(no, &(0..end));
+        }
+    }
+
+    fn stored_ranges(&self, no: RunNo) -> rangemap::RangeSet<u64> {
+        let pruned = Some(0..self[no].pruned).filter(|range| !range.is_empty());
+        self.log.held(no).iter().chain(self.log.voids(no).iter()).cloned().chain(pruned).collect()
+    }
+
+    pub fn set_acked(&mut self, no: RunNo, node: NodeId, acked: u64) -> bool {
+        let changed = std::mem::replace(&mut self[no].acked[node.index()], acked) != acked;
+        if changed {
+            self.unsaved_acks.insert(no);
+        }
+        changed
+    }
+
+    /// Acknowledgements are only a memory aid after a restart, so they are saved now and then.
+    pub fn save_acks(&mut self) {
+        for no in std::mem::take(&mut self.unsaved_acks) {
+            let acked = table::encode(&self[no].acked);
+            self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &acked);
+        }
+    }
+
+    /// The prefix of a run that every teammate has acknowledged.
+    pub fn acked_by_all(&self, no: RunNo) -> u64 {
+        self.teammates().iter().map(|node| self[no].acked[node.index()]).min().unwrap_or(u64::MAX)
+    }
+
+    /// A version above every one that this node has given out or seen.
+    pub fn next_version(&mut self, wall_ms: u64) -> u64 {
+        self.clock = (self.clock + 1).max(wall_ms.min(crate::MAX_VERSION));
+        self.clock
+    }
+
+    pub fn save_clock(&mut self) {
+        table::save(&mut self.log, &[table::CLOCK], &self.clock);
+    }
+
+    pub fn type_key(&self, tag: u8, kind: TypeId) -> Vec<u8> {
+        table::key(tag, &self.type_numbers[kind.index()].to_be_bytes())
+    }
+
+    fn save_run(&mut self, no: RunNo) {
+        let Run { name, ancestry, pruned, applied, .. } = self[no];
+        let type_number = self.type_numbers[name.kind.index()];
+        let stored =
+            table::StoredRun { type_number, origin: name.origin, boot: name.boot, ancestry, pruned, applied };
+        table::save(&mut self.log, &table::key(table::RUN, &no.to_be_bytes()), &stored);
+    }
+}
+
+impl Index<RunNo> for Store {
+    type Output = Run;
+    fn index(&self, no: RunNo) -> &Run {
+        self.get(no).expect("a run of a type in the team file")
+    }
+}
+
+impl IndexMut<RunNo> for Store {
+    fn index_mut(&mut self, no: RunNo) -> &mut Run {
+        self.runs[no as usize].as_mut().expect("a run of a type in the team file")
+    }
+}

@@ -1,0 +1,150 @@
+//! Builds the store from what the log holds, and checks it against the team file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rille_log::{Log, RunNo};
+use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
+
+use super::table::{self, Identity, StoredRun, StoredType};
+use super::{Run, Store};
+use crate::OpenError;
+use crate::schema::Schema;
+use crate::wire::{Ancestry, RunName};
+
+/// Stages the mark that says whose log this is.
+pub fn format(log: &mut Log, team: &Team, me: NodeId) {
+    table::save(log, &[table::IDENTITY], &Identity { format: table::FORMAT, nodes: team.nodes.clone(), me });
+}
+
+impl Store {
+    pub fn open(mut log: Log, schema: Arc<Schema>, me: NodeId, boot: BootId) -> Result<Self, OpenError> {
+        let blank = !check_identity(&log, &schema.team, me)?;
+        if blank {
+            format(&mut log, &schema.team, me);
+        }
+        let damaged = log.opened_damaged();
+        let mut store = Self {
+            type_numbers: number_types(&mut log, &schema)?,
+            clock: table::load(&log, &[table::CLOCK]).unwrap_or(0),
+            log,
+            schema,
+            me,
+            boot,
+            retired: NodeSet::EMPTY,
+            runs: Vec::new(),
+            by_name: BTreeMap::new(),
+            own_ancestry: Vec::new(),
+            staged: Vec::new(),
+            unsaved_acks: BTreeSet::new(),
+            saw_lost_past: false,
+            damaged: Vec::new(),
+        };
+        store.load_runs(damaged);
+        store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();
+        store.saw_lost_past = blank || damaged;
+        Ok(store)
+    }
+
+    /// The type that has this number on the disk, if the team file still has it.
+    pub fn kind_of(&self, type_number: u16) -> Option<TypeId> {
+        self.type_numbers.iter().position(|number| *number == type_number).map(|index| TypeId(index as u8))
+    }
+
+    fn load_runs(&mut self, damaged: bool) {
+        let stored: Vec<(RunNo, StoredRun)> = table::tagged(&self.log, table::RUN)
+            .filter_map(|(key, value)| {
+                Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode(value)))
+            })
+            .collect();
+        // Damage can take a run's entry and leave its bytes. Its number must not be given to another run.
+        let named = stored.last().map_or(0, |(no, _)| *no as usize + 1);
+        self.runs.resize_with(named.max(self.log.runs().last().map_or(0, |no| *no as usize + 1)), || None);
+        let mut links = Vec::new();
+        for (no, stored) in stored {
+            let Some(kind) = self.kind_of(stored.type_number) else { continue };
+            let name = RunName { kind, origin: stored.origin, boot: stored.boot };
+            let mut run = Run::new(name, self.schema.team.nodes.len());
+            run.pruned = stored.pruned;
+            run.applied = if damaged { 0 } else { stored.applied };
+            run.acked =
+                table::load(&self.log, &table::key(table::ACKED, &no.to_be_bytes())).unwrap_or(run.acked);
+            self.runs[no as usize] = Some(run);
+            self.by_name.insert(name, no);
+            let done = self.stored_ranges(no);
+            let run = &mut self[no];
+            (run.settled, run.done) = (done.clone(), done);
+            run.end = run.top().max(stored.applied);
+            links.push((no, stored.ancestry));
+        }
+        for (no, ancestry) in links {
+            self.link(no, ancestry);
+        }
+    }
+
+    fn ancestry_of_next_run(&self, kind: TypeId) -> Ancestry {
+        let head = table::load::<RunNo>(&self.log, &self.type_key(table::HEAD, kind));
+        match head.and_then(|no| self.runs.get(no as usize)?.as_ref()) {
+            Some(run) if run.end > 0 => Ancestry::After { boot: run.name.boot, len: run.end },
+            Some(run) => run.ancestry,
+            None => Ancestry::First,
+        }
+    }
+}
+
+/// Returns whether the log says whose it is.
+fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<bool, OpenError> {
+    let Some(bytes) = log.get(&[table::IDENTITY]) else { return Ok(false) };
+    let format: u32 = table::decode(bytes);
+    if format != table::FORMAT {
+        return Err(OpenError::Mismatch(format!(
+            "the log's records have format {format}, and this version of rille reads format {}: upgrade rille",
+            table::FORMAT
+        )));
+    }
+    let identity: Identity = table::decode(bytes);
+    if identity.nodes != team.nodes {
+        return Err(OpenError::Mismatch(format!(
+            "the log belongs to the team {:?}, but the team file lists {:?}. Majorities rest on that list: \
+             restore it in its old order, and use `rille retire` to drop a node",
+            identity.nodes, team.nodes
+        )));
+    }
+    if identity.me != me {
+        return Err(OpenError::Mismatch(format!(
+            "the log belongs to {:?}, not to {:?}: start that node here, or use an empty log",
+            team.nodes[identity.me.index()],
+            team.nodes[me.index()]
+        )));
+    }
+    Ok(true)
+}
+
+fn number_types(log: &mut Log, schema: &Schema) -> Result<Vec<u16>, OpenError> {
+    let numbers =
+        table::tagged(log, table::TYPE).map(|(_, value)| table::decode::<StoredType>(value).number + 1);
+    let mut next = numbers.max().unwrap_or(0);
+    let used: BTreeSet<u16> = table::tagged(log, table::RUN)
+        .map(|(_, value)| table::decode::<StoredRun>(value).type_number)
+        .collect();
+    next = next.max(used.last().map_or(0, |number| number + 1));
+    let mut number = |kind| {
+        let def = &schema[kind];
+        let key = table::key(table::TYPE, def.name.as_bytes());
+        let urgent = schema.is_urgent(kind);
+        match table::load::<StoredType>(log, &key) {
+            Some(stored) if (stored.policy, stored.urgent) == (def.policy, urgent) => Ok(stored.number),
+            Some(stored) if used.contains(&stored.number) => Err(OpenError::Mismatch(format!(
+                "the log holds records of type {:?} with another policy or expiry than the team file now gives \
+                 it: restore the type as it was, and give the new one another name",
+                def.name
+            ))),
+            _ => {
+                table::save(log, &key, &StoredType { number: next, policy: def.policy, urgent });
+                next += 1;
+                Ok(next - 1)
+            }
+        }
+    };
+    schema.ids().map(&mut number).collect()
+}

@@ -1,0 +1,83 @@
+//! Frees the room of records that nobody is owed.
+
+use rille_log::RunNo;
+use rille_types::Policy;
+
+use super::reader::{Reader, Step};
+use super::{Store, table};
+
+/// The most that one call reads, so that pruning does not hold up the protocol.
+const STEP_BYTES: u64 = 4 << 20;
+
+impl Store {
+    /// Voids the superseded own records that every teammate has acknowledged by now.
+    pub fn drop_stale(&mut self) {
+        let stale: Vec<_> = table::tagged(&self.log, table::STALE)
+            .filter_map(|(key, value)| {
+                let (run, start) = key.split_first_chunk()?;
+                let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
+                let end: u64 = table::decode(value);
+                self.runs.get(no as usize)?.as_ref()?;
+                (self.acked_by_all(no) >= end).then(|| (table::key(table::STALE, key), no, start..end))
+            })
+            .collect();
+        for (key, no, range) in stale {
+            self.log.delete(&key);
+            self.drop_superseded(no, range);
+        }
+    }
+
+    /// Drops the oldest records that every teammate has acknowledged and that `passed` allows.
+    /// Returns the runs that it shortened.
+    pub fn prune(&mut self, passed: impl Fn(&Self, RunNo) -> u64) -> Vec<RunNo> {
+        let (mut left, mut shortened) = (STEP_BYTES, Vec::new());
+        let mut runs: Vec<_> =
+            self.runs().map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
+        // What only this node has any use for goes first.
+        runs.sort_unstable();
+        for (shared, no) in runs {
+            let run = &self[no];
+            let policy = self.schema[run.name.kind].policy;
+            let limit = match (shared, policy) {
+                _ if self.schema.is_urgent(run.name.kind) => run.durable(),
+                (false, _) => passed(self, no).min(run.applied),
+                (true, Policy::All) => passed(self, no).min(self.acked_by_all(no)).min(run.durable()),
+                (true, _) => continue,
+            };
+            let freed = self.prune_run(no, limit, left);
+            shortened.extend((freed > 0).then_some(no));
+            left = left.saturating_sub(freed);
+        }
+        shortened
+    }
+
+    /// Drops whole records before `limit`, and stops after about `most` bytes. Returns how many it freed.
+    fn prune_run(&mut self, no: RunNo, limit: u64, most: u64) -> u64 {
+        let name = self[no].name;
+        let tabled = self.schema.is_tabled(name.kind);
+        let (mut reader, mut offset, mut freed) = (Reader::default(), self[no].pruned, 0);
+        while offset < limit && freed < most {
+            offset = match reader.next(self, no, offset) {
+                Step::Record { content, end } if end <= limit => {
+                    let current =
+                        tabled.then(|| self.current(name.kind, &content.key, name.origin)).flatten();
+                    if current.is_none_or(|current| (current.run, current.end) != (no, end)) {
+                        freed += end - offset;
+                        if tabled {
+                            self.log.void(no, offset..end);
+                        }
+                    }
+                    end
+                }
+                Step::Gap { end } if end <= limit => end,
+                _ => break,
+            };
+        }
+        if !tabled && offset > self[no].pruned {
+            self.log.discard(no, 0..offset);
+            self[no].pruned = offset;
+            self.save_run(no);
+        }
+        freed
+    }
+}

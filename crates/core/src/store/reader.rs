@@ -1,0 +1,101 @@
+//! Reads a run's durable records in order.
+
+use bytes::{Buf, Bytes};
+use rille_log::RunNo;
+
+use super::Store;
+use super::record::{self, Content, Decoded, MAX_HEAD_BYTES};
+
+const READ_AHEAD_BYTES: usize = 64 << 10;
+
+pub enum Step {
+    /// A record, which ends at `end`.
+    Record { content: Content, end: u64 },
+    /// The bytes up to `end` hold no whole record: they were superseded, pruned or lost.
+    Gap { end: u64 },
+    /// Nothing can be read until the run is durable up to `needed`.
+    Wait { needed: u64 },
+}
+
+/// Keeps the bytes that it has read ahead.
+#[derive(Default)]
+pub struct Reader {
+    place: (RunNo, u64),
+    buffer: Bytes,
+}
+
+impl Reader {
+    /// What follows `offset`.
+    pub fn next(&mut self, store: &mut Store, no: RunNo, offset: u64) -> Step {
+        if let Some(end) = store.gone_until(no, offset) {
+            return Step::Gap { end };
+        }
+        let readable_end = store.readable_until(no, offset);
+        let after_gap = offset > 0 && store.gone_until(no, offset - 1).is_some();
+        match self.decode(store, no, offset, readable_end) {
+            Some(Decoded::Whole(content, len)) => Step::Record { content, end: offset + len as u64 },
+            Some(Decoded::Short { needed, sure }) if sure || !after_gap => {
+                match store.gone_until(no, readable_end) {
+                    Some(end) => Step::Gap { end },
+                    None => Step::Wait { needed: offset + needed as u64 },
+                }
+            }
+            Some(_) => self.search(store, no, offset, readable_end),
+            None => Step::Wait { needed: offset + 1 },
+        }
+    }
+
+    /// Finds the first record after `offset`, which is in the middle of one whose start is gone.
+    fn search(&mut self, store: &mut Store, no: RunNo, offset: u64, readable_end: u64) -> Step {
+        let run_end = store[no].end;
+        for start in offset..readable_end {
+            match self.decode(store, no, start, readable_end) {
+                Some(Decoded::Whole(..) | Decoded::Short { sure: true, .. }) => {
+                    return Step::Gap { end: start };
+                }
+                // A short record may start here, and its other bytes are known to exist.
+                Some(Decoded::Short { needed, .. })
+                    if start + needed as u64 <= run_end && store.gone_until(no, readable_end).is_none() =>
+                {
+                    return Step::Wait { needed: readable_end + 1 };
+                }
+                Some(_) => {}
+                None => return Step::Wait { needed: offset + 1 },
+            }
+        }
+        match store.gone_until(no, readable_end) {
+            Some(end) => Step::Gap { end },
+            None => Step::Wait { needed: readable_end + 1 },
+        }
+    }
+
+    /// Decodes at `offset`, reading as much as that takes. `None` if the disk failed.
+    fn decode(&mut self, store: &mut Store, no: RunNo, offset: u64, readable_end: u64) -> Option<Decoded> {
+        let (buffered_run, start) = self.place;
+        match offset.checked_sub(start) {
+            Some(skip) if buffered_run == no && skip <= self.buffer.len() as u64 => {
+                self.buffer.advance(skip as usize)
+            }
+            _ => self.buffer = Bytes::new(),
+        }
+        self.place = (no, offset);
+        let readable = usize::try_from(readable_end - offset).unwrap_or(usize::MAX);
+        loop {
+            match record::decode(&store[no].name, offset, &self.buffer) {
+                Decoded::Short { needed, .. }
+                    if self.buffer.len() < readable
+                        && (needed <= readable || self.buffer.len() < MAX_HEAD_BYTES) =>
+                {
+                    let len = needed.max(READ_AHEAD_BYTES).min(readable);
+                    self.buffer = store.read(no, offset..offset + len as u64)?.into();
+                }
+                decoded => return Some(decoded),
+            }
+        }
+    }
+
+    /// Frees the buffer.
+    pub fn rest(&mut self) {
+        self.buffer = Bytes::new();
+    }
+}

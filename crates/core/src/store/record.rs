@@ -1,0 +1,202 @@
+//! How a record lies in a run.
+//!
+//! Checksums cover the run's name and the record's offset. They check every record end to end, however its bytes
+//! were cut and mixed on the way, and they let a reader find the next record after bytes that are lost.
+
+use bytes::Bytes;
+use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES};
+
+use crate::codec::{Put, Take};
+use crate::wire::RunName;
+use crate::{Record, RecordId};
+
+const KEYED: u64 = 1;
+const COMPRESSED: u64 = 2;
+/// From this size on the length has a checksum of its own, so that nobody waits for the end of a false record.
+const GUARDED_BYTES: usize = 256;
+const MAX_BODY_BYTES: usize = MAX_RECORD_BYTES + MAX_KEY_BYTES + 16;
+/// Enough to read any record's length.
+pub const MAX_HEAD_BYTES: usize = 12;
+
+/// A record without its identity.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Content {
+    pub key: String,
+    pub version: u64,
+    pub payload: Payload,
+}
+
+impl Content {
+    /// `None` only if an origin has checksummed bytes that do not inflate.
+    pub fn into_record(self, id: RecordId) -> Option<Record> {
+        Some(Record {
+            id,
+            key: self.key,
+            version: self.version,
+            payload: self.payload.open()?,
+            expires: None,
+        })
+    }
+}
+
+/// A payload as it is stored and sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payload {
+    bytes: Bytes,
+    compressed: bool,
+}
+
+impl Payload {
+    pub fn plain(bytes: Bytes) -> Self {
+        Self { bytes, compressed: false }
+    }
+
+    /// Compresses `bytes` if that saves a sixteenth or more.
+    pub fn smallest(bytes: Bytes) -> Self {
+        if bytes.len() < 128 || looks_random(&bytes) {
+            return Self::plain(bytes);
+        }
+        // The protocol's thread does this, so large records get the fast level.
+        let level = if bytes.len() > 256 << 10 { 1 } else { 6 };
+        let packed = miniz_oxide::deflate::compress_to_vec(&bytes, level);
+        if packed.len() > bytes.len() - bytes.len() / 16 {
+            return Self::plain(bytes);
+        }
+        Self { bytes: packed.into(), compressed: true }
+    }
+
+    #[cfg(test)]
+    pub fn stored_len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// What the application wrote.
+    pub fn open(self) -> Option<Bytes> {
+        if !self.compressed {
+            return Some(self.bytes);
+        }
+        miniz_oxide::inflate::decompress_to_vec_with_limit(&self.bytes, MAX_RECORD_BYTES)
+            .ok()
+            .map(Bytes::from)
+    }
+}
+
+/// Whether a sample's bytes are about evenly spread, as in data that is compressed already.
+fn looks_random(bytes: &[u8]) -> bool {
+    let mut counts = [0u32; 256];
+    // An odd stride visits every byte of two- and four-byte cells.
+    bytes.iter().step_by((bytes.len() / 512) | 1).for_each(|&byte| counts[usize::from(byte)] += 1);
+    let samples: u32 = counts.iter().sum();
+    let equal_pairs: u32 = counts.iter().map(|count| count * count.saturating_sub(1)).sum();
+    equal_pairs * 160 < samples * (samples - 1)
+}
+
+fn checksum(name: &RunName, offset: u64, bytes: &[u8]) -> [u8; 4] {
+    let salt =
+        (name.boot.to_u64() ^ u64::from(name.origin.0) << 48).wrapping_add(offset.wrapping_mul(0x9e37_79b9));
+    let mut hasher = crc32fast::Hasher::new_with_initial((salt ^ salt >> 32) as u32);
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+/// The bytes of `content` at `offset` of a run.
+pub fn encode(name: &RunName, offset: u64, content: &Content) -> Vec<u8> {
+    let mut label = Vec::new();
+    if content.version > 0 || !content.key.is_empty() {
+        label.put_sized(content.key.as_bytes());
+        label.put_varint(content.version);
+    }
+    let body_len = label.len() + content.payload.bytes.len();
+    let flags = u64::from(!label.is_empty()) * KEYED + u64::from(content.payload.compressed) * COMPRESSED;
+    let mut out = Vec::with_capacity(body_len + MAX_HEAD_BYTES);
+    out.put_varint((body_len as u64) << 2 | flags);
+    if body_len >= GUARDED_BYTES {
+        out.extend(checksum(name, offset, &out));
+    }
+    out.extend(label);
+    out.extend_from_slice(&content.payload.bytes);
+    out.extend(checksum(name, offset, &out));
+    out
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Decoded {
+    /// A record, and the bytes that it takes.
+    Whole(Content, usize),
+    /// This many bytes are needed to say more. `sure`: a checksum shows that a record starts here.
+    Short {
+        needed: usize,
+        sure: bool,
+    },
+    Invalid,
+}
+
+/// Reads the record at `offset` of a run from `bytes`, which start there.
+pub fn decode(name: &RunName, offset: u64, bytes: &Bytes) -> Decoded {
+    let unsure = Decoded::Short { needed: bytes.len() + 1, sure: false };
+    let mut input = Take(bytes);
+    let Some(word) = input.varint() else { return if bytes.len() < 8 { unsure } else { Decoded::Invalid } };
+    let body_len = usize::try_from(word >> 2).unwrap_or(usize::MAX);
+    let guarded = body_len >= GUARDED_BYTES;
+    if guarded {
+        let length_bytes = &bytes[..bytes.len() - input.0.len()];
+        match input.array() {
+            Some(guard) if body_len <= MAX_BODY_BYTES && guard == checksum(name, offset, length_bytes) => {}
+            Some(_) => return Decoded::Invalid,
+            None => return unsure,
+        }
+    }
+    let body_end = bytes.len() - input.0.len() + body_len;
+    let (Some(body), Some(sum)) = (input.bytes(body_len), input.array()) else {
+        return Decoded::Short { needed: body_end + 4, sure: guarded };
+    };
+    if sum != checksum(name, offset, &bytes[..body_end]) {
+        return Decoded::Invalid;
+    }
+    let mut body = Take(body);
+    let label = if word & KEYED == 0 { Some(("", 0)) } else { body.text().zip(body.varint()) };
+    let Some((key, version)) = label else { return Decoded::Invalid };
+    let payload =
+        Payload { bytes: bytes.slice(body_end - body.0.len()..body_end), compressed: word & COMPRESSED != 0 };
+    Decoded::Whole(Content { key: key.to_owned(), version, payload }, body_end + 4)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngCore, SeedableRng};
+    use rille_types::{BootId, NodeId, TypeId};
+
+    use super::*;
+
+    const NAME: RunName = RunName { kind: TypeId(0), origin: NodeId(3), boot: BootId([1, 2, 3, 4, 5, 6]) };
+
+    #[test]
+    fn a_record_decodes_only_whole_and_in_its_own_place() {
+        for size in [0, 1, 240, 256, 5000] {
+            let content =
+                Content { key: "é".into(), version: 7, payload: Payload::plain(vec![9; size].into()) };
+            let bytes = Bytes::from(encode(&NAME, 40, &content));
+            assert_eq!(decode(&NAME, 40, &bytes), Decoded::Whole(content, bytes.len()));
+            assert_eq!(decode(&NAME, 41, &bytes), Decoded::Invalid);
+            assert_eq!(decode(&RunName { origin: NodeId(4), ..NAME }, 40, &bytes), Decoded::Invalid);
+            for cut in 0..bytes.len() {
+                let short = decode(&NAME, 40, &bytes.slice(..cut));
+                assert!(
+                    matches!(short, Decoded::Short { needed, .. } if needed > cut && needed <= bytes.len())
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn only_payloads_that_shrink_are_compressed() {
+        let mut noise = vec![0; 20_000];
+        rand_pcg::Pcg64::seed_from_u64(1).fill_bytes(&mut noise);
+        let grid: Vec<u8> = noise.iter().map(|byte| if *byte < 10 { 100 } else { 0 }).collect();
+        for (bytes, shrinks) in [(Bytes::from(noise), false), (Bytes::from(grid), true)] {
+            let payload = Payload::smallest(bytes.clone());
+            assert_eq!(payload.stored_len() < bytes.len() / 4, shrinks);
+            assert_eq!(payload.open(), Some(bytes));
+        }
+    }
+}

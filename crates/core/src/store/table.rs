@@ -1,0 +1,106 @@
+//! The keys and values that the core keeps in the log's table, as `docs/disk-format.md` lists them.
+
+use rille_log::{Log, RunNo};
+use rille_types::{BootId, NodeId, Policy};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::wire::Ancestry;
+
+/// The version of everything in this file, and of the records in runs.
+pub const FORMAT: u32 = 1;
+
+/// [`Identity`].
+pub const IDENTITY: u8 = b'I';
+/// Present while the node is catching up.
+pub const BEHIND: u8 = b'B';
+/// The highest version that this node has given out.
+pub const CLOCK: u8 = b'V';
+/// Type name: [`StoredType`].
+pub const TYPE: u8 = b'T';
+/// Type number: the [`RunNo`] that this disk last wrote to.
+pub const HEAD: u8 = b'H';
+/// Type number: how many records of this time-sensitive type the node has written.
+pub const COUNT: u8 = b'N';
+/// Run number: [`StoredRun`].
+pub const RUN: u8 = b'R';
+/// Run number: what each node has acknowledged.
+pub const ACKED: u8 = b'A';
+/// Type number, key, a zero byte, origin: [`Current`].
+pub const CURRENT: u8 = b'L';
+/// Run number and start: the end of an own record that is superseded but may be on its way to a peer.
+pub const STALE: u8 = b'S';
+/// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
+pub const FLOOR: u8 = b'F';
+/// Cursor name: [`StoredCursor`].
+pub const CURSOR: u8 = b'U';
+/// A key of the claims state machine: its value.
+pub const CLAIMS: u8 = b'C';
+
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    pub format: u32,
+    pub nodes: Vec<String>,
+    pub me: NodeId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredType {
+    /// Stands for the name in other keys and values. Unlike a `TypeId`, it never changes.
+    pub number: u16,
+    pub policy: Policy,
+    pub urgent: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredRun {
+    pub type_number: u16,
+    pub origin: NodeId,
+    pub boot: BootId,
+    pub ancestry: Ancestry,
+    pub pruned: u64,
+    pub applied: u64,
+}
+
+/// Where the newest record of one key and origin is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Current {
+    pub version: u64,
+    pub run: RunNo,
+    pub start: u64,
+    pub end: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoredCursor {
+    /// The numbers of the types that it has subscribed to.
+    pub types: Vec<u16>,
+    /// Type number, origin, boot, sequence and version.
+    pub marks: Vec<(u16, NodeId, BootId, u64, u64)>,
+}
+
+pub fn key(tag: u8, rest: &[u8]) -> Vec<u8> {
+    [&[tag], rest].concat()
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}
+
+/// The log has checked the bytes and [`Identity::format`] their version, so a failure is a bug.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("a table value of this format version")
+}
+
+pub fn load<T: DeserializeOwned>(log: &Log, key: &[u8]) -> Option<T> {
+    log.get(key).map(decode)
+}
+
+pub fn save(log: &mut Log, key: &[u8], value: &impl Serialize) {
+    log.put(key, &encode(value));
+}
+
+/// The entries with this tag, without it.
+pub fn tagged(log: &Log, tag: u8) -> impl Iterator<Item = (&[u8], &[u8])> {
+    log.entries_from(&[tag]).map_while(move |(key, value)| Some((key.strip_prefix(&[tag])?, value)))
+}

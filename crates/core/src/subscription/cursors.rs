@@ -1,0 +1,61 @@
+//! Named cursors: tokens that the node keeps, and that hold back pruning.
+
+use rille_types::TypeId;
+
+use super::RunCursor;
+use crate::store::Store;
+use crate::store::table::{self, StoredCursor};
+use crate::{Mark, Token};
+
+/// The cursor of the claims state machine. Applications cannot use this name.
+pub const CLAIMS: &str = "";
+
+fn key(name: &str) -> Vec<u8> {
+    table::key(table::CURSOR, name.as_bytes())
+}
+
+/// A cursor's types and its place. A new one has neither.
+pub fn load(store: &Store, name: &str) -> (Vec<TypeId>, Token) {
+    let stored: StoredCursor = table::load(&store.log, &key(name)).unwrap_or_default();
+    let marks = stored.marks.into_iter().filter_map(|(number, origin, boot, seq, version)| {
+        Some(((store.kind_of(number)?, origin, boot), Mark { seq, version }))
+    });
+    (stored.types.into_iter().filter_map(|number| store.kind_of(number)).collect(), Token(marks.collect()))
+}
+
+/// Adds `kinds` to a cursor's types, and moves it in each stream that `token` has a place in.
+pub fn save(store: &mut Store, name: &str, kinds: &[TypeId], token: &Token) {
+    let mut stored: StoredCursor = table::load(&store.log, &key(name)).unwrap_or_default();
+    let number = |kind: &TypeId| store.type_numbers[kind.index()];
+    let marks: Vec<_> = token
+        .0
+        .iter()
+        .map(|((kind, origin, boot), mark)| (number(kind), *origin, *boot, mark.seq, mark.version))
+        .collect();
+    stored.marks.retain(|old| marks.iter().all(|new| (new.0, new.1) != (old.0, old.1)));
+    stored.types.extend(kinds.iter().map(number).chain(marks.iter().map(|mark| mark.0)));
+    stored.types.sort_unstable();
+    stored.types.dedup();
+    stored.marks.extend(marks);
+    table::save(&mut store.log, &key(name), &stored);
+}
+
+pub fn delete(store: &mut Store, name: &str) {
+    store.log.delete(&key(name));
+}
+
+/// Every cursor's name, [`CLAIMS`] included.
+pub fn names(store: &Store) -> Vec<String> {
+    table::tagged(&store.log, table::CURSOR).map(|(name, _)| String::from_utf8_lossy(name).into()).collect()
+}
+
+/// Every cursor's place in the runs.
+pub fn places(store: &mut Store) -> Vec<RunCursor> {
+    let names = names(store);
+    let place = |name: String| {
+        let (mut kinds, token) = load(store, &name);
+        kinds.retain(|kind| !store.schema.is_urgent(*kind));
+        RunCursor::new(store, kinds, &token)
+    };
+    names.into_iter().map(place).collect()
+}

@@ -1,0 +1,130 @@
+//! Subscriptions. Each is a place to read from, not a queue, so one that stops reading costs nothing.
+
+pub mod cursors;
+mod runs;
+
+use std::collections::BTreeMap;
+
+use rille_log::RunNo;
+use rille_types::{NodeId, Policy, Time, TypeId};
+
+pub use self::runs::RunCursor;
+use crate::store::Store;
+use crate::urgent::Board;
+use crate::{Event, Floor, Mark, Record, RecordId, Token};
+
+pub struct Subscription {
+    runs: RunCursor,
+    urgent_kinds: Vec<TypeId>,
+    /// The next post on the board to look at, and the first that came after the subscription began.
+    next_post: u64,
+    first_new_post: u64,
+    /// The subscriber's marks in time-sensitive streams.
+    marks: Token,
+    floors: BTreeMap<(TypeId, NodeId), BTreeMap<String, u64>>,
+    /// Whether its reader waits to be told of more.
+    dry: bool,
+}
+
+impl Subscription {
+    pub fn new(
+        store: &mut Store,
+        board: &Board,
+        kinds: &[TypeId],
+        token: &Token,
+        floors: Vec<Floor>,
+    ) -> Self {
+        let (urgent_kinds, run_kinds): (Vec<_>, _) =
+            kinds.iter().partition(|kind| store.schema.is_urgent(**kind));
+        let mut marks = token.clone();
+        marks.0.retain(|(kind, ..), _| urgent_kinds.contains(kind));
+        let mut by_stream = BTreeMap::<_, BTreeMap<_, u64>>::new();
+        for Floor { kind, key, origin, version } in floors {
+            let floor = by_stream.entry((kind, origin)).or_default().entry(key).or_default();
+            *floor = version.max(*floor);
+        }
+        Self {
+            runs: RunCursor::new(store, run_kinds, token),
+            urgent_kinds,
+            next_post: 0,
+            first_new_post: board.next(),
+            marks,
+            floors: by_stream,
+            dry: false,
+        }
+    }
+
+    /// The token of a subscriber that has read all that is here.
+    pub fn token_of_all(store: &Store, board: &Board, kinds: &[TypeId]) -> Token {
+        let run_kinds: Vec<_> = kinds.iter().copied().filter(|kind| !store.schema.is_urgent(*kind)).collect();
+        let mut token = RunCursor::token_of_all(store, &run_kinds);
+        for &(id, version) in board.newest.values().filter(|(id, _)| kinds.contains(&id.kind)) {
+            token.0.insert((id.kind, id.origin, id.boot), Mark { seq: id.seq, version });
+        }
+        token
+    }
+
+    /// Passes over the time-sensitive records that are here already.
+    pub fn skip_posts(&mut self) {
+        self.next_post = self.first_new_post;
+    }
+
+    /// Notes what has changed. Returns whether the reader must be told.
+    pub fn wake(&mut self, store: &Store, board: &Board, grown: &[RunNo]) -> bool {
+        let news = grown.iter().filter(|no| self.runs.grown(store, **no)).count() > 0
+            || board.next() > self.next_post && !self.urgent_kinds.is_empty();
+        news && std::mem::take(&mut self.dry)
+    }
+
+    pub fn next(&mut self, now: Time, store: &mut Store, board: &Board) -> Option<Event> {
+        let event = self
+            .next_post(now, store, board)
+            .or_else(|| self.runs.next(store, |record| is_new(&self.floors, record)));
+        self.dry = event.is_none();
+        event
+    }
+
+    fn next_post(&mut self, now: Time, store: &Store, board: &Board) -> Option<Event> {
+        for (number, post) in board.posts_from(self.next_post) {
+            let (record, id) = (&post.record, post.record.id);
+            let outdated = post.superseded && number < self.first_new_post;
+            if !self.urgent_kinds.contains(&id.kind) || record.expires <= Some(now) || outdated {
+                continue;
+            }
+            let stream =
+                self.marks.0.iter().filter(|((kind, origin, _), _)| (*kind, *origin) == (id.kind, id.origin));
+            let others = stream.filter(|((.., boot), _)| *boot != id.boot);
+            let newest_other = others.clone().map(|(_, mark)| *mark).max_by_key(|mark| mark.version);
+            let mark = self.marks.0.get(&(id.kind, id.origin, id.boot)).copied();
+            let mut event =
+                Event { place: id, replaces: others.map(|((.., boot), _)| *boot).collect(), record: None };
+            if store.schema[id.kind].policy == Policy::Latest {
+                if !is_new(&self.floors, record) {
+                    continue;
+                }
+            } else if mark.is_some_and(|mark| id.seq <= mark.seq)
+                || newest_other.is_some_and(|mark| record.version <= mark.version)
+            {
+                continue;
+            } else if mark.or(newest_other).map_or(0, |mark| mark.seq) + 1 != id.seq {
+                // Numbers go on across boots. The other boot's mark stays until the record itself has been read.
+                event =
+                    Event { place: RecordId { seq: id.seq - 1, ..id }, replaces: Vec::new(), record: None };
+                self.marks.advance(&event);
+                self.next_post = number;
+                return Some(event);
+            }
+            event.record = Some(record.clone());
+            self.marks.advance(&event);
+            self.next_post = number + 1;
+            return Some(event);
+        }
+        self.next_post = board.next();
+        None
+    }
+}
+
+fn is_new(floors: &BTreeMap<(TypeId, NodeId), BTreeMap<String, u64>>, record: &Record) -> bool {
+    let floor = floors.get(&(record.id.kind, record.id.origin)).and_then(|keys| keys.get(&record.key));
+    floor.is_none_or(|floor| record.version > *floor)
+}

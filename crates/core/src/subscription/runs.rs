@@ -1,0 +1,217 @@
+//! A subscriber's place in the runs of its types (P3).
+//!
+//! A run may be read once its parent has been read up to where it starts. A token need not list every run: a mark
+//! implies that the marked run's ancestors were read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rille_log::RunNo;
+use rille_types::{BootId, NodeId, Policy, TypeId};
+
+use crate::store::Store;
+use crate::store::reader::{Reader, Step};
+use crate::store::record::Content;
+use crate::wire::{Ancestry, RunName};
+use crate::{Event, Mark, Record, RecordId, Token};
+
+/// No peer can tell the ancestry of a `none` type's runs after a rollback, so tokens keep this many of their marks.
+const LOCAL_MARKS: usize = 16;
+
+#[derive(Default)]
+pub struct RunCursor {
+    kinds: Vec<TypeId>,
+    /// The runs that have been started, and how far each has been read.
+    passed: BTreeMap<RunNo, u64>,
+    /// The runs that the subscriber's token lists.
+    marked: BTreeSet<(TypeId, NodeId, RunNo)>,
+    /// Started runs whose ancestry is unknown here. Any other run of their streams may be one that was read.
+    rootless: Vec<RunNo>,
+    /// The runs that may have something to read.
+    open: BTreeSet<RunNo>,
+    /// The run being read, and for how many more steps before the others get a turn.
+    turn: (RunNo, u32),
+    reader: Reader,
+}
+
+impl RunCursor {
+    pub fn new(store: &mut Store, kinds: Vec<TypeId>, token: &Token) -> Self {
+        let mut cursor = Self { kinds, ..Self::default() };
+        for (&(kind, origin, boot), mark) in
+            token.0.iter().filter(|((kind, ..), _)| cursor.kinds.contains(kind))
+        {
+            let name = RunName { kind, origin, boot };
+            let elsewhere =
+                store.schema.is_bulk(kind) && (origin, boot) != (store.me, store.boot) && mark.seq > 0;
+            let found = store.find(&name).or_else(|| elsewhere.then(|| store.meet(name, Ancestry::Unknown)));
+            let Some(no) = found else { continue };
+            if elsewhere {
+                store.learn_end(no, mark.seq);
+            }
+            cursor.passed.insert(no, mark.seq);
+            cursor.marked.insert((kind, origin, no));
+            cursor.rootless.push(no);
+        }
+        cursor.trace_ancestors(store);
+        cursor.open = cursor.own_runs(store).collect();
+        cursor
+    }
+
+    /// The marks of a subscriber that has read all that is here.
+    pub fn token_of_all(store: &Store, kinds: &[TypeId]) -> Token {
+        let started = store.runs().filter(|(_, run)| kinds.contains(&run.name.kind) && run.durable() > 0);
+        let implied = |no| {
+            store.is_covered(no) && store[no].children.iter().all(|child| is_widely_known(store, *child))
+        };
+        let marks = started.filter(|(no, _)| !implied(*no)).map(|(_, run)| {
+            ((run.name.kind, run.name.origin, run.name.boot), Mark { seq: run.durable(), version: 0 })
+        });
+        Token(marks.collect())
+    }
+
+    fn own_runs<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = RunNo> {
+        store.runs().filter(|(_, run)| self.kinds.contains(&run.name.kind)).map(|(no, _)| no)
+    }
+
+    /// How far a run has been read. All of it, if it is not of this subscriber's types.
+    pub fn passed(&self, store: &Store, no: RunNo) -> u64 {
+        if self.kinds.contains(&store[no].name.kind) {
+            self.passed.get(&no).copied().unwrap_or(0)
+        } else {
+            u64::MAX
+        }
+    }
+
+    /// Marks the ancestors of started runs as read, as far as they are known.
+    fn trace_ancestors(&mut self, store: &Store) {
+        let mut open = std::mem::take(&mut self.rootless);
+        while let Some(no) = open.pop() {
+            if store[no].ancestry == Ancestry::Unknown {
+                self.rootless.push(no);
+            } else if let Some((parent, len)) = store[no].parent {
+                let name = store[parent].name;
+                match self.passed.get_mut(&parent) {
+                    Some(_) if self.marked.contains(&(name.kind, name.origin, parent)) => {}
+                    Some(passed) => *passed = len.max(*passed),
+                    None => {
+                        self.passed.insert(parent, len);
+                        open.push(parent);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Notes that a run has grown, or that its ancestry has been learned. Returns whether that matters here.
+    pub fn grown(&mut self, store: &Store, no: RunNo) -> bool {
+        if !self.kinds.contains(&store[no].name.kind) {
+            return false;
+        }
+        self.open.insert(no);
+        if self.rootless.iter().any(|no| store[*no].ancestry != Ancestry::Unknown) {
+            self.trace_ancestors(store);
+            self.open = self.own_runs(store).collect();
+        }
+        true
+    }
+
+    /// The next record or gap. Of a `latest` type, only values that are current and that `is_new` accepts.
+    pub fn next(&mut self, store: &mut Store, is_new: impl Fn(&Record) -> bool) -> Option<Event> {
+        loop {
+            let from = self.turn.0 + RunNo::from(self.turn.1 == 0);
+            let Some(&no) = self.open.range(from..).next().or(self.open.first()) else {
+                self.reader.rest();
+                return None;
+            };
+            self.turn = if no == self.turn.0 && self.turn.1 > 0 { (no, self.turn.1 - 1) } else { (no, 256) };
+            let Some(offset) =
+                self.passed.get(&no).copied().or_else(|| self.may_start(store, no).then_some(0))
+            else {
+                self.open.remove(&no);
+                continue;
+            };
+            let (content, end) = match self.reader.next(store, no, offset) {
+                Step::Record { content, end } => (Some(content), end),
+                Step::Gap { end } => (None, end),
+                Step::Wait { .. } => {
+                    self.open.remove(&no);
+                    self.passed.insert(no, offset);
+                    self.open
+                        .extend(store[no].children.iter().filter(|child| !self.passed.contains_key(child)));
+                    continue;
+                }
+            };
+            self.passed.insert(no, end);
+            let RunName { kind, origin, boot } = store[no].name;
+            let place = RecordId { kind, origin, boot, seq: end };
+            let is_latest = store.schema[kind].policy == Policy::Latest;
+            let is_current = |content: &Content| {
+                store
+                    .current(kind, &content.key, origin)
+                    .is_some_and(|current| (current.run, current.end) == (no, end))
+            };
+            let record = content
+                .filter(|content| !is_latest || is_current(content))
+                .and_then(|content| content.into_record(place));
+            if !is_latest || record.as_ref().is_some_and(&is_new) {
+                return Some(Event { place, replaces: self.mark(store, no), record });
+            }
+        }
+    }
+
+    fn may_start(&mut self, store: &mut Store, no: RunNo) -> bool {
+        let name = store[no].name;
+        let same_stream =
+            |other: &RunNo| (store[*other].name.kind, store[*other].name.origin) == (name.kind, name.origin);
+        if self.rootless.iter().any(same_stream) {
+            // This boot's records cannot have been read before it, and no order is owed across a lost disk.
+            return store.is_current(no);
+        }
+        let Some((parent, len)) = store[no].parent else { return store[no].ancestry != Ancestry::Unknown };
+        match self.passed.get(&parent) {
+            Some(&passed) if passed >= len => true,
+            // A crash can cut a large record short. Nobody was told that it was saved.
+            Some(&passed) if store[parent].settled.get(&passed).is_some_and(|settled| settled.end >= len) => {
+                match Reader::default().next(store, parent, passed) {
+                    Step::Wait { needed } => needed > len && store[parent].settled.contains(&(len - 1)),
+                    Step::Record { end, .. } => end > len,
+                    Step::Gap { .. } => false,
+                }
+            }
+            _ => false,
+        }
+    }
+
+    /// Notes that the token now lists a run. Returns the boots whose marks it can drop.
+    ///
+    /// A mark is dropped only if the chain from a later mark back to it cannot be lost. Otherwise a node that came
+    /// back with an old disk would deliver that run again.
+    fn mark(&mut self, store: &Store, no: RunNo) -> Vec<BootId> {
+        let RunName { kind, origin, .. } = store[no].name;
+        if !self.marked.insert((kind, origin, no)) {
+            return Vec::new();
+        }
+        let mut unseen = self.marked.range((kind, origin, 0)..=(kind, origin, RunNo::MAX)).count() - 1;
+        let (mut anchored, mut replaced) = (is_widely_known(store, no), Vec::new());
+        for (depth, (run, len)) in store.ancestors(no).enumerate() {
+            if unseen == 0 {
+                break;
+            }
+            let known = is_widely_known(store, run) || !store.schema.is_bulk(kind) && depth >= LOCAL_MARKS;
+            let is_marked = self.marked.contains(&(kind, origin, run));
+            unseen -= usize::from(is_marked);
+            if is_marked && anchored && known && self.passed.get(&run) == Some(&len) {
+                self.marked.remove(&(kind, origin, run));
+                replaced.push(store[run].name.boot);
+            }
+            anchored = known && (anchored || is_marked);
+        }
+        replaced
+    }
+}
+
+/// Whether more disks know a run's ancestry than may be lost at once.
+fn is_widely_known(store: &Store, no: RunNo) -> bool {
+    let (team, run) = (&store.schema.team, &store[no]);
+    let holders = 1 + store.teammates().iter().filter(|node| run.acked[node.index()] > 0).count();
+    holders > team.disk_faults.max(2) || holders == team.nodes.len()
+}

@@ -1,0 +1,108 @@
+//! Intervals and sizes that follow from the radio and the size of the team.
+//!
+//! The constants were chosen in simulation; `journal/` has the runs.
+
+use std::time::Duration;
+
+use rille_types::{Team, Urgency};
+
+use crate::wire::SEAL_BYTES;
+
+/// IP and UDP headers.
+const PACKET_HEADER_BYTES: usize = 28;
+/// A guess at the preamble and the wait before each frame. An error shows as delay, which the pacer answers.
+const FRAME_OVERHEAD: Duration = Duration::from_micros(800);
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// A short name for an experiment's knob.
+pub fn knob(name: &str, default: f64) -> f64 {
+    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?)))
+            .collect()
+    });
+    KNOBS.iter().find(|(k, _)| k == name).map_or(default, |(_, v)| *v)
+}
+
+#[derive(Clone, Debug)]
+pub struct Tempo {
+    rate_bps: u64,
+    /// The largest UDP payload.
+    pub frame_bytes: usize,
+    /// The airtime of the largest frame.
+    pub full_frame: Duration,
+    /// The longest silence while time-sensitive records are about, which need prompt acknowledgement.
+    pub brisk_beacon: Duration,
+    /// The longest silence otherwise.
+    pub idle_beacon: Duration,
+    /// How long news of key records waits, so that one summary covers many frames.
+    summary_delay: Duration,
+}
+
+impl Tempo {
+    pub fn new(team: &Team) -> Self {
+        let mut tempo = Self {
+            rate_bps: team.radio.rate_bps,
+            frame_bytes: team.radio.mtu - PACKET_HEADER_BYTES,
+            full_frame: Duration::ZERO,
+            brisk_beacon: Duration::ZERO,
+            idle_beacon: Duration::ZERO,
+            summary_delay: Duration::ZERO,
+        };
+        let size = team.nodes.len() as u32;
+        let copies = if team.radio.broadcast { 1 } else { size - 1 };
+        let beacon_round = tempo.airtime(SEAL_BYTES + 4 + 2 * size as usize) * size * copies;
+        tempo.full_frame = tempo.airtime(tempo.frame_bytes);
+        // A round of bare beacons takes at most a sixth of the air when brisk, and 2% when idle.
+        tempo.brisk_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
+        tempo.idle_beacon = (beacon_round * 50).clamp(ms(500), ms(5000));
+        // Every node reports on every origin, so the cost of a round of summaries is quadratic.
+        let summary_round = tempo.bytes_time(40) * size * size;
+        tempo.summary_delay = summary_round.mul_f64(knob("SUM", 50.0)).clamp(ms(250), ms(20_000));
+        tempo
+    }
+
+    fn bytes_time(&self, bytes: usize) -> Duration {
+        Duration::from_micros(bytes as u64 * 8_000_000 / self.rate_bps)
+    }
+
+    /// How long a UDP payload of `bytes` holds the channel at the nominal rate.
+    pub fn airtime(&self, bytes: usize) -> Duration {
+        FRAME_OVERHEAD + self.bytes_time(bytes + PACKET_HEADER_BYTES)
+    }
+
+    /// How long news of a run may wait for a summary.
+    pub fn summary_delay(&self, class: Class) -> Duration {
+        match class {
+            Class::Claims => self.summary_delay / 16,
+            Class::MissionCritical => self.summary_delay / 2,
+            Class::Key => self.summary_delay,
+        }
+    }
+
+    /// How long bytes on their way are neither sent again nor mixed, unless a summary settles the matter.
+    pub fn flight_time(&self, class: Class) -> Duration {
+        self.summary_delay(class) * 2 + self.brisk_beacon + self.full_frame * 4
+    }
+}
+
+/// The send order of runs, first to last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    Claims,
+    MissionCritical,
+    Key,
+}
+
+impl Class {
+    pub fn of(schema: &crate::schema::Schema, kind: rille_types::TypeId) -> Self {
+        match schema[kind].urgency {
+            _ if kind == schema.claims => Self::Claims,
+            Urgency::Key => Self::Key,
+            _ => Self::MissionCritical,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The time-sensitive records that applications may be given, in the order of their arrival.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+
+use crate::{Record, RecordId};
+
+/// How long a superseded value stays, for subscribers that have not been given it yet.
+const LINGER: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Board {
+    posts: BTreeMap<u64, Post>,
+    next: u64,
+    slots: BTreeMap<(TypeId, String, NodeId), Slot>,
+    /// The newest record of each numbered stream, and its version.
+    pub newest: BTreeMap<(TypeId, NodeId), (RecordId, u64)>,
+}
+
+pub struct Post {
+    pub record: Record,
+    pub superseded: bool,
+    keep_until: Time,
+}
+
+/// The newest version of a key. It outlasts its record for as long as an older one could still arrive.
+struct Slot {
+    version: u64,
+    post: Option<u64>,
+    keep_until: Time,
+}
+
+impl Board {
+    /// The number of the next post.
+    pub fn next(&self) -> u64 {
+        self.next
+    }
+
+    pub fn posts_from(&self, first: u64) -> impl Iterator<Item = (u64, &Post)> {
+        self.posts.range(first..).map(|(number, post)| (*number, post))
+    }
+
+    /// Refuses versions below `version` of a key until `keep_until`.
+    pub fn set_floor(&mut self, kind: TypeId, key: String, origin: NodeId, version: u64, keep_until: Time) {
+        self.slots.insert((kind, key, origin), Slot { version, post: None, keep_until });
+    }
+
+    pub fn floor(&self, record: &Record) -> u64 {
+        self.slots.get(&(record.id.kind, record.key.clone(), record.id.origin)).map_or(0, |slot| slot.version)
+    }
+
+    /// Adds a record, unless a newer version is known. Returns the boot and sequence of what that makes obsolete.
+    pub fn post(
+        &mut self,
+        now: Time,
+        record: Record,
+        policy: Policy,
+        expiry: Duration,
+    ) -> Option<(BootId, u64)> {
+        let (id, mut obsolete) = (record.id, None);
+        if policy != Policy::Latest {
+            self.newest.insert((id.kind, id.origin), (id, record.version));
+        }
+        if policy != Policy::All {
+            let fresh = Slot {
+                version: record.version,
+                post: Some(self.next),
+                keep_until: now + expiry * 2 + LINGER,
+            };
+            let vacant = Slot { version: 0, post: None, keep_until: now };
+            let slot = self.slots.entry((id.kind, record.key.clone(), id.origin)).or_insert(vacant);
+            if slot.version > record.version || slot.version == record.version && slot.post.is_some() {
+                return Some((id.boot, id.seq));
+            }
+            let old = std::mem::replace(slot, fresh).post.and_then(|number| self.posts.get_mut(&number));
+            if let Some(old) = old.filter(|_| policy == Policy::Latest) {
+                (old.superseded, old.keep_until) = (true, old.keep_until.min(now + LINGER));
+                obsolete = Some((old.record.id.boot, old.record.id.seq));
+            }
+        }
+        let keep_until = record.expires.unwrap_or(now);
+        self.posts.insert(self.next, Post { record, superseded: false, keep_until });
+        self.next += 1;
+        obsolete
+    }
+
+    /// The unexpired current values of a type, from key `first` on.
+    pub fn values(&self, now: Time, kind: TypeId, first: &str) -> impl Iterator<Item = &Record> {
+        self.slots
+            .range((kind, first.to_owned(), NodeId(0))..)
+            .take_while(move |((slot_kind, ..), _)| *slot_kind == kind)
+            .filter_map(|(_, slot)| Some(&self.posts.get(&slot.post?)?.record))
+            .filter(move |record| record.expires > Some(now))
+    }
+
+    /// Drops what has expired, and tells `forgotten` each key whose floor goes too.
+    pub fn sweep(&mut self, now: Time, mut forgotten: impl FnMut(TypeId, &str, NodeId)) {
+        self.posts.retain(|_, post| post.keep_until > now);
+        self.slots.retain(|(kind, key, origin), slot| {
+            let keep = slot.keep_until > now;
+            if !keep {
+                forgotten(*kind, key, *origin);
+            }
+            keep
+        });
+    }
+}

@@ -1,0 +1,87 @@
+//! The frame format, as `docs/wire-format.md` describes it. The protocol sees only parsed values.
+
+mod item;
+mod seal;
+#[cfg(test)]
+mod tests;
+
+use rille_types::NodeSet;
+
+pub use item::*;
+pub use seal::{Envelope, SEAL_BYTES, Sealer, TICK_MICROS};
+
+use crate::FrameBytes;
+use crate::codec::{Put, Take};
+
+/// What every frame says first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Preamble {
+    /// Counts the sender's frames to this audience, so that listeners can measure loss.
+    pub count: u8,
+    /// The sender will send again within this many steps of [`Preamble::PACE_STEP`].
+    pub pace: u8,
+    /// The nodes that the sender has heard lately.
+    pub hears: NodeSet,
+}
+
+impl Preamble {
+    pub const PACE_STEP: std::time::Duration = std::time::Duration::from_millis(20);
+}
+
+/// Parses a decrypted body, or gives `None` if any of it is malformed.
+pub fn parse(body: &[u8]) -> Option<(Preamble, Vec<Item<'_>>)> {
+    let mut input = Take(body);
+    let preamble = Preamble { count: input.byte()?, pace: input.byte()?, hears: take_nodes(&mut input)? };
+    let mut items = Vec::with_capacity(8);
+    while !input.0.is_empty() {
+        items.push(Item::decode(&mut input)?);
+    }
+    Some((preamble, items))
+}
+
+/// A frame being filled.
+pub struct Draft {
+    buffer: Vec<u8>,
+    limit: usize,
+    pub bytes: FrameBytes,
+}
+
+impl Draft {
+    /// Starts a frame whose UDP payload will be at most `frame_bytes`.
+    pub fn new(preamble: Preamble, frame_bytes: usize) -> Self {
+        let mut buffer = Vec::with_capacity(frame_bytes);
+        buffer.resize(seal::HEADER_BYTES, 0);
+        buffer.extend([preamble.count, preamble.pace]);
+        buffer.put_varint(preamble.hears.0.into());
+        let header = (buffer.len() + seal::TAG_BYTES) as u64;
+        Self {
+            buffer,
+            limit: frame_bytes - seal::TAG_BYTES,
+            bytes: FrameBytes { header, ..Default::default() },
+        }
+    }
+
+    pub fn room(&self) -> usize {
+        self.limit - self.buffer.len()
+    }
+
+    /// Adds `item` if it fits.
+    pub fn push(&mut self, item: &Item) -> bool {
+        let before = self.buffer.len();
+        item.encode(&mut self.buffer);
+        if self.buffer.len() > self.limit {
+            self.buffer.truncate(before);
+            return false;
+        }
+        let size = (self.buffer.len() - before) as u64;
+        match item {
+            Item::Part(_) => self.bytes.urgent += size,
+            Item::Mix(mix) => {
+                self.bytes.bulk += mix.body.len() as u64;
+                self.bytes.header += size - mix.body.len() as u64;
+            }
+            _ => self.bytes.control += size,
+        }
+        true
+    }
+}
