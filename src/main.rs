@@ -66,6 +66,7 @@ commands! {
     Tether => tether,
 
     // Everything else.
+    Check => check,
     Completions => completions,
 }
 

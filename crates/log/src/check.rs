@@ -127,7 +127,7 @@ impl Checker<'_> {
                 let bytes = self.read(&name.index_file())?.unwrap_or_default();
                 let from = |position| bytes.get(position as usize..).unwrap_or_default();
                 let damaged =
-                    segment.pages.iter().filter(|page| page.decode(name.salt, from(page.position)).is_none());
+                    segment.pages.iter().filter(|page| page.verify(name.salt, from(page.position)).is_none());
                 self.note(&name.index_file(), &bytes, damaged.map(|page| page.span()))?;
             }
         }

@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use crate::compact::{Compaction, Moved};
-use crate::format::{Entry, Salt, SegmentName};
+use crate::format::{Entry, Salt};
 use crate::staged::Encoder;
-use crate::store::{Chunk, InFlight, Tail};
+use crate::store::{Chunk, InFlight};
 use crate::write::{Plan, Seal, Snapshot, Writer};
 use crate::{Commit, Committed, Log};
 
@@ -72,9 +72,8 @@ impl Log {
 
     /// Nothing is staged now, so the snapshot is exactly what the segments up to this one add up to.
     fn seal(&mut self, everything: bool) -> Seal {
-        let next = SegmentName { number: self.store.tail.name.number + 1, salt: Salt(self.disk.random()) };
-        let sealed = std::mem::replace(&mut self.store.tail, Tail::new(next));
-        self.store.add_sealed(sealed);
+        self.store.seal_tail(Salt(self.disk.random()));
+        let next = self.store.tail.name;
         self.seal_soon = false;
 
         let mut entries = Vec::new();

@@ -6,7 +6,7 @@ use std::io;
 use rangemap::RangeSet;
 
 use crate::format::{FRAME_BYTES, SegmentName};
-use crate::store::{Chunk, Page, Segment, cost};
+use crate::store::{Chunk, Page, Search, Segment, cost};
 use crate::{Log, RunNo};
 
 /// A step ends with the page that takes it past this. A page locates at most 1 MiB.
@@ -89,7 +89,9 @@ impl Log {
             // What earlier steps moved has a newer copy, so it is no longer needed here.
             let needed = self.needed(segment.name, page)?;
             moved_cost = moved_cost.saturating_add(cost_of(&needed));
-            let intact = self.store.read(page.run, needed, &mut |chunk| compaction.add(page.run, chunk))?;
+            let search = Search::NewestFirst { down_to: segment.name.number };
+            let intact =
+                self.store.read(page.run, needed, search, &mut |chunk| compaction.add(page.run, chunk))?;
             if !intact || !self.store.suspect.is_empty() {
                 return Err(io::ErrorKind::InvalidData.into());
             }
@@ -104,12 +106,14 @@ impl Log {
         if !self.runs.held(page.run).overlaps(&page.range) {
             return Ok(RangeSet::new());
         }
-        let Some(extents) = self.store.files.page(segment, page)? else {
+        let Some(rows) = self.store.files.page(segment, page)? else {
             self.store.reindex(segment)?;
             return Err(io::ErrorKind::InvalidData.into());
         };
-        let mut needed: RangeSet<_> =
-            extents.iter().flat_map(|extent| self.runs.held_within(page.run, &extent.range)).collect();
+        let mut needed = RangeSet::new();
+        for extent in rows.overlapping(&page.range) {
+            needed.extend(self.runs.held_within(page.run, &extent.range));
+        }
         self.staged.within(page.run, &page.range).for_each(|(range, _)| needed.remove(range));
         self.store.subtract_stored(page.run, &mut needed, segment.number + 1)?;
         Ok(needed)

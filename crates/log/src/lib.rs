@@ -112,6 +112,7 @@ impl Log {
     /// Forgets whatever is held in `range`, so that its room can be reclaimed.
     pub fn discard(&mut self, run: RunNo, range: Range<u64>) {
         if !range.is_empty() && self.held(run).overlaps(&range) {
+            self.runs.note_dead_copy(run, &range);
             self.forget(run, &range);
             self.staged.discards.push(Entry::Discard(run, range));
         }
@@ -183,12 +184,13 @@ impl Log {
         if !covers(self.held(run), &range) {
             return Err(Unreadable);
         }
+        let search = self.runs.search_order(run, &range);
         let (mut next, mut intact) = (range.start, true);
         for (staged, bytes) in self.staged.within(run, &range).chain([(range.end..range.end, &[][..])]) {
             if next < staged.start {
                 // An error, such as a lack of file descriptors, fails the read without condemning the bytes.
                 let stored = RangeSet::from_iter(std::iter::once(next..staged.start));
-                intact &= self.store.read(run, stored, &mut sink).unwrap_or(false);
+                intact &= self.store.read(run, stored, search, &mut sink).unwrap_or(false);
             }
             if !bytes.is_empty() {
                 sink(Chunk { offset: staged.start, bytes, wall_ms: 0 });

@@ -5,8 +5,8 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use crate::format::{
-    self, CHECKPOINTS, Entry, FIRST_FRAME, NEW_CHECKPOINT, Salt, Scan, SegmentName, SegmentNo, keep_newest,
-    proof_of_sync,
+    self, CHECKPOINTS, Entry, FIRST_FRAME, NEW_CHECKPOINT, Salt, Scan, SegmentName, SegmentNo, Span,
+    keep_newest, proof_of_sync,
 };
 use crate::room::{Limits, Usage};
 use crate::runs::Runs;
@@ -97,7 +97,9 @@ impl Log {
         let table = keep_newest(newer.entries()).into_iter().filter_map(|entry| {
             match entry {
                 Entry::Put { key, value } => return Some((key, value)),
-                Entry::Run { run, held, voids } => runs.restore(run, held.into(), voids.into()),
+                Entry::Run { run, held, voids, discarded_below } => {
+                    runs.restore(run, held.into(), voids.into(), discarded_below);
+                }
                 Entry::Segment(segment) if segment.name.number < checkpoint.covered() => {
                     catalog.insert(segment.into_owned());
                 }
@@ -136,36 +138,49 @@ impl Log {
             return Ok(false);
         }
 
-        let (mut segment, mut sealed) = (Tail::new(name), false);
+        self.opened_damaged |= !scan.damage.is_empty();
+        self.store.tail = Tail::new(name);
+        let mut sealed = false;
         for frame in &scan.frames {
-            segment.replay(frame, |index, entry| match entry {
-                Entry::Data { run, offset, bytes } => {
-                    self.runs.hold(run, offset..offset + bytes.len() as u64)
-                }
-                Entry::Discard(run, ref range) | Entry::Void(run, ref range) => {
-                    index.remove(run, range);
-                    self.forget(run, range);
-                    if matches!(entry, Entry::Void(..)) {
-                        self.runs.void(run, range.clone());
-                    }
-                }
-                Entry::Put { key, value } => self.table.put(key, value),
-                Entry::Delete { key } => self.table.delete(key),
-                Entry::Removed(number) => drop(self.store.remove(number)),
-                Entry::Sealed => sealed = true,
-                _ => {}
-            });
+            for entry in self.store.tail.entries_of(frame) {
+                sealed |= matches!(entry, Entry::Sealed);
+                self.apply(entry, &frame.span);
+            }
         }
         let lost_commits = !scan.damage.is_empty() || !is_last && !sealed;
         self.opened_damaged |= lost_commits;
-        (segment.end, segment.damaged) = (scan.end, lost_commits || !header_intact);
-        if is_last && !sealed {
-            self.store.tail = segment;
-            return Ok(true);
+        (self.store.tail.end, self.store.tail.damaged) = (scan.end, lost_commits || !header_intact);
+        let growing = is_last && !sealed;
+        if !growing {
+            self.store.seal_tail(Salt(self.disk.random()));
         }
-        self.store.add_sealed(segment);
-        self.store.tail = Tail::new(SegmentName { number: name.number + 1, salt: Salt(self.disk.random()) });
-        Ok(false)
+        Ok(growing)
+    }
+
+    fn apply(&mut self, entry: Entry, frame: &Span) {
+        match entry {
+            Entry::Data { run, offset, bytes } => {
+                let range = offset..offset + bytes.len() as u64;
+                if self.opened_damaged && self.held(run).overlaps(&range) {
+                    // The damage may have taken the discard that came between the two copies.
+                    self.runs.note_dead_copy(run, &range);
+                }
+                self.store.tail.index.add(run, range.clone(), frame.clone());
+                self.runs.hold(run, range);
+            }
+            Entry::Discard(run, range) => {
+                self.runs.note_dead_copy(run, &range);
+                self.forget(run, &range);
+            }
+            Entry::Void(run, range) => {
+                self.forget(run, &range);
+                self.runs.void(run, range);
+            }
+            Entry::Put { key, value } => self.table.put(key, value),
+            Entry::Delete { key } => self.table.delete(key),
+            Entry::Removed(number) => drop(self.store.remove(number)),
+            _ => {}
+        }
     }
 
     /// Frames of a torn commit must be gone for good before others are written in their place.

@@ -6,6 +6,7 @@ use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
 use crate::format::Entry;
+use crate::store::Search;
 use crate::{RunNo, intersect};
 
 static NOTHING: RangeSet<u64> = RangeSet::new();
@@ -14,6 +15,8 @@ static NOTHING: RangeSet<u64> = RangeSet::new();
 struct Run {
     held: RangeSet<u64>,
     voids: RangeSet<u64>,
+    /// No byte from here on has been discarded, other than by a void.
+    discarded_below: u64,
     /// Since the last checkpoint.
     changed: bool,
 }
@@ -62,20 +65,36 @@ impl Runs {
         parts
     }
 
+    /// Notes that segments may hold a dead copy of bytes that can be inserted again.
+    pub fn note_dead_copy(&mut self, run: RunNo, range: &Range<u64>) {
+        let run = self.change(run);
+        run.discarded_below = run.discarded_below.max(range.end);
+    }
+
+    /// The order in which to search the segments for held bytes.
+    pub fn search_order(&self, run: RunNo, range: &Range<u64>) -> Search {
+        let clean = self
+            .runs
+            .get(&run)
+            .is_some_and(|run| run.discarded_below <= range.start && !run.voids.overlaps(range));
+        if clean { Search::OldestFirst } else { Search::NewestFirst { down_to: 0 } }
+    }
+
     pub fn void(&mut self, run: RunNo, range: Range<u64>) {
         self.change(run).voids.insert(range);
     }
 
     /// Takes a run from the checkpoint.
-    pub fn restore(&mut self, run: RunNo, held: RangeSet<u64>, voids: RangeSet<u64>) {
-        self.runs.insert(run, Run { held, voids, changed: false });
+    pub fn restore(&mut self, run: RunNo, held: RangeSet<u64>, voids: RangeSet<u64>, discarded_below: u64) {
+        self.runs.insert(run, Run { held, voids, discarded_below, changed: false });
     }
 
     /// Encodes the runs that changed since the last call, or all.
     pub fn checkpoint(&mut self, everything: bool, out: &mut Vec<u8>) {
-        for (&run, Run { held, voids, changed }) in &mut self.runs {
+        for (&run, Run { held, voids, discarded_below, changed }) in &mut self.runs {
             if std::mem::take(changed) || everything {
-                Entry::Run { run, held: (&*held).into(), voids: (&*voids).into() }.encode(out);
+                let (held, voids) = ((&*held).into(), (&*voids).into());
+                Entry::Run { run, held, voids, discarded_below: *discarded_below }.encode(out);
             }
         }
     }

@@ -3,26 +3,32 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use smallvec::SmallVec;
+
 use crate::format::Entry;
 
+/// Most keys and values fit inline, which saves memory, and a cache miss at each comparison.
+type Bytes = SmallVec<[u8; 24]>;
+
 struct Value {
-    bytes: Box<[u8]>,
+    bytes: Bytes,
     /// Whether its key is in `Table::staged`.
     staged: bool,
 }
 
 #[derive(Default)]
 pub struct Table {
-    values: BTreeMap<Box<[u8]>, Value>,
+    values: BTreeMap<Bytes, Value>,
     /// Keys that the next commit writes, once each however often they changed.
-    staged: Vec<Box<[u8]>>,
+    staged: Vec<Bytes>,
     staged_bytes: usize,
 }
 
 impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
     fn from_iter<I: IntoIterator<Item = (&'a [u8], &'a [u8])>>(pairs: I) -> Self {
-        let values =
-            pairs.into_iter().map(|(key, value)| (key.into(), Value { bytes: value.into(), staged: false }));
+        let values = pairs.into_iter().map(|(key, value)| {
+            (Bytes::from_slice(key), Value { bytes: Bytes::from_slice(value), staged: false })
+        });
         Self { values: values.collect(), ..Self::default() }
     }
 }
@@ -42,15 +48,12 @@ impl Table {
             Some(value) if *value.bytes == *bytes => return,
             Some(value) => {
                 let replaced = std::mem::replace(&mut value.staged, true).then_some(value.bytes.len());
-                if value.bytes.len() == bytes.len() {
-                    value.bytes.copy_from_slice(bytes);
-                } else {
-                    value.bytes = bytes.into();
-                }
+                value.bytes = Bytes::from_slice(bytes);
                 replaced
             }
             None => {
-                self.values.insert(key.into(), Value { bytes: bytes.into(), staged: true });
+                self.values
+                    .insert(Bytes::from_slice(key), Value { bytes: Bytes::from_slice(bytes), staged: true });
                 None
             }
         };
@@ -70,7 +73,7 @@ impl Table {
             Some(replaced) => self.staged_bytes -= replaced,
             None => {
                 self.staged_bytes += key.len() + 3;
-                self.staged.push(key.into());
+                self.staged.push(Bytes::from_slice(key));
             }
         }
     }
@@ -84,7 +87,7 @@ impl Table {
         self.staged.sort_unstable();
         self.staged.dedup();
         for key in &self.staged {
-            match self.values.get_mut(key) {
+            match self.values.get_mut(&**key) {
                 Some(value) => {
                     value.staged = false;
                     each(&Entry::Put { key, value: &value.bytes });

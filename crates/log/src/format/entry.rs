@@ -42,6 +42,7 @@ pub enum Entry<'a> {
         run: RunNo,
         held: Ranges,
         voids: Ranges,
+        discarded_below: u64,
     },
     /// In a checkpoint: a sealed segment.
     Segment(Cow<'a, Segment>),

@@ -46,6 +46,10 @@ pub struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    pub fn size_with(body_bytes: usize) -> u32 {
+        (HEADER_BYTES + body_bytes) as u32
+    }
+
     /// The frame at the start of `bytes`, which lie at `position` in their file.
     pub fn parse(salt: Salt, position: u32, bytes: &'a [u8]) -> Option<Self> {
         let (words, _) = bytes.first_chunk::<HEADER_BYTES>()?.as_chunks();

@@ -7,6 +7,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::Search;
 use super::index::Page;
 use crate::format::{BLOCK, Entry, SegmentName, SegmentNo, in_blocks};
 use crate::{RunNo, intersect};
@@ -110,11 +111,15 @@ impl Catalog {
         self.by_share_kept.range(..(share + 1, 0)).map(|(_, number)| &self.segments[number])
     }
 
-    /// The segments that may have bytes in `range`, newest first.
-    pub fn holding(&self, run: RunNo, range: &Range<u64>) -> impl Iterator<Item = &Segment> {
-        let hulls = self.hulls.get(&run).into_iter().flatten().rev();
-        let overlapping = hulls.filter(|hull| hull.range.start < range.end && range.start < hull.range.end);
-        overlapping.map(|hull| &self.segments[&hull.segment])
+    /// The segments that may have bytes in `range`.
+    pub fn holding(&self, run: RunNo, range: &Range<u64>, search: Search) -> impl Iterator<Item = &Segment> {
+        let hulls = self.hulls.get(&run).into_iter().flatten();
+        let mut hulls = hulls.filter(|hull| hull.range.start < range.end && range.start < hull.range.end);
+        let next = move || match search {
+            Search::NewestFirst { down_to } => hulls.next_back().filter(|hull| hull.segment >= down_to),
+            Search::OldestFirst => hulls.next(),
+        };
+        std::iter::from_fn(next).map(|hull| &self.segments[&hull.segment])
     }
 
     pub fn insert(&mut self, segment: Segment) {
@@ -164,8 +169,10 @@ impl Catalog {
         let freed = |segment: &Segment| {
             segment.pages_within(run, range).iter().map(freed_in).fold(0, u32::saturating_add)
         };
-        let doubts: Vec<_> =
-            self.holding(run, range).map(|segment| (segment.name.number, freed(segment))).collect();
+        let doubts: Vec<_> = self
+            .holding(run, range, Search::OldestFirst)
+            .map(|segment| (segment.name.number, freed(segment)))
+            .collect();
         for (number, doubt) in doubts.into_iter().filter(|&(_, doubt)| doubt > 0) {
             self.reassess(number, |segment| segment.doubt = segment.doubt.saturating_add(doubt));
         }

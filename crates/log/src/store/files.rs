@@ -8,13 +8,15 @@ use std::sync::Arc;
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
 
-use super::index::{Extent, Page};
+use super::index::{Page, Rows};
 use crate::format::{self, SegmentName, SegmentNo, Span};
 use crate::{Disk, DiskFile};
 
-const OPEN_FILES: NonZero<usize> = NonZero::new(128).unwrap();
-/// A page takes up to 6 KiB, and locates up to 1 MiB.
-const CACHED_PAGES: NonZero<usize> = NonZero::new(384).unwrap();
+const OPEN_FILES: NonZero<usize> = NonZero::new(256).unwrap();
+/// Locates about 300 MB of tiles that came out of order, or 1 GB that came in order.
+const CACHE_BYTES: usize = 3 << 20;
+/// What the cache spends on a page beside its rows.
+const CACHE_OVERHEAD: usize = 100;
 
 /// The bytes of the commit that is running, which the file may not have yet.
 pub struct InFlight {
@@ -34,7 +36,8 @@ enum Kind {
 pub struct Files {
     disk: Arc<dyn Disk>,
     open: LruCache<(SegmentNo, Kind), Arc<dyn DiskFile>, FxBuildHasher>,
-    pages: LruCache<(SegmentNo, u32), Box<[Extent]>, FxBuildHasher>,
+    pages: LruCache<(SegmentNo, u32), Rows, FxBuildHasher>,
+    cached_bytes: usize,
     pub in_flight: Option<InFlight>,
     /// Index files that are not on the disk yet.
     pub unwritten: BTreeMap<SegmentName, Arc<Vec<u8>>>,
@@ -45,7 +48,8 @@ impl Files {
         Self {
             disk,
             open: LruCache::with_hasher(OPEN_FILES, FxBuildHasher),
-            pages: LruCache::with_hasher(CACHED_PAGES, FxBuildHasher),
+            pages: LruCache::unbounded_with_hasher(FxBuildHasher),
+            cached_bytes: 0,
             in_flight: None,
             unwritten: BTreeMap::new(),
         }
@@ -87,20 +91,26 @@ impl Files {
     }
 
     /// The extents of a page, or `None` if it is damaged.
-    pub fn page(&mut self, name: SegmentName, page: &Page) -> io::Result<Option<&[Extent]>> {
+    pub fn page(&mut self, name: SegmentName, page: &Page) -> io::Result<Option<&Rows>> {
         let key = (name.number, page.position);
         if !self.pages.contains(&key) {
-            let extents = if let Some(file) = self.unwritten.get(&name) {
-                page.decode(name.salt, &file[page.position as usize..])
+            let rows = if let Some(file) = self.unwritten.get(&name) {
+                page.verify(name.salt, &file[page.position as usize..])
             } else {
-                let mut bytes = vec![0; page.size.into()];
+                let mut bytes = vec![0; page.span().len()];
                 self.fill(name, Kind::Index, page.position, &mut bytes)?;
-                page.decode(name.salt, &bytes)
+                page.verify(name.salt, &bytes)
             };
-            let Some(extents) = extents else { return Ok(None) };
-            self.pages.put(key, extents);
+            let Some(rows) = rows else { return Ok(None) };
+            self.cached_bytes += rows.size() + CACHE_OVERHEAD;
+            while self.cached_bytes > CACHE_BYTES
+                && let Some((_, evicted)) = self.pages.pop_lru()
+            {
+                self.cached_bytes -= evicted.size() + CACHE_OVERHEAD;
+            }
+            self.pages.put(key, rows);
         }
-        Ok(self.pages.get(&key).map(|extents| &**extents))
+        Ok(self.pages.get(&key))
     }
 
     /// Lets go of a segment that is removed, or whose index is replaced.
@@ -108,8 +118,8 @@ impl Files {
         self.open.pop(&(name.number, Kind::Segment));
         self.open.pop(&(name.number, Kind::Index));
         self.unwritten.remove(&name);
-        for page in pages {
-            self.pages.pop(&(name.number, page.position));
+        for rows in pages.iter().filter_map(|page| self.pages.pop(&(name.number, page.position))) {
+            self.cached_bytes -= rows.size() + CACHE_OVERHEAD;
         }
     }
 }

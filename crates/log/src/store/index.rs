@@ -10,6 +10,8 @@ use crate::RunNo;
 use crate::format::{self, FRAME_BYTES, Frame, FrameWriter, Salt, Span};
 
 const EXTENTS_IN_PAGE: usize = 256;
+const LABEL_BYTES: usize = 20;
+const ROW_BYTES: usize = 12;
 /// Pages are also cut at a segment's widest gaps within a run, so that a lookup passes over the segments that
 /// hold only bytes on either side of it. Each cut costs memory for as long as the segment lasts.
 const CUTS_AT_GAPS: usize = 24;
@@ -27,30 +29,67 @@ pub struct Page {
     pub run: RunNo,
     pub range: Range<u64>,
     pub position: u32,
-    pub size: u16,
     pub extents: u16,
 }
 
-/// An extent in a page: the distance from the last one's end, its length, and its frames' position and size.
-type Row = (u64, u16, u32, u16);
-
 impl Page {
     pub fn span(&self) -> Span {
-        self.position..self.position.saturating_add(self.size.into())
+        self.position
+            ..self
+                .position
+                .saturating_add(Frame::size_with(usize::from(self.extents) * ROW_BYTES + LABEL_BYTES))
     }
 
-    /// Reads the page's extents from its bytes, unless they are damaged or belong to another page.
-    pub fn decode(&self, salt: Salt, bytes: &[u8]) -> Option<Box<[Extent]>> {
-        let body = Frame::parse(salt, self.position, bytes)?.body;
-        let (run, rows): (RunNo, Vec<Row>) = postcard::from_bytes(body).ok()?;
-        let mut end = 0u64;
-        let mut extents = Vec::with_capacity(rows.len());
-        for (distance, length, position, size) in rows {
-            let start = end.checked_add(distance)?;
-            end = start.checked_add(length.into()).filter(|&end| end > start)?;
-            extents.push(Extent { range: start..end, frames: position..position.checked_add(size.into())? });
+    /// What a page's frame starts with, so that a page of a replaced index cannot pass for it.
+    fn label(&self) -> impl Iterator<Item = u8> {
+        let Self { run, range, .. } = self;
+        run.to_le_bytes().into_iter().chain(range.start.to_le_bytes()).chain(range.end.to_le_bytes())
+    }
+
+    /// Finds the page's rows in the bytes at its position, unless they are damaged.
+    pub fn verify(&self, salt: Salt, bytes: &[u8]) -> Option<Rows> {
+        let (label, rows) = Frame::parse(salt, self.position, bytes)?.body.split_at_checked(LABEL_BYTES)?;
+        let rows = Rows { base: self.range.start, rows: rows.as_chunks().0.into() };
+        self.label().eq(label.iter().copied()).then_some(rows)
+    }
+
+    fn encode(&self, salt: Salt, extents: &[(&Range<u64>, &Extent)]) -> Vec<u8> {
+        let mut frame = FrameWriter::new(salt, self.position, self.span().len());
+        let body = frame.buffer();
+        body.extend(self.label());
+        for (range, Extent { frames, .. }) in extents {
+            body.extend(((range.start - self.range.start) as u32).to_le_bytes());
+            body.extend(frames.start.to_le_bytes());
+            body.extend(((range.end - range.start) as u16).to_le_bytes());
+            body.extend((frames.len() as u16).to_le_bytes());
         }
-        (run == self.run && self.range == (extents.first()?.range.start..end)).then(|| extents.into())
+        frame.finish()
+    }
+}
+
+/// A page's extents in order. Rows have one size, so they are searched as they lie in the file: most lookups
+/// want one extent of a page, or only learn that it has none.
+pub struct Rows {
+    base: u64,
+    rows: Box<[[u8; ROW_BYTES]]>,
+}
+
+impl Rows {
+    pub fn size(&self) -> usize {
+        size_of_val(&*self.rows)
+    }
+
+    pub fn overlapping(&self, range: &Range<u64>) -> impl Iterator<Item = Extent> {
+        let first = self.rows.partition_point(|row| self.extent(row).range.end <= range.start);
+        let extents = self.rows[first..].iter().map(|row| self.extent(row));
+        extents.take_while(|extent| extent.range.start < range.end).filter(|extent| !extent.range.is_empty())
+    }
+
+    fn extent(&self, row: &[u8; ROW_BYTES]) -> Extent {
+        let [offset, position, lengths] = [0, 1, 2].map(|word| u32::from_le_bytes(row.as_chunks().0[word]));
+        let start = self.base.saturating_add(offset.into());
+        let range = start..start.saturating_add((lengths & 0xffff).into());
+        Extent { range, frames: position..position.saturating_add(lengths >> 16) }
     }
 }
 
@@ -125,18 +164,10 @@ impl OpenIndex {
             let extents: Vec<_> = index.extents.iter().collect();
             let clusters = extents.chunk_by(|(left, _), (right, _)| right.start - left.end <= narrow);
             for extents in clusters.flat_map(|cluster| cluster.chunks(EXTENTS_IN_PAGE)) {
-                let mut end = 0;
-                let row = |(range, Extent { frames, .. }): &(&Range<u64>, &Extent)| {
-                    let distance = range.start - std::mem::replace(&mut end, range.end);
-                    (distance, (range.end - range.start) as u16, frames.start, frames.len() as u16)
-                };
-                let rows: Vec<Row> = extents.iter().map(row).collect();
-                let position = file.len() as u32;
-                let mut frame = FrameWriter::new(salt, position, rows.len() * 8);
-                postcard::to_io(&(run, rows), frame.buffer()).expect("writing to a vector cannot fail");
-                let (range, size) = (extents[0].0.start..end, frame.span().len() as u16);
-                pages.push(Page { run, range, position, size, extents: extents.len() as u16 });
-                file.extend(frame.finish());
+                let range = extents[0].0.start..extents[extents.len() - 1].0.end;
+                let page = Page { run, range, position: file.len() as u32, extents: extents.len() as u16 };
+                file.extend(page.encode(salt, extents));
+                pages.push(page);
             }
         }
         (pages.into(), file)
@@ -147,7 +178,7 @@ impl OpenIndex {
             self.runs.values().flat_map(|index| index.extents.iter().zip(index.extents.iter().skip(1)));
         let mut gaps: Vec<_> = neighbours.map(|((left, _), (right, _))| right.start - left.end).collect();
         gaps.sort_unstable();
-        // Narrower gaps hide too little to be worth a page.
-        gaps.iter().rev().nth(CUTS_AT_GAPS).map_or(0, |&gap| gap).max(16 * FRAME_BYTES as u64)
+        // Narrow gaps hide too little to be worth a page. Wide ones would not fit a row's offset.
+        gaps.iter().rev().nth(CUTS_AT_GAPS).map_or(0, |&gap| gap).clamp(64 << 10, 8 << 20)
     }
 }

@@ -12,10 +12,11 @@ use std::sync::Arc;
 
 pub use catalog::{Catalog, Segment, cost};
 pub use files::{Files, InFlight};
-pub use index::{Extent, OpenIndex, Page};
+use index::Extent;
+pub use index::{OpenIndex, Page};
 use rangemap::RangeSet;
 
-use crate::format::{Entry, FIRST_FRAME, FRAME_BYTES, Frame, Scan, SegmentName, SegmentNo, Span};
+use crate::format::{Entry, FIRST_FRAME, FRAME_BYTES, Frame, Salt, Scan, SegmentName, SegmentNo, Span};
 use crate::{Disk, RunNo, intersect};
 
 /// The most that one system call fetches.
@@ -25,7 +26,7 @@ const READ_BYTES: usize = 128 << 10;
 struct Piece {
     wanted: Range<u64>,
     segment: SegmentName,
-    extent: Extent,
+    frames: Span,
 }
 
 /// A part of a run, as one commit stored it.
@@ -48,22 +49,25 @@ impl Tail {
         Self { name, end: FIRST_FRAME, index: OpenIndex::default(), damaged: false }
     }
 
-    /// Indexes a frame that a scan found, and passes its entries on.
-    pub fn replay<'a>(&mut self, frame: &Frame<'a>, mut each: impl FnMut(&mut OpenIndex, Entry<'a>)) {
+    /// Moves on to the next frame that a scan found, and returns its entries. The caller indexes the data.
+    pub fn entries_of<'a>(&mut self, frame: &Frame<'a>) -> impl Iterator<Item = Entry<'a>> + use<'a> {
         if frame.span.start != std::mem::replace(&mut self.end, frame.span.end) {
             self.index.skip_damage();
         }
-        for entry in Entry::decode_all(frame.body) {
-            match entry {
-                Entry::Data { .. } if frame.span.len() > FRAME_BYTES => continue,
-                Entry::Data { run, offset, bytes } => {
-                    self.index.add(run, offset..offset + bytes.len() as u64, frame.span.clone());
-                }
-                _ => {}
-            }
-            each(&mut self.index, entry);
-        }
+        // Only table entries make a frame oversized, and an index could not describe data in one.
+        let oversized = frame.span.len() > FRAME_BYTES;
+        Entry::decode_all(frame.body).filter(move |entry| !(oversized && matches!(entry, Entry::Data { .. })))
     }
+}
+
+/// The order in which sealed segments are asked for bytes.
+#[derive(Clone, Copy)]
+pub enum Search {
+    /// Always right, since the newest copy is the one that counts.
+    NewestFirst { down_to: SegmentNo },
+    /// For bytes of which no dead copy exists. Repairs trickle in long after most of a range has come, so this
+    /// usually ends at the first segment that it asks, where the other order asks every one that has a repair.
+    OldestFirst,
 }
 
 pub struct Store {
@@ -83,8 +87,15 @@ impl Store {
         Self { tail, catalog, files, lost: Vec::new(), suspect: Vec::new(), buffer: Vec::new() }
     }
 
+    /// Starts the next segment.
+    pub fn seal_tail(&mut self, salt: Salt) {
+        let next = Tail::new(SegmentName { number: self.tail.name.number + 1, salt });
+        let sealed = std::mem::replace(&mut self.tail, next);
+        self.add_sealed(sealed);
+    }
+
     /// Adds a segment that will not grow any more. Its index stays in memory until a commit has written it.
-    pub fn add_sealed(&mut self, sealed: Tail) {
+    fn add_sealed(&mut self, sealed: Tail) {
         let (pages, file) = sealed.index.encode(sealed.name.salt);
         let live = cost(sealed.index.bytes(), pages.iter().map(|page| u64::from(page.extents)).sum());
         if !pages.is_empty() {
@@ -104,7 +115,13 @@ impl Store {
         let Some(old) = self.remove(name.number) else { return Ok(()) };
         let scan = Scan::closed(name.salt, &bytes);
         let mut segment = Tail::new(name);
-        scan.frames.iter().for_each(|frame| segment.replay(frame, |_, _| ()));
+        for frame in &scan.frames {
+            for entry in segment.entries_of(frame) {
+                if let Entry::Data { run, offset, bytes } = entry {
+                    segment.index.add(run, offset..offset + bytes.len() as u64, frame.span.clone());
+                }
+            }
+        }
         segment.damaged = old.damaged || !scan.damage.is_empty() || scan.end != old.size;
         segment.end = old.size;
         self.add_sealed(segment);
@@ -113,41 +130,42 @@ impl Store {
         Ok(())
     }
 
-    /// Takes out of `missing` whatever segments from `oldest` on hold, and reports where each part is.
+    /// Takes out of `missing` whatever the segments hold, and reports where each part is.
     fn locate(
         &mut self,
         run: RunNo,
         missing: &mut RangeSet<u64>,
-        oldest: SegmentNo,
+        search: Search,
         mut found: impl FnMut(Piece),
     ) -> io::Result<()> {
         let (Some(first), Some(last)) = (missing.first(), missing.last()) else { return Ok(()) };
         let hull = first.start..last.end;
         let mut take = |missing: &mut RangeSet<u64>, segment, extent: &Extent| {
             for part in missing.overlapping(&extent.range) {
-                found(Piece { wanted: intersect(part, &extent.range), segment, extent: extent.clone() });
+                found(Piece {
+                    wanted: intersect(part, &extent.range),
+                    segment,
+                    frames: extent.frames.clone(),
+                });
             }
             missing.remove(extent.range.clone());
         };
         self.tail.index.overlapping(run, &hull).for_each(|extent| take(missing, self.tail.name, &extent));
         loop {
             let mut unreadable = None;
-            'segments: for segment in self.catalog.holding(run, &hull) {
-                if missing.is_empty() || segment.name.number < oldest {
+            'segments: for segment in self.catalog.holding(run, &hull, search) {
+                if missing.is_empty() {
                     break;
                 }
                 for page in segment.pages_within(run, &hull) {
                     if !missing.overlaps(&page.range) {
                         continue;
                     }
-                    let Some(extents) = self.files.page(segment.name, page)? else {
+                    let Some(rows) = self.files.page(segment.name, page)? else {
                         unreadable = Some(segment.name);
                         break 'segments;
                     };
-                    let from = &extents[extents.partition_point(|extent| extent.range.end <= hull.start)..];
-                    for extent in from.iter().take_while(|extent| extent.range.start < hull.end) {
-                        take(missing, segment.name, extent);
-                    }
+                    rows.overlapping(&hull).for_each(|extent| take(missing, segment.name, &extent));
                 }
             }
             match unreadable {
@@ -164,7 +182,7 @@ impl Store {
         ranges: &mut RangeSet<u64>,
         oldest: SegmentNo,
     ) -> io::Result<()> {
-        self.locate(run, ranges, oldest, |_| ())
+        self.locate(run, ranges, Search::NewestFirst { down_to: oldest }, |_| ())
     }
 
     /// Passes on the bytes of `ranges` in order. Returns whether all were intact, and lists the others as lost.
@@ -172,11 +190,12 @@ impl Store {
         &mut self,
         run: RunNo,
         mut ranges: RangeSet<u64>,
+        search: Search,
         sink: &mut impl FnMut(Chunk),
     ) -> io::Result<bool> {
         let lost_before = self.lost.len();
         let mut pieces = Vec::new();
-        self.locate(run, &mut ranges, 0, |piece| pieces.push(piece))?;
+        self.locate(run, &mut ranges, search, |piece| pieces.push(piece))?;
         self.lost.extend(ranges.into_iter().map(|range| (run, range)));
         pieces.sort_unstable_by_key(|piece| piece.wanted.start);
 
@@ -185,9 +204,10 @@ impl Store {
             let (span, count) = nearby(rest);
             self.files.read(first.segment, span.clone(), &mut self.buffer)?;
             for piece in rest.split_off(..count).into_iter().flatten() {
-                let frames = &self.buffer[(piece.extent.frames.start - span.start) as usize..];
-                if unpack(run, piece, frames, sink).is_none() {
-                    self.lost.push((run, piece.extent.range.clone()));
+                let frames = &self.buffer[(piece.frames.start - span.start) as usize..];
+                if let Err(unread) = unpack(run, piece, frames, sink) {
+                    // Compacting the segment will find whatever else the damage took.
+                    self.lost.push((run, unread));
                     self.tail.damaged |= piece.segment == self.tail.name;
                     self.catalog.reassess(piece.segment.number, |segment| segment.damaged = true);
                 }
@@ -199,8 +219,8 @@ impl Store {
 
 /// The span of as many leading pieces as lie close together in one file, and their number.
 fn nearby(pieces: &[Piece]) -> (Span, usize) {
-    let mut span = pieces[0].extent.frames.clone();
-    let close = pieces.iter().take_while(|Piece { segment, extent: Extent { frames, .. }, .. }| {
+    let mut span = pieces[0].frames.clone();
+    let close = pieces.iter().take_while(|Piece { segment, frames, .. }| {
         let close = *segment == pieces[0].segment
             && frames.start >= span.start
             && (span.end..frames.start).len() <= FRAME_BYTES
@@ -215,11 +235,12 @@ fn nearby(pieces: &[Piece]) -> (Span, usize) {
 }
 
 /// Verifies the piece's frames, with which `bytes` start, as far as is needed to pass on the wanted bytes.
-fn unpack(run: RunNo, piece: &Piece, bytes: &[u8], sink: &mut impl FnMut(Chunk)) -> Option<()> {
-    let (mut wanted, mut position) = (piece.wanted.clone(), piece.extent.frames.start);
-    let mut bytes = &bytes[..piece.extent.frames.len()];
+/// Fails with those that it could not pass on.
+fn unpack(run: RunNo, piece: &Piece, bytes: &[u8], sink: &mut impl FnMut(Chunk)) -> Result<(), Range<u64>> {
+    let (mut wanted, mut position) = (piece.wanted.clone(), piece.frames.start);
+    let mut bytes = &bytes[..piece.frames.len()];
     loop {
-        let frame = Frame::parse(piece.segment.salt, position, bytes)?;
+        let frame = Frame::parse(piece.segment.salt, position, bytes).ok_or_else(|| wanted.clone())?;
         let mut wall_ms = 0;
         for entry in Entry::decode_all(frame.body) {
             match entry {
@@ -232,7 +253,7 @@ fn unpack(run: RunNo, piece: &Piece, bytes: &[u8], sink: &mut impl FnMut(Chunk))
                         wanted.start = end;
                     }
                     if wanted.is_empty() {
-                        return Some(());
+                        return Ok(());
                     }
                 }
                 _ => {}

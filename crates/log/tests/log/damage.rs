@@ -1,0 +1,263 @@
+//! Bytes that were synced, and then went wrong.
+
+use std::sync::Arc;
+
+use rand::{Rng, RngCore};
+use rille_log::{Disk, Log, OpenError, SimDisk, check};
+
+use crate::crashes::work;
+use crate::model::{Model, SMALL_BUDGET, open, random, read};
+
+fn files(disk: &SimDisk, ending: &str) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.ends_with(ending)).collect()
+}
+
+fn contents(disk: &SimDisk, name: &str) -> Vec<u8> {
+    let file = disk.open(name).unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+fn overwrite(disk: &SimDisk, name: &str, position: u64, bytes: &[u8]) {
+    let file = disk.open(name).unwrap();
+    file.write_at(position, bytes).and_then(|()| file.sync()).unwrap();
+}
+
+fn is_clean(disk: &SimDisk) -> bool {
+    check(Arc::new(disk.clone())).unwrap().is_clean()
+}
+
+fn finish_upkeep(log: &mut Log) {
+    for _ in 0..200 {
+        log.commit(0).unwrap();
+    }
+    assert!(!log.wants_upkeep());
+}
+
+/// A log with a history, closed and opened once so that all of it is known to have been synced.
+fn aged(seed: u64) -> (SimDisk, Model) {
+    let disk = SimDisk::new(seed);
+    let (model, _) = work(&mut open(&disk, SMALL_BUDGET), Model::new(), 300, &mut random(seed));
+    drop(open(&disk, SMALL_BUDGET));
+    disk.open(files(&disk, ".log").last().unwrap()).unwrap().sync().unwrap();
+    (disk, model)
+}
+
+const TILE: u64 = 1300;
+
+/// Tiles in one run, ten to a commit, with a table entry for each commit.
+fn tiles(commits: u64, budget: Option<u64>) -> (SimDisk, Vec<u8>) {
+    let disk = SimDisk::new(0);
+    let (mut log, mut bytes) = (open(&disk, budget), vec![0; (commits * 10 * TILE) as usize]);
+    random(0).fill_bytes(&mut bytes);
+    for (commit, bytes) in (0u64..).zip(bytes.chunks(10 * TILE as usize)) {
+        log.insert(0, commit * 10 * TILE, bytes);
+        log.put(&commit.to_be_bytes(), b"done");
+        log.commit(0).unwrap();
+    }
+    (disk, bytes)
+}
+
+/// Reads every tile, and inserts again what is lost. Returns how many bytes that was.
+fn refill(log: &mut Log, bytes: &[u8]) -> u64 {
+    for (start, tile) in (0..).step_by(TILE as usize).zip(bytes.chunks(TILE as usize)) {
+        assert!(read(log, 0, start..start + TILE).is_none_or(|found| found == tile));
+    }
+    let gaps: Vec<_> = log.held(0).gaps(&(0..bytes.len() as u64)).collect();
+    gaps.iter().for_each(|gap| log.insert(0, gap.start, &bytes[gap.start as usize..gap.end as usize]));
+    gaps.iter().map(|gap| gap.end - gap.start).sum()
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_reported_or_harmless_and_then_mended() {
+    let (mut harmless, mut found_by_reading, mut found_at_open) = (0, 0, 0);
+    for seed in 0..8 {
+        let (base, model) = aged(seed);
+        for flip in 0..200 {
+            let disk = base.snapshot();
+            let place = disk.damage(flip).unwrap();
+            let checked_clean = is_clean(&disk);
+            let mut log = open(&disk, SMALL_BUDGET);
+            let shown = Model::of(&mut log);
+            let damaged_runs = log.take_damaged();
+            if log.opened_damaged() {
+                found_at_open += 1;
+            } else {
+                assert_eq!(shown.table, model.table, "{place:?}");
+                for (number, (shown, expected)) in (0..).zip(shown.runs.iter().zip(&model.runs)) {
+                    let mut expected = expected.clone();
+                    let lost: Vec<_> =
+                        expected.held.iter().flat_map(|range| shown.held.gaps(range)).collect();
+                    lost.iter().for_each(|range| expected.discard(range));
+                    assert!(*shown == expected, "{place:?}");
+                    assert_eq!(damaged_runs.contains(&number), !lost.is_empty(), "{place:?}");
+                    assert!(lost.iter().map(|range| range.end - range.start).sum::<u64>() <= 8192);
+                }
+                *if damaged_runs.is_empty() { &mut harmless } else { &mut found_by_reading } += 1;
+            }
+            assert!(!checked_clean || shown == model, "{place:?}");
+
+            finish_upkeep(&mut log);
+            disk.crash(flip);
+            let mut log = open(&disk, SMALL_BUDGET);
+            assert!(!log.opened_damaged() && Model::of(&mut log) == shown, "{place:?}");
+        }
+    }
+    let counts = [harmless, found_by_reading, found_at_open];
+    assert!(counts.iter().all(|&count| count > 20), "{counts:?}");
+}
+
+#[test]
+fn a_ruined_block_takes_only_its_frames_and_leaves_the_disk_once_refilled() {
+    for (budget, in_tail) in [(None, true), (Some(16 << 20), false)] {
+        let (base, bytes) = tiles(100, budget);
+        for block in [0, 1, 7, 50] {
+            let disk = base.snapshot();
+            overwrite(&disk, &files(&disk, ".log")[0], block * 4096, &[block as u8; 4096]);
+            assert!(!is_clean(&disk));
+
+            let mut log = open(&disk, budget);
+            assert_eq!(log.opened_damaged(), in_tail);
+            let mut lost = refill(&mut log, &bytes);
+            finish_upkeep(&mut log);
+            lost += refill(&mut log, &bytes);
+            assert!((1..3 * 4096).contains(&lost), "{lost}");
+            assert!(log.entries_from(&[]).count() >= 99);
+            finish_upkeep(&mut log);
+            assert!(is_clean(&disk));
+            assert_eq!(refill(&mut open(&disk, budget), &bytes), 0);
+        }
+    }
+}
+
+#[test]
+fn damage_to_the_last_commit_is_not_taken_for_a_torn_tail() {
+    let (disk, bytes) = tiles(1, None);
+    disk.flip_bits(&files(&disk, ".log")[0], 5000, 1).unwrap();
+    for _ in 0..2 {
+        let mut log = open(&disk, None);
+        assert!(log.opened_damaged());
+        assert!((1..4096).contains(&refill(&mut log, &bytes)));
+    }
+}
+
+#[test]
+fn losing_indexes_and_one_checkpoint_costs_nothing() {
+    let (base, model) = aged(0);
+    for checkpoint in ["checkpoint-a", "checkpoint-b"] {
+        let disk = base.snapshot();
+        overwrite(&disk, checkpoint, 20, b"scribble");
+        files(&disk, ".index").iter().for_each(|name| disk.remove(name).unwrap());
+        let report = check(Arc::new(disk.clone())).unwrap();
+        assert!(!report.damage.is_empty() && report.lost.is_empty() && !report.commits_skipped);
+
+        let mut log = open(&disk, SMALL_BUDGET);
+        assert!(Model::of(&mut log) == model && !log.opened_damaged());
+        finish_upkeep(&mut log);
+        assert!(is_clean(&disk));
+        assert!(Model::of(&mut open(&disk, SMALL_BUDGET)) == model);
+    }
+}
+
+#[test]
+fn without_checkpoints_the_segments_are_replayed() {
+    let (disk, bytes) = tiles(100, Some(16 << 20));
+    disk.remove("checkpoint-a").and_then(|()| disk.remove("checkpoint-b")).unwrap();
+    let mut log = open(&disk, None);
+    assert!(!log.opened_damaged());
+    assert_eq!((refill(&mut log, &bytes), log.entries_from(&[]).count()), (0, 100));
+
+    let (disk, _) = aged(0);
+    disk.remove("checkpoint-a").and_then(|()| disk.remove("checkpoint-b")).unwrap();
+    assert!(open(&disk, None).opened_damaged(), "compaction has removed a part of the history");
+}
+
+#[test]
+fn checkpoints_ruined_under_a_running_log_are_written_afresh() {
+    let (disk, model) = aged(0);
+    let mut log = open(&disk, SMALL_BUDGET);
+    ["checkpoint-a", "checkpoint-b"].iter().for_each(|name| overwrite(&disk, name, 20, b"scribble"));
+    let (model, _) = work(&mut log, model, 400, &mut random(1));
+    let mut log = open(&disk, SMALL_BUDGET);
+    assert!(Model::of(&mut log) == model && !log.opened_damaged());
+}
+
+#[test]
+fn a_missing_segment_is_reported_at_once() {
+    let (base, bytes) = tiles(100, Some(16 << 20));
+    let segments = files(&base, ".log");
+    let disk = base.snapshot();
+    disk.remove(&segments[1]).unwrap();
+    assert_eq!(check(Arc::new(disk.clone())).unwrap().lost.len(), 1);
+    let mut log = open(&disk, None);
+    assert_eq!((log.take_damaged(), log.held(0).len()), (vec![0], 2));
+    assert!(refill(&mut log, &bytes) < 600_000);
+    finish_upkeep(&mut log);
+    assert!(is_clean(&disk));
+
+    base.remove(segments.last().unwrap()).unwrap();
+    assert!(open(&base, None).opened_damaged());
+}
+
+#[test]
+fn a_payload_that_is_a_copy_of_a_log_is_not_taken_for_commits() {
+    // The same seed gives the same salt, so only the positions tell the copy from the real thing.
+    let other = SimDisk::new(0);
+    let mut log = open(&other, None);
+    for round in 0..50u8 {
+        log.put(b"forged", &[round]);
+        log.commit(0).unwrap();
+    }
+    let payload = contents(&other, &files(&other, ".log")[0]);
+
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, None);
+    log.insert(0, 0, &payload[..2000]);
+    log.commit(0).unwrap();
+    log.put(b"real", b"");
+    log.commit(0).unwrap();
+    assert_eq!(files(&disk, ".log"), files(&other, ".log"));
+    disk.flip_bits(&files(&disk, ".log")[0], 17, 1).unwrap();
+    let log = open(&disk, None);
+    assert!(log.opened_damaged() && log.get(b"real").is_some() && log.get(b"forged").is_none());
+}
+
+#[test]
+fn heavy_damage_never_panics_or_stops_the_log() {
+    let (base, _) = aged(0);
+    for seed in 0..300 {
+        let (disk, random) = (base.snapshot(), &mut random(seed));
+        for _ in 0..random.random_range(1..6) {
+            let names = disk.list().unwrap();
+            let name = &names[random.random_range(0..names.len())];
+            let file = disk.open(name).unwrap();
+            let position = random.random_range(0..=file.size().unwrap());
+            match random.random_range(0..3) {
+                0 => disk.remove(name).unwrap(),
+                1 => file.truncate(position).and_then(|()| file.sync()).unwrap(),
+                _ => overwrite(&disk, name, position, &vec![random.random(); random.random_range(1..9000)]),
+            }
+        }
+        check(Arc::new(disk.clone())).unwrap();
+        let mut log = open(&disk, SMALL_BUDGET);
+        let shown = Model::of(&mut log);
+        let (committed, failed) = work(&mut log, shown, 40, random);
+        disk.crash(seed);
+        let shown = Model::of(&mut open(&disk, SMALL_BUDGET));
+        assert!(failed.is_none() && shown == committed, "seed {seed}: {}", shown.difference(&committed));
+    }
+}
+
+#[test]
+fn an_unknown_version_and_a_mixture_of_logs_are_refused() {
+    let (disk, _) = tiles(1, None);
+    let mut header = [&b"RILLELOG"[..], &2u32.to_le_bytes()].concat();
+    header.extend(crc32fast::hash(&header).to_le_bytes());
+    overwrite(&disk, &files(&disk, ".log")[0], 0, &header);
+    let refusal = Log::open(Arc::new(disk.clone()), None).err().unwrap();
+    assert!(refusal.to_string().contains("has format version 2, and this Rille reads version 1"));
+
+    disk.create("0000000000-0000000000000001.log").unwrap();
+    assert!(matches!(Log::open(Arc::new(disk), None), Err(OpenError::Mixed(..))));
+}

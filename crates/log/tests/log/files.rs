@@ -1,0 +1,92 @@
+//! The log in a real directory, and the simulated disk's own promises.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use rille_log::{Disk, FsDisk, Log, SimDisk, check};
+
+use crate::crashes::work;
+use crate::model::{Model, SMALL_BUDGET, open, random, read};
+
+#[test]
+fn a_real_directory_keeps_what_was_committed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("new/node");
+    let mut model = Model::new();
+    for life in 0..3 {
+        let mut log = Log::open(Arc::new(FsDisk::open(&path).unwrap()), SMALL_BUDGET).unwrap();
+        assert!(Model::of(&mut log) == model);
+        (model, _) = work(&mut log, model, 100, &mut random(life));
+    }
+    let disk = Arc::new(FsDisk::open_read_only(&path).unwrap());
+    let report = check(disk.clone()).unwrap();
+    assert!(report.is_clean() && report.segments > 1);
+    assert_eq!(report.table_entries, model.table.len() as u64);
+    assert!(Model::of(&mut Log::open_read_only(disk).unwrap()) == model);
+}
+
+#[test]
+fn a_directory_in_use_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let first = FsDisk::open(&directory).unwrap();
+    for refusal in [FsDisk::open(&directory).unwrap_err(), FsDisk::open_read_only(&directory).unwrap_err()] {
+        assert_eq!(refusal.kind(), ErrorKind::ResourceBusy);
+        assert!(refusal.to_string().contains("is in use by another process"));
+    }
+    drop(first);
+    FsDisk::open(&directory).unwrap();
+}
+
+#[test]
+fn a_snapshot_is_untouched_by_later_writes_even_once_spilled() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, None);
+    let mut snapshot = None;
+    for megabyte in 0..100u64 {
+        log.insert(0, megabyte << 20, &vec![megabyte as u8; 1 << 20]);
+        log.commit(0).unwrap();
+        snapshot = snapshot.or_else(|| (megabyte == 89).then(|| disk.snapshot()));
+    }
+    log.discard(0, 0..u64::MAX);
+    while log.wants_upkeep() {
+        log.commit(0).unwrap();
+    }
+    let mut old = open(&snapshot.unwrap(), None);
+    assert_eq!(old.held(0).first(), Some(&(0..90 << 20)));
+    for megabyte in 0..90u64 {
+        assert!(
+            read(&mut old, 0, megabyte << 20..(megabyte + 1) << 20) == Some(vec![megabyte as u8; 1 << 20])
+        );
+    }
+}
+
+#[test]
+fn a_simulated_power_cut_keeps_loses_and_tears_unsynced_writes() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for seed in 0..100 {
+        let disk = SimDisk::new(0);
+        let file = disk.create("synced").unwrap();
+        file.write_at(0, &[1; 8192]).and_then(|()| file.sync()).and_then(|()| disk.sync_names()).unwrap();
+        file.write_at(0, &[2; 8192]).unwrap();
+        disk.create("unsynced").unwrap();
+        disk.crash(seed);
+        assert!(file.sync().is_err());
+        let mut bytes = [0; 8192];
+        disk.open("synced").unwrap().read_at(0, &mut bytes).unwrap();
+        outcomes.insert((bytes.contains(&1), bytes.contains(&2), disk.open("unsynced").is_ok()));
+    }
+    assert_eq!(outcomes.len(), 6);
+}
+
+#[test]
+fn a_simulated_fsync_that_failed_is_not_made_good_by_the_next() {
+    let disk = SimDisk::new(0);
+    let (file, mut bytes) = (disk.create("file").unwrap(), vec![0; 1 << 16]);
+    file.write_at(0, &[1; 1 << 16]).unwrap();
+    disk.fail_next_sync();
+    assert!(file.sync().is_err() && file.sync().is_ok());
+    file.read_at(0, &mut bytes).unwrap();
+    assert!(!bytes.contains(&0));
+    file.forget_cache().and_then(|()| file.read_at(0, &mut bytes)).unwrap();
+    assert!(bytes.contains(&0));
+}

@@ -1,0 +1,7 @@
+//! The log against a plain model of it, under crashes, errors, damage and lack of room.
+
+mod crashes;
+mod damage;
+mod files;
+mod model;
+mod room;

@@ -1,0 +1,166 @@
+//! Budgets, compaction and full disks.
+
+use rand::Rng;
+use rille_log::{Log, SimDisk};
+
+use crate::model::{open, random, read};
+
+const TILE: u64 = 1300;
+
+fn tile(number: u64) -> Vec<u8> {
+    number.to_le_bytes().into_iter().cycle().take(TILE as usize).collect()
+}
+
+fn takes_bulk(log: &Log) -> bool {
+    log.room() > log.reserve()
+}
+
+fn save_pose(log: &mut Log, number: u64) -> std::io::Result<()> {
+    log.insert(1, number * 60, &[number as u8; 60]);
+    log.put(b"cursor", &number.to_le_bytes());
+    log.commit(number)
+}
+
+#[test]
+fn a_log_that_is_kept_at_its_budget_goes_on_taking_writes_and_never_passes_it() {
+    for (budget, tiles_in_commit) in [(1 << 20, 3), (4 << 20, 1), (4 << 20, 400), (16 << 20, 30)] {
+        let (disk, random) = (SimDisk::new(0), &mut random(0));
+        let mut log = open(&disk, Some(budget));
+        let (mut held, mut written, mut fullest) = (Vec::new(), 0, 0);
+        while written * TILE < 5 * budget {
+            for _ in 0..tiles_in_commit {
+                if takes_bulk(&log) {
+                    log.insert(0, written * TILE, &tile(written));
+                    held.push(written);
+                    written += 1;
+                } else if !log.wants_upkeep() && log.staged_bytes() == 0 {
+                    // Discarding at random leaves no segment wholly dead.
+                    fullest = fullest.max(held.len() as u64 * TILE);
+                    assert!(
+                        held.len() as u64 * TILE > budget / 2,
+                        "stuck with {} tiles in {budget}",
+                        held.len()
+                    );
+                    for _ in 0..held.len() / 10 {
+                        let number = held.swap_remove(random.random_range(0..held.len()));
+                        log.discard(0, number * TILE..(number + 1) * TILE);
+                    }
+                }
+            }
+            log.commit(0).unwrap();
+            assert!(disk.used() <= budget && disk.used().abs_diff(log.used()) <= 4096, "{}", disk.used());
+        }
+        assert!(fullest > budget * 6 / 10, "{fullest} of {budget}");
+        let mut log = open(&disk, Some(budget));
+        for number in held {
+            assert_eq!(read(&mut log, 0, number * TILE..(number + 1) * TILE), Some(tile(number)));
+        }
+    }
+}
+
+#[test]
+fn rewritten_table_values_and_discarded_poses_leave_nothing_behind() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, Some(4 << 20));
+    for number in 0..100_000 {
+        log.discard(1, 0..number * 60);
+        save_pose(&mut log, number).unwrap();
+    }
+    assert!(disk.used() < 600_000, "{}", disk.used());
+    assert!(disk.device_bytes() < 100_000 * 4700, "{}", disk.device_bytes());
+}
+
+#[test]
+fn a_large_table_is_not_written_again_at_every_seal() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, Some(64 << 20));
+    (0..200_000u64).for_each(|key| log.put(&key.to_be_bytes(), &[1; 16]));
+    log.commit(0).unwrap();
+    let before = disk.device_bytes();
+    for commit in 0..400u64 {
+        log.insert(0, commit * 100_000, &[1; 100_000]);
+        log.put(&commit.to_be_bytes(), &[2; 16]);
+        log.commit(0).unwrap();
+    }
+    assert!(disk.device_bytes() - before < 46_000_000, "{}", disk.device_bytes() - before);
+    let log = open(&disk, None);
+    assert_eq!(log.entries_from(&[]).filter(|(_, value)| value[0] == 2).count(), 400);
+    assert_eq!(log.entries_from(&[]).count(), 200_000);
+}
+
+#[test]
+fn small_commits_go_on_when_another_process_fills_the_disk() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, None);
+    // The tail is nearly full, so that it must be sealed on the full disk.
+    log.insert(0, 0, &vec![1; 8_000_000]);
+    log.commit(0).unwrap();
+
+    let mut saved = 0;
+    let error = loop {
+        // The other process takes whatever is given back.
+        disk.set_capacity(Some(disk.used()));
+        if saved % 10_000 == 5000 {
+            disk.crash(saved);
+            log = open(&disk, None);
+        }
+        log.refresh_room();
+        assert!(!takes_bulk(&log));
+        match save_pose(&mut log, saved) {
+            Ok(()) => saved += 1,
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+    assert!(saved > 30_000, "{saved}");
+
+    let mut log = open(&disk, None);
+    assert_eq!((log.held(1).first(), log.room()), (Some(&(0..saved * 60)), 0));
+    disk.set_capacity(Some(100 << 20));
+    log.refresh_room();
+    assert!(takes_bulk(&log));
+    save_pose(&mut log, saved).unwrap();
+    disk.set_capacity(Some(disk.used()));
+    log.refresh_room();
+    assert_eq!(log.room(), 4 << 20, "the reserve is back");
+    assert_eq!(read(&mut log, 0, 0..8_000_000), Some(vec![1; 8_000_000]));
+}
+
+#[test]
+fn discarding_frees_a_full_disk() {
+    let disk = SimDisk::new(0);
+    disk.set_capacity(Some(60 << 20));
+    let (mut log, mut end) = (open(&disk, None), 0);
+    while takes_bulk(&log) {
+        log.insert(0, end, &[1; 100_000]);
+        end += 100_000;
+        log.commit(0).unwrap();
+    }
+    disk.set_capacity(Some(disk.used()));
+    log.refresh_room();
+    (0..end).step_by(100_000).for_each(|start| log.discard(0, start..start + 90_000));
+    while log.wants_upkeep() {
+        log.commit(0).unwrap();
+    }
+    assert!(log.room() > 25 << 20, "{}", log.room());
+    assert_eq!(read(&mut log, 0, 90_000..100_000), Some(vec![1; 10_000]));
+}
+
+#[test]
+fn compaction_keeps_the_times_of_commits() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, Some(4 << 20));
+    for commit in 0..100 {
+        log.insert(0, commit * 3000, &[1; 3000]);
+        log.insert(1, commit * 20_000, &[1; 20_000]);
+        log.commit(1000 + commit).unwrap();
+    }
+    log.discard(1, 0..u64::MAX);
+    while log.wants_upkeep() {
+        log.commit(9999).unwrap();
+    }
+    assert!(log.used() < 900_000);
+    let expected: Vec<_> =
+        (0..100).map(|commit| (commit * 3000..(commit + 1) * 3000, 1000 + commit)).collect();
+    assert_eq!(log.commit_times(0, 0..300_000).unwrap(), expected);
+}
