@@ -284,6 +284,12 @@ impl History {
         run.writes.get_mut(position)
     }
 
+    /// `entry` with all that has been learned of its write since it was copied.
+    pub fn refresh(&self, entry: &Entry) -> Entry {
+        let run = &self.stream(entry.origin, entry.kind).runs[entry.run];
+        Entry { write: run.writes[run.count_before(entry.write.seq)], ..*entry }
+    }
+
     /// Changes the write that `entry` is a copy of, and its run.
     fn update(&mut self, entry: &Entry, change: impl FnOnce(&mut Run, usize)) {
         let index = self.stream_index(entry.origin, entry.kind);

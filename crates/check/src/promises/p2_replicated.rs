@@ -2,7 +2,7 @@
 
 use rille_types::{NodeSet, Policy, Time};
 
-use super::p1_saved;
+use super::{may_be_lost, p1_saved};
 use crate::Promise;
 use crate::facts::Facts;
 use crate::history::Entry;
@@ -22,11 +22,14 @@ pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &
     });
 }
 
-/// A wait ended in "expired".
+/// A wait ended in "expired". That is also the only answer left for a record that was lost with a disk.
 pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
-    if facts.expiry(entry.kind).is_none() {
+    if facts.expiry(entry.kind).is_none() && !may_be_lost(facts, entry) {
         violations.add(Promise::P2, at, entry.origin, || {
-            format!("was told that {} has expired, but its type never does", facts.describe(entry))
+            format!(
+                "was told that {} has expired, but it is neither time-sensitive nor lost",
+                facts.describe(entry)
+            )
         });
     }
 }

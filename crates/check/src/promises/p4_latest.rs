@@ -164,7 +164,7 @@ impl Latest {
     fn owed<'a>(&'a self, facts: &'a Facts, slot: usize) -> impl Iterator<Item = (NodeId, Entry)> + 'a {
         let values = &self.slots[slot];
         let newest = values.newest.filter(|newest| facts.expiry(newest.kind).is_none());
-        let survivor = newest.and_then(|newest| newest_survivor(facts, newest));
+        let survivor = newest.and_then(|newest| newest_survivor(facts, facts.history.refresh(&newest)));
         survivor.filter(|entry| entry.write.phase != Phase::History).into_iter().flat_map(move |entry| {
             // Only an origin that still has a value can stamp it above what an earlier disk wrote.
             let can_restamp = !p1_saved::left_origin(facts, &entry);

@@ -2,10 +2,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Percentiles, Report};
+use super::{Percentiles, Report, TypeFigures};
 
-/// The JSON form has the rest.
-const VIOLATIONS_SHOWN: usize = 20;
+/// Of each promise, so that a flood of one kind does not hide another. The JSON form has more.
+const VIOLATIONS_SHOWN: usize = 6;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -14,10 +14,10 @@ impl Display for Report {
             writeln!(f, "{label:<17}{value}")?;
         }
         let width = self.types.keys().map(|name| name.chars().count() + 2).fold(17, usize::max);
-        if !self.types.is_empty() {
+        if self.owed_types().next().is_some() {
             writeln!(f, "\n{:<width$}{:>9}{:>11}   delay", "type", "delivered", "owed")?;
         }
-        for (name, figures) in &self.types {
+        for (name, figures) in self.owed_types() {
             let (share, owed) = (figures.delivered_share, bytes(figures.owed_bytes));
             writeln!(f, "{name:<width$}{share:>9.3}{owed:>11}   {}", figures.delay_ms)?;
         }
@@ -26,12 +26,15 @@ impl Display for Report {
         writeln!(f, "{:<17}{}", "", account[4..].join(", "))?;
 
         writeln!(f, "\n{}", self.verdict())?;
-        for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
-            let team = if self.teams > 1 { format!("seed {}: ", violation.seed) } else { String::new() };
-            writeln!(f, "  {team}{violation}")?;
-        }
-        if self.violations.len() > VIOLATIONS_SHOWN {
-            writeln!(f, "  --json lists more.")?;
+        for promise in self.violations_by_promise.keys() {
+            let mut violations = self.violations.iter().filter(|violation| violation.promise == *promise);
+            for violation in violations.by_ref().take(VIOLATIONS_SHOWN) {
+                let team = if self.teams > 1 { format!("seed {}: ", violation.seed) } else { String::new() };
+                writeln!(f, "  {team}{violation}")?;
+            }
+            if violations.next().is_some() {
+                writeln!(f, "  {promise}: --json lists more")?;
+            }
         }
         Ok(())
     }
@@ -46,6 +49,11 @@ impl Report {
                 format!("{} teams, {} nodes", teams.len(), teams.iter().map(|team| team.nodes).sum::<usize>())
             }
         }
+    }
+
+    /// The types that had something to deliver.
+    pub(super) fn owed_types(&self) -> impl Iterator<Item = (&String, &TypeFigures)> {
+        self.types.iter().filter(|(_, figures)| figures.delay_ms.count > 0)
     }
 
     /// Whether the promises held.

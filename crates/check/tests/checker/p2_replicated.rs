@@ -44,9 +44,11 @@ fn two_lost_disks_may_lose_a_replicated_write() {
 }
 
 #[test]
-fn objects_to_the_expiry_of_a_lasting_record() {
+fn objects_to_the_expiry_of_a_lasting_record_unless_it_was_lost() {
     let mut story = Story::unsettled();
     let record = story.write(A, FINDING);
     story.at(9.0).observe(Observation::Expired(record.id));
-    story.breaks(Promise::P2, "its type never does");
+    story.wipe(A);
+    story.observe(Observation::Expired(record.id));
+    assert_eq!(story.breaks(Promise::P2, "neither time-sensitive nor lost").violation_count, 1);
 }

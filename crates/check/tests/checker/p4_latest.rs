@@ -62,6 +62,7 @@ fn objects_to_a_team_that_does_not_converge() {
     let [old, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
     story.deliver(&old, &[C]);
     story.deliver(&new, &[A, B]);
+    story.restart(A, None);
     assert!(!story.is_settled());
     assert_eq!(story.breaks(Promise::P4, "did not end with").violations[0].node, "c");
 }

@@ -80,7 +80,7 @@ impl Report {
             h2 { "Types" }
             table {
                 tr { th { "type" } th { "delivered" } th { "owed" } th { "delay" } }
-                @for (name, figures) in &self.types { tr {
+                @for (name, figures) in self.owed_types() { tr {
                     td { (name) }
                     td { (percent(figures.delivered_share)) }
                     td { (bytes(figures.owed_bytes)) }
