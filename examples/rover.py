@@ -36,7 +36,7 @@ async def watch_teammates(client: rille.AsyncClient, last_poses: dict[str, rille
     """Heeds warnings, and keeps each rover's last pose.
 
     The node never delivers a pose after its expiry, because steering by it would be unsafe. To look for a
-    rover that has gone silent, keep the record that it did deliver, and ask `is_expired()` before trusting it.
+    rover that has gone silent, keep the last one delivered, and ask `is_expired()` before trusting it.
     """
     async with await client.subscribe(["pose", "warning"], now=True) as events:
         async for event in events:

@@ -28,7 +28,9 @@ def test_a_watch_does_not_repeat_itself_after_a_restart(team: list[Node]) -> Non
     watch = team[0].client.watch_claims()
     for name in ("pit", "ridge"):
         assert team[1].client.claim(name, timeout=LONG)
-        task = watch.next(LONG)
+        # A node may hear of a task, as free, before it learns of the grant.
+        while (task := watch.next(LONG)) and task.state == "free":
+            pass
         assert task and (task.name, task.state, task.node) == (name, "held", "rover-1")
         team[0].restart()
 

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from itertools import islice
 
 import pytest
-from conftest import LONG, PAST_EXPIRY, Node
+from conftest import LONG, PAST_EXPIRY, Node, eventually
 
 import rille
 
@@ -93,6 +93,14 @@ def test_closing_the_client_ends_a_reader_in_another_thread(alone: Node) -> None
     findings = alone.client.subscribe("finding")
     threading.Timer(0.2, alone.client.close).start()
     assert findings.next(LONG) is None
+
+
+def test_an_abandoned_subscription_leaves_no_thread(alone: Node) -> None:
+    before = set(threading.enumerate())
+    for name in "abcd":
+        write_findings(alone.client, name)
+        assert keys(islice(alone.client.subscribe("finding"), 1)) == ["a"]
+    eventually(lambda: set(threading.enumerate()) <= before)
 
 
 def test_asyncio_survives_cancellation_and_a_restart(alone: Node) -> None:

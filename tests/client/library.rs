@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use rille_client::{Client, Error, Event, NewRecord, Outcome, Replication, Start, Subscription, Token};
+use rille_client::proto::task::State;
+use rille_client::{
+    ClaimWatch, Client, Error, Event, NewRecord, Outcome, Replication, Start, Subscription, Token,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::team::{self, LONG, PAST_EXPIRY};
@@ -33,6 +36,16 @@ async fn keys(subscription: &mut Subscription, count: usize) -> String {
 
 async fn replay(client: &Client, start: Start) -> String {
     keys(&mut soon(client.replay(["finding"], start)).await, usize::MAX).await
+}
+
+/// A node may hear of a task, as free, before it learns of the grant.
+async fn next_held(watch: &mut ClaimWatch) -> String {
+    loop {
+        let task = soon(watch.next()).await;
+        if task.state() == State::Held {
+            return task.name;
+        }
+    }
 }
 
 #[tokio::test]
@@ -163,8 +176,8 @@ async fn a_claim_waits_out_a_restart_and_a_watch_does_not_repeat_itself() {
     assert!(matches!(outcome, Outcome::Granted { .. }), "{outcome:?}");
 
     let mut watch = soon(watcher.watch_claims()).await;
-    assert_eq!(soon(watch.next()).await.name, "pit");
+    assert_eq!(next_held(&mut watch).await, "pit");
     rover.restart(&watcher).await;
     assert!(matches!(soon(claimant.claim("ridge")).await, Outcome::Granted { .. }));
-    assert_eq!(soon(watch.next()).await.name, "ridge");
+    assert_eq!(next_held(&mut watch).await, "ridge");
 }

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import weakref
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
@@ -40,6 +41,8 @@ def _block(method: Callable[Concatenate[Any, P], Coroutine[Any, Any, R]]) -> Cal
 class _Stream(Generic[Item]):
     def __init__(self, inner: ResumingStream[Item]) -> None:
         self._inner = inner
+        # The reading thread would keep an abandoned stream open for ever.
+        weakref.finalize(self, inner._drop_stream)
 
     def next(self, timeout: float | None = None) -> Item | None:
         """The next item, or None at the end. A `TimeoutError` loses nothing."""
