@@ -121,7 +121,7 @@ impl Driver {
     async fn reopen(&self) {
         for attempt in 0u64.. {
             tokio::time::sleep(REOPEN_PAUSE).await;
-            let Err(error) = self.shared.start_boot().await else {
+            let Err(error) = self.shared.start_proven_boot().await else {
                 return tracing::info!("the log is open again");
             };
             let reason = format!("the node is down after a failed commit, and keeps trying: {error:#}");

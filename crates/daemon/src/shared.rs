@@ -41,8 +41,25 @@ impl Shared {
 
     /// Opens the log and starts a new boot.
     pub async fn start_boot(self: &Arc<Self>) -> anyhow::Result<()> {
+        self.start_with(Self::open).await
+    }
+
+    /// The same after a failed commit. Nobody sees the boot until its first commit shows that the disk works.
+    pub async fn start_proven_boot(self: &Arc<Self>) -> anyhow::Result<()> {
+        self.start_with(|shared| {
+            let (mut boot, clock) = (shared.open()?, shared.clock);
+            if let Some(commit) = boot.node.poll_commit(clock.now(), clock.wall_ms()) {
+                let outcome = commit.run();
+                boot.node.handle_commit(clock.now(), outcome)?;
+            }
+            Ok(boot)
+        })
+        .await
+    }
+
+    async fn start_with(self: &Arc<Self>, open: fn(&Self) -> anyhow::Result<Boot>) -> anyhow::Result<()> {
         let shared = self.clone();
-        let boot = tokio::task::spawn_blocking(move || shared.open()).await??;
+        let boot = tokio::task::spawn_blocking(move || open(&shared)).await??;
         *lock(&self.boot) = Ok(boot);
         Ok(())
     }

@@ -27,6 +27,8 @@ struct Episode {
     /// Only a datagram of this length shows that the episode is over.
     proof_bytes: usize,
     last_failure: Time,
+    /// Whether such a datagram has been sent since.
+    mended: bool,
 }
 
 impl SendErrors {
@@ -42,19 +44,23 @@ impl SendErrors {
         let Err(error) = outcome else {
             let before = self.0.len();
             self.0.retain(|address, episode| {
-                let disproved = *address == destination && length >= episode.proof_bytes;
-                now - episode.last_failure < if disproved { SETTLING } else { FORGOTTEN }
+                episode.mended |= *address == destination && length >= episode.proof_bytes;
+                now - episode.last_failure < if episode.mended { SETTLING } else { FORGOTTEN }
             });
             return self.0.len() != before;
         };
         let code = Errno::from_io_error(&error);
         let proof_bytes = if code == Some(Errno::MSGSIZE) { length } else { 0 };
         if let Some(episode) = self.0.get_mut(&destination).filter(|episode| episode.error == code) {
-            (episode.last_failure, episode.proof_bytes) = (now, proof_bytes);
+            episode.proof_bytes = episode.proof_bytes.min(proof_bytes);
+            (episode.last_failure, episode.mended) = (now, false);
             return false;
         }
         let problem = explain(route, destination, length, &error);
-        self.0.insert(destination, Episode { problem, error: code, proof_bytes, last_failure: now });
+        self.0.insert(
+            destination,
+            Episode { problem, error: code, proof_bytes, last_failure: now, mended: false },
+        );
         true
     }
 
