@@ -112,6 +112,13 @@ pub struct FrameBytes {
     pub bulk: u64,
 }
 
+impl FrameBytes {
+    /// The whole UDP payload.
+    pub fn total(&self) -> u64 {
+        self.header + self.control + self.urgent + self.bulk
+    }
+}
+
 impl std::ops::AddAssign for FrameBytes {
     fn add_assign(&mut self, other: Self) {
         self.header += other.header;

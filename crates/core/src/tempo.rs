@@ -13,6 +13,9 @@ const PACKET_HEADER_BYTES: usize = 28;
 /// A guess at the preamble and the wait before each frame. An error shows as delay, which the pacer answers.
 const FRAME_OVERHEAD: Duration = Duration::from_micros(800);
 
+/// On a slow radio frames are kept short enough for this many, or a warning would wait too long behind a few.
+const FRAMES_A_SECOND: usize = 50;
+
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -46,7 +49,7 @@ impl Tempo {
     pub fn new(team: &Team) -> Self {
         let mut tempo = Self {
             rate_bps: team.radio.rate_bps,
-            frame_bytes: team.radio.mtu - PACKET_HEADER_BYTES,
+            frame_bytes: team.radio.mtu.min((team.radio.rate_bps as usize / 8 / FRAMES_A_SECOND).max(250)) - PACKET_HEADER_BYTES,
             full_frame: Duration::ZERO,
             brisk_beacon: Duration::ZERO,
             idle_beacon: Duration::ZERO,

@@ -106,7 +106,8 @@ impl Bulk {
         }
         self.add_views(cx);
         for node in arrived.iter() {
-            self.teller.arrived(cx.now, node);
+            // Links often return together, and one telling then serves all.
+self.teller.arrived(cx.now + self.tempo.brisk_beacon, node);
         }
         self.holes.arrived(cx.now);
         for (no, run) in cx.store.bulk_runs() {

@@ -88,10 +88,10 @@ impl Teller {
         }
     }
 
-    pub fn arrived(&mut self, now: Time, node: NodeId) {
+    pub fn arrived(&mut self, due: Time, node: NodeId) {
         for (no, from) in std::mem::take(&mut self.missed[node.index()]) {
-            self.plan(NodeSet::of(node), no, now, false, |telling| {
-                telling.news.insert(from..u64::MAX);
+            self.plan(NodeSet::of(node), no, due, false, |telling| {
+ telling.news.insert(from..u64::MAX);
                 telling.extent |= from == 0;
             });
         }

@@ -1,39 +1,55 @@
 //! Decides how much of the channel this node's bulk frames may take.
 //!
 //! The radio says nothing, so the signal is how long frames wait for the channel, which every listener can measure.
+//! Each node's share grows steadily and shrinks with the square of that wait, so the shares settle where the channel
+//! is nearly always busy and its queue is short, whatever the real rate is and whoever else uses it. A long wait
+//! stops bulk at once.
 
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
+use crate::bucket::Bucket;
 use crate::tempo::{Tempo, knob};
 
+/// The unit of delay is a full frame, but no less than this, which is above the jitter of a busy computer.
+const LEAST_UNIT: f64 = 0.006;
+
 pub struct Pacer {
+    /// The airtime of a full frame, and the unit of delay, in seconds.
     full_frame: f64,
+    unit: f64,
     /// The share of the nominal channel that this node allows itself.
     share: f64,
     /// Airtime in hand, in seconds.
     credit: f64,
     /// The recent wait of frames for the channel, in seconds.
     delay: f64,
+    /// No bulk leaves before this.
+    halted_until: Time,
+trickle: Bucket,
     updated: Time,
     /// Whether there was more to send than the share allowed.
     hungry: bool,
-    team_size: usize,
+    team_size: f64,
     /// The longest wait seen since this node's last frame, if it is long enough to tell its sender.
     complaint: Option<(NodeId, Duration)>,
 }
 
 impl Pacer {
     pub fn new(tempo: &Tempo, team_size: usize, now: Time) -> Self {
+        let full_frame = tempo.full_frame.as_secs_f64();
         Self {
-            full_frame: tempo.full_frame.as_secs_f64(),
+            full_frame,
+            unit: full_frame.max(LEAST_UNIT),
             share: 0.5 / team_size as f64,
             credit: 0.0,
             delay: 0.0,
+            halted_until: now,
+trickle: Bucket::new(0.2 / team_size as f64, 0.004, now),
             updated: now,
             hungry: false,
-            team_size,
+            team_size: team_size as f64,
             complaint: None,
         }
     }
@@ -51,17 +67,24 @@ impl Pacer {
     }
 
     /// Notes that a frame of `sender` waited for the channel.
-    pub fn observe(&mut self, sender: NodeId, wait: Duration) {
+    pub fn observe(&mut self, now: Time, sender: NodeId, wait: Duration) {
         self.delay += (wait.as_secs_f64().min(1.0) - self.delay) / 8.0;
-        if wait.as_secs_f64() > 4.0 * self.full_frame && self.complaint.is_none_or(|(_, worst)| wait > worst)
-        {
+        if wait.as_secs_f64() > knob("COMPL", 5.0) * self.unit && self.complaint.is_none_or(|(_, worst)| wait > worst) {
             self.complaint = Some((sender, wait));
         }
+        self.halt(now, wait.as_secs_f64() - knob("GATE", 4.0) * self.unit);
     }
 
     /// Notes that a listener saw this node's own frames wait.
-    pub fn complained(&mut self, wait: Duration) {
+    pub fn complained(&mut self, now: Time, wait: Duration) {
         self.delay = self.delay.max(wait.as_secs_f64().min(1.0) / 2.0);
+        self.halt(now, wait.as_secs_f64() - knob("GATE", 4.0) * self.unit);
+    }
+
+    fn halt(&mut self, now: Time, excess: f64) {
+        if excess > 0.0 {
+            self.halted_until = self.halted_until.max(now + Duration::from_secs_f64((excess * knob("HALT", 0.5)).min(0.5)));
+        }
     }
 
     pub fn take_complaint(&mut self, audience: NodeSet) -> Option<(NodeId, Duration)> {
@@ -69,30 +92,42 @@ impl Pacer {
     }
 
     pub fn advance(&mut self, now: Time, neighbours: usize) {
-        let elapsed = (now - self.updated).as_secs_f64();
+        let (elapsed, earning) = ((now - self.updated).as_secs_f64(), (now - self.updated.max(self.halted_until)).as_secs_f64());
         self.updated = now;
-
-        self.credit = (self.credit + elapsed * self.share).min(2.0 * self.full_frame);
-        if self.hungry && neighbours > 0 {
-            let price = (self.delay / self.full_frame).powi(2);
+        self.credit = (self.credit + earning * self.share).min(self.full_frame + 0.002);
+        if neighbours == 0 {
+            // When the links return, everybody has something to say at once.
+            self.credit = self.credit.min(-0.5 * self.full_frame);
+            self.share = self.share.min(1.0 / self.team_size);
+        } else if self.hungry {
+            let price = (self.delay / self.unit).powi(2);
             let step = elapsed.min(0.1) * knob("GAIN", 0.1);
-            self.share = (self.share + step) / (1.0 + step * price * knob("PRICE", 8.0));
-            self.share = self.share.clamp(0.002, 0.7 / self.team_size as f64);
+            self.share = (self.share + step) / (1.0 + step * price * knob("PRICE", 16.0));
+            self.share = self.share.clamp(0.002, 0.8 / self.team_size);
         }
     }
 
     /// Whether a frame that leaves anyway may carry bulk.
     pub fn may_ride(&self) -> bool {
-        self.credit >= 0.0
+        self.credit >= 0.0 && self.updated >= self.halted_until
+    }
+
+    /// From when a frame may carry a little for claims and summaries, which cannot wait for a turn.
+    pub fn trickle_at(&self) -> Time {
+        self.halted_until.max(self.trickle.solvent_at())
+    }
+
+    pub fn spend_trickle(&mut self, airtime: Duration) {
+        self.trickle.spend(self.updated, airtime.as_secs_f64());
     }
 
     /// When bulk is worth a frame of its own.
     pub fn ready_at(&self) -> Time {
-        self.updated + Duration::from_secs_f64((self.full_frame - self.credit).max(0.0) / self.share)
+        self.updated.max(self.halted_until) + Duration::from_secs_f64((self.full_frame - self.credit).max(0.0) / self.share)
     }
 
     pub fn spend(&mut self, airtime: Duration) {
-        self.credit = (self.credit - airtime.as_secs_f64()).max(-2.0 * self.full_frame);
+        self.credit = (self.credit - airtime.as_secs_f64()).max(-1.5 * self.full_frame);
     }
 
     /// Notes whether the last look for bulk found a full frame.

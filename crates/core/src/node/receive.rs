@@ -57,7 +57,7 @@ impl Node {
             }
         };
         self.counters.frames_received += 1;
-        self.pacer.observe(from, wait);
+        self.pacer.observe(now, from, wait);
         let (bulk, cx) = self.bulk(now);
         if first {
             bulk.new_session(&cx, from);
@@ -86,7 +86,7 @@ impl Node {
             Item::Type { kind, count, fingerprint, name } => {
                 self.links.learn_type(from, kind, count, fingerprint, name)
             }
-            Item::Wait { node, millis } if node == me => self.pacer.complained(Duration::from_millis(millis)),
+            Item::Wait { node, millis } if node == me => self.pacer.complained(now, Duration::from_millis(millis)),
             Item::Part(part) => {
                 if self.urgent.receive(now, &mut self.store, &self.links, envelope, &part) {
                     self.links.greet(now, from);

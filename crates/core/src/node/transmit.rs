@@ -17,6 +17,9 @@ const STAMP_LEAD: Duration = ms(2);
 /// The least gap before a frame that is sent for claim messages alone.
 const CLAIMS_GAP: Duration = ms(20);
 
+/// The most that a frame carries for claims and summaries when it is not this node's turn.
+const TRICKLE_BYTES: usize = 150;
+
 /// Where frames go: to everybody on a broadcast radio, and otherwise to one teammate.
 pub struct Outlet {
     to: Option<NodeId>,
@@ -134,9 +137,8 @@ impl Node {
         if !(audience & self.links.neighbours).is_empty() {
             let (summary, claims_summary) = self.bulk.due(index);
             let claims = if outlet.has_claims { Time::ZERO } else { claims_summary };
-            due = due
-                .min(summary.max(last_sent + self.tempo.brisk_beacon))
-                .min(claims.max(last_sent + CLAIMS_GAP));
+            let wanted = summary.max(last_sent + self.tempo.brisk_beacon).min(claims.max(last_sent + CLAIMS_GAP));
+            due = due.min(wanted.max(self.pacer.trickle_at()));
         }
         due
     }
@@ -151,7 +153,8 @@ impl Node {
             Preamble { count: outlet.count, pace, hears: self.links.heard },
             self.tempo.frame_bytes,
         );
-        outlet.has_claims &= listeners.is_empty();
+        let (has_turn, has_trickle) = (self.pacer.may_ride(), self.pacer.trickle_at() <= now);
+        outlet.has_claims &= listeners.is_empty() || !has_turn && !has_trickle;
 
         let latency = self.pacer.delay() * 2 + self.tempo.full_frame + ms(2);
         self.links.fill(now, audience, &mut draft, |node, boot| self.urgent.past_version(node, boot));
@@ -159,8 +162,11 @@ impl Node {
         if let Some((node, wait)) = self.pacer.take_complaint(audience) {
             draft.push(&Item::Wait { node, millis: wait.as_millis() as u64 });
         }
+        // All the rest is rationed, or the links' return would bring a storm that makes warnings late.
+        let essential = draft.bytes;
+        draft.limit_room(if has_turn { usize::MAX } else { TRICKLE_BYTES });
         self.links.fill_types(&mut draft);
-        if !listeners.is_empty() {
+        if !listeners.is_empty() && (has_turn || has_trickle) {
             let (bulk, mut cx) = self.bulk(now);
             bulk.fill_control(&mut cx, index, listeners, &mut draft);
             bulk.fill(&mut cx, plan, listeners, latency, &mut draft);
@@ -171,9 +177,14 @@ impl Node {
         let (envelope, bytes) =
             (Envelope { sender: self.store.me, boot: self.store.boot, stamp: self.stamp }, draft.bytes);
         let frame = self.sealer.seal(envelope, draft);
-        if bytes.bulk > 0 {
-            self.pacer.spend(self.tempo.airtime(frame.len()));
+        let rationed = (bytes.total() - essential.total()) as usize;
+        match rationed {
+            0 => {}
+            _ if has_turn && rationed > TRICKLE_BYTES => self.pacer.spend(self.tempo.airtime(frame.len())),
+            _ if bytes.urgent > 0 => self.pacer.spend_trickle(self.tempo.airtime(rationed) - self.tempo.airtime(0)),
+            _ => self.pacer.spend_trickle(self.tempo.airtime(frame.len())),
         }
+        tracing::trace!(?to, ?bytes, neighbours = ?self.links.neighbours, share = self.pacer.share(), delay = ?self.pacer.delay(), "frame");
         self.bulk.unconfirmed_frames += u32::from(bytes.bulk as usize > self.tempo.frame_bytes * 2 / 3);
         self.counters.frames_sent += 1;
         self.counters.sent += bytes;

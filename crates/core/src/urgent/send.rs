@@ -148,7 +148,8 @@ impl Urgent {
             let listeners = (audience & links.neighbours) - NodeSet::of(feed.origin);
             for node in listeners.iter().filter(|node| feed.acked[node.index()] < feed.top()) {
                 let session = links.session(node);
-                let direct = session.hears.contains(feed.origin);
+                // A node that has just come into range may not have heard the origin yet.
+                let direct = session.hears.contains(feed.origin) || now < session.since + self.tempo.brisk_beacon;
                 // A neighbour of the origin is helped only once it has missed a second chance.
                 let overdue = |(_, part): (usize, &Held)| {
                     session.spoke_at >= part.arrived + ms(130) && now < part.born_at() + LAST_CALL

@@ -65,6 +65,11 @@ impl Draft {
         self.limit - self.buffer.len()
     }
 
+    /// Lets the frame grow by at most `bytes` more.
+    pub fn limit_room(&mut self, bytes: usize) {
+        self.limit = self.limit.min(self.buffer.len().saturating_add(bytes));
+    }
+
     /// Adds `item` if it fits.
     pub fn push(&mut self, item: &Item) -> bool {
         let before = self.buffer.len();
