@@ -49,7 +49,8 @@ impl Tempo {
     pub fn new(team: &Team) -> Self {
         let mut tempo = Self {
             rate_bps: team.radio.rate_bps,
-            frame_bytes: team.radio.mtu.min((team.radio.rate_bps as usize / 8 / FRAMES_A_SECOND).max(250)) - PACKET_HEADER_BYTES,
+            frame_bytes: team.radio.mtu.min((team.radio.rate_bps as usize / 8 / FRAMES_A_SECOND).max(250))
+                - PACKET_HEADER_BYTES,
             full_frame: Duration::ZERO,
             brisk_beacon: Duration::ZERO,
             idle_beacon: Duration::ZERO,

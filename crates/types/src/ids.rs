@@ -14,6 +14,7 @@ pub struct NodeId(pub u8);
 
 impl NodeId {
     /// For indexing tables that have one entry for each node.
+    #[inline]
     pub fn index(self) -> usize {
         self.0.into()
     }
@@ -25,6 +26,7 @@ pub struct TypeId(pub u8);
 
 impl TypeId {
     /// For indexing tables that have one entry for each type.
+    #[inline]
     pub fn index(self) -> usize {
         self.0.into()
     }
@@ -69,46 +71,55 @@ impl NodeSet {
     pub const EMPTY: Self = Self(0);
 
     /// Every node of a team of `size`.
+    #[inline]
     pub fn all(size: usize) -> Self {
         Self(((1u64 << size) - 1) as u32)
     }
 
     /// One node alone.
+    #[inline]
     pub fn of(node: NodeId) -> Self {
         Self(1 << node.0)
     }
 
     /// Whether `node` is a member.
+    #[inline]
     pub fn contains(self, node: NodeId) -> bool {
         self.0 >> node.0 & 1 == 1
     }
 
     /// Whether every member of `other` is a member.
+    #[inline]
     pub fn covers(self, other: Self) -> bool {
         (other - self).is_empty()
     }
 
     /// Adds `node`.
+    #[inline]
     pub fn insert(&mut self, node: NodeId) {
         *self |= Self::of(node);
     }
 
     /// Takes `node` out.
+    #[inline]
     pub fn remove(&mut self, node: NodeId) {
         *self -= Self::of(node);
     }
 
     /// The number of members.
+    #[inline]
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
 
     /// Whether there are no members.
+    #[inline]
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
 
     /// The members, lowest first.
+    #[inline]
     pub fn iter(self) -> impl Iterator<Item = NodeId> + Clone {
         let mut bits = self.0;
         std::iter::from_fn(move || {
@@ -135,12 +146,14 @@ macro_rules! set_operator {
     ($op:ident $method:ident, $assign:ident $assign_method:ident, |$a:ident, $b:ident| $bits:expr) => {
         impl $op for NodeSet {
             type Output = Self;
+            #[inline]
             fn $method(self, other: Self) -> Self {
                 let ($a, $b) = (self.0, other.0);
                 Self($bits)
             }
         }
         impl $assign for NodeSet {
+            #[inline]
             fn $assign_method(&mut self, other: Self) {
                 *self = $op::$method(*self, other);
             }

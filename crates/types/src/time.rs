@@ -16,18 +16,21 @@ impl Time {
     pub const NEVER: Self = Self(u64::MAX);
 }
 
+#[inline]
 fn micros(duration: Duration) -> u64 {
     duration.as_secs().saturating_mul(1_000_000).saturating_add(duration.subsec_micros().into())
 }
 
 impl Add<Duration> for Time {
     type Output = Self;
+    #[inline]
     fn add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(micros(duration)))
     }
 }
 
 impl AddAssign<Duration> for Time {
+    #[inline]
     fn add_assign(&mut self, duration: Duration) {
         *self = *self + duration;
     }
@@ -36,6 +39,7 @@ impl AddAssign<Duration> for Time {
 /// Stops at [`Time::ZERO`].
 impl Sub<Duration> for Time {
     type Output = Self;
+    #[inline]
     fn sub(self, duration: Duration) -> Self {
         Self(self.0.saturating_sub(micros(duration)))
     }
@@ -44,6 +48,7 @@ impl Sub<Duration> for Time {
 /// Zero if `earlier` is in fact later.
 impl Sub for Time {
     type Output = Duration;
+    #[inline]
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }

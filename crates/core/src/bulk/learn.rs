@@ -107,7 +107,7 @@ impl Bulk {
         self.add_views(cx);
         for node in arrived.iter() {
             // Links often return together, and one telling then serves all.
-self.teller.arrived(cx.now + self.tempo.brisk_beacon, node);
+            self.teller.arrived(cx.now + self.tempo.brisk_beacon, node);
         }
         self.holes.arrived(cx.now);
         for (no, run) in cx.store.bulk_runs() {

@@ -26,7 +26,13 @@ pub struct Plan {
 impl Plan {
     /// Roughly how many bytes there are to send.
     pub fn bytes(&self) -> u64 {
-        let bytes: u64 = self.offers.bytes.iter().map(|offer| offer.range.end - offer.range.start).sum();
+        let bytes: u64 = self
+            .offers
+            .bytes
+            .iter()
+            .filter(|offer| offer.leads)
+            .map(|offer| offer.range.end - offer.range.start)
+            .sum();
         bytes + 16 * self.offers.voids.len() as u64
     }
 }
@@ -57,13 +63,14 @@ impl Bulk {
             self.views[no as usize].spread.mark_sent(range.clone(), NodeSet::EMPTY, listeners, flown);
             cx.store[no].sent = cx.store[no].sent.max(range.end);
         }
+        offers.retain(|offer| offer.leads);
         let has_key = offers.iter().any(|offer| offer.class == Class::Key);
         self.key_starved = if has_key { self.key_starved + 1 } else { 0 };
         if self.key_starved >= KEY_TURN {
             offers.retain(|offer| offer.class != Class::MissionCritical);
         }
         let value = |offer: &Offer| offer.worth * offer.want.len() as f32;
-        offers.sort_by(|a, b| b.worth.total_cmp(&a.worth).then(value(b).total_cmp(&value(a))));
+        offers.sort_by(|a, b| a.class.cmp(&b.class).then(value(b).total_cmp(&value(a))));
         for Offer { run: no, range, class, .. } in offers {
             let run = self.names.label(cx.store, no, listeners);
             let room = draft.room().saturating_sub(1 + Segment::cost(&run, range.start));

@@ -91,7 +91,7 @@ impl Teller {
     pub fn arrived(&mut self, due: Time, node: NodeId) {
         for (no, from) in std::mem::take(&mut self.missed[node.index()]) {
             self.plan(NodeSet::of(node), no, due, false, |telling| {
- telling.news.insert(from..u64::MAX);
+                telling.news.insert(from..u64::MAX);
                 telling.extent |= from == 0;
             });
         }

@@ -27,7 +27,7 @@ pub struct Pacer {
     delay: f64,
     /// No bulk leaves before this.
     halted_until: Time,
-trickle: Bucket,
+    trickle: Bucket,
     updated: Time,
     /// Whether there was more to send than the share allowed.
     hungry: bool,
@@ -46,7 +46,7 @@ impl Pacer {
             credit: 0.0,
             delay: 0.0,
             halted_until: now,
-trickle: Bucket::new(0.2 / team_size as f64, 0.004, now),
+            trickle: Bucket::new(0.2 / team_size as f64, 0.004, now),
             updated: now,
             hungry: false,
             team_size: team_size as f64,
@@ -69,7 +69,9 @@ trickle: Bucket::new(0.2 / team_size as f64, 0.004, now),
     /// Notes that a frame of `sender` waited for the channel.
     pub fn observe(&mut self, now: Time, sender: NodeId, wait: Duration) {
         self.delay += (wait.as_secs_f64().min(1.0) - self.delay) / 8.0;
-        if wait.as_secs_f64() > knob("COMPL", 5.0) * self.unit && self.complaint.is_none_or(|(_, worst)| wait > worst) {
+        if wait.as_secs_f64() > knob("COMPL", 5.0) * self.unit
+            && self.complaint.is_none_or(|(_, worst)| wait > worst)
+        {
             self.complaint = Some((sender, wait));
         }
         self.halt(now, wait.as_secs_f64() - knob("GATE", 4.0) * self.unit);
@@ -83,7 +85,8 @@ trickle: Bucket::new(0.2 / team_size as f64, 0.004, now),
 
     fn halt(&mut self, now: Time, excess: f64) {
         if excess > 0.0 {
-            self.halted_until = self.halted_until.max(now + Duration::from_secs_f64((excess * knob("HALT", 0.5)).min(0.5)));
+            self.halted_until =
+                self.halted_until.max(now + Duration::from_secs_f64((excess * knob("HALT", 0.5)).min(0.5)));
         }
     }
 
@@ -92,7 +95,8 @@ trickle: Bucket::new(0.2 / team_size as f64, 0.004, now),
     }
 
     pub fn advance(&mut self, now: Time, neighbours: usize) {
-        let (elapsed, earning) = ((now - self.updated).as_secs_f64(), (now - self.updated.max(self.halted_until)).as_secs_f64());
+        let (elapsed, earning) =
+            ((now - self.updated).as_secs_f64(), (now - self.updated.max(self.halted_until)).as_secs_f64());
         self.updated = now;
         self.credit = (self.credit + earning * self.share).min(self.full_frame + 0.002);
         if neighbours == 0 {
@@ -102,8 +106,9 @@ trickle: Bucket::new(0.2 / team_size as f64, 0.004, now),
         } else if self.hungry {
             let price = (self.delay / self.unit).powi(2);
             let step = elapsed.min(0.1) * knob("GAIN", 0.1);
-            self.share = (self.share + step) / (1.0 + step * price * knob("PRICE", 16.0));
-            self.share = self.share.clamp(0.002, 0.8 / self.team_size);
+            self.share = (self.share + step) / (1.0 + step * price * knob("PRICE", 4.0));
+            self.share =
+                self.share.clamp(0.002, 0.85 / (neighbours + 1).max(self.team_size as usize * 3 / 4) as f64);
         }
     }
 
@@ -123,7 +128,8 @@ trickle: Bucket::new(0.2 / team_size as f64, 0.004, now),
 
     /// When bulk is worth a frame of its own.
     pub fn ready_at(&self) -> Time {
-        self.updated.max(self.halted_until) + Duration::from_secs_f64((self.full_frame - self.credit).max(0.0) / self.share)
+        self.updated.max(self.halted_until)
+            + Duration::from_secs_f64((self.full_frame - self.credit).max(0.0) / self.share)
     }
 
     pub fn spend(&mut self, airtime: Duration) {

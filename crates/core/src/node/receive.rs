@@ -86,7 +86,9 @@ impl Node {
             Item::Type { kind, count, fingerprint, name } => {
                 self.links.learn_type(from, kind, count, fingerprint, name)
             }
-            Item::Wait { node, millis } if node == me => self.pacer.complained(now, Duration::from_millis(millis)),
+            Item::Wait { node, millis } if node == me => {
+                self.pacer.complained(now, Duration::from_millis(millis))
+            }
             Item::Part(part) => {
                 if self.urgent.receive(now, &mut self.store, &self.links, envelope, &part) {
                     self.links.greet(now, from);

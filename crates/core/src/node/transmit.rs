@@ -137,7 +137,8 @@ impl Node {
         if !(audience & self.links.neighbours).is_empty() {
             let (summary, claims_summary) = self.bulk.due(index);
             let claims = if outlet.has_claims { Time::ZERO } else { claims_summary };
-            let wanted = summary.max(last_sent + self.tempo.brisk_beacon).min(claims.max(last_sent + CLAIMS_GAP));
+            let wanted =
+                summary.max(last_sent + self.tempo.brisk_beacon).min(claims.max(last_sent + CLAIMS_GAP));
             due = due.min(wanted.max(self.pacer.trickle_at()));
         }
         due
@@ -181,7 +182,9 @@ impl Node {
         match rationed {
             0 => {}
             _ if has_turn && rationed > TRICKLE_BYTES => self.pacer.spend(self.tempo.airtime(frame.len())),
-            _ if bytes.urgent > 0 => self.pacer.spend_trickle(self.tempo.airtime(rationed) - self.tempo.airtime(0)),
+            _ if bytes.urgent > 0 => {
+                self.pacer.spend_trickle(self.tempo.airtime(rationed) - self.tempo.airtime(0))
+            }
             _ => self.pacer.spend_trickle(self.tempo.airtime(frame.len())),
         }
         tracing::trace!(?to, ?bytes, neighbours = ?self.links.neighbours, share = self.pacer.share(), delay = ?self.pacer.delay(), "frame");

@@ -149,7 +149,8 @@ impl Urgent {
             for node in listeners.iter().filter(|node| feed.acked[node.index()] < feed.top()) {
                 let session = links.session(node);
                 // A node that has just come into range may not have heard the origin yet.
-                let direct = session.hears.contains(feed.origin) || now < session.since + self.tempo.brisk_beacon;
+                let direct =
+                    session.hears.contains(feed.origin) || now < session.since + self.tempo.brisk_beacon;
                 // A neighbour of the origin is helped only once it has missed a second chance.
                 let overdue = |(_, part): (usize, &Held)| {
                     session.spoke_at >= part.arrived + ms(130) && now < part.born_at() + LAST_CALL
