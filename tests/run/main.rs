@@ -1,0 +1,198 @@
+//! `rille run`, `up`, `radio` and `merge`, as a user calls them.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use rille_radio::datagram::{self, Usage};
+use rille_types::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const FAULTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/run/faults.toml");
+/// Only a fault takes this long, even on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(40);
+
+/// A directory that is the working and the temporary directory of the commands under test.
+struct Sandbox(TempDir);
+
+/// A command that is killed when the test ends.
+struct Running(Child, BufReader<ChildStdout>);
+
+impl Sandbox {
+    fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    fn command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_rille"));
+        command.args(args).current_dir(self.0.path()).env("TMPDIR", self.0.path());
+        command
+    }
+
+    fn run(&self, args: &[&str]) -> Output {
+        self.command(args).output().unwrap()
+    }
+
+    fn succeed(&self, args: &[&str]) -> String {
+        let Output { status, stdout, stderr } = self.run(args);
+        let [stdout, stderr] = [stdout, stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert!(status.success(), "{stdout}\n{stderr}");
+        stdout
+    }
+
+    fn start(&self, args: &[&str]) -> Running {
+        let mut child = self.command(args).stdout(Stdio::piped()).spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        Running(child, output)
+    }
+
+    /// The node processes whose directories are in here.
+    fn nodes(&self) -> Vec<Pid> {
+        let is_ours = |process: &PathBuf| {
+            let command = fs::read_to_string(process.join("cmdline")).unwrap_or_default();
+            command.split('\0').any(|word| Path::new(word).starts_with(self.0.path()))
+        };
+        let processes = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path()).filter(is_ours);
+        processes.filter_map(|path| Pid::from_raw(path.file_name()?.to_str()?.parse().ok()?)).collect()
+    }
+
+    fn wait_for_nodes(&self, count: usize) {
+        let started = Instant::now();
+        while self.nodes().len() != count {
+            assert!(started.elapsed() < PATIENCE, "there are {} nodes, not {count}", self.nodes().len());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        fs::read_dir(self.0.path()).unwrap().next().is_none()
+    }
+}
+
+impl Running {
+    fn line(&mut self) -> String {
+        let mut line = String::new();
+        self.1.read_line(&mut line).unwrap();
+        line.trim().to_owned()
+    }
+
+    /// Returns whether it then succeeded.
+    fn end_with(mut self, signal: Signal) -> bool {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        self.0.wait().unwrap().success()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn a_team_keeps_its_promises_through_every_fault() {
+    let sandbox = Sandbox::new();
+    let report: Value = serde_json::from_str(&sandbox.succeed(&["run", FAULTS, "--json"])).unwrap();
+    assert_eq!(report["violations"], Value::Array(Vec::new()));
+    for figure in
+        ["/urgent/count", "/claims/granted", "/air/bytes", "/nodes/max_rss_mb", "/nodes/max_start_ms"]
+    {
+        assert!(report.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure} in {report}");
+    }
+    assert!(sandbox.nodes().is_empty() && sandbox.is_empty());
+}
+
+#[test]
+fn teams_of_mixed_sizes_from_two_hosts_make_one_report() {
+    let sandbox = Sandbox::new();
+    for (first, teams, file) in [("0", "2", "a.json"), ("2", "1", "b.json")] {
+        let args = ["run", FAULTS, "--json", "--team-sizes=2-3", "--first-team", first, "--teams", teams];
+        fs::write(sandbox.0.path().join(file), sandbox.succeed(&args)).unwrap();
+    }
+    let merged = sandbox.succeed(&["merge", "a.json", "b.json", "--json", "--html", "page.html"]);
+    let report = rille_check::Report::from_json(&merged).unwrap();
+    assert_eq!(report.each_team().iter().map(|team| team.seed).collect::<Vec<_>>(), [1, 2, 3]);
+    assert!(fs::read_to_string(sandbox.0.path().join("page.html")).unwrap().contains("faults"));
+}
+
+#[test]
+fn an_interrupted_run_leaves_nothing_behind() {
+    for signal in [Signal::INT, Signal::TERM] {
+        let sandbox = Sandbox::new();
+        let runner = sandbox.start(&["run", "tube"]);
+        sandbox.wait_for_nodes(8);
+        assert!(!runner.end_with(signal));
+        assert!(sandbox.nodes().is_empty() && sandbox.is_empty());
+    }
+}
+
+#[test]
+fn nodes_die_with_a_killed_runner_even_when_frozen() {
+    let sandbox = Sandbox::new();
+    let mut runner = sandbox.start(&["up"]);
+    assert_eq!(runner.line(), "8 nodes are running:");
+    kill_process(sandbox.nodes()[0], Signal::STOP).unwrap();
+    runner.end_with(Signal::KILL);
+    sandbox.wait_for_nodes(0);
+}
+
+#[test]
+fn the_commands_that_up_suggests_work() {
+    let sandbox = Sandbox::new();
+    let mut team = sandbox.start(&["up", "--dir", "a team"]);
+    let suggestions =
+        std::iter::repeat_with(|| team.line()).skip_while(|line| !line.ends_with("try:")).skip(1);
+    let commands: Vec<_> = suggestions.take(4).map(|line| shell_words::split(&line).unwrap()).collect();
+    let args = |index: usize| commands[index][1..].iter().map(String::as_str).collect::<Vec<_>>();
+    sandbox.succeed(&args(0));
+    let started = Instant::now();
+    while !sandbox.run(&args(1)).stdout.ends_with(b"basalt\n") {
+        assert!(started.elapsed() < PATIENCE, "the value did not reach the other node");
+    }
+    sandbox.succeed(&args(2));
+    sandbox.succeed(&args(3));
+    assert!(team.end_with(Signal::INT));
+    assert!(sandbox.0.path().join("a team/rover-1/node.log").exists());
+}
+
+#[test]
+fn the_radio_alone_passes_bare_frames_and_ignores_rubbish() {
+    let sandbox = Sandbox::new();
+    let mut radio = sandbox.start(&["radio", "--listen", "127.0.0.1:0"]);
+    let address = radio.line().rsplit(' ').next().unwrap().to_owned();
+    let [sender, listener] = [0, 1].map(|_| UdpSocket::bind("127.0.0.1:0").unwrap());
+    listener.set_read_timeout(Some(PATIENCE)).unwrap();
+    listener.send_to(&datagram::encode(NodeId(1), None, Usage::default(), b""), &address).unwrap();
+    sender.send_to(b"not a datagram of this format", &address).unwrap();
+    // One frame in ten is lost.
+    for _ in 0..20 {
+        sender.send_to(&datagram::encode(NodeId(0), None, Usage::default(), b"frame"), &address).unwrap();
+    }
+    let mut buffer = [0; 100];
+    let length = listener.recv(&mut buffer).unwrap();
+    assert_eq!(&buffer[..length], b"frame");
+    assert!(radio.end_with(Signal::TERM));
+}
+
+#[test]
+fn what_cannot_work_is_refused_at_the_start() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.0.path().join("precious"), "").unwrap();
+    let refusals: [(&[&str], &str); 5] = [
+        (&["run", "demo", "--dir", "."], "is not empty"),
+        (&["run", "demo", "--team-sizes", "9"], "2 to 8 nodes, not 9"),
+        (&["run", "demo", "--html", "missing/page.html"], "cannot write missing/page.html"),
+        (&["run", "demo", "--teams", "65000"], "run fewer teams"),
+        (&["merge", "precious"], "cannot read precious"),
+    ];
+    for (args, cause) in refusals {
+        let Output { status, stderr, .. } = sandbox.run(args);
+        let stderr = String::from_utf8(stderr).unwrap();
+        assert!(!status.success() && stderr.contains(cause), "{args:?} said: {stderr}");
+    }
+}
