@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use rille_check::{NodeChange, Observation};
-use rille_core::{Config, Node, Status};
+use rille_core::{Config, Counters, Node, Status};
 use rille_log::Commit;
 use rille_scenario::{Scenario, Trouble};
 use rille_types::{BootId, NodeId, Team, TeamKey, Time};
@@ -42,6 +42,8 @@ struct Process {
     socket: Vec<Arc<Frame>>,
     /// The second in which idle wake-ups are being counted, and their number.
     idle_wakes: (u64, u32),
+    /// Its totals when they were last recorded.
+    counted: Counters,
 }
 
 pub struct Machine {
@@ -211,14 +213,21 @@ impl Machine {
             may_be_full: self.storage.may_be_full(now),
             recorder: world.recorder,
         });
-        self.process = Some(Process { node, commit: None, socket: Vec::new(), idle_wakes: (0, 0) });
+        let counted = Counters::default();
+        self.process = Some(Process { node, commit: None, socket: Vec::new(), idle_wakes: (0, 0), counted });
+    }
+
+    /// Records what the node has counted since the last time.
+    pub fn record_counters(&mut self, world: &mut World) {
+        let Some(process) = &mut self.process else { return };
+        let totals = [std::mem::replace(&mut process.counted, process.node.counters()), process.counted];
+        world.recorder.counters(world.now, self.me, totals, self.storage.take_written_bytes());
     }
 
     /// Ends the boot, if there is one. Returns the commit that was in flight.
-    pub fn close(&mut self, world: &mut World) -> Option<Commit> {
+    fn close(&mut self, world: &mut World) -> Option<Commit> {
+        self.record_counters(world);
         let process = self.process.take()?;
-        let device_bytes = self.storage.take_written_bytes();
-        world.recorder.boot_totals(world.now, self.me, process.node.counters(), device_bytes);
         self.application.disconnect(world.recorder);
         process.commit.map(|(_, commit)| commit)
     }

@@ -21,6 +21,8 @@ const FAST_RADIO: Radio = Radio { rate_bps: 1_000_000_000, mtu: 1500, broadcast:
 const ROUND: Duration = Duration::from_millis(20);
 /// The history has failed to spread if what is owed does not change for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Nothing counts as owed once a peer has the bytes. This is the time to save them, and to save that it has.
+const LINGER: Duration = Duration::from_secs(10);
 const BATCH_RECORDS: usize = 4096;
 const BATCH_BYTES: usize = 4 << 20;
 
@@ -97,6 +99,10 @@ fn spread_history(scenario: &Scenario, disks: &[Storage], recorder: &mut Recorde
         let peers: Vec<_> = benches.iter().flat_map(|bench| bench.node.status(now).peers).collect();
         let owed = peers.iter().map(|peer| peer.owed_mission_critical + peer.owed_key).sum();
         if owed == 0 && peers.iter().all(|peer| peer.link == Link::Up) {
+            let end = now + LINGER;
+            while now < end {
+                now = exchange(&mut benches, now)?;
+            }
             return Ok(());
         } else if last_owed.replace(owed) != Some(owed) {
             give_up_at = now + PATIENCE;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rille_check::{Checker, Digest, Observation, Setup};
+use rille_core::Counters;
 use rille_scenario::Scenario;
 use rille_types::{NodeId, Time};
 
@@ -26,7 +27,7 @@ pub enum Path {
     FrameOverflowedSocket,
     FrameRejected,
     FrameReplayed,
-    FrameMixUndecodable,
+    UndecodableMixByte,
     RadioQueueFull,
     WriteCutOff,
     WriteRefusedForSize,
@@ -98,18 +99,23 @@ impl Recorder {
         }
     }
 
-    /// Records the totals of a boot that is over.
-    pub fn boot_totals(&mut self, at: Time, node: NodeId, totals: rille_core::Counters, device_bytes: u64) {
-        let rille_core::Counters { bulk_useful, bulk_duplicate, bulk_undecodable, .. } = totals;
-        let sent = frame_bytes(totals.sent);
-        let counters =
-            rille_check::Counters { sent, bulk_useful, bulk_duplicate, bulk_undecodable, device_bytes };
+    /// Records what a boot has counted between two looks at its totals.
+    pub fn counters(&mut self, at: Time, node: NodeId, totals: [Counters; 2], device_bytes: u64) {
+        let growth = |figure: fn(&Counters) -> u64| figure(&totals[1]) - figure(&totals[0]);
+        let counters = rille_check::Counters {
+            // Each frame has already come with its parts.
+            sent: rille_check::FrameBytes::default(),
+            bulk_useful: growth(|total| total.bulk_useful),
+            bulk_duplicate: growth(|total| total.bulk_duplicate),
+            bulk_undecodable: growth(|total| total.bulk_undecodable),
+            device_bytes,
+        };
         self.observe(at, Observation::Counters(node, counters));
-        self.add(Path::DamagedBlockRead, totals.damaged_reads);
-        self.add(Path::HoleGivenUp, totals.holes_given_up);
-        self.add(Path::FrameRejected, totals.frames_rejected);
-        self.add(Path::FrameReplayed, totals.frames_replayed);
-        self.add(Path::FrameMixUndecodable, u64::from(bulk_undecodable > 0));
+        self.add(Path::DamagedBlockRead, growth(|total| total.damaged_reads));
+        self.add(Path::HoleGivenUp, growth(|total| total.holes_given_up));
+        self.add(Path::FrameRejected, growth(|total| total.frames_rejected));
+        self.add(Path::FrameReplayed, growth(|total| total.frames_replayed));
+        self.add(Path::UndecodableMixByte, counters.bulk_undecodable);
     }
 }
 

@@ -126,15 +126,18 @@ impl Simulation {
     pub fn finish(mut self) -> Outcome {
         let end = self.scenario.end();
         self.run_until(end);
+        self.record_counters();
         let deadline = end + self.scenario.settle;
         while self.now < deadline && !self.is_settled() {
             self.run_until(deadline.min(self.now + SETTLE_STEP));
         }
-        let mut world = World { now: self.now, air: &mut self.air, recorder: &mut self.recorder };
-        for machine in &mut self.machines {
-            machine.close(&mut world);
-        }
+        self.record_counters();
         Outcome { report: self.recorder.checker.finish(self.now), paths: self.recorder.paths }
+    }
+
+    fn record_counters(&mut self) {
+        let mut world = World { now: self.now, air: &mut self.air, recorder: &mut self.recorder };
+        self.machines.iter_mut().for_each(|machine| machine.record_counters(&mut world));
     }
 
     fn is_settled(&mut self) -> bool {
