@@ -46,3 +46,13 @@ by the histogram's rounding (435.1 against 436 ms).
 - A link counts as usable from the moment both nodes run, not a second later. That is the less flattering choice.
 - A claim that is pending at the end has an infinite delay.
 - Records lost with a disk stay in the denominators.
+
+## What the first simulated runs corrected
+
+- A key's newest write was kept as a copy that never learned who had been given it, so a value that a rolled-back
+  reader missed was blamed on P1. The violation was real, the label wrong.
+- I objected to "expired" as the answer to a wait for any lasting record. It is the only answer left once the origin
+  has lost the record with its disk.
+- I took a record's version to be fixed by its identity. After a lost disk the core raises the versions of living
+  time-sensitive records in place, which no promise forbids.
+- "Replicated" stood for everything earlier in the stream, even if a disk fault had already made some of that a gap.

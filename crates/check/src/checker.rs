@@ -60,7 +60,8 @@ impl Checker {
             Observation::Replicated(id) => {
                 if let Some(entry) = self.facts.history.find(id) {
                     p2_replicated::replicated(&self.facts, &mut self.violations, at, &entry);
-                    self.facts.history.mark_replicated(&entry);
+                    let with_earlier = p2_replicated::vouches_for_earlier(&self.facts, &entry);
+                    self.facts.history.mark_replicated(&entry, with_earlier);
                 }
             }
             Observation::Expired(id) => {

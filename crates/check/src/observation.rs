@@ -206,7 +206,8 @@ pub enum NodeChange {
     Resume,
     /// While it is off, its disk is emptied and its application forgets everything.
     Wipe,
-    /// While it is off, its disk is put back as it was at this time.
+    /// Its disk is put back as it was at this time. Damage to stored bytes excuses the same losses as a
+    /// rollback to [`Time::ZERO`].
     Rollback(Time),
     /// It is dead for good and the team has retired it, so it is owed nothing and holds no task.
     /// The answer to a [`Request::Retire`] implies this.

@@ -170,11 +170,12 @@ impl History {
             self.correct_guess(call, id)?;
         }
         let first_sight = self.find(id).is_none().then(|| self.insert(call, id, version));
+        let may_rise = self.life(id.origin) > 0;
         let write = self.write_mut(id).expect("it was found or has just been inserted");
-        if write.version != version {
+        if !is_same_or_raised(version, write.version, may_rise) {
             return Err("it was delivered with another version than that of its receipt");
         }
-        (write.called, write.phase) = (call.write.called, call.write.phase);
+        (write.version, write.called, write.phase) = (version, call.write.called, call.write.phase);
         write.set_saved(at);
         Ok(Match { entry: self.find(id).expect("it was there a moment ago"), first_sight })
     }
@@ -203,11 +204,11 @@ impl History {
         if id.origin.index() >= self.eras.len() || id.kind.index() >= self.policies.len() {
             return Err("the team has no such node or type");
         }
-        let direct = self.find(id);
-        if let Some(entry) = direct.or_else(|| self.find(*self.restamped.get(&id)?)) {
+        let may_rise = self.life(id.origin) > 0;
+        if let Some(entry) = self.find(id).or_else(|| self.find(*self.restamped.get(&id)?)) {
             return match entry.write {
                 write if write.content != content => Err("its key or payload is not what was written"),
-                write if direct.is_some() && write.version != record.version => {
+                write if !is_same_or_raised(write.version, record.version, may_rise) => {
                     Err("its version has changed")
                 }
                 _ => Ok(Match { entry, first_sight: None }),
@@ -239,7 +240,12 @@ impl History {
     }
 
     fn may_restamp(&self, id: RecordId) -> bool {
-        self.policies[id.kind.index()] == Policy::Latest && self.eras[id.origin.index()].life > 0
+        self.policies[id.kind.index()] == Policy::Latest && self.life(id.origin) > 0
+    }
+
+    /// How many disks `node` has lost.
+    pub fn life(&self, node: NodeId) -> u32 {
+        self.eras[node.index()].life
     }
 
     /// The calls without an answer that wrote `content` to the stream of `id`.
@@ -301,10 +307,10 @@ impl History {
         self.update(entry, |run, position| run.writes[position].given.insert(node));
     }
 
-    pub fn mark_replicated(&mut self, entry: &Entry) {
+    pub fn mark_replicated(&mut self, entry: &Entry, with_earlier: bool) {
         self.update(entry, |run, position| {
             run.writes[position].replicated = true;
-            run.replicated_through = run.replicated_through.max(Some(entry.write.seq));
+            run.replicated_through = run.replicated_through.max(with_earlier.then_some(entry.write.seq));
         });
     }
 }
@@ -314,6 +320,11 @@ impl Call {
     pub fn has_turned_up(&self) -> bool {
         self.turned_up.is_some()
     }
+}
+
+/// After a lost disk, an origin may stamp a record above those of its lost past.
+fn is_same_or_raised(written: u64, delivered: u64, may_rise: bool) -> bool {
+    delivered == written || may_rise && delivered > written
 }
 
 fn content(key: &str, payload: Digest) -> u64 {

@@ -2,7 +2,7 @@
 
 use rille_types::{NodeSet, Policy, Time};
 
-use super::{may_be_lost, p1_saved};
+use super::p1_saved;
 use crate::Promise;
 use crate::facts::Facts;
 use crate::history::Entry;
@@ -22,9 +22,9 @@ pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &
     });
 }
 
-/// A wait ended in "expired". That is also the only answer left for a record that was lost with a disk.
+/// A wait ended in "expired". That is also the only answer left for a record that its origin has lost.
 pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
-    if facts.expiry(entry.kind).is_none() && !may_be_lost(facts, entry) {
+    if facts.expiry(entry.kind).is_none() && !p1_saved::left_origin(facts, entry) {
         violations.add(Promise::P2, at, entry.origin, || {
             format!(
                 "was told that {} has expired, but it is neither time-sensitive nor lost",
@@ -34,14 +34,17 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
     }
 }
 
+/// Whether the replication of `entry` stands for the writes before it. After a disk fault, those may be a gap.
+pub fn vouches_for_earlier(facts: &Facts, entry: &Entry) -> bool {
+    facts.def(entry.kind).policy == Policy::All && entry.rank.life == facts.history.life(entry.origin)
+}
+
 /// Whether it was reported as replicated, or a later record of its `all` stream was.
 fn is_replicated(facts: &Facts, entry: &Entry) -> bool {
-    if facts.def(entry.kind).policy != Policy::All {
-        return entry.write.replicated;
-    }
     let runs = &facts.history.stream(entry.origin, entry.kind).runs;
     let run = &runs[entry.run];
-    run.replicated_through >= Some(entry.write.seq)
+    entry.write.replicated
+        || run.replicated_through >= Some(entry.write.seq)
         || runs.iter().any(|later| run.precedes(later) && later.replicated_through.is_some())
 }
 

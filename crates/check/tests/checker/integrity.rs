@@ -24,6 +24,16 @@ fn objects_to_a_record_that_differs_from_what_was_written() {
 }
 
 #[test]
+fn after_a_lost_disk_a_version_may_rise_but_not_fall() {
+    let mut story = Story::unsettled();
+    story.wipe(A);
+    let record = story.write_version(A, 5);
+    story.deliver(&Record { version: 6, ..record.clone() }, &[B]);
+    story.deliver(&Record { version: 4, ..record }, &[C]);
+    assert_eq!(story.breaks(Promise::Integrity, "version has changed").violation_count, 1);
+}
+
+#[test]
 fn objects_to_sending_a_local_record() {
     let mut story = Story::new();
     let record = story.write(A, DIARY);

@@ -1,4 +1,5 @@
-use rille_check::{Observation, Promise};
+use rille_check::{NodeChange, Observation, Promise, Record, RecordId};
+use rille_types::Time;
 
 use crate::story::*;
 
@@ -28,6 +29,21 @@ fn objects_to_losing_a_replicated_value() {
     story.at(2.0).write(A, TILE);
     story.at(4.0).wipe(A);
     story.breaks(Promise::P2, "did not end with a's tile written at 1.000 s");
+}
+
+#[test]
+fn damage_may_lose_only_what_was_not_replicated_before_it() {
+    let mut story = Story::new();
+    let [safe, _, later] = [1.0, 2.0, 3.0].map(|at| story.at(at).write(A, FINDING));
+    story.observe(Observation::Replicated(safe.id));
+    story.at(4.0).change(A, NodeChange::Rollback(Time::ZERO));
+    story.observe(Observation::Replicated(later.id));
+    story.deliver(&safe, &[A, C]);
+    for node in [A, B, C] {
+        story.gap(&Record { id: RecordId { seq: later.id.seq - 1, ..later.id }, ..later.clone() }, node);
+        story.deliver(&later, &[node]);
+    }
+    assert_eq!(story.breaks(Promise::P2, "written at 1.000 s").violation_count, 1);
 }
 
 #[test]

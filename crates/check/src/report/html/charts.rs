@@ -69,7 +69,7 @@ pub fn timeline(timeline: &Timeline, duration_s: f64) -> Markup {
         ("not awake", DARK),
     ];
     if timeline.nodes.iter().any(|node| !node.faults.is_empty()) {
-        states.push(("pause or lost disk", ORANGE));
+        states.push(("pause or disk fault", ORANGE));
     }
     html! {
         (plot.draw("Each node's links and sleeps over time", &time_ticks(duration_s), &[], rows))
