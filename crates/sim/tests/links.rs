@@ -1,0 +1,92 @@
+//! Data gets through links that are missing, flapping, short or indirect.
+
+mod common;
+
+use common::*;
+
+#[test]
+fn a_radio_that_is_missing_at_the_start_and_again_later() {
+    let body = r#"
+        duration = "90s"
+        load = [
+          { type = "pose", nodes = ["a", "b"], every = "100ms", bytes = 56 },
+          { type = "finding", nodes = ["a", "b"], every = "1s", bytes = 900, until = "80s" },
+        ]
+        fault = [{ at = "0s", node = "a", kind = "cut", for = "20s" }, { at = "40s", node = "a", kind = "cut", for = "20s" }]"#;
+    let report = play(&scenario("ab", body));
+    assert!(longest_delay(&report, "finding") < 25.0, "{report}");
+}
+
+#[test]
+fn a_link_that_flaps_a_thousand_times() {
+    let mut body = String::from(
+        r#"duration = "5000s"
+        load = [
+          { type = "warning", nodes = ["a", "b"], every = "500ms", bytes = 96 },
+          { type = "finding", nodes = ["a", "b"], every = "500ms", bytes = 900, until = "4995s" },
+        ]"#,
+    );
+    let breaks =
+        ["groups = []", r#"block = [{ from = "a", to = "b" }]"#, r#"block = [{ from = "b", to = "a" }]"#];
+    for (flap, broken) in (0..1000).zip(breaks.iter().cycle()) {
+        let (down, up) = (flap * 5, flap * 5 + 1);
+        body += &format!("\n[[topology]]\nat = \"{down}s\"\n{broken}\n[[topology]]\nat = \"{up}s\"");
+    }
+    let report = play(&scenario("ab", &body));
+    // A heal after which nothing flowed would hold a finding up for more than a whole cycle.
+    assert!(longest_delay(&report, "finding") < 5.0, "{report}");
+}
+
+#[test]
+fn the_last_piece_is_lost_and_nothing_more_is_written() {
+    let delay_with_loss_from = |ms: u64| {
+        let body = format!(
+            r#"duration = "20s"
+            radio = {{ loss = 0.0 }}
+            load = [{{ type = "tile", nodes = ["a"], every = "1ms", arrivals = "periodic", from = "2s", until = "2001ms", bytes = 20000 }}]
+            topology = [{{ at = "{ms}ms", block = [{{ from = "a", to = "b" }}] }}, {{ at = "{ms}ms 100ms" }}]"#
+        );
+        longest_delay(&play(&scenario("ab", &body)), "tile")
+    };
+    let undisturbed = delay_with_loss_from(19_000);
+    // The loss starts at each moment of the transfer in turn, so some runs lose the last piece and nothing else.
+    let arrival_ms = 2000 + (undisturbed * 1000.0) as u64;
+    let delays: Vec<_> = (2000..arrival_ms).step_by(5).map(delay_with_loss_from).collect();
+    assert!(delays.iter().any(|&delay| delay > undisturbed), "nothing was lost");
+    assert!(delays.iter().all(|&delay| delay < 5.0), "{delays:?}");
+}
+
+#[test]
+fn a_relay_that_overhears_another_still_serves_the_node_behind_it() {
+    let body = r#"
+        duration = "60s"
+        topology = [{ groups = [["a", "b", "c"], ["b", "x"], ["c", "y"]] }]
+        load = [
+          { type = "warning", nodes = ["a"], every = "500ms", bytes = 96, until = "50s" },
+          { type = "finding", nodes = ["a"], every = "1s", bytes = 2000, until = "50s" },
+          { type = "overview", nodes = ["a"], every = "1s", bytes = 2000, keys = 10, until = "50s" },
+        ]"#;
+    let report = play(&scenario("abcxy", body));
+    assert_eq!(report.delivered_share, 1.0, "{report}");
+    let relayed = &report.urgent.relayed_delay_ms;
+    assert!(relayed.count > 0 && relayed.max.is_some(), "{report}");
+}
+
+#[test]
+fn a_rover_carries_data_between_two_that_never_meet() {
+    let mut body = String::from(
+        r#"duration = "200s"
+        load = [
+          { type = "finding", nodes = ["a", "b"], every = "1s", bytes = [0, 3000], until = "120s" },
+          { type = "tile", nodes = ["a", "b"], every = "5s", bytes = [8000, 56000], until = "120s" },
+          { type = "overview", nodes = ["a", "b"], every = "1s", bytes = 500, keys = 5, shared_keys = true, until = "120s" },
+        ]"#,
+    );
+    for (visit, host) in (0..10).zip(["a", "b"].iter().cycle()) {
+        let (arrive, leave) = (visit * 20, visit * 20 + 15);
+        body += &format!("\n[[topology]]\nat = \"{arrive}s\"\ngroups = [[\"{host}\", \"m\"]]");
+        body += &format!("\n[[topology]]\nat = \"{leave}s\"\ngroups = []");
+    }
+    let report = play(&scenario("abm", &body));
+    assert_eq!(report.delivered_share, 1.0, "{report}");
+}

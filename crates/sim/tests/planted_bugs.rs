@@ -1,0 +1,56 @@
+//! The checks notice a node that cuts corners, and pass the same scenario without the bug.
+
+mod common;
+
+use common::*;
+use rille_check::Promise;
+use rille_scenario::Scenario;
+use rille_sim::Bug;
+use rille_types::NodeId;
+
+#[track_caller]
+fn assert_caught(scenario: &Scenario, node: NodeId, bug: Bug, promise: Promise) {
+    play(scenario);
+    let mut simulation = start(scenario);
+    simulation.plant(node, bug);
+    let report = simulation.finish().report;
+    assert!(report.violations_by_promise.contains_key(&promise), "{report}");
+}
+
+#[test]
+fn saved_before_the_fsync() {
+    let body = r#"
+        duration = "20s"
+        settle = "1m"
+        topology = [{ groups = [] }]
+        load = [{ type = "finding", nodes = ["a"], every = "100ms", bytes = 900, until = "10s" }]
+        fault = [{ at = "11s", node = "a", kind = "kill", for = "1s" }]"#;
+    assert_caught(&scenario("ab", body), NodeId(0), Bug::NoSync, Promise::P1);
+}
+
+#[test]
+fn acknowledged_before_the_fsync() {
+    let body = r#"
+        duration = "20s"
+        settle = "1m"
+        load = [{ type = "finding", nodes = ["a"], every = "100ms", bytes = 900, until = "10s" }]
+        fault = [
+          { at = "0s", node = "b", kind = "stall", for = "16s" },
+          { at = "14s", node = "b", kind = "kill", for = "1s" },
+          { at = "14s", node = "a", kind = "wipe", for = "1s" },
+        ]"#;
+    assert_caught(&scenario("ab", body), NodeId(1), Bug::NoSync, Promise::P2);
+}
+
+#[test]
+fn age_told_by_the_wall_clock() {
+    // The receiver's clock is set back while it is frozen, so the frames in its socket look fresh.
+    let body = r#"
+        duration = "30s"
+        load = [{ type = "warning", nodes = ["a"], every = "100ms", arrivals = "periodic", bytes = 96 }]
+        fault = [
+          { at = "10s", node = "b", kind = "pause", for = "10s" },
+          { at = "19s", node = "b", kind = "clock-step", by = "-9s" },
+        ]"#;
+    assert_caught(&scenario("ab", body), NodeId(1), Bug::TrustedWallClock, Promise::P5);
+}

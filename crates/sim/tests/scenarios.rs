@@ -1,0 +1,36 @@
+//! The short scenarios that come with Rille keep every promise.
+
+mod common;
+
+use common::play;
+use rille_scenario::Scenario;
+
+fn play_builtin(name: &str) {
+    play(&Scenario::load(name).unwrap());
+}
+
+#[test]
+fn only_the_same_seed_gives_the_same_report() {
+    let report = |seed| {
+        let scenario = Scenario { seed, ..Scenario::load("havoc").unwrap() };
+        rille_sim::simulate(&scenario).unwrap().report
+    };
+    let first = report(1);
+    assert_eq!(first.to_json(), report(1).to_json());
+    assert_ne!(first.air.bytes, report(2).air.bytes);
+}
+
+#[test]
+fn kestrel_short() {
+    play_builtin("kestrel-short");
+}
+
+#[test]
+fn tube_short() {
+    play_builtin("tube-short");
+}
+
+#[test]
+fn fading() {
+    play_builtin("fading");
+}

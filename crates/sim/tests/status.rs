@@ -1,0 +1,61 @@
+//! When the radio or the team file is set up wrongly, status names the cause.
+
+mod common;
+
+use common::*;
+use rille_sim::Simulation;
+use rille_types::NodeId;
+
+const TRAFFIC: &str = r#"
+duration = "2m"
+load = [
+  { type = "pose", nodes = ["a", "b", "c"], every = "100ms", bytes = 56 },
+  { type = "finding", nodes = ["a", "b", "c"], every = "2s", bytes = 5000, until = "100s" },
+]"#;
+
+fn problems(simulation: &Simulation, node: u8) -> String {
+    simulation.status(NodeId(node)).unwrap().problems.join("\n")
+}
+
+fn problems_after_a_minute(topology: &str) -> String {
+    let mut simulation = start(&scenario("abc", &format!("{TRAFFIC}\ntopology = [{{ {topology} }}]")));
+    simulation.run_until(seconds(60));
+    problems(&simulation, 0)
+}
+
+#[test]
+fn a_sound_radio_has_no_problems() {
+    assert_eq!(problems_after_a_minute(""), "");
+}
+
+#[test]
+fn broadcast_is_silently_blocked() {
+    let problems = problems_after_a_minute("block_broadcast = true");
+    assert!(problems.contains("broadcast"), "{problems}");
+}
+
+#[test]
+fn a_type_is_added_while_one_node_runs_the_old_file() {
+    let faults = r#"fault = [
+      { at = "0s", node = "c", kind = "kill", for = "1s" },
+      { at = "70s", node = "c", kind = "kill", for = "1s" },
+    ]"#;
+    let tiles = r#"load = [{ type = "tile", nodes = ["a"], every = "2s", bytes = 5000, from = "2s", until = "100s" },"#;
+    let scenario = scenario("abc", &format!("{}\n{faults}", TRAFFIC.replace("load = [", tiles)));
+    let mut old_team = (*scenario.team).clone();
+    assert_eq!(old_team.types.pop().unwrap().name, "tile");
+
+    let mut simulation = start(&scenario);
+    simulation.set_team(NodeId(2), old_team);
+    simulation.run_until(seconds(60));
+    let said = problems(&simulation, 0);
+    assert!(said.contains("tile") && said.contains('c'), "{said}");
+    assert!(problems(&simulation, 2).contains("tile"), "{}", problems(&simulation, 2));
+
+    simulation.set_team(NodeId(2), (*scenario.team).clone());
+    simulation.run_until(seconds(110));
+    assert_eq!(problems(&simulation, 0), "");
+    let report = finish(simulation);
+    assert!(longest_delay(&report, "finding") < 10.0, "{report}");
+    assert_eq!(report.delivered_share, 1.0, "{report}");
+}
