@@ -53,8 +53,8 @@ impl Log {
         if size == 0 && compaction.removed.is_empty() && !wants_seal {
             return (Vec::new(), false);
         }
-        let mut commit = Encoder::new(&mut self.store.tail, size);
-        std::mem::take(&mut self.staged).encode(wall_ms, &mut commit);
+        let mut commit = Encoder::new(&mut self.store.tail, self.spare.take(size + size / 64 + 64));
+        self.staged.encode(wall_ms, &mut commit);
         for &Moved { run, offset, ref bytes, wall_ms } in &compaction.moved {
             commit.data(run, Chunk { offset, bytes, wall_ms });
         }
@@ -95,7 +95,9 @@ impl Log {
             self.store.files.unwritten.remove(&name);
         }
         self.store.files.in_flight = None;
-        self.take_back(commit.0);
+        let (writer, plan) = *commit;
+        self.spare.keep(Arc::into_inner(plan.bytes).unwrap_or_default());
+        self.take_back(writer);
         Ok(())
     }
 

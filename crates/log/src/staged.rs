@@ -10,6 +10,29 @@ use crate::{RunNo, intersect};
 /// What an entry usually adds to its data.
 const ENTRY_BYTES: usize = 8;
 
+/// A buffer that is used again, because faulting in fresh pages takes as long as a fast disk takes to write them.
+#[derive(Default)]
+pub struct Spare(Vec<u8>);
+
+impl Spare {
+    /// Larger buffers are let go, so that one burst does not hold memory for good.
+    const LARGEST: usize = 2 << 20;
+
+    pub fn keep(&mut self, mut buffer: Vec<u8>) {
+        if (self.0.capacity()..=Self::LARGEST).contains(&buffer.capacity()) {
+            buffer.clear();
+            self.0 = buffer;
+        }
+    }
+
+    /// An empty buffer for so many bytes. Small uses leave the spare to large ones.
+    pub fn take(&mut self, size: usize) -> Vec<u8> {
+        let mut buffer = if size >= FRAME_BYTES { std::mem::take(&mut self.0) } else { Vec::new() };
+        buffer.reserve_exact(size);
+        buffer
+    }
+}
+
 #[derive(Default)]
 pub struct Staged {
     /// Discards and voids. They are written first: whatever they would take from `data` is already gone.
@@ -17,6 +40,7 @@ pub struct Staged {
     /// By run and offset. No two overlap.
     data: BTreeMap<(RunNo, u64), Vec<u8>>,
     data_bytes: usize,
+    spare: Spare,
 }
 
 impl Staged {
@@ -28,7 +52,7 @@ impl Staged {
         self.data_bytes += bytes.len();
         match self.data.range_mut((run, 0)..(run, offset)).next_back() {
             Some((&(_, start), before)) if start + before.len() as u64 == offset => before.extend(bytes),
-            _ => drop(self.data.insert((run, offset), bytes.to_vec())),
+            _ => self.data.entry((run, offset)).or_insert(self.spare.take(bytes.len())).extend(bytes),
         }
     }
 
@@ -63,11 +87,14 @@ impl Staged {
         }
     }
 
-    pub fn encode(self, wall_ms: u64, commit: &mut Encoder) {
-        self.discards.iter().for_each(|entry| commit.push(entry));
-        for ((run, offset), bytes) in self.data {
+    /// Leaves nothing staged.
+    pub fn encode(&mut self, wall_ms: u64, commit: &mut Encoder) {
+        std::mem::take(&mut self.discards).iter().for_each(|entry| commit.push(entry));
+        for ((run, offset), bytes) in std::mem::take(&mut self.data) {
             commit.data(run, Chunk { offset, bytes: &bytes, wall_ms });
+            self.spare.keep(bytes);
         }
+        self.data_bytes = 0;
     }
 }
 
@@ -82,8 +109,8 @@ pub struct Encoder<'a> {
 }
 
 impl<'a> Encoder<'a> {
-    pub fn new(tail: &'a mut Tail, size: usize) -> Self {
-        let frames = FrameWriter::new(tail.name.salt, tail.end, size);
+    pub fn new(tail: &'a mut Tail, buffer: Vec<u8>) -> Self {
+        let frames = FrameWriter::new(tail.name.salt, tail.end, buffer);
         Self { tail, frames, unindexed: Vec::new(), wall_ms: None }
     }
 

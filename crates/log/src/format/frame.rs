@@ -82,9 +82,8 @@ pub struct FrameWriter {
 }
 
 impl FrameWriter {
-    /// A commit that will be written at `start`, and take about `size` bytes.
-    pub fn new(salt: Salt, start: u32, size: usize) -> Self {
-        let mut bytes = Vec::with_capacity(size + size / 64 + 64);
+    /// A commit that will be written at `start`, built in an empty buffer.
+    pub fn new(salt: Salt, start: u32, mut bytes: Vec<u8>) -> Self {
         bytes.resize(HEADER_BYTES, 0);
         Self { salt, start, bytes, open: 0 }
     }

@@ -54,7 +54,7 @@ impl Page {
     }
 
     fn encode(&self, salt: Salt, extents: &[(&Range<u64>, &Extent)]) -> Vec<u8> {
-        let mut frame = FrameWriter::new(salt, self.position, self.span().len());
+        let mut frame = FrameWriter::new(salt, self.position, Vec::new());
         let body = frame.buffer();
         body.extend(self.label());
         for (range, Extent { frames, .. }) in extents {

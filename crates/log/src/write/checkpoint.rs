@@ -185,7 +185,7 @@ fn encode_whole<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Vec<u8> {
 }
 
 fn encode(position: u32, entries: &[Entry]) -> Vec<u8> {
-    let mut frames = FrameWriter::new(CHECKPOINT_SALT, position, 0);
+    let mut frames = FrameWriter::new(CHECKPOINT_SALT, position, Vec::new());
     for entry in entries {
         if frames.is_too_full_for(entry.usual_size()) {
             frames.cut();

@@ -29,9 +29,13 @@ impl Reserve {
         self.size
     }
 
-    /// Gives back room for a write that found none. Returns whether there was any to give.
+    /// Gives back room for a write that found none. Returns whether it did: a write that is too large to be
+    /// saved this way must not use up what the small ones after it need.
     pub fn release(&mut self, bytes: usize) -> bool {
         let before = self.size;
+        if bytes as u64 > before {
+            return false;
+        }
         self.shrink_to(before.saturating_sub(in_blocks(bytes as u64).max(STEP)));
         self.size < before
     }

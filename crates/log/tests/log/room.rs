@@ -127,6 +127,20 @@ fn small_commits_go_on_when_another_process_fills_the_disk() {
 }
 
 #[test]
+fn a_large_commit_that_finds_the_disk_full_leaves_the_reserve_alone() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, None);
+    save_pose(&mut log, 0).unwrap();
+    disk.set_capacity(Some(disk.used()));
+    log.insert(0, 0, &vec![1; 16 << 20]);
+    assert!(log.commit(0).is_err());
+    disk.set_capacity(Some(disk.used()));
+    let mut log = open(&disk, None);
+    assert!(log.held(0).is_empty() && log.room() == 4 << 20);
+    save_pose(&mut log, 1).unwrap();
+}
+
+#[test]
 fn discarding_frees_a_full_disk() {
     let disk = SimDisk::new(0);
     disk.set_capacity(Some(60 << 20));
