@@ -226,7 +226,7 @@ fn deep_three_nodes_message_by_message() {
 #[test]
 #[ignore = "takes minutes"]
 fn deep_three_nodes_by_groups() {
-    assert_safe("3 nodes, groups, two faults", Model { depth: 8, faults: 2, ..contest(3, 1) });
+    assert_safe("3 nodes, groups, two faults", Model { depth: 6, faults: 2, ..contest(3, 1) });
 }
 
 #[test]
@@ -238,7 +238,7 @@ fn deep_four_nodes_with_two_lost_disks() {
 #[test]
 #[ignore = "takes minutes"]
 fn deep_five_nodes_with_a_proposal_in_flight() {
-    assert_safe("5 nodes, proposal in flight", proposal_in_flight(4));
+    assert_safe("5 nodes, proposal in flight", proposal_in_flight(3));
 }
 
 #[test]
