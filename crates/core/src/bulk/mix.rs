@@ -1,16 +1,21 @@
-//! Fills a frame with the most valuable offers.
+//! Turns the chosen offers into the bytes of a frame.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use rille_types::NodeSet;
+use rille_log::RunNo;
+use rille_types::{NodeSet, Time};
 
-use super::offer::Offer;
+use super::clique::{self, Lane, Needs};
+use super::offer::{Offer, Offers};
 use super::{Bulk, Context};
-use crate::tempo::Class;
-use crate::wire::{Draft, Item, Mix, Segment};
+use crate::tempo::{Class, knob};
+use crate::wire::{Draft, Item, MAX_SEGMENTS, Mix, Segment};
 
-/// A segment shorter than this is not worth its label, unless it is all there is.
-const LEAST_BYTES: usize = 32;
+/// Less room than this is not worth a mix's labels.
+const LEAST_BYTES: usize = 48;
+/// About what describing a segment takes.
+const LABEL_BYTES: usize = 7;
 /// Key records get one frame in this many, whatever else is waiting.
 const KEY_TURN: u32 = 10;
 
@@ -18,77 +23,155 @@ pub fn xor(into: &mut [u8], bytes: &[u8]) {
     into.iter_mut().zip(bytes).for_each(|(a, b)| *a ^= b);
 }
 
-/// What a frame could carry.
-pub struct Plan {
-    offers: super::offer::Offers,
-}
-
-impl Plan {
-    /// Roughly how many bytes there are to send.
-    pub fn bytes(&self) -> u64 {
-        let bytes: u64 = self
-            .offers
-            .bytes
-            .iter()
-            .filter(|offer| offer.leads)
-            .map(|offer| offer.range.end - offer.range.start)
-            .sum();
-        bytes + 16 * self.offers.voids.len() as u64
-    }
+/// A lane's offers, laid end to end.
+struct Track {
+    served: NodeSet,
+    offers: Vec<usize>,
+    len: usize,
+    value: f32,
 }
 
 impl Bulk {
-    pub fn plan(&mut self, cx: &Context, listeners: NodeSet, claims_only: bool) -> Plan {
-        self.add_views(cx);
-        Plan { offers: self.offers(cx, listeners, claims_only) }
-    }
-
-    /// Adds what `plan` offers. `latency`: the time that a frame takes to reach the listeners.
+    /// Adds what is on offer. `latency`: the time that a frame takes to reach the listeners.
+    /// Returns the worth of what was added, in bytes of the least type for one listener.
     pub fn fill(
         &mut self,
         cx: &mut Context,
-        plan: Plan,
+        offers: Offers,
         listeners: NodeSet,
         latency: Duration,
         draft: &mut Draft,
-    ) {
-        let (flown, mut offers) = (cx.now + latency, plan.offers.bytes);
-        for (no, range) in plan.offers.voids {
+    ) -> f32 {
+        let (flown, Offers { bytes: mut offers, voids, needs }) = (cx.now + latency, offers);
+        for (no, range) in voids {
             if !self
                 .names
                 .push(cx.store, no, listeners, draft, |run| Item::Void { run, range: range.clone() })
             {
                 break;
             }
-            self.views[no as usize].spread.mark_sent(range.clone(), NodeSet::EMPTY, listeners, flown);
-            cx.store[no].sent = cx.store[no].sent.max(range.end);
+            self.note_sent(cx, no, range, listeners, flown);
         }
-        offers.retain(|offer| offer.leads);
-        let has_key = offers.iter().any(|offer| offer.class == Class::Key);
+        let has_key = offers.iter().any(|offer| offer.class == Class::Key && offer.leads);
         self.key_starved = if has_key { self.key_starved + 1 } else { 0 };
         if self.key_starved >= KEY_TURN {
             offers.retain(|offer| offer.class != Class::MissionCritical);
         }
-        let value = |offer: &Offer| offer.worth * offer.want.len() as f32;
-        offers.sort_by(|a, b| a.class.cmp(&b.class).then(value(b).total_cmp(&value(a))));
-        for Offer { run: no, range, class, .. } in offers {
-            let run = self.names.label(cx.store, no, listeners);
-            let room = draft.room().saturating_sub(1 + Segment::cost(&run, range.start));
-            let range = range.start..range.end.min(range.start + room as u64);
-            if room < LEAST_BYTES {
+        let mut value = 0.0;
+        while draft.room() >= LEAST_BYTES {
+            let lanes = clique::choose(&offers, &needs);
+            let Some(added) = self.fill_mix(cx, &mut offers, &lanes, &needs, listeners, flown, draft) else {
                 break;
+            };
+            value += added;
+        }
+        value
+    }
+
+    #[allow(clippy::too_many_arguments)]
+    fn fill_mix(
+        &mut self,
+        cx: &mut Context,
+        offers: &mut [Offer],
+        lanes: &[Lane],
+        needs: &Needs,
+        listeners: NodeSet,
+        flown: Time,
+        draft: &mut Draft,
+    ) -> Option<f32> {
+        let tracks = lay_tracks(offers, lanes, needs, draft.room());
+        let mut segments = Vec::new();
+        let mut labels = 1;
+        for &index in tracks.iter().flat_map(|track| &track.offers) {
+            let run = self.names.label(cx.store, offers[index].run, listeners);
+            labels += Segment::cost(&run, offers[index].range.start);
+        }
+        let room = draft.room().saturating_sub(labels);
+        if room < LEAST_BYTES / 2 {
+            return (lanes.len() > 1).then(|| {
+                self.fill_mix(cx, offers, &lanes[..lanes.len() / 2], needs, listeners, flown, draft)
+            })?;
+        }
+        let mut body = vec![0; best_length(&tracks, room)?];
+        let (mut sent, mut value) = (Vec::new(), 0.0);
+        for track in &tracks {
+            let mut at = 0;
+            for &index in &track.offers {
+                let offer = &mut offers[index];
+                let range =
+                    offer.range.start..offer.range.end.min(offer.range.start + (body.len() - at) as u64);
+                if range.is_empty() {
+                    break;
+                }
+                offer.range.start = range.end;
+                let bytes = cx.store.read(offer.run, range.clone())?;
+                xor(&mut body[at..], &bytes);
+                segments.push(Segment {
+                    run: self.names.label(cx.store, offer.run, listeners),
+                    range: range.clone(),
+                    at,
+                });
+                sent.push((offer.run, range, offer.want & track.served, offer.class));
+                value +=
+                    offer.worth.min(knob("CAP", 4.0) as f32) * needs.of(track.served) * bytes.len() as f32;
+                at += bytes.len();
             }
-            let Some(body) = cx.store.read(no, range.clone()) else { continue };
-            draft.push(&Item::Mix(Mix {
-                segments: vec![Segment { run, range: range.clone(), at: 0 }],
-                body: &body,
-            }));
-            self.names.told(&run, listeners);
-            cx.store[no].sent = cx.store[no].sent.max(range.end);
-            self.views[no as usize].spread.mark_sent(range, NodeSet::EMPTY, listeners, flown);
+        }
+        segments.iter().for_each(|segment| self.names.told(&segment.run, listeners));
+        assert!(draft.push(&Item::Mix(Mix { segments, body: &body })), "the labels were counted");
+        for (no, range, served, class) in sent {
+            self.note_sent(cx, no, range, if tracks.len() == 1 { listeners } else { served }, flown);
             if class == Class::Key {
                 self.key_starved = 0;
             }
         }
+        Some(value)
     }
+
+    fn note_sent(&mut self, cx: &mut Context, no: RunNo, range: Range<u64>, to: NodeSet, flown: Time) {
+        cx.store[no].sent = cx.store[no].sent.max(range.end);
+        self.views[no as usize].spread.mark_sent(range, NodeSet::EMPTY, to, flown);
+    }
+}
+
+/// Extends each lane that is shorter than `room` with other offers that serve the same listeners.
+fn lay_tracks(offers: &[Offer], lanes: &[Lane], needs: &Needs, room: usize) -> Vec<Track> {
+    let served = lanes.iter().fold(NodeSet::EMPTY, |nodes, lane| nodes | lane.served);
+    let mut used: Vec<usize> = lanes.iter().map(|lane| lane.offer).collect();
+    let lay = |lane: &Lane| {
+        let first = &offers[lane.offer];
+        let value = first.worth * needs.of(lane.served);
+        let mut track = Track { served: lane.served, offers: vec![lane.offer], len: first.len(), value };
+        // A lone lane gains nothing by this: the next mix can be chosen freely.
+        while lanes.len() > 1
+            && track.len + LEAST_BYTES + LABEL_BYTES * used.len() < room
+            && used.len() < MAX_SEGMENTS
+        {
+            let fits = |(index, offer): &(usize, &Offer)| {
+                offer.want.covers(lane.served)
+                    && offer.have.covers(served - lane.served)
+                    && offer.len() > 0
+                    && !used.contains(index)
+            };
+            let Some((index, next)) =
+                offers.iter().enumerate().filter(fits).max_by(|a, b| a.1.worth.total_cmp(&b.1.worth))
+            else {
+                break;
+            };
+            used.push(index);
+            track.offers.push(index);
+            track.len = track.len.saturating_add(next.len());
+        }
+        track
+    };
+    lanes.iter().map(lay).collect()
+}
+
+/// The length of body that gives the most for its air. Where a track ends, a new mix may do better than padding.
+fn best_length(tracks: &[Track], room: usize) -> Option<usize> {
+    let density = |len: usize| {
+        let value: f32 = tracks.iter().map(|track| track.value * track.len.min(len) as f32).sum();
+        value / (len + knob("LEN", 4.0) as usize * LABEL_BYTES * tracks.len()) as f32
+    };
+    tracks.iter().map(|track| track.len.min(room)).max_by(|a, b| density(*a).total_cmp(&density(*b)))
 }

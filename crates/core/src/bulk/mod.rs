@@ -4,6 +4,7 @@
 //! (`learn`), and fills each frame with the bytes that they lack most (`offer`, `mix`). Every message only adds to
 //! what is known, so one that is lost, repeated or late costs air and never an answer.
 
+mod clique;
 mod hearsay;
 mod holes;
 mod learn;
@@ -22,8 +23,8 @@ use rille_types::{NodeId, NodeSet, Time};
 use self::hearsay::Hearsay;
 use self::holes::Holes;
 pub use self::level::Level;
-pub use self::mix::Plan;
 use self::names::Names;
+pub use self::offer::Offers;
 use self::spread::Spread;
 use self::tell::Teller;
 use crate::link::Links;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::clique::Needs;
 use super::spread::Span;
 use super::{Bulk, Context, View};
 use crate::schema::Schema;
@@ -44,11 +45,26 @@ pub struct Offer {
     pub worth: f32,
 }
 
-#[derive(Default)]
+impl Offer {
+    pub fn len(&self) -> usize {
+        usize::try_from(self.range.end - self.range.start).unwrap_or(usize::MAX)
+    }
+}
+
+/// What a frame could carry.
 pub struct Offers {
-    pub bytes: Vec<Offer>,
+    pub(super) bytes: Vec<Offer>,
+    pub(super) needs: Needs,
     /// Void ranges that some listeners still wait for.
-    pub voids: Vec<(RunNo, Range<u64>)>,
+    pub(super) voids: Vec<(RunNo, Range<u64>)>,
+}
+
+impl Offers {
+    /// Roughly how many bytes there are to send.
+    pub fn size(&self) -> u64 {
+        let leaders = self.bytes.iter().filter(|offer| offer.leads);
+        leaders.map(|offer| offer.range.end - offer.range.start).sum::<u64>() + 16 * self.voids.len() as u64
+    }
 }
 
 /// For each type, what a byte of it is worth. Classes are far enough apart to be strict.
@@ -65,27 +81,39 @@ pub fn weights(schema: &Schema) -> Vec<f32> {
             Class::MissionCritical => 1e4,
             Class::Key => 1.0,
         };
-        base * 2f32.powi(lower.len().min(7) as i32)
+        base * (knob("STEP", 2.0) as f32).powi(lower.len().min(7) as i32)
     };
     schema.ids().map(weight).collect()
 }
 
 impl Bulk {
-    /// What could be sent to `listeners`. Also sets the time at which more may turn up by itself.
-    pub(super) fn offers(&mut self, cx: &Context, listeners: NodeSet, claims_only: bool) -> Offers {
-        let mut offers = Offers::default();
+    /// What could be sent to `listeners`.
+    pub fn offers(&mut self, cx: &Context, listeners: NodeSet, claims_only: bool) -> Offers {
+        self.add_views(cx);
+        let mut offers = Offers { bytes: Vec::new(), needs: Needs([1.0; 32]), voids: Vec::new() };
+        let mut behind = [0.0f32; 32];
         let mut active = std::mem::take(&mut self.active);
         active.retain(|&no| {
             let (view, top) = (&self.views[no as usize], cx.store[no].top());
             let lacking =
                 (cx.sharing(no) & view.known).iter().filter(|node| view.nodes[node.index()].prefix < top);
             let lacking: NodeSet = lacking.collect();
+            for node in lacking.iter() {
+                behind[node.index()] += (top - view.nodes[node.index()].prefix) as f32;
+            }
             if !(lacking & listeners).is_empty() && (!claims_only || cx.class(no) == Class::Claims) {
                 self.offer_run(cx, no, lacking & listeners, &mut offers);
             }
             !lacking.is_empty()
         });
         self.active = active;
+        // A listener that lags counts for a little more.
+        let mean =
+            listeners.iter().map(|node| behind[node.index()]).sum::<f32>() / listeners.len().max(1) as f32;
+        for node in listeners.iter() {
+            offers.needs.0[node.index()] =
+                ((behind[node.index()] + 1e5) / (mean + 1e5)).powf(knob("LAG", 0.0) as f32);
+        }
         offers
     }
 
@@ -153,8 +181,8 @@ impl Bulk {
                     } else {
                         f32::INFINITY
                     };
-                    let far = knob("FAR", 0.02) as f32;
-                    far + (1.0 - far) / (1.0 + ahead / knob("NEAR", 5000.0) as f32)
+                    let far = knob("FAR", 0.6) as f32;
+                    far + (1.0 - far) / (1.0 + ahead / knob("NEAR", 50_000.0) as f32)
                 };
                 let share = match duty {
                     Duty::Mine => 1.0,

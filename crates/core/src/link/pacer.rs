@@ -15,6 +15,8 @@ use crate::tempo::{Tempo, knob};
 /// The unit of delay is a full frame, but no less than this, which is above the jitter of a busy computer.
 const LEAST_UNIT: f64 = 0.006;
 
+const BID_STEPS: f64 = 12.0;
+
 pub struct Pacer {
     /// The airtime of a full frame, and the unit of delay, in seconds.
     full_frame: f64,
@@ -32,6 +34,12 @@ pub struct Pacer {
     /// Whether there was more to send than the share allowed.
     hungry: bool,
     team_size: f64,
+    /// The share of a node whose offer is average, when the queue is as long as it should be.
+    level: f64,
+    steered: Time,
+    /// The binary logarithm of what this node's bulk has lately been worth.
+    value: f64,
+    bids: [u8; 32],
     /// The longest wait seen since this node's last frame, if it is long enough to tell its sender.
     complaint: Option<(NodeId, Duration)>,
 }
@@ -50,6 +58,10 @@ impl Pacer {
             updated: now,
             hungry: false,
             team_size: team_size as f64,
+            level: 0.8 / team_size as f64,
+            steered: now,
+            value: 2.0,
+            bids: [0; 32],
             complaint: None,
         }
     }
@@ -67,20 +79,21 @@ impl Pacer {
     }
 
     /// Notes that a frame of `sender` waited for the channel.
-    pub fn observe(&mut self, now: Time, sender: NodeId, wait: Duration) {
-        self.delay += (wait.as_secs_f64().min(1.0) - self.delay) / 8.0;
+    pub fn observe(&mut self, now: Time, sender: NodeId, wait: Duration, bid: u8) {
+        self.bids[sender.index()] = bid;
+        self.delay += (wait.as_secs_f64().min(1.0) - self.delay) / knob("EW", 6.0);
         if wait.as_secs_f64() > knob("COMPL", 5.0) * self.unit
             && self.complaint.is_none_or(|(_, worst)| wait > worst)
         {
             self.complaint = Some((sender, wait));
         }
-        self.halt(now, wait.as_secs_f64() - knob("GATE", 4.0) * self.unit);
+        self.halt(now, wait.as_secs_f64() - knob("GATE", 6.0) * self.unit);
     }
 
     /// Notes that a listener saw this node's own frames wait.
     pub fn complained(&mut self, now: Time, wait: Duration) {
         self.delay = self.delay.max(wait.as_secs_f64().min(1.0) / 2.0);
-        self.halt(now, wait.as_secs_f64() - knob("GATE", 4.0) * self.unit);
+        self.halt(now, wait.as_secs_f64() - knob("GATE", 6.0) * self.unit);
     }
 
     fn halt(&mut self, now: Time, excess: f64) {
@@ -94,22 +107,45 @@ impl Pacer {
         self.complaint.take_if(|(node, _)| audience.contains(*node))
     }
 
-    pub fn advance(&mut self, now: Time, neighbours: usize) {
-        let (elapsed, earning) =
-            ((now - self.updated).as_secs_f64(), (now - self.updated.max(self.halted_until)).as_secs_f64());
+    pub fn bid(&self) -> u8 {
+        if self.hungry { (self.value * BID_STEPS + 128.0).clamp(1.0, 255.0) as u8 } else { 0 }
+    }
+
+    /// Notes what a byte of the last frame was worth.
+    pub fn note_value(&mut self, value: f64) {
+        self.value += (value.max(0.01).log2() - self.value) * knob("VEW", 0.3);
+    }
+
+    pub fn advance(&mut self, now: Time, neighbours: NodeSet) {
+        let earning = (now - self.updated.max(self.halted_until)).as_secs_f64();
         self.updated = now;
-        self.credit = (self.credit + earning * self.share).min(self.full_frame + 0.002);
-        if neighbours == 0 {
+        self.credit = (self.credit + earning * self.share).min(self.full_frame * knob("CCAP", 1.0) + 0.002);
+        if neighbours.is_empty() {
             // When the links return, everybody has something to say at once.
             self.credit = self.credit.min(-0.5 * self.full_frame);
-            self.share = self.share.min(1.0 / self.team_size);
-        } else if self.hungry {
-            let price = (self.delay / self.unit).powi(2);
-            let step = elapsed.min(0.1) * knob("GAIN", 0.1);
-            self.share = (self.share + step) / (1.0 + step * price * knob("PRICE", 4.0));
-            self.share =
-                self.share.clamp(0.002, 0.85 / (neighbours + 1).max(self.team_size as usize * 3 / 4) as f64);
+            self.steered = now;
+        } else if now - self.steered >= Duration::from_secs_f64(self.unit) {
+            self.steer((now - self.steered).as_secs_f64().min(0.1), neighbours);
+            self.steered = now;
         }
+    }
+
+    fn steer(&mut self, elapsed: f64, neighbours: NodeSet) {
+        let load = self.delay / (self.unit * knob("TARGET", 1.5));
+        let weight = |value: f64| ((value - self.value) * knob("GAMMA", 3.0)).clamp(-8.0, 8.0).exp2();
+        let bids = neighbours.iter().map(|node| self.bids[node.index()]).filter(|bid| *bid > 0);
+        let (count, rivals) = bids.fold((1.0, 1.0), |(count, sum), bid| {
+            (count + 1.0, sum + weight((f64::from(bid) - 128.0) / BID_STEPS))
+        });
+        let portion = (count / rivals).max(knob("WMIN", 0.1));
+        if self.hungry {
+            let step = elapsed * knob("GAIN", 0.3);
+            let pull = (self.level * self.team_size).powf(knob("PULL", 0.5));
+            self.level = (self.level * (step * (1.0 - (load * pull).min(4.0))).exp())
+                .clamp(0.02 / self.team_size, 1.0);
+        }
+        let damping = (1.0 + knob("P", 0.2) * (1.0 - load)).max(0.2);
+        self.share = (self.level * portion * damping).min(1.0);
     }
 
     /// Whether a frame that leaves anyway may carry bulk.

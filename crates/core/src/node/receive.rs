@@ -57,7 +57,7 @@ impl Node {
             }
         };
         self.counters.frames_received += 1;
-        self.pacer.observe(now, from, wait);
+        self.pacer.observe(now, from, wait, preamble.bid);
         let (bulk, cx) = self.bulk(now);
         if first {
             bulk.new_session(&cx, from);

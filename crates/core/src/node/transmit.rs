@@ -8,7 +8,7 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Team, Time};
 
 use super::{Node, Transmit};
-use crate::bulk::Plan;
+use crate::bulk::Offers;
 use crate::tempo::ms;
 use crate::wire::{Draft, Envelope, Item, Preamble, TICK_MICROS};
 
@@ -58,7 +58,7 @@ impl Node {
     /// The frame to send now, if any.
     pub fn poll_frame(&mut self, now: Time) -> Option<Transmit> {
         self.run_timers(now);
-        self.pacer.advance(now, self.links.neighbours.len());
+        self.pacer.advance(now, self.links.neighbours);
         if self.bulk.take_news() {
             self.outlets.iter_mut().for_each(|outlet| outlet.quiet_until = Time::ZERO);
         }
@@ -70,8 +70,8 @@ impl Node {
         for index in 0..self.outlets.len() {
             let due = self.due(now, index);
             if due <= now {
-                let plan = self.plan(now, index, !self.pacer.may_ride());
-                return Some(self.transmit(now, index, plan));
+                let offers = self.offers(now, index, !self.pacer.may_ride());
+                return Some(self.transmit(now, index, offers));
             }
             self.frame_at = self.frame_at.min(due);
         }
@@ -93,25 +93,25 @@ impl Node {
                 self.frame_at = self.frame_at.min(at);
                 return None;
             }
-            let (plan, gathered_at) = (self.plan(now, index, false), last_sent + ms(125));
-            match plan.bytes() {
+            let (offers, gathered_at) = (self.offers(now, index, false), last_sent + ms(125));
+            match offers.size() {
                 0 => self.outlets[index].quiet_until = now + self.tempo.brisk_beacon,
                 bytes if (bytes as usize) < self.tempo.frame_bytes / 2 && now < gathered_at => {
                     self.outlets[index].quiet_until = gathered_at;
                 }
-                _ => return Some(self.transmit(now, index, plan)),
+                _ => return Some(self.transmit(now, index, offers)),
             }
         }
     }
 
-    fn plan(&mut self, now: Time, index: usize, claims_only: bool) -> Plan {
+    fn offers(&mut self, now: Time, index: usize, claims_only: bool) -> Offers {
         let listeners = self.outlets[index].audience & self.links.neighbours;
         let (bulk, cx) = self.bulk(now);
-        let plan = bulk.plan(&cx, listeners, claims_only);
+        let offers = bulk.offers(&cx, listeners, claims_only);
         if !claims_only && !listeners.is_empty() {
-            self.pacer.set_hungry(plan.bytes() >= self.tempo.frame_bytes as u64);
+            self.pacer.set_hungry(offers.size() >= self.tempo.frame_bytes as u64);
         }
-        plan
+        offers
     }
 
     /// The longest that an outlet may stay silent.
@@ -144,14 +144,14 @@ impl Node {
         due
     }
 
-    fn transmit(&mut self, now: Time, index: usize, plan: Plan) -> Transmit {
+    fn transmit(&mut self, now: Time, index: usize, offers: Offers) -> Transmit {
         let pace = self.pace(now, &self.outlets[index]);
         let outlet = &mut self.outlets[index];
         (outlet.count, outlet.last_sent, outlet.promised) = (outlet.count.wrapping_add(1), now, now + pace);
         let (to, audience, listeners) = (outlet.to, outlet.audience, outlet.audience & self.links.neighbours);
         let pace = pace.as_micros().div_ceil(Preamble::PACE_STEP.as_micros()) as u8;
         let mut draft = Draft::new(
-            Preamble { count: outlet.count, pace, hears: self.links.heard },
+            Preamble { count: outlet.count, pace, bid: self.pacer.bid(), hears: self.links.heard },
             self.tempo.frame_bytes,
         );
         let (has_turn, has_trickle) = (self.pacer.may_ride(), self.pacer.trickle_at() <= now);
@@ -170,7 +170,11 @@ impl Node {
         if !listeners.is_empty() && (has_turn || has_trickle) {
             let (bulk, mut cx) = self.bulk(now);
             bulk.fill_control(&mut cx, index, listeners, &mut draft);
-            bulk.fill(&mut cx, plan, listeners, latency, &mut draft);
+            let room = draft.room();
+            let value = bulk.fill(&mut cx, offers, listeners, latency, &mut draft);
+            if has_turn && draft.bytes.bulk > TRICKLE_BYTES as u64 {
+                self.pacer.note_value(f64::from(value) / (room as f64).min(draft.bytes.bulk as f64 * 1.5));
+            }
         }
 
         let since_boot = (now - self.links.born).as_micros() as u64;

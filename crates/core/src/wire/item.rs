@@ -215,6 +215,8 @@ mod tag {
     pub const LEVEL: u8 = 14;
 }
 
+/// The most segments in one mix.
+pub const MAX_SEGMENTS: usize = 16;
 const EXACT_FRONTIER: u8 = 0x80;
 
 fn tagged(tag: u8, flags: &[bool]) -> u8 {

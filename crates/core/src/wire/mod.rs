@@ -20,6 +20,8 @@ pub struct Preamble {
     pub count: u8,
     /// The sender will send again within this many steps of [`Preamble::PACE_STEP`].
     pub pace: u8,
+    /// What its bulk frames have lately been worth, on a logarithmic scale. Zero if it has too little to send.
+    pub bid: u8,
     /// The nodes that the sender has heard lately.
     pub hears: NodeSet,
 }
@@ -31,7 +33,12 @@ impl Preamble {
 /// Parses a decrypted body, or gives `None` if any of it is malformed.
 pub fn parse(body: &[u8]) -> Option<(Preamble, Vec<Item<'_>>)> {
     let mut input = Take(body);
-    let preamble = Preamble { count: input.byte()?, pace: input.byte()?, hears: take_nodes(&mut input)? };
+    let preamble = Preamble {
+        count: input.byte()?,
+        pace: input.byte()?,
+        bid: input.byte()?,
+        hears: take_nodes(&mut input)?,
+    };
     let mut items = Vec::with_capacity(8);
     while !input.0.is_empty() {
         items.push(Item::decode(&mut input)?);
@@ -51,7 +58,7 @@ impl Draft {
     pub fn new(preamble: Preamble, frame_bytes: usize) -> Self {
         let mut buffer = Vec::with_capacity(frame_bytes);
         buffer.resize(seal::HEADER_BYTES, 0);
-        buffer.extend([preamble.count, preamble.pace]);
+        buffer.extend([preamble.count, preamble.pace, preamble.bid]);
         buffer.put_varint(preamble.hears.0.into());
         let header = (buffer.len() + seal::TAG_BYTES) as u64;
         Self {
