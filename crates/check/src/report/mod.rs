@@ -68,7 +68,7 @@ pub struct Report {
 #[derive(Debug, thiserror::Error)]
 pub enum ParseError {
     /// It is not the JSON of a report.
-    #[error("its last line is not a report as `--json` prints it: {0}")]
+    #[error("its last line is not a report as `--json` prints it")]
     Json(#[from] serde_json::Error),
     /// It comes from another version.
     #[error("it is a report of format {0}, and this version of Rille reads format {FORMAT}")]
