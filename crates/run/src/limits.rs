@@ -8,10 +8,11 @@ use procfs::{Current, Meminfo};
 use rille_scenario::{Load, Scenario};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-// What one node costs the machine, with its share of the runner. Each is rounded up from Kestrel's load.
-const FILES_PER_NODE: u64 = 6;
-const THREADS_PER_NODE: u64 = 5;
-const MEMORY_PER_NODE: u64 = 16 << 20;
+// What one node costs the machine under Kestrel's load, with its share of the runner. Nodes share the
+// program's pages, so the memory is less than one node's resident size.
+const FILES_PER_NODE: u64 = 4;
+const THREADS_PER_NODE: u64 = 4;
+const MEMORY_PER_NODE: u64 = 8 << 20;
 const NODES_PER_CORE: u64 = 40;
 /// What `statfs` calls a tmpfs.
 const TMPFS_MAGIC: u64 = 0x0102_1994;

@@ -89,6 +89,11 @@ impl<'a> Application<'a> {
             self.token = subscription.token().clone();
         }
         self.tasks.disconnected();
+        // What fell due in the last instant is lost with the power, not made up for after the sleep.
+        if let Some(now) = self.session.recorder.clock.running_for() {
+            while self.writes.next_if(|write| write.at <= now).is_some() {}
+            while self.claims.next_if(|claim| claim.at <= now).is_some() {}
+        }
         let floors = self.session.client.save_floors();
         self.session.client = patient_client(&self.dir);
         Ok(self.session.client.restore_floors(&floors)?)
