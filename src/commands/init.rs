@@ -16,8 +16,8 @@ use self::template::Choices;
 
 /// Make a team: a commented team file, a key, and a directory for each node
 ///
-/// Run it again after editing the team file, to refresh the copies in the node directories. It never changes a
-/// key or a log. A node directory that has gone is made again without a log, as for a replaced disk.
+/// Run it again after editing the team file, to refresh the copies in the node directories. It keeps the key
+/// and every log. A node directory that has gone is made again without a log, as for a replaced disk.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to put the team
@@ -31,6 +31,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let dir = &args.dir;
+    ensure!(
+        !NodeDir::new(dir).name_file().exists(),
+        "{} is a node's directory\n  fix: give the team's directory, or a new one",
+        dir.display()
+    );
     let team_file = dir.join(NodeDir::TEAM_FILE);
     let text = if team_file.exists() {
         ensure!(

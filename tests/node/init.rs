@@ -37,6 +37,7 @@ fn running_it_again_refreshes_team_files_and_never_makes_a_second_new_disk() {
     assert!(a.key == key && b.key == key);
     assert!(team.dir("a").log().exists() && !team.dir("b").log().exists());
 
+    assert!(refusal(team.path(), &["init", "a"]).contains("a node's directory"));
     assert!(refusal(team.path(), &["init", ".", "--mtu", "600"]).contains("exists already"));
     team.edit(".", |text| text + "[[node]]\nname = 'c'\n");
     assert!(refusal(team.path(), &["init", "."]).contains("nodes cannot change"));
