@@ -14,6 +14,7 @@ mod names;
 mod offer;
 mod spread;
 mod tell;
+mod unmix;
 
 use std::collections::BTreeSet;
 
