@@ -63,3 +63,20 @@ fn a_subscriber_that_stops_reading() {
         scenario("abc", &body)
     });
 }
+
+/// No protocol could promise the bad peer 500 ms. Its application is stalled, which exempts it alone.
+#[test]
+fn a_peer_that_loses_nine_frames_in_ten() {
+    assert_flat(300, 1800, |at| {
+        let body = format!(
+            r#"duration = "{at}s 1s"
+            settle = "1h"
+            topology = [{{ loss = [{{ between = ["a", "c"], loss = 0.9 }}, {{ between = ["b", "c"], loss = 0.9 }}] }}]
+            fault = [
+              {{ at = "0s", node = "c", kind = "stall", for = "1h" }},
+              {{ at = "{at}s", node = "a", kind = "kill", for = "1s" }},
+            ]{ROVER}"#
+        );
+        scenario("abc", &body)
+    });
+}

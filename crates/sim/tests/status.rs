@@ -35,6 +35,12 @@ fn broadcast_is_silently_blocked() {
 }
 
 #[test]
+fn the_mtu_is_set_too_high() {
+    let problems = problems_after_a_minute("mtu = 600");
+    assert!(problems.to_lowercase().contains("mtu"), "{problems}");
+}
+
+#[test]
 fn a_type_is_added_while_one_node_runs_the_old_file() {
     let faults = r#"fault = [
       { at = "0s", node = "c", kind = "kill", for = "1s" },
