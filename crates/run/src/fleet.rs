@@ -1,6 +1,5 @@
 //! Runs any number of independent teams at once, and shows how far they are.
 
-use std::io::{IsTerminal, Write};
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,17 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rille_check::Report;
 use rille_scenario::Scenario;
-use rille_types::Time;
 use tokio::sync::{Barrier, watch};
 
 use crate::disk::Workspace;
-use crate::team::{self, Progress};
-use crate::{interruption, limits, resize, runtime};
+use crate::progress::{self, Progress};
+use crate::{interruption, limits, resize, runtime, team};
 
 /// The gap between two teams' starts. Without it, every team's rovers would boot at the same instants.
 const STAGGER: Duration = Duration::from_millis(100);
-/// Beyond this, the runner itself may have made a record late.
-const HIGH_LAG: Duration = Duration::from_millis(100);
 
 /// Which teams to run, and where.
 #[derive(Clone, Debug)]
@@ -76,7 +72,7 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
         }
         runtime.block_on(async {
             tokio::select! {
-                () = show_progress(scenario, &teams) => {}
+                () = progress::show(scenario, &teams) => {}
                 () = interruption => start.abandon(),
             }
         });
@@ -85,8 +81,13 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
         };
         threads.into_iter().map(join).collect::<Result<Vec<_>>>()
     })?;
-    let reports = outcomes.into_iter().collect::<Option<_>>().context("the run was interrupted")?;
-    Report::merge(reports).context("there are no teams to run")
+    let report = Report::merge(outcomes.into_iter().flatten().collect());
+    if *start.abandoned.borrow() {
+        // Not on standard output, where it could be taken for the report of a whole run.
+        report.inspect(|report| eprintln!("\nSo far:\n{report}"));
+        bail!("the run was interrupted");
+    }
+    report.context("there are no teams to run")
 }
 
 /// What makes the teams start together, and stop together if one cannot go on.
@@ -100,7 +101,7 @@ impl Start {
         self.abandoned.send_replace(true);
     }
 
-    /// Gives `None` if the run is abandoned.
+    /// Gives `None` if the run is abandoned before this team has started.
     fn run_team(
         &self,
         scenario: &Scenario,
@@ -109,58 +110,14 @@ impl Start {
         progress: &watch::Sender<Progress>,
     ) -> Result<Option<Report>> {
         let guard = scopeguard::guard((), |()| self.abandon());
-        let mut abandoned = self.abandoned.subscribe();
+        let stop =
+            async { self.abandoned.subscribe().wait_for(|&abandoned| abandoned).await.map_or((), drop) };
         let gate = async {
             self.prepared.wait().await;
             tokio::time::sleep(STAGGER * place as u32).await;
         };
-        let report = runtime()?.block_on(async {
-            tokio::select! {
-                report = team::run(scenario, root, gate, progress) => report.map(Some),
-                _ = abandoned.wait_for(|&abandoned| abandoned) => Ok(None),
-            }
-        })?;
+        let report = runtime()?.block_on(team::run(scenario, root, gate, stop, progress))?;
         scopeguard::ScopeGuard::into_inner(guard);
         Ok(report)
     }
-}
-
-/// Returns when every team's thread has ended. A terminal gets one line that changes, a file a line now and then.
-async fn show_progress(scenario: &Scenario, teams: &[watch::Receiver<Progress>]) {
-    const POLL: Duration = Duration::from_millis(200);
-    let on_terminal = std::io::stderr().is_terminal();
-    let (erase, end, polls_per_line) = if on_terminal { ("\r\x1b[K", "", 1) } else { ("", "\n", 50) };
-    let mut polls = 0u64;
-    while teams.iter().any(|team| team.has_changed().is_ok()) {
-        tokio::time::sleep(POLL).await;
-        polls += 1;
-        if polls.is_multiple_of(polls_per_line) {
-            let teams: Vec<_> = teams.iter().map(|team| *team.borrow()).collect();
-            // A closed standard error is no reason to end a run.
-            let _ = write!(std::io::stderr(), "{erase}{}{end}", describe(scenario, &teams));
-        }
-    }
-    let _ = write!(std::io::stderr(), "{erase}");
-    if let Some(lag) = teams.iter().map(|team| team.borrow().lag).max().filter(|&lag| lag > HIGH_LAG) {
-        tracing::warn!("the runner was up to {} ms late, so this machine was overloaded", lag.as_millis());
-    }
-}
-
-fn describe(scenario: &Scenario, teams: &[Progress]) -> String {
-    let Some(now) = teams.iter().map(|team| team.now).min().flatten() else {
-        return "preparing disks and starting nodes".into();
-    };
-    let now = teams.iter().filter_map(|team| team.now).max().filter(|_| now >= scenario.end()).unwrap_or(now);
-    let phase = if now < scenario.end() {
-        format!("{} of {} s", (now - Time::ZERO).as_secs(), scenario.duration.as_secs())
-    } else {
-        format!("settling for {} s", (now - scenario.end()).as_secs())
-    };
-    let delivered = teams.iter().map(|team| team.delivered_share).sum::<f64>() / teams.len() as f64;
-    let violations: u64 = teams.iter().map(|team| team.violations).sum();
-    let lag = teams.iter().map(|team| team.lag).max().unwrap_or_default().as_millis();
-    format!(
-        "{phase}: {:.0}% delivered, {violations} violations, runner at most {lag} ms late",
-        delivered * 100.0
-    )
 }

@@ -8,8 +8,7 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rille_check::{Counters, FrameBytes, NodeChange, Observation};
-use rille_client::Client;
+use rille_check::{Counters, NodeChange, Observation};
 use rille_scenario::{Change, NodeSpec, Scenario, Timeline};
 use rille_types::{NodeDir, NodeId, Time};
 use tokio::sync::watch;
@@ -17,11 +16,9 @@ use tokio::task::spawn_blocking;
 
 use crate::application::Application;
 use crate::disk::{self, Snapshot};
+use crate::meter::Meter;
 use crate::process::{NodeProcess, serving};
 use crate::recorder::Recorder;
-
-/// How long a power cut waits for the node's counters. Its radio is already off.
-const LAST_CALL: Duration = Duration::from_millis(200);
 
 /// Does to one node what the timeline says.
 pub(crate) struct Member<'a> {
@@ -35,7 +32,7 @@ pub(crate) struct Member<'a> {
     paused: bool,
     awake: watch::Sender<bool>,
     snapshots: BTreeMap<usize, (Time, Snapshot)>,
-    used: rille_check::Process,
+    meter: Meter,
 }
 
 impl<'a> Member<'a> {
@@ -56,12 +53,12 @@ impl<'a> Member<'a> {
             paused: false,
             awake: watch::Sender::new(true),
             snapshots: BTreeMap::new(),
-            used: rille_check::Process::default(),
+            meter: Meter::default(),
         };
         let process = NodeProcess::start(dir, member.spec).await;
         let process =
             process.with_context(|| format!("{} did not start", scenario.team.nodes[node.index()]))?;
-        member.used.max_start = process.launched.elapsed();
+        member.meter.started(process.launched.elapsed());
         member.process = Some(process);
         Ok(member)
     }
@@ -91,7 +88,7 @@ impl<'a> Member<'a> {
     /// Ends the node for good, and tells the checker what it used.
     pub async fn finish(mut self) -> Result<()> {
         self.kill().await?;
-        self.recorder.observe(Observation::Process(self.node, self.used));
+        self.recorder.observe(Observation::Process(self.node, self.meter.used));
         Ok(())
     }
 
@@ -112,7 +109,7 @@ impl<'a> Member<'a> {
                 }
                 served = &mut served, if launched.is_some() => {
                     served?;
-                    self.used.max_start = self.used.max_start.max(launched.take().map_or(Duration::ZERO, |at| at.elapsed()));
+                    self.meter.started(launched.take().map_or(Duration::ZERO, |at| at.elapsed()));
                     continue;
                 }
             };
@@ -134,6 +131,8 @@ impl<'a> Member<'a> {
                     self.paused = false;
                     self.thaw()?;
                 }
+                // The report's account of airtime is of the duration, without the settling.
+                Change::End => self.count().await,
                 Change::Awake(node) if node == self.node => _ = self.awake.send_replace(true),
                 Change::Snapshot(node, number) if node == self.node => self.snapshot(at, number).await?,
                 _ => {}
@@ -188,16 +187,20 @@ impl<'a> Member<'a> {
 
     /// Cuts the power, after taking this boot's figures.
     async fn kill(&mut self) -> Result<()> {
-        let paused = std::mem::take(&mut self.paused);
+        self.count().await;
+        self.paused = false;
         let Some(process) = self.process.take() else { return Ok(()) };
-        let usage = process.usage()?;
-        self.used.max_rss_bytes = self.used.max_rss_bytes.max(usage.max_rss_bytes);
-        self.used.cpu += usage.cpu;
-        self.used.running += process.launched.elapsed();
-        let counters = if paused { None } else { counters(&self.dir).await };
-        let counters = Counters { device_bytes: usage.device_bytes, ..counters.unwrap_or_default() };
+        let counters = Counters { device_bytes: self.meter.end_boot(&process)?, ..Counters::default() };
         self.recorder.observe(Observation::Counters(self.node, counters));
         process.kill().await
+    }
+
+    /// Gives the checker the node's counters, if it can answer.
+    async fn count(&mut self) {
+        if self.process.is_some() && !self.paused {
+            let counters = self.meter.read_counters(&self.dir).await;
+            self.recorder.observe(Observation::Counters(self.node, counters));
+        }
     }
 
     fn tell(&self, at: Time, change: NodeChange) {
@@ -223,21 +226,4 @@ async fn work(
         recorder.fail(node, cause);
     }
     pending().await
-}
-
-async fn counters(dir: &NodeDir) -> Option<Counters> {
-    let status = tokio::time::timeout(LAST_CALL, Client::new(dir.socket()).status()).await;
-    let counters = status.ok()?.ok()?.counters?;
-    Some(Counters {
-        sent: FrameBytes {
-            header: counters.sent_header,
-            control: counters.sent_control,
-            urgent: counters.sent_urgent,
-            bulk: counters.sent_bulk,
-        },
-        bulk_useful: counters.bulk_useful,
-        bulk_duplicate: counters.bulk_duplicate,
-        bulk_undecodable: counters.bulk_undecodable,
-        device_bytes: 0,
-    })
 }

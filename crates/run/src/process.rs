@@ -20,13 +20,6 @@ const HEALTH_POLL: Duration = Duration::from_millis(500);
 /// The lines of a dead node's output that its error quotes.
 const LAST_WORDS: usize = 5;
 
-/// What one process has used.
-pub(crate) struct Usage {
-    pub max_rss_bytes: u64,
-    pub cpu: Duration,
-    pub device_bytes: u64,
-}
-
 /// A running node. Dropping it kills it.
 pub(crate) struct NodeProcess {
     child: Child,
@@ -93,15 +86,8 @@ impl NodeProcess {
         Ok(kill_process(Pid::from_child(&self.child), Signal::CONT)?)
     }
 
-    pub fn usage(&self) -> Result<Usage> {
-        let process = procfs::process::Process::new(self.child.id().try_into()?)?;
-        let stat = process.stat()?;
-        Ok(Usage {
-            max_rss_bytes: process.status()?.vmhwm.unwrap_or(0) * 1024,
-            cpu: Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second().try_into()?,
-            // A kernel may be built without I/O accounting.
-            device_bytes: process.io().map_or(0, |io| io.write_bytes),
-        })
+    pub fn id(&self) -> u32 {
+        self.child.id()
     }
 
     /// Sends SIGKILL, and waits without holding up the team's thread: a node in an fsync is slow to go.

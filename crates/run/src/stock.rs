@@ -21,6 +21,8 @@ use crate::shim::{ANY_PORT, Shim};
 /// The rate of the perfect radio that spreads history: the most that Rille is designed for.
 const SPREAD_RATE_BPS: u64 = 20_000_000;
 const SPREAD_POLL: Duration = Duration::from_millis(200);
+/// Bytes stop being owed a little before the peer has saved them, so the debt must stay at zero for this long.
+const SPREAD_QUIET: Duration = Duration::from_secs(2);
 /// Spreading has failed if the debt stays the same for this long.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -97,10 +99,10 @@ async fn spread(dirs: &[NodeDir], shim: &Shim) -> Result<()> {
         let statuses = try_join_all(clients.iter().map(Client::status)).await?;
         let peers = statuses.iter().flat_map(|status| &status.peers);
         let debt: u64 = peers.map(|peer| peer.owed_mission_critical + peer.owed_key).sum();
-        if debt == 0 {
-            return Ok(());
-        } else if debt != last_debt {
+        if debt != last_debt {
             (last_debt, since) = (debt, Instant::now());
+        } else if debt == 0 && since.elapsed() >= SPREAD_QUIET {
+            return Ok(());
         }
         ensure!(
             since.elapsed() < SPREAD_PATIENCE,

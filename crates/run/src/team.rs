@@ -1,6 +1,7 @@
 //! One team's run, from empty directories to its report.
 
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,22 +14,13 @@ use tokio::sync::watch;
 
 use crate::application::Application;
 use crate::member::Member;
+use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::shim::{ANY_PORT, Shim, set_link};
 use crate::{disk, stock};
 
 /// How often the radio's frames are counted, and the checker is asked whether all has arrived.
 const TICK: Duration = Duration::from_millis(100);
-
-/// How far one team is.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Progress {
-    /// `None` until time 0 is near.
-    pub now: Option<Time>,
-    pub delivered_share: f64,
-    pub violations: u64,
-    pub lag: Duration,
-}
 
 /// A team's radio and nodes, running.
 pub(crate) struct Team<'a> {
@@ -66,12 +58,15 @@ impl<'a> Team<'a> {
 }
 
 /// Plays `scenario` in the directory `root`. The nodes' clock starts once `gate` lets the prepared team through.
+///
+/// `stop` ends the run early. There is then a report only if the team had started.
 pub(crate) async fn run(
     scenario: &Scenario,
     root: &Path,
     gate: impl Future<Output = ()>,
+    stop: impl Future<Output = ()>,
     progress: &watch::Sender<Progress>,
-) -> Result<Report> {
+) -> Result<Option<Report>> {
     let recorder = Recorder::new(scenario);
     let dirs = disk::make_team(root, scenario)?;
     let mut applications: Vec<_> = scenario
@@ -79,15 +74,26 @@ pub(crate) async fn run(
         .zip(&dirs)
         .map(|(node, dir)| Application::new(scenario, &recorder, node, dir))
         .collect();
-    stock::fill(scenario, &dirs, &mut applications)
-        .await
-        .context("cannot put history and backlog in place")?;
-    gate.await;
+    let start = async {
+        let filled = stock::fill(scenario, &dirs, &mut applications).await;
+        filled.context("cannot put history and backlog in place")?;
+        gate.await;
+        Team::start(scenario, &recorder, &dirs).await
+    };
+    let mut stop = pin!(stop);
+    let mut team = tokio::select! {
+        team = start => team?,
+        () = &mut stop => return Ok(None),
+    };
 
-    let mut team = Team::start(scenario, &recorder, &dirs).await?;
     recorder.clock.start_in(WAKE_UP);
-    let end =
-        team.play(&mut applications, async |shim| direct(scenario, &recorder, shim, progress).await).await?;
+    let director = async |shim: &Shim| {
+        tokio::select! {
+            end = direct(scenario, &recorder, shim, progress) => end,
+            () = stop => recorder.clock.now(),
+        }
+    };
+    let end = team.play(&mut applications, director).await?;
     let Team { members, shim } = team;
     drop(applications);
     try_join_all(members.into_iter().map(Member::finish)).await?;
@@ -95,7 +101,7 @@ pub(crate) async fn run(
     let lags = [("runner_max_lag_ms", recorder.max_lag()), ("radio_max_lag_ms", shim.max_lag())];
     let mut report = recorder.into_checker().finish(end);
     report.driver.extend(lags.map(|(name, lag)| (name.to_owned(), lag.as_micros() as f64 / 1000.0)));
-    Ok(report)
+    Ok(Some(report))
 }
 
 /// Tells the checker the radio's truth until the run is over, and returns when that was.
