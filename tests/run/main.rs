@@ -132,6 +132,23 @@ fn an_interrupted_run_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_node_that_dies_by_itself_fails_the_run() {
+    let sandbox = Sandbox::new();
+    let scenario = "name = 'pair'\nduration = '8s'\nnode = [{ name = 'a' }, { name = 'b' }]\n\
+                    type = [{ name = 'note', policy = 'all', urgency = 'key' }]";
+    fs::write(sandbox.0.path().join("pair.toml"), scenario).unwrap();
+    let output = std::thread::scope(|scope| {
+        let runner = scope.spawn(|| sandbox.run(&["run", "pair.toml"]));
+        sandbox.wait_for_nodes(2);
+        kill_process(sandbox.nodes()[0], Signal::KILL).unwrap();
+        runner.join().unwrap()
+    });
+    // Before time 0 it is an error, and later a violation in the report. Both name the cause.
+    assert!(!output.status.success());
+    assert!(String::from_utf8(output.stderr).unwrap().contains("its process ended (signal: 9"));
+}
+
+#[test]
 fn nodes_die_with_a_killed_runner_even_when_frozen() {
     let sandbox = Sandbox::new();
     let mut runner = sandbox.start(&["up"]);

@@ -59,7 +59,7 @@ impl<'a> Team<'a> {
 
 /// Plays `scenario` in the directory `root`. The nodes' clock starts once `gate` lets the prepared team through.
 ///
-/// `stop` ends the run early. There is then a report only if the team had started.
+/// `stop` ends the run early. There is then a report only if time 0 had passed.
 pub(crate) async fn run(
     scenario: &Scenario,
     root: &Path,
@@ -101,7 +101,7 @@ pub(crate) async fn run(
     let lags = [("runner_max_lag_ms", recorder.max_lag()), ("radio_max_lag_ms", shim.max_lag())];
     let mut report = recorder.into_checker().finish(end);
     report.driver.extend(lags.map(|(name, lag)| (name.to_owned(), lag.as_micros() as f64 / 1000.0)));
-    Ok(Some(report))
+    Ok((end > Time::ZERO).then_some(report))
 }
 
 /// Tells the checker the radio's truth until the run is over, and returns when that was.
