@@ -88,6 +88,11 @@ impl Bulk {
         }
     }
 
+    /// Has `node` arrive anew, now that more of the types it shares are known.
+    pub fn meet_again(&mut self, node: NodeId) {
+        self.neighbours.remove(node);
+    }
+
     /// Follows neighbours as they come and go.
     pub fn follow_links(&mut self, cx: &Context) {
         let before = std::mem::replace(&mut self.neighbours, cx.links.neighbours);

@@ -84,7 +84,8 @@ impl Node {
                 self.urgent.outrank(now, &mut self.store, echo.version);
             }
             Item::Type { kind, count, fingerprint, name } => {
-                self.links.learn_type(from, kind, count, fingerprint, name)
+                self.links.learn_type(from, kind, count, fingerprint, name);
+                self.bulk.meet_again(from);
             }
             Item::Wait { node, millis } if node == me => {
                 self.pacer.complained(now, Duration::from_millis(millis))
