@@ -18,8 +18,10 @@ use crate::schema::{Schema, fingerprint};
 use crate::tempo::ms;
 use crate::wire::{Draft, Echo, Envelope, Item, Preamble};
 
-/// How often the bound on a neighbour's clock is renewed. It loosens by a millisecond a second.
+/// The bound on a neighbour's clock loosens by a millisecond a second, and a slow echo gives a loose one.
+/// It is renewed this often when it is this loose, and far sooner when it is looser.
 const ECHO_RENEWAL: Duration = Duration::from_secs(30);
+const USUAL_SLACK: Duration = ms(40);
 /// Greetings come this fast, this many times, and then only in frames that leave anyway.
 const GREETING_GAP: Duration = ms(30);
 const GREETINGS: u8 = 8;
@@ -74,6 +76,14 @@ pub struct Session {
     pub hears: NodeSet,
     /// Since when it has been a neighbour.
     pub since: Time,
+}
+
+impl Session {
+    fn needs_echo(&self, now: Time) -> bool {
+        let slack = (self.spoke_at.0 as i64 - self.anchor.earliest(self.stamp.0 as i64)).max(1) as f64;
+        let looseness = slack / USUAL_SLACK.as_micros() as f64;
+        (now - self.echoed_at).as_secs_f64() * looseness * looseness > ECHO_RENEWAL.as_secs_f64()
+    }
 }
 
 /// What a frame turned out to be.
@@ -239,7 +249,7 @@ impl Links {
         let frames = (-5.0 / peer.loss.clamp(0.05, 0.8).log10()).min(30.0);
         session.heard_until =
             now + (Preamble::PACE_STEP * preamble.pace.into()).mul_f64(frames) + wait + airtime * 2;
-        let renew = now - session.echoed_at > ECHO_RENEWAL || !session.kinds.is_known();
+        let renew = session.needs_echo(now) || !session.kinds.is_known();
         self.heard.insert(from);
         if preamble.hears.contains(self.me) {
             if !self.neighbours.contains(from) {
@@ -330,7 +340,7 @@ impl Links {
                 boot: newest.boot,
                 stamp: newest.stamp,
                 held_micros: (now - at).as_micros() as u64,
-                ask: session.is_none_or(|session| now - session.echoed_at > ECHO_RENEWAL),
+                ask: session.is_none_or(|session| session.needs_echo(now)),
                 ask_types,
                 roster_digest: self.schema.roster_digest,
                 types_digest: self.schema.types_digest,

@@ -206,7 +206,7 @@ impl Node {
     /// Acts on what the store has found out while it was being used.
     fn follow_store(&mut self, now: Time) {
         for no in std::mem::take(&mut self.store.damaged) {
-            tracing::warn!(run = ?self.store[no].name, "stored bytes are damaged; asking peers for them");
+            tracing::warn!(run = ?self.store[no].name, kept = ?self.store[no].done, "stored bytes are damaged; asking peers for them");
             self.counters.damaged_reads += 1;
             self.store.close_local_holes(no);
             let (bulk, cx) = self.bulk(now);
@@ -264,10 +264,17 @@ impl Node {
     }
 
     fn prune(&mut self, now: Time) {
-        self.writer.refused_bytes = 0;
+        // Open subscriptions are spared until writes are being refused.
+        let spare_readers =
+            std::mem::take(&mut self.writer.refused_bytes) == 0 && self.store.has_room(Class::Key);
         let places = cursors::places(&mut self.store);
-        let passed =
-            |store: &Store, no| places.iter().map(|place| place.passed(store, no)).min().unwrap_or(u64::MAX);
+        let readers = self.subscriptions.values().filter(|_| spare_readers).map(Subscription::runs);
+        let readers: Vec<_> = places.iter().chain(readers).collect();
+        let passed = |store: &Store, no| match store.schema.team.disk_budget {
+            Some(_) => readers.iter().map(|reader| reader.passed(store, no)).min().unwrap_or(u64::MAX),
+            // Without a budget the user has not agreed to lose any history, however full the disk is.
+            None => 0,
+        };
         let pruned = self.store.prune(passed);
         if !pruned.is_empty() {
             self.commits.within(now, Duration::ZERO);

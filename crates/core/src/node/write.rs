@@ -12,6 +12,7 @@ use crate::bucket::Bucket;
 use crate::store::record::{Content, Payload};
 use crate::store::{Store, table};
 use crate::tempo::Class;
+use crate::urgent;
 use crate::{CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, Write};
 
 /// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.
@@ -51,7 +52,9 @@ impl Writer {
             let bucket = |rate: f64, one: f64| Bucket::new(rate, rate * BURST_SECONDS + one, now);
             Some([bucket(limits.max_rate, 1.0), bucket(limits.max_byte_rate, limits.max_bytes as f64)])
         };
-        let count = |kind| table::load(&store.log, &store.type_key(table::COUNT, kind)).unwrap_or(0);
+        let count = |kind| {
+            urgent::seq_after(table::load(&store.log, &store.type_key(table::LAST, kind)).unwrap_or(0))
+        };
         Self {
             queue: VecDeque::new(),
             budgets: store.schema.types.iter().map(budgets).collect(),
@@ -199,8 +202,7 @@ impl Node {
                 if def.policy != Policy::Latest {
                     self.writer.counts[kind.index()] += 1;
                     id.seq = self.writer.counts[kind.index()];
-                    let key = store.type_key(table::COUNT, kind);
-                    table::save(&mut store.log, &key, &id.seq);
+                    urgent::save_last(store, kind, version);
                 }
                 let expires = Some(self.urgent.expires(kind, now.0 as i64));
                 write.urgent.push((

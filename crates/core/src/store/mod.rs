@@ -100,8 +100,12 @@ impl Store {
         if self[no].ancestry == Ancestry::Unknown && ancestry != Ancestry::Unknown {
             self.link(no, ancestry);
             self.save_run(no);
-            // Readers that waited for the ancestry look again when the commit is done.
-            self.staged.push((no, 0..0));
+            // Whatever waited for the ancestry, here or further down the chain, looks again after the commit.
+            let mut open = vec![no];
+            while let Some(run) = open.pop() {
+                self.staged.push((run, 0..0));
+                open.extend(&self[run].children);
+            }
         }
         no
     }

@@ -20,8 +20,8 @@ pub const CLOCK: u8 = b'V';
 pub const TYPE: u8 = b'T';
 /// Type number: the [`RunNo`] that this disk last wrote to.
 pub const HEAD: u8 = b'H';
-/// Type number: how many records of this time-sensitive type the node has written.
-pub const COUNT: u8 = b'N';
+/// Type number: the version of the last record that the node wrote of this time-sensitive type.
+pub const LAST: u8 = b'N';
 /// Run number: [`StoredRun`].
 pub const RUN: u8 = b'R';
 /// Run number: what each node has acknowledged.

@@ -10,7 +10,7 @@ use rille_types::{NodeId, Policy, Time, TypeId};
 
 pub use self::runs::RunCursor;
 use crate::store::Store;
-use crate::urgent::Board;
+use crate::urgent::{Board, seq_after};
 use crate::{Event, Floor, Mark, Record, RecordId, Token};
 
 pub struct Subscription {
@@ -64,6 +64,10 @@ impl Subscription {
         token
     }
 
+    pub fn runs(&self) -> &RunCursor {
+        &self.runs
+    }
+
     /// Passes over the time-sensitive records that are here already.
     pub fn skip_posts(&mut self) {
         self.next_post = self.first_new_post;
@@ -106,8 +110,10 @@ impl Subscription {
                 || newest_other.is_some_and(|mark| record.version <= mark.version)
             {
                 continue;
-            } else if mark.or(newest_other).map_or(0, |mark| mark.seq) + 1 != id.seq {
-                // Numbers go on across boots. The other boot's mark stays until the record itself has been read.
+            } else if mark.map_or(seq_after(newest_other.map_or(0, |mark| mark.version)), |mark| mark.seq) + 1
+                != id.seq
+            {
+                // The other boot's mark stays until the record itself has been read.
                 event =
                     Event { place: RecordId { seq: id.seq - 1, ..id }, replaces: Vec::new(), record: None };
                 self.marks.advance(&event);

@@ -129,7 +129,14 @@ impl RunCursor {
                 self.open.remove(&no);
                 continue;
             };
-            let (content, end) = match self.reader.next(store, no, offset) {
+            let RunName { kind, origin, boot } = store[no].name;
+            let is_latest = store.schema[kind].policy == Policy::Latest;
+            // Until a record is in the table, it cannot be told whether it is current.
+            let step = match is_latest && offset >= store[no].applied {
+                true => Step::Wait { needed: offset + 1 },
+                false => self.reader.next(store, no, offset),
+            };
+            let (content, end) = match step {
                 Step::Record { content, end } => (Some(content), end),
                 Step::Gap { end } => (None, end),
                 Step::Wait { .. } => {
@@ -141,9 +148,7 @@ impl RunCursor {
                 }
             };
             self.passed.insert(no, end);
-            let RunName { kind, origin, boot } = store[no].name;
             let place = RecordId { kind, origin, boot, seq: end };
-            let is_latest = store.schema[kind].policy == Policy::Latest;
             let is_current = |content: &Content| {
                 store
                     .current(kind, &content.key, origin)

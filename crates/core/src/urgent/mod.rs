@@ -109,6 +109,7 @@ impl Urgent {
         if record.version <= self.lost_version {
             record.version = store.next_version(0);
             store.save_clock();
+            save_last(store, record.id.kind, record.version);
         }
         let (kind, policy) = (record.id.kind, self.schema[record.id.kind].policy);
         let own = &mut self.feeds[0];
@@ -419,6 +420,18 @@ impl Urgent {
     fn reach(&self, links: &Links, audience: NodeSet) -> NodeSet {
         if self.schema.team.radio.broadcast { audience } else { audience & links.heard }
     }
+}
+
+/// The number that precedes a boot's first record of a stream, given the version of the record before that.
+/// A subscriber that has read that version can so tell whether it has missed anything since, on any disk.
+pub fn seq_after(version: u64) -> u64 {
+    version % 1_000_003
+}
+
+/// Notes the version of this node's newest record of a type, for the next boot's [`seq_after`].
+pub fn save_last(store: &mut Store, kind: TypeId, version: u64) {
+    let key = store.type_key(table::LAST, kind);
+    table::save(&mut store.log, &key, &version);
 }
 
 fn encode(record: &Record, policy: Policy) -> Bytes {

@@ -205,7 +205,7 @@ impl Store {
             self.files.read(first.segment, span.clone(), &mut self.buffer)?;
             for piece in rest.split_off(..count).into_iter().flatten() {
                 let frames = &self.buffer[(piece.frames.start - span.start) as usize..];
-                if let Err(unread) = unpack(run, piece, frames, sink) {
+                for unread in unpack(run, piece, frames, sink) {
                     // Compacting the segment will find whatever else the damage took.
                     self.lost.push((run, unread));
                     self.tail.damaged |= piece.segment == self.tail.name;
@@ -235,30 +235,36 @@ fn nearby(pieces: &[Piece]) -> (Span, usize) {
 }
 
 /// Verifies the piece's frames, with which `bytes` start, as far as is needed to pass on the wanted bytes.
-/// Fails with those that it could not pass on.
-fn unpack(run: RunNo, piece: &Piece, bytes: &[u8], sink: &mut impl FnMut(Chunk)) -> Result<(), Range<u64>> {
+/// Returns those that it could not pass on. A damaged frame takes only its own bytes with it.
+fn unpack(run: RunNo, piece: &Piece, bytes: &[u8], sink: &mut impl FnMut(Chunk)) -> Vec<Range<u64>> {
     let (mut wanted, mut position) = (piece.wanted.clone(), piece.frames.start);
-    let mut bytes = &bytes[..piece.frames.len()];
-    loop {
-        let frame = Frame::parse(piece.segment.salt, position, bytes).ok_or_else(|| wanted.clone())?;
+    let (mut unread, mut after_damage) = (Vec::new(), false);
+    while position < piece.frames.end && !wanted.is_empty() {
+        let rest = &bytes[(position - piece.frames.start) as usize..piece.frames.len()];
+        let Some(frame) = Frame::parse(piece.segment.salt, position, rest) else {
+            (position, after_damage) = (position + 1, true);
+            continue;
+        };
         let mut wall_ms = 0;
         for entry in Entry::decode_all(frame.body) {
             match entry {
                 Entry::Time(time) => wall_ms = time,
                 Entry::Data { run: owner, offset, bytes } if owner == run => {
+                    if after_damage && offset > wanted.start && offset < wanted.end {
+                        unread.push(std::mem::replace(&mut wanted.start, offset)..offset);
+                    }
                     let end = wanted.end.min(offset + bytes.len() as u64);
                     if (offset..end).contains(&wanted.start) {
                         let bytes = &bytes[(wanted.start - offset) as usize..(end - offset) as usize];
                         sink(Chunk { offset: wanted.start, bytes, wall_ms });
-                        wanted.start = end;
-                    }
-                    if wanted.is_empty() {
-                        return Ok(());
+                        (wanted.start, after_damage) = (end, false);
                     }
                 }
                 _ => {}
             }
         }
-        (position, bytes) = (frame.span.end, &bytes[frame.span.len()..]);
+        position = frame.span.end;
     }
+    unread.extend((!wanted.is_empty()).then_some(wanted));
+    unread
 }
