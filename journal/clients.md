@@ -43,3 +43,6 @@ stream has its own connection.
 - The first watch test assumed that a task is first seen as held. It failed three times in four: a node that has heard a
   ballot but not its outcome lists the task as free. That is true, so the test's expectation was corrected.
 - The source package could not be built into a wheel, because the `.proto` went into it as a dangling link.
+- Reconnection was left to gRPC's backoff. With grpcio 1.86 the tests took 34 s, but with 1.66, the oldest supported,
+  they took 223 s and more: a blocking channel with no call in progress took seconds to reconnect. The blocking client
+  now makes a new channel after each failure.

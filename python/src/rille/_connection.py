@@ -90,6 +90,7 @@ class Connection:
                 return await attempt()
             except grpc.RpcError as error:
                 cause = _raise_if_answered(error)
+            self.transport.note_failure()
             if once and not cause.startswith(_NOT_SENT):
                 raise OutcomeUnknown(
                     f"the node went away, so the call may or may not have taken effect: {cause}"

@@ -44,6 +44,9 @@ class Transport(Protocol):
 
     def stream(self, method: str, request: Message) -> Stream: ...
 
+    def note_failure(self) -> None:
+        """Makes sure that a call made soon will try to connect again."""
+
     async def sleep(self, seconds: float) -> None: ...
 
     async def close(self) -> None: ...
@@ -65,6 +68,9 @@ class AsyncioTransport:
     def stream(self, method: str, request: Message) -> Stream:
         call: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_SERVICE + method)
         return _AsyncioStream(call(request.SerializeToString()))
+
+    def note_failure(self) -> None:
+        pass  # gRPC's own thread reconnects, at the pace of `_OPTIONS`.
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
@@ -95,6 +101,7 @@ class _AsyncioStream:
 
 class BlockingTransport:
     def __init__(self, target: str) -> None:
+        self._target = target
         self._channel = grpc.insecure_channel(target, _OPTIONS)
 
     async def call(self, method: str, request: Message, timeout: float | None) -> bytes:
@@ -104,6 +111,11 @@ class BlockingTransport:
     def stream(self, method: str, request: Message) -> Stream:
         call: grpc.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_SERVICE + method)
         return _BlockingStream(call(request.SerializeToString()))
+
+    def note_failure(self) -> None:
+        # With no call in progress, grpcio 1.66 takes seconds to reconnect a failed channel. A new one
+        # connects at once. The old one is not closed, because other threads may have calls on it.
+        self._channel = grpc.insecure_channel(self._target, _OPTIONS)
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
