@@ -65,7 +65,7 @@ impl Node {
             }
             let covered =
                 (no, 0, CallId(0))..=(no, replicated(store, no).min(store[no].durable()), CallId(u64::MAX));
-            let mut moved = Vec::new();
+            let (mut moved, mut kept) = (Vec::new(), Vec::new());
             for ((_, end, call), key) in self.waits.0.extract_if(covered, |_, _| true) {
                 // A peer acknowledges a void without having its bytes.
                 if !store.log.voids(no).contains(&(end - 1)) {
@@ -74,21 +74,23 @@ impl Node {
                     store.current(kind, &key, origin).filter(|newer| is_later(store, newer, no, end))
                 {
                     moved.push(((newer.run, newer.end, call), key));
+                } else if store.schema[kind].policy == Policy::Latest && store.is_of_this_disk(no, end) {
+                    // A value from a lost past has overtaken it, so it is about to be written again.
+                    kept.push(((no, end, call), key));
                 } else {
                     self.notices.push_back(Notice::Expired(call));
                 }
             }
             next = moved.iter().map(|((run, ..), _)| *run).fold(next, RunNo::min);
-            self.waits.0.extend(moved);
+            self.waits.0.extend(moved.into_iter().chain(kept));
         }
     }
 }
 
 /// Whether a current value, which is whole, follows the record that ends at `end` of run `no`.
 fn is_later(store: &Store, value: &crate::store::table::Current, no: RunNo, end: u64) -> bool {
-    let follows = value.run == no && value.end > end
-        || store.ancestors(value.run).any(|(run, len)| run == no && len >= end);
-    follows && !store.log.voids(value.run).contains(&(value.end - 1))
+    store.precedes((no, end), (value.run, value.start))
+        && !store.log.voids(value.run).contains(&(value.end - 1))
 }
 
 /// The longest prefix of an own run that a peer has fsynced, for `all` with everything before it in the stream.

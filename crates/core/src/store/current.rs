@@ -31,7 +31,7 @@ impl Store {
 
     pub fn current(&self, kind: TypeId, key: &str, origin: NodeId) -> Option<Current> {
         let current: Current = table::load(&self.log, &self.current_key(kind, key, origin))?;
-        self.runs.get(current.run as usize)?.as_ref().map(|_| current)
+        self.get(current.run).map(|_| current)
     }
 
     /// Every origin's value of the keys from `first` on, as long as they are `wanted`.
@@ -43,7 +43,7 @@ impl Store {
                 entry.strip_prefix(&tag[..]).and_then(|rest| str::from_utf8(&rest[..rest.len() - 2]).ok());
             let Some(key) = key.filter(|key| wanted(key)) else { break };
             let current: Current = table::decode(value);
-            if self.runs.get(current.run as usize).is_none_or(Option::is_none) {
+            if self.get(current.run).is_none() {
                 continue;
             }
             let full = page.len() == PAGE_KEYS || bytes >= PAGE_BYTES;
@@ -118,14 +118,18 @@ impl Store {
 
     /// Whether this disk wrote `own` after it had lost the past that `found` comes from.
     fn written_after(&self, own: Current, found: Current) -> bool {
-        let leads_to = |run: RunNo, end: u64| {
-            std::iter::once((run, end))
-                .chain(self.ancestors(run))
-                .any(|(run, len)| run == own.run && own.end <= len)
-        };
-        let head = table::load::<RunNo>(&self.log, &self.type_key(table::HEAD, self[own.run].name.kind));
-        let head = head.filter(|head| self.runs.get(*head as usize).is_some_and(Option::is_some));
-        head.is_some_and(|head| leads_to(head, u64::MAX)) && !leads_to(found.run, found.start)
+        self.is_of_this_disk(own.run, own.end) && !self.precedes((own.run, own.end), (found.run, found.start))
+    }
+
+    /// Whether a place in an own run lies on the chain that this disk is writing.
+    pub fn is_of_this_disk(&self, no: RunNo, end: u64) -> bool {
+        let head = table::load::<RunNo>(&self.log, &self.type_key(table::HEAD, self[no].name.kind));
+        head.is_some_and(|head| self.get(head).is_some() && self.precedes((no, end), (head, u64::MAX)))
+    }
+
+    /// Whether a place, a run and an offset, comes no later than another on one chain.
+    pub fn precedes(&self, (no, offset): (RunNo, u64), later: (RunNo, u64)) -> bool {
+        std::iter::once(later).chain(self.ancestors(later.0)).any(|(run, len)| run == no && offset <= len)
     }
 
     fn supersede(&mut self, old: Current) {

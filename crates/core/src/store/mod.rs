@@ -65,7 +65,7 @@ impl Store {
     }
 
     pub fn get(&self, no: RunNo) -> Option<&Run> {
-        self.runs[no as usize].as_ref()
+        self.runs.get(no as usize)?.as_ref()
     }
 
     pub fn runs(&self) -> impl Iterator<Item = (RunNo, &Run)> {
@@ -286,7 +286,7 @@ impl Store {
     /// Makes damaged bytes needed again.
     fn note_damage(&mut self) {
         for no in self.log.take_damaged() {
-            if self.runs.get(no as usize).is_none_or(Option::is_none) {
+            if self.get(no).is_none() {
                 continue;
             }
             let done = self.stored_ranges(no);

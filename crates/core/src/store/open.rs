@@ -84,7 +84,7 @@ impl Store {
 
     fn ancestry_of_next_run(&self, kind: TypeId) -> Ancestry {
         let head = table::load::<RunNo>(&self.log, &self.type_key(table::HEAD, kind));
-        match head.and_then(|no| self.runs.get(no as usize)?.as_ref()) {
+        match head.and_then(|no| self.get(no)) {
             Some(run) if run.end > 0 => Ancestry::After { boot: run.name.boot, len: run.end },
             Some(run) => run.ancestry,
             None => Ancestry::First,

@@ -17,7 +17,7 @@ impl Store {
                 let (run, start) = key.split_first_chunk()?;
                 let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
                 let end: u64 = table::decode(value);
-                self.runs.get(no as usize)?.as_ref()?;
+                self.get(no)?;
                 (self.acked_by_all(no) >= end).then(|| (table::key(table::STALE, key), no, start..end))
             })
             .collect();

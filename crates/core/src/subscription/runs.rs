@@ -123,9 +123,7 @@ impl RunCursor {
                 return None;
             };
             self.turn = if no == self.turn.0 && self.turn.1 > 0 { (no, self.turn.1 - 1) } else { (no, 256) };
-            let Some(offset) =
-                self.passed.get(&no).copied().or_else(|| self.may_start(store, no).then_some(0))
-            else {
+            let Some(offset) = self.place_in(store, no) else {
                 self.open.remove(&no);
                 continue;
             };
@@ -163,14 +161,22 @@ impl RunCursor {
         }
     }
 
-    fn may_start(&mut self, store: &mut Store, no: RunNo) -> bool {
-        let name = store[no].name;
+    /// Where reading a run goes on, unless it must wait for other runs.
+    fn place_in(&self, store: &mut Store, no: RunNo) -> Option<u64> {
+        let RunName { kind, origin, .. } = store[no].name;
         let same_stream =
-            |other: &RunNo| (store[*other].name.kind, store[*other].name.origin) == (name.kind, name.origin);
-        if self.rootless.iter().any(same_stream) {
-            // This boot's records cannot have been read before it, and no order is owed across a lost disk.
-            return store.is_current(no);
+            |other: &RunNo| (store[*other].name.kind, store[*other].name.origin) == (kind, origin);
+        // Only a mark says for sure how far a run was read. This boot's records cannot have been read before it.
+        if self.rootless.iter().any(same_stream)
+            && !self.marked.contains(&(kind, origin, no))
+            && !store.is_current(no)
+        {
+            return None;
         }
+        self.passed.get(&no).copied().or_else(|| self.may_start(store, no).then_some(0))
+    }
+
+    fn may_start(&self, store: &mut Store, no: RunNo) -> bool {
         let Some((parent, len)) = store[no].parent else { return store[no].ancestry != Ancestry::Unknown };
         match self.passed.get(&parent) {
             Some(&passed) if passed >= len => true,
