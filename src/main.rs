@@ -67,6 +67,7 @@ commands! {
 
     // Everything else.
     Check => check,
+    Export => export,
     Completions => completions,
 }
 

@@ -10,7 +10,7 @@ use rille_log::{Damage, FsDisk, Report};
 use rille_types::NodeDir;
 
 /// The exit code that tells a damaged directory from a check that could not run.
-const DAMAGED: u8 = 3;
+pub const DAMAGED: u8 = 3;
 
 /// Verify every checksum in a stopped node's directory, without changing it
 ///

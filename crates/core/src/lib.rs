@@ -8,6 +8,7 @@
 //! | `link` | Sessions, clocks and pacing. |
 //! | `urgent` | Time-sensitive records. |
 //! | `bulk` | Everything else that is owed: summaries, repair and mixing. |
+//! | `offline` | Reading a stopped node's log. |
 //! | `wire` | The frame format. |
 
 mod api;
@@ -16,6 +17,7 @@ mod bulk;
 mod codec;
 mod link;
 mod node;
+mod offline;
 mod schema;
 mod status;
 mod store;
@@ -26,4 +28,5 @@ mod wire;
 
 pub use api::*;
 pub use node::{Config, Node, OpenError, Transmit};
+pub use offline::{Archive, Archived};
 pub use status::*;

@@ -31,21 +31,28 @@ pub struct Identity {
 impl Identity {
     /// Reads the team file, the key and the node's name.
     pub fn read(dir: &NodeDir) -> Result<Self> {
+        let (Deployment { team, transports }, me) = Self::read_keyless(dir)?;
+        let key = read_key(&dir.key_file())?;
+        Ok(Self { team: Arc::new(team), me, key, transport: transports.into_iter().nth(me.index()) })
+    }
+
+    /// Reads the team file and the node's name, which is all that reading its log takes.
+    pub fn read_keyless(dir: &NodeDir) -> Result<(Deployment, NodeId)> {
         ensure!(
             dir.name_file().try_exists().with_context(|| format!("cannot read {}", dir.path().display()))?,
             "{} is not a node's directory: there is no {}\n  fix: give one of the directories that `rille init` makes, such as team/rover-1",
             dir.path().display(),
             dir.name_file().display(),
         );
-        let (_, Deployment { team, transports }) = read_team_file(&dir.team_file())?;
+        let (_, deployment) = read_team_file(&dir.team_file())?;
+        let team = &deployment.team;
         let name = read_text(&dir.name_file())?;
         let name = name.trim_end_matches(['\r', '\n']);
         let me = team.node_id(name).with_context(|| {
             let (file, nodes) = (dir.name_file(), team.nodes.join(", "));
             format!("{} names {name:?}, and the team file has only: {nodes}", file.display())
         })?;
-        let key = read_key(&dir.key_file())?;
-        Ok(Self { team: Arc::new(team), me, key, transport: transports.into_iter().nth(me.index()) })
+        Ok((deployment, me))
     }
 
     /// The node's name.

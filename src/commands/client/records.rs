@@ -18,6 +18,15 @@ pub fn identity(id: &RecordId) -> Value {
     json!({"type": id.kind, "origin": id.origin, "boot": BootId::from_u64(id.boot).to_string(), "seq": id.seq})
 }
 
+/// Adds a payload and its size to a JSON object.
+pub fn add_payload(object: &mut Value, payload: &[u8]) {
+    object["bytes"] = payload.len().into();
+    match as_text(payload) {
+        Some(text) => object["text"] = text.into(),
+        None => object["base64"] = BASE64_STANDARD.encode(payload).into(),
+    }
+}
+
 /// The payload as text, if that is what it seems to be.
 fn as_text(payload: &[u8]) -> Option<&str> {
     str::from_utf8(payload).ok().filter(|text| !text.contains('\0'))
@@ -48,11 +57,7 @@ impl Printable for Record {
         if let Some(expires) = self.expires {
             object["expires_in_ms"] = (expires.saturating_sub(clock::now()).as_millis() as u64).into();
         }
-        object["bytes"] = self.payload.len().into();
-        match as_text(&self.payload) {
-            Some(text) => object["text"] = text.into(),
-            None => object["base64"] = BASE64_STANDARD.encode(&self.payload).into(),
-        }
+        add_payload(&mut object, &self.payload);
         object
     }
 }

@@ -1,0 +1,181 @@
+//! Reads all that a stopped node's log holds, without changing it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use rille_log::{Disk, Log, RunNo};
+use rille_types::{BootId, NodeId, Policy, Team, TypeId};
+
+use crate::schema::Schema;
+use crate::store::Store;
+use crate::store::reader::{Reader, Step};
+use crate::{OpenError, Record, RecordId};
+
+/// How far commit times are looked up in one go, which spares small records a read each.
+const TIMES_AHEAD_BYTES: u64 = 32 << 10;
+
+/// One step of an [`Archive`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Archived {
+    /// A record. The `seq` of a time-sensitive one is its place in this log, and not the one it had on the air.
+    Record {
+        /// It has no expiry, since the clock of that boot is gone.
+        record: Record,
+        /// The Unix time at which this node had saved all of it.
+        saved_ms: u64,
+    },
+    /// Records of an `all` or `none` stream, up to this place, have not arrived, were pruned or are damaged.
+    Gap(RecordId),
+}
+
+impl Archived {
+    /// The place just after this step.
+    pub fn id(&self) -> RecordId {
+        match self {
+            Self::Record { record, .. } => record.id,
+            Self::Gap(place) => *place,
+        }
+    }
+}
+
+/// The records of some types: each stream in its order, and the streams merged by the time of saving.
+pub struct Archive {
+    store: Store,
+    /// The next step of each open run, earliest first.
+    heads: BTreeMap<(u64, RunNo), (Archived, Cursor)>,
+    damaged: bool,
+}
+
+/// A place in one run.
+#[derive(Default)]
+struct Cursor {
+    no: RunNo,
+    offset: u64,
+    reader: Reader,
+    times: VecDeque<(Range<u64>, u64)>,
+}
+
+impl Archive {
+    /// Opens the log of node `me`.
+    pub fn open(
+        team: Arc<Team>,
+        me: NodeId,
+        disk: Arc<dyn Disk>,
+        kinds: &[TypeId],
+    ) -> Result<Self, OpenError> {
+        let log = Log::open_read_only(disk)?;
+        let damaged = log.opened_damaged();
+        let store = Store::open(log, Arc::new(Schema::new(team)), me, BootId::from_u64(0))?;
+        let firsts = store.runs().filter(|(_, run)| run.parent.is_none() && kinds.contains(&run.name.kind));
+        let firsts = firsts.map(|(no, _)| no).collect();
+        let mut archive = Self { store, heads: BTreeMap::new(), damaged };
+        archive.start(firsts)?;
+        Ok(archive)
+    }
+
+    /// Whether damage has cost any records so far.
+    pub fn met_damage(&self) -> bool {
+        self.damaged
+    }
+
+    /// Reads the first step of each run. A run without one gives its turn to the runs that follow it.
+    fn start(&mut self, mut runs: Vec<RunNo>) -> io::Result<()> {
+        while let Some(no) = runs.pop() {
+            self.skip_holes(no);
+            let mut cursor = Cursor { no, ..Cursor::default() };
+            match self.read(&mut cursor)? {
+                Some(step) => {
+                    // There may be thousands of runs that wait for their turn.
+                    cursor.reader.rest();
+                    self.queue(step, cursor);
+                }
+                None => runs.extend(&self.store[no].children),
+            }
+        }
+        Ok(())
+    }
+
+    fn queue(&mut self, step: Archived, cursor: Cursor) {
+        let saved_ms = match step {
+            Archived::Record { saved_ms, .. } => saved_ms,
+            Archived::Gap(_) => 0,
+        };
+        self.heads.insert((saved_ms, cursor.no), (step, cursor));
+    }
+
+    /// Gives up the run's missing bytes, in memory only, so that the reader goes on to what lies behind them.
+    fn skip_holes(&mut self, no: RunNo) {
+        let whole = 0..self.store[no].end;
+        if !whole.is_empty() && self.store.put_void(no, &whole) {
+            let staged = self.store.take_staged();
+            self.store.settle(staged);
+        }
+    }
+
+    /// The run's next step, or `None` at its end.
+    fn read(&mut self, cursor: &mut Cursor) -> io::Result<Option<Archived>> {
+        let (no, name) = (cursor.no, self.store[cursor.no].name);
+        let place = |seq| RecordId { kind: name.kind, origin: name.origin, boot: name.boot, seq };
+        loop {
+            let start = cursor.offset;
+            match cursor.reader.next(&mut self.store, no, start) {
+                Step::Record { content, end } => {
+                    cursor.offset = end;
+                    let saved_ms = self.saved_ms(cursor, start..end)?;
+                    return Ok(Some(match content.into_record(place(end)) {
+                        Some(record) => Archived::Record { record, saved_ms },
+                        None => Archived::Gap(place(end)),
+                    }));
+                }
+                // Superseded values are no loss.
+                Step::Gap { end } if self.store.schema[name.kind].policy == Policy::Latest => {
+                    cursor.offset = end
+                }
+                Step::Gap { end } => {
+                    cursor.offset = end;
+                    return Ok(Some(Archived::Gap(place(end))));
+                }
+                Step::Wait { .. } if !self.store.damaged.is_empty() => {
+                    self.damaged = true;
+                    std::mem::take(&mut self.store.damaged).into_iter().for_each(|no| self.skip_holes(no));
+                }
+                Step::Wait { needed } if needed > self.store[no].end => return Ok(None),
+                Step::Wait { .. } => return Err(io::Error::other("the disk failed to read a segment")),
+            }
+        }
+    }
+
+    /// The latest time at which a part of `record` was committed.
+    fn saved_ms(&mut self, cursor: &mut Cursor, record: Range<u64>) -> io::Result<u64> {
+        let Cursor { no, times, .. } = cursor;
+        if times.back().is_none_or(|(part, _)| part.end < record.end) {
+            let log = &mut self.store.log;
+            let held_end = log.held(*no).get(&record.start).map_or(record.end, |held| held.end);
+            let ahead = record.start..held_end.min(record.start + TIMES_AHEAD_BYTES).max(record.end);
+            // The look ahead may run into damage that the record itself is clear of.
+            let found = log.commit_times(*no, ahead).or_else(|_| log.commit_times(*no, record.clone()));
+            *times = found.map_err(io::Error::other)?.into();
+        }
+        while times.pop_front_if(|(part, _)| part.end <= record.start).is_some() {}
+        let parts = times.iter().take_while(|(part, _)| part.start < record.end);
+        Ok(parts.map(|(_, wall_ms)| *wall_ms).max().unwrap_or(0))
+    }
+}
+
+impl Iterator for Archive {
+    type Item = io::Result<Archived>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (_, (step, mut cursor)) = self.heads.pop_first()?;
+        let refilled = self.read(&mut cursor).and_then(|next| match next {
+            Some(next) => {
+                self.queue(next, cursor);
+                Ok(())
+            }
+            None => self.start(self.store[cursor.no].children.clone()),
+        });
+        Some(refilled.map(|()| step))
+    }
+}

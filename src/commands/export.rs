@@ -1,0 +1,127 @@
+//! `rille export`
+
+mod mcap_file;
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rille_core::{Archive, Archived};
+use rille_daemon::Identity;
+use rille_log::FsDisk;
+use rille_types::{Deployment, NodeDir, NodeId, Team, TypeId, Urgency};
+use serde_json::{Value, json};
+
+use self::mcap_file::McapFile;
+use super::check::DAMAGED;
+use super::client::records::add_payload;
+
+/// Write the records in a stopped node's directory as MCAP or JSON Lines
+///
+/// The directory is not changed. Exits with 3 if damage has cost records; all the others are still written.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's directory
+    dir: PathBuf,
+    /// The file to write [default: standard output]
+    #[arg(short, long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// [default: mcap if FILE ends in .mcap, otherwise jsonl]
+    #[arg(long, ignore_case = true)]
+    format: Option<Format>,
+    /// Export only this type; may be repeated
+    #[arg(long = "type", value_name = "TYPE")]
+    kinds: Vec<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Jsonl,
+    Mcap,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let dir = NodeDir::new(&args.dir);
+    let (Deployment { team, .. }, me) = Identity::read_keyless(&dir)?;
+    let (team, disk) = (Arc::new(team), FsDisk::open_read_only(dir.log())?);
+    let mut archive = Archive::open(team.clone(), me, Arc::new(disk), &kinds(&team, &args.kinds)?)
+        .with_context(|| format!("cannot open {}", dir.log().display()))?;
+
+    let extension = args.output.as_deref().and_then(Path::extension).unwrap_or_default();
+    let implied = if extension.eq_ignore_ascii_case("mcap") { Format::Mcap } else { Format::Jsonl };
+    let format = args.format.unwrap_or(implied);
+    let out: Box<dyn Write> = match &args.output {
+        Some(path) => {
+            Box::new(create(path, &dir).with_context(|| format!("cannot write {}", path.display()))?)
+        }
+        None => Box::new(io::stdout().lock()),
+    };
+    match write(&mut archive, &team, me, format, BufWriter::new(out)) {
+        // As after `| head`.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {}
+        outcome => outcome.context("the export is incomplete")?,
+    }
+    if archive.met_damage() {
+        eprintln!("warning: the log is damaged, and some records are missing; `rille check` says where");
+        return Ok(DAMAGED.into());
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The types called `names`, or all types if there is no name.
+fn kinds(team: &Team, names: &[String]) -> Result<Vec<TypeId>> {
+    let known: Vec<String> = team.types.iter().map(|def| def.name.clone()).collect();
+    let kind = |name: &String| {
+        team.type_id(name)
+            .with_context(|| format!("unknown type {name:?}; the team file has: {}", known.join(", ")))
+    };
+    if names.is_empty() { &known } else { names }.iter().map(kind).collect()
+}
+
+fn create(path: &Path, dir: &NodeDir) -> Result<File> {
+    let parent = std::path::absolute(path)?.parent().map(fs::canonicalize).transpose()?;
+    ensure!(parent != Some(fs::canonicalize(dir.log())?), "that is inside the log; choose another directory");
+    Ok(File::create(path)?)
+}
+
+fn write(archive: &mut Archive, team: &Team, me: NodeId, format: Format, mut out: impl Write) -> Result<()> {
+    match format {
+        Format::Jsonl => {
+            for step in archive {
+                writeln!(out, "{}", as_json(team, &step?))?;
+            }
+        }
+        Format::Mcap => {
+            let mut file = McapFile::start(&mut out, team, me)?;
+            for step in archive {
+                file.add(&step?)?;
+            }
+            file.finish()?;
+        }
+    }
+    Ok(out.flush()?)
+}
+
+/// The members are those of `rille sub --json`, and `saved_ms`.
+fn as_json(team: &Team, step: &Archived) -> Value {
+    let id = step.id();
+    let def = &team.types[id.kind.index()];
+    let mut object =
+        json!({"type": def.name, "origin": team.nodes[id.origin.index()], "boot": id.boot.to_string()});
+    if def.urgency != Urgency::TimeSensitive {
+        object["seq"] = id.seq.into();
+    }
+    match step {
+        Archived::Record { record, saved_ms } => {
+            object["key"] = record.key.as_str().into();
+            object["version"] = record.version.into();
+            object["saved_ms"] = (*saved_ms).into();
+            add_payload(&mut object, &record.payload);
+        }
+        Archived::Gap(_) => object["gap"] = true.into(),
+    }
+    object
+}
