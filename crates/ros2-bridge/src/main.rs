@@ -1,0 +1,89 @@
+//! `rille-ros2`: carries a robot's ROS 2 topics to its teammates through Rille, and theirs to it.
+
+mod episode;
+mod inbound;
+mod opaque;
+mod outbound;
+mod ros;
+mod routes;
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use futures_util::FutureExt;
+use futures_util::future::try_join_all;
+use rille_client::Client;
+use rille_types::NodeDir;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::ros::Ros;
+
+/// Far above any real bridge file. It keeps a wrong path from being read whole.
+const MAX_FILE_BYTES: u64 = 1 << 20;
+/// The highest domain whose ports DDS can number.
+const MAX_DOMAIN: i64 = 232;
+
+/// Carry this robot's ROS 2 topics to its teammates through Rille, and theirs to it
+#[derive(Parser)]
+#[command(version)]
+struct Args {
+    /// The file that maps topics to types
+    file: PathBuf,
+    /// The directory of this robot's Rille node
+    #[arg(short, long, env = "RILLE_NODE", default_value = ".", value_name = "DIR")]
+    node: PathBuf,
+    /// This robot's ROS domain
+    #[arg(long, env = "ROS_DOMAIN_ID", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=MAX_DOMAIN))]
+    domain: u16,
+    /// What to log on standard error: a level, or a list such as `info,rustdds=debug`
+    #[arg(long, env = "RILLE_LOG", value_name = "FILTER", default_value = "info")]
+    log: Targets,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> ExitCode {
+    let args = Args::parse();
+    let lines =
+        tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false).with_ansi(false);
+    tracing_subscriber::registry().with(lines).with(args.log.clone()).init();
+    match run(args).await {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+async fn run(args: Args) -> Result<()> {
+    let text = read_text(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
+    let client = Client::new(NodeDir::new(args.node).socket());
+    let status = client.status().await?;
+    let routes = routes::parse(&text, &status).with_context(|| args.file.display().to_string())?;
+
+    let ros = Ros::join(args.domain).context("cannot join the ROS domain")?;
+    let mut flows = Vec::new();
+    for route in &routes {
+        flows.push(outbound::carry(&ros, &client, route).boxed_local());
+        flows.push(inbound::carry(&ros, &client, route).boxed_local());
+    }
+    tracing::info!("bridging {} topics of {} in ROS domain {}", routes.len(), status.node, args.domain);
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::select! {
+        failure = try_join_all(flows) => failure.map(drop),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let mut text = String::new();
+    std::fs::File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_string(&mut text)?;
+    ensure!(text.len() as u64 <= MAX_FILE_BYTES, "a bridge file has at most {MAX_FILE_BYTES} bytes");
+    Ok(text)
+}
