@@ -2,8 +2,6 @@
 
 mod item;
 mod seal;
-#[cfg(test)]
-mod tests;
 
 use rille_types::NodeSet;
 

@@ -1,0 +1,110 @@
+//! Two busy nodes on a perfect link, whose frames a test can tamper with. The fuzzer uses this too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit};
+use rille_claims::Request;
+use rille_core::{Config, Event, Node, Start, Subscribe, SubscriptionId, Token, Write};
+use rille_log::SimDisk;
+use rille_types::{BootId, NodeId, Policy, Radio, Team, TeamKey, Time, TypeDef, Urgency, UrgentLimits};
+
+pub const KEY: [u8; 32] = [7; 32];
+const HEADER_BYTES: usize = 12;
+const TAG_BYTES: usize = 16;
+
+pub struct Pair {
+    pub now: Time,
+    pub nodes: [Node; 2],
+    /// What the second node's application has been given.
+    pub events: Vec<Event>,
+    team: Arc<Team>,
+    subscription: SubscriptionId,
+}
+
+fn team() -> Team {
+    let radio = Radio { rate_bps: 1_000_000, mtu: 500, broadcast: true };
+    let kinds = [Policy::Latest, Policy::All]
+        .map(|policy| [Urgency::TimeSensitive, Urgency::Key].map(|urgency| (policy, urgency)));
+    let limits = UrgentLimits::new(Duration::from_secs(2), None, None, &radio);
+    let def = |&(policy, urgency)| TypeDef {
+        name: format!("{policy:?} {urgency:?}"),
+        policy,
+        urgency,
+        priority: 0,
+        limits: (urgency == Urgency::TimeSensitive).then_some(limits),
+        compress: true,
+    };
+    let (nodes, types) =
+        (["a", "b", "c"].map(String::from).into(), kinds.as_flattened().iter().map(def).collect());
+    Team { name: "test".into(), nodes, types, radio, disk_faults: 1, disk_budget: None }
+}
+
+impl Pair {
+    /// `boot` tells one pair's boots from another's.
+    pub fn new(boot: u64) -> Self {
+        let team = Arc::new(team());
+        let mut nodes = [0, 1].map(|index| {
+            let (me, boot) = (NodeId(index), BootId::from_u64(boot * 2 + u64::from(index)));
+            let config = Config { team: team.clone(), key: TeamKey(KEY), me, boot };
+            Node::open(config, Arc::new(SimDisk::new(1)), Time::ZERO).unwrap()
+        });
+        let request = Subscribe {
+            kinds: team.type_ids().collect(),
+            start: Start::Token(Token::default()),
+            floors: Vec::new(),
+        };
+        let (subscription, _) = nodes[1].subscribe(Time::ZERO, request).unwrap();
+        Self { now: Time::ZERO, nodes, events: Vec::new(), team, subscription }
+    }
+
+    /// Has both nodes write a record of each type, and claim a task.
+    pub fn work(&mut self, size: usize) {
+        for node in &mut self.nodes {
+            let write = |kind| Write {
+                kind,
+                key: format!("{}", size % 3),
+                payload: vec![size as u8; size].into(),
+                after: 0,
+            };
+            _ = node.write(self.now, 1, self.team.type_ids().map(write).collect());
+            _ = node.claim(self.now, Request::Claim(format!("{}", size % 3)));
+        }
+    }
+
+    /// Lets `millis` pass. `link` gets each frame of the first node, and gives those that reach the second.
+    pub fn run(&mut self, millis: u64, mut link: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>) {
+        for _ in 0..millis / 10 {
+            self.now += Duration::from_millis(10);
+            let (now, [first, second]) = (self.now, &mut self.nodes);
+            while let Some(transmit) = first.poll_frame(now) {
+                link(transmit.frame).iter().for_each(|frame| _ = second.handle_frame(now, frame));
+            }
+            while let Some(transmit) = second.poll_frame(now) {
+                first.handle_frame(now, &transmit.frame);
+            }
+            for node in [&mut *first, &mut *second] {
+                if let Some(commit) = node.poll_commit(now, 1) {
+                    node.handle_commit(now, commit.run()).unwrap();
+                }
+                while node.poll_notice().is_some() {}
+            }
+            self.events.extend(std::iter::from_fn(|| second.next_event(now, self.subscription)));
+        }
+        self.nodes[1].status(self.now);
+    }
+}
+
+/// Opens a frame, lets `change` rewrite its body, and seals it again with `key`.
+pub fn rewrite(frame: &[u8], key: [u8; 32], change: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let (header, rest) = frame.split_at(HEADER_BYTES);
+    let (body, tag) = rest.split_at(rest.len() - TAG_BYTES);
+    let mut body = body.to_vec();
+    ChaCha20Poly1305::new(&KEY.into())
+        .decrypt_in_place_detached(header.into(), &[], &mut body, tag.into())
+        .unwrap();
+    change(&mut body);
+    let tag =
+        ChaCha20Poly1305::new(&key.into()).encrypt_in_place_detached(header.into(), &[], &mut body).unwrap();
+    [header, &body, &tag].concat()
+}
