@@ -1,0 +1,1 @@
+"""An audit of Rille's promises, from what applications send to real nodes and get back."""

@@ -1,0 +1,44 @@
+"""Finds out when hosts could not reach each other, without asking Rille or whoever cut the link."""
+
+import asyncio
+
+from .record import Recorder, now
+from .team import Team
+
+_PERIOD = 0.05
+_SILENCE = 0.4
+
+
+class _Listener(asyncio.DatagramProtocol):
+    def __init__(self, team: Team, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._heard = dict.fromkeys(team.nodes, now())
+        del self._heard[team.me]
+
+    def datagram_received(self, data: bytes, _: object) -> None:
+        if (peer := data.decode(errors="replace")) in self._heard:
+            self._note_silence(peer)
+            self._heard[peer] = now()
+
+    def note_long_silences(self) -> None:
+        """A peer may never be heard again, and this process may be killed first."""
+        for peer in self._heard:
+            self._note_silence(peer)
+
+    def _note_silence(self, peer: str) -> None:
+        if now() - self._heard[peer] > _SILENCE:
+            self._recorder.note("silence", sender=peer, since=self._heard[peer])
+
+
+async def exchange(team: Team, recorder: Recorder, port: int) -> None:
+    """Sends a datagram to each teammate's host twenty times a second, and notes the silences."""
+    transport, listener = await asyncio.get_running_loop().create_datagram_endpoint(
+        lambda: _Listener(team, recorder), local_addr=("0.0.0.0", port)
+    )
+    while True:
+        for _ in range(10):
+            for peer, address in team.addresses.items():
+                if peer != team.me:
+                    transport.sendto(team.me.encode(), (address.partition(":")[0], port))
+            await asyncio.sleep(_PERIOD)
+        listener.note_long_silences()

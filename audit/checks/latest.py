@@ -1,0 +1,154 @@
+"""P4: values never regress, a write beats what its writer saw, and the team converges."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .. import team
+from ..history import Finding, History, Write
+from ..record import Event
+
+Key = tuple[str, str]
+"""A type and a key."""
+
+
+def check(history: History) -> Iterator[Finding]:
+    observers = {node: _Observer(history, node) for node in history.nodes}
+    for event in history.events:
+        if event["node"] in observers:
+            yield from observers[event["node"]].take(event)
+    for kind in team.BULK:
+        if team.policy(kind) == "latest":
+            yield from _convergence(history, kind)
+
+
+class _Seen(defaultdict[Key, dict[str, int]]):
+    """The highest version of each key and origin."""
+
+    def __init__(self) -> None:
+        super().__init__(dict)
+
+    def lift(self, write: Write, version: int) -> None:
+        versions = self[write.kind, write.key]
+        versions[write.origin] = max(version, versions.get(write.origin, 0))
+
+
+class _Observer:
+    """Follows what one node's application has been shown."""
+
+    def __init__(self, history: History, node: str) -> None:
+        self._history = history
+        self._node = node
+        self._on_disk = _Seen()
+        """Since the node last lost its disk. This binds every client."""
+        self._disk_lost = 0.0
+        self._floors = _Seen()
+        """What the main client has seen or restored. This binds it on any disk."""
+        self._lifts: list[tuple[float, Write, int]] = []
+
+    def take(self, event: Event) -> Iterator[Finding]:
+        match event["what"]:
+            case "disk":
+                self._on_disk, self._disk_lost = _Seen(), event["t"]
+            case "start":
+                self._lifts = [lift for lift in self._lifts if lift[0] < event["floors_from"]]
+                self._floors = _Seen()
+                for _, write, version in self._lifts:
+                    self._floors.lift(write, version)
+            case "read":
+                event["seen"] = self._seen((event["kind"], event["key"]))
+            case "write" if team.policy(event["kind"]) == "latest":
+                event["seen"] = [self._seen((event["kind"], key)) for _, key, _ in event["records"]]
+            case "delivery" if event["name"] in self._history.writes:
+                write = self._history.writes[event["name"]]
+                if team.policy(write.kind) == "latest":
+                    if event["version"] < self._floors[write.kind, write.key].get(write.origin, 0):
+                        yield Finding("P4", f"{self._node} at {event['t']:.3f} was delivered the old {write}")
+                    self._note(write, event["version"], write.called, event["t"], floors=True)
+            case "answer" if "values" in event:
+                yield from self._read(event["answers"], event)
+            case "answer" if "receipts" in event and team.policy(event["answers"]["kind"]) != "all":
+                yield from self._written(event["answers"], event)
+
+    def _seen(self, key: Key) -> tuple[dict[str, int], dict[str, int]]:
+        return dict(self._on_disk[key]), dict(self._floors[key])
+
+    def _binding(
+        self, call: Event, seen: tuple[dict[str, int], dict[str, int]], floors: bool
+    ) -> dict[str, int]:
+        on_disk, floor = seen[0] if self._disk_lost < call["t"] else {}, seen[1] if floors else {}
+        return {origin: max(on_disk.get(origin, 0), floor.get(origin, 0)) for origin in on_disk | floor}
+
+    def _note(self, write: Write, version: int, since: float, t: float, floors: bool) -> None:
+        if since > self._disk_lost + self._history.clock_error:
+            self._on_disk.lift(write, version)
+        if floors and team.policy(write.kind) == "latest":
+            self._floors.lift(write, version)
+            self._lifts.append((t, write, version))
+
+    def _read(self, call: Event, answer: Event) -> Iterator[Finding]:
+        self._history.counts["reads checked"] += 1
+        bound = self._binding(call, call["seen"], call["floors"])
+        got = {value["id"][1]: value["version"] for value in answer["values"]}
+        if team.is_urgent(call["kind"]):
+            regressed = any(version < bound.get(origin, 0) for origin, version in got.items())
+        elif call["each_origin"]:
+            regressed = any(got.get(origin, 0) < version for origin, version in bound.items())
+        else:
+            regressed = max(got.values(), default=0) < max(bound.values(), default=0)
+        if regressed:
+            client = "with floors" if call["floors"] else "without floors"
+            what = f"{self._node} at {call['t']:.3f} read {call['kind']} {call['key']!r} {client}"
+            yield Finding("P4", f"{what} and got {got}, after {bound}")
+        for value in answer["values"]:
+            if write := self._history.writes.get(value["name"]):
+                self._note(write, value["version"], call["t"], answer["t"], call["floors"])
+
+    def _written(self, call: Event, answer: Event) -> Iterator[Finding]:
+        for index, (name, _, _) in enumerate(call["records"]):
+            write = self._history.writes[name]
+            if "seen" in call:
+                seen = max(self._binding(call, call["seen"][index], floors=True).values(), default=0)
+                if write.version <= seen:
+                    yield Finding("P4", f"{write} has version {write.version}, though its writer saw {seen}")
+            self._note(write, write.version, call["t"], answer["t"], floors=True)
+
+
+def _convergence(history: History, kind: str) -> Iterator[Finding]:
+    pictures = {each["node"]: each for each in history.all["picture"] if each["kind"] == kind}
+    kept: dict[tuple[str, str], Write] = {}
+    for write in history.writes.values():
+        if write.kind == kind and write.saved and not history.may_be_lost(write):
+            kept[write.origin, write.key] = write
+    delivered: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
+    for delivery in history.all["delivery"]:
+        delivered[delivery["node"], delivery["subscriber"]].add(delivery["name"])
+    last = {
+        (write.origin, write.key): write
+        for write in history.writes.values()
+        if write.kind == kind and write.saved
+    }
+    first = None
+    for node in history.survivors:
+        if node not in pictures:
+            yield Finding("P4", f"{node} has not answered a scan of {kind}", pending=True)
+            continue
+        picture = {part: [value["name"] for value in pictures[node][part]] for part in ("values", "winners")}
+        first = first or (node, picture)
+        if picture != first[1]:
+            differences = [
+                str(history.writes.get(name)) for name in set(picture["values"]) ^ set(first[1]["values"])
+            ]
+            yield Finding("P4", f"{node} and {first[0]} differ on {kind}: {differences[:4]}", pending=True)
+        values = [history.writes[name] for name in picture["values"] if name in history.writes]
+        current = {(write.origin, write.key): write for write in values}
+        for key, write in kept.items():
+            history.counts["final values checked"] += 1
+            if key not in current or current[key].called < write.called:
+                yield Finding("P4", f"{node} ends with {current.get(key)} in place of {write}", pending=True)
+            # A client rightly skips what is below a lost version that it has seen.
+            elif current[key] is last[key]:
+                for subscriber in ("bulk", "cursor"):
+                    if current[key].name not in delivered[node, subscriber]:
+                        yield Finding(
+                            "P4", f"subscriber {subscriber} of {node} lacks {current[key]}", pending=True
+                        )

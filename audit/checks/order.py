@@ -1,0 +1,154 @@
+"""P3: each subscriber gets each record once and in order, or a gap that the promises allow."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .. import team
+from ..history import Finding, History, Write, answered
+from ..record import Event
+
+
+def check(history: History) -> Iterator[Finding]:
+    logs: defaultdict[tuple[str, str], list[Event]] = defaultdict(list)
+    for event in history.events:
+        if "subscriber" in event:
+            logs[event["source"], event["subscriber"]].append(event)
+    for (source, name), log in logs.items():
+        node = log[0]["node"]
+        who = f"subscriber {name} of {node}"
+        if name == "cursor":
+            yield from _repeats_of_cursor(history, who, log)
+        events = _kept_by_cursor(log) if name == "cursor" else _kept_by_token(log)
+        kinds = team.URGENT if name.endswith("urgent") else team.BULK
+        must_finish = node in history.survivors and history.last_source[node] == source
+        yield from _Subscriber(history, who, node, events, must_finish).check(kinds, name != "cursor")
+
+
+def _is_ordered(event: Event) -> bool:
+    return event["what"] in ("delivery", "gap") and team.policy(event["id"][0]) != "latest"
+
+
+def _kept_by_token(log: list[Event]) -> list[Event]:
+    """The events whose results the application kept: a crash undoes those after its stored token."""
+    kept: list[Event] = []
+    for event in log:
+        if event["what"] == "subscribe":
+            del kept[event["count"] :]
+        else:
+            kept.append(event)
+    return list(filter(_is_ordered, kept))
+
+
+def _kept_by_cursor(log: list[Event]) -> list[Event]:
+    """The events that the application acknowledged, each record at its first time."""
+    kept: dict[object, Event] = {}
+    taken: list[Event] = []
+    for event in [*log, {"what": "acknowledge"}]:
+        if _is_ordered(event):
+            taken.append(event)
+        elif event["what"] in ("subscribe", "acknowledge"):
+            for each in taken if event["what"] == "acknowledge" else []:
+                kept.setdefault(each.get("name", id(each)), each)
+            taken = []
+    return list(kept.values())
+
+
+def _repeats_of_cursor(history: History, who: str, log: list[Event]) -> Iterator[Finding]:
+    acknowledged: dict[str, Event] = {}
+    taken: set[str] = set()
+    fresh: list[str] = []
+    for event in log:
+        if event["what"] == "subscribe":
+            taken, fresh = set(), []
+        elif event["what"] == "acknowledge" and "answer" in event and "error" not in event["answer"]:
+            acknowledged.update(dict.fromkeys(fresh, event))
+            fresh = []
+        elif event["what"] == "delivery" and _is_ordered(event):
+            name, call = event["name"], acknowledged.get(event["name"])
+            if name in taken:
+                yield Finding("P3", f"{who} got {event['id']} twice in one subscription")
+            elif call and not history.lost_disk(event["node"], call["t"], event["t"]):
+                yield Finding("P3", f"{who} got {event['id']} again, acknowledged at {answered(call):.3f}")
+            taken.add(name)
+            fresh.append(name)
+
+
+class _Subscriber:
+    def __init__(self, history: History, who: str, node: str, events: list[Event], must_finish: bool) -> None:
+        self._history = history
+        self._who = who
+        self._node = node
+        self._events = events
+        self._must_finish = must_finish
+        self._places: dict[str, int] = {}
+        self._gaps: defaultdict[tuple[str, str], list[int]] = defaultdict(list)
+
+    def check(self, kinds: list[str], by_token: bool) -> Iterator[Finding]:
+        reached: dict[tuple[object, ...], int] = {}
+        for place, event in enumerate(self._events):
+            kind, origin, boot, seq = event["id"]
+            if event["what"] == "gap":
+                self._history.counts[
+                    f"gaps in {'time-sensitive' if team.is_urgent(kind) else 'bulk'} streams"
+                ] += 1
+                self._gaps[kind, origin].append(place)
+            elif self._places.setdefault(event["name"], place) != place:
+                yield Finding("P3", f"{self._who} got {event['id']} twice, again at {event['t']:.3f}")
+            elif seq <= reached.get((kind, origin, boot), -1):
+                yield Finding("P3", f"{self._who} got {event['id']} after a later one, at {event['t']:.3f}")
+            else:
+                reached[kind, origin, boot] = seq
+        for stream in self._history.streams:
+            kind, origin = stream[0].kind, stream[0].origin
+            if kind in kinds and (
+                team.policy(kind) == "all" or (team.policy(kind), origin) == ("none", self._node)
+            ):
+                yield from self._stream(stream, by_token)
+
+    def _stream(self, stream: list[Write], by_token: bool) -> Iterator[Finding]:
+        last, skipped = -1, []
+        for write in stream:
+            place = self._places.get(write.name)
+            if place is None:
+                skipped.append(write)
+                continue
+            self._history.counts["deliveries checked for order"] += 1
+            if place < last:
+                yield Finding("P3", f"{self._who} got {write} before an earlier record")
+            elif skipped and not self._gap(write, last, place):
+                at = self._events[place]["t"]
+                yield Finding(
+                    "P3", f"{self._who} missed {skipped[0]} with no gap before {write.id} at {at:.3f}"
+                )
+            else:
+                yield from self._excuse(skipped, self._gap(write, last, place), by_token, pending=False)
+            last, skipped = place, []
+        if skipped and self._must_finish:
+            gap = self._gap(skipped[0], last, len(self._events))
+            yield from self._excuse(skipped, gap, by_token, pending=True)
+
+    def _gap(self, write: Write, after: int, before: int) -> Event | None:
+        """The last gap in the write's stream between two places."""
+        gaps = self._gaps[write.kind, write.origin]
+        index = bisect.bisect(gaps, before) - 1
+        return self._events[gaps[index]] if index >= 0 and gaps[index] > after else None
+
+    def _excuse(
+        self, skipped: list[Write], gap: Event | None, by_token: bool, pending: bool
+    ) -> Iterator[Finding]:
+        history, node = self._history, self._node
+        for write in skipped:
+            if team.is_urgent(write.kind) or history.may_be_lost(write):
+                continue
+            # Teammates prune what this node has acknowledged, even if it then loses its disk.
+            if gap and (
+                history.lost_disk(node, write.called - history.clock_error) or node in history.retirements
+            ):
+                continue
+            if gap and by_token and history.cursor_passed(node, write, gap["t"]):
+                continue
+            promise = "P2" if write.name in history.replicated and history.lost_disk(write.origin) else "P3"
+            told = f"a gap at {gap['t']:.3f}" if gap else "nothing"
+            yield Finding(promise, f"{self._who} got {told} in place of {write}", pending)
+            return

@@ -1,0 +1,97 @@
+"""The API's other promises: true records, clean refusals, and answers once the team has healed."""
+
+from collections.abc import Iterator
+
+from .. import team
+from ..history import Finding, History
+from ..record import Event
+
+_UNKNOWN = "OutcomeUnknown"
+
+
+def check(history: History) -> Iterator[Finding]:
+    for event in history.all["crash"]:
+        yield Finding("crash", f"{event['node']} at {event['t']:.3f}: {event['why']}")
+    yield from _records(history)
+    yield from _refusals(history)
+    for status in history.all["status"]:
+        if status["disk_used"] > status["budget"]:
+            yield Finding(
+                "budget", f"{status['node']} at {status['t']:.3f} stores {status['disk_used']} bytes"
+            )
+    yield from _progress(history)
+
+
+def _records(history: History) -> Iterator[Finding]:
+    names = {tuple(write.id): write.name for write in history.writes.values() if write.id}
+    if len(names) != sum(write.id is not None for write in history.writes.values()):
+        yield Finding("identity", "two receipts have the same identity")
+    for event in history.events:
+        for record in [event] if event["what"] == "delivery" else event.get("values", []):
+            history.counts["records handed over"] += 1
+            where = f"{event['node']} at {event['t']:.3f} got"
+            write = history.writes.get(record["name"])
+            if write is None:
+                yield Finding("integrity", f"{where} {record['id']}, whose content nobody wrote")
+                continue
+            if write.call.get("answer", {}).get("error", _UNKNOWN) != _UNKNOWN:
+                yield Finding("refusal", f"{where} {write}, which was refused")
+            if team.policy(write.kind) == "none" and event["node"] != write.origin:
+                yield Finding("none", f"{where} {write}")
+            # Only a `latest` value may be stamped again.
+            renamed = team.policy(write.kind) != "latest" and write.id not in (None, record["id"])
+            if renamed or names.setdefault(tuple(record["id"]), write.name) != write.name:
+                yield Finding("identity", f"{where} {write} as {record['id']}")
+
+
+def _refusals(history: History) -> Iterator[Finding]:
+    for answer in history.all["answer"]:
+        call, error = answer["answers"], answer.get("error")
+        if error:
+            history.counts[f"{call['what']} ending in {error}"] += 1
+        allowed = _allowed_errors(history, call)
+        if error not in allowed and not (error == "Retired" and call["node"] in history.retirements):
+            what = f"{call['what']} {call.get('kind', '')} on {call['node']} at {call['t']:.3f}"
+            yield Finding("refusal", f"{what} ended in {error}: {answer.get('text', 'it was past a limit')}")
+
+
+def _allowed_errors(history: History, call: Event) -> set[str | None]:
+    match call["what"]:
+        case "write" if team.is_urgent(call["kind"]):
+            if any(size > team.URGENT_MAX_BYTES for _, _, size in call["records"]):
+                return {"TooLarge", "DiskFull", _UNKNOWN}
+            if len(call["records"]) > 2 * team.URGENT_MAX_RATE:
+                return {"OverRate", "DiskFull", _UNKNOWN}
+            return {None, "DiskFull", _UNKNOWN}
+        case "write":
+            return {None, "DiskFull", _UNKNOWN}
+        case "read" if history.lost_disk(call["node"], until=call["answer"]["t"]):
+            return {None, "CatchingUp"}
+        case "task" if call["request"] != "claim":
+            return {None, _UNKNOWN}
+    return {None}
+
+
+def _progress(history: History) -> Iterator[Finding]:
+    started = {event["node"]: event["t"] for event in history.all["start"]}
+    statuses = {status["node"]: status for status in history.all["status"]}
+    finished = {
+        (each["node"], each["part"]) for each in history.all["finished"] if each["t"] > started[each["node"]]
+    }
+    for node in history.survivors:
+        status = statuses.get(node, {})
+        for part in ("writes", "claims"):
+            if (node, part) not in finished:
+                why = f"{status.get('problems')} {status.get('pending')}"
+                yield Finding("progress", f"{node} has not finished its {part}: {why}", pending=True)
+        if not status.get("voting") or status["catching_up"] or any(status["owed"].values()):
+            state = {name: status.get(name) for name in ("voting", "catching_up", "owed")}
+            yield Finding("progress", f"{node} is not level with the team: {state}", pending=True)
+    for call in history.all["wait"]:
+        node, write = call["node"], history.writes[call["name"]]
+        is_open = "answer" not in call and call["t"] > started[node]
+        if is_open and node in history.survivors and not history.lost_disk(node, write.called):
+            yield Finding("progress", f"the wait for {write} has not ended", pending=True)
+    for call in history.retirements.values():
+        if "answer" not in call:
+            yield Finding("progress", f"{call['dead']} has not been retired", pending=True)

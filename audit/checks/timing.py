@@ -1,0 +1,96 @@
+"""P5 and P6: a time-sensitive record is never delivered too late, and arrives on time where it can."""
+
+import bisect
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .. import team
+from ..history import Finding, History, Write
+
+DEADLINE = 0.5
+WAKING = 1.0
+
+
+def check_expiry(history: History) -> Iterator[Finding]:
+    """Compares bounds, so that a process that is held up before it notes the time cannot cause a finding."""
+    handed = [(delivery["asked"], delivery["node"], delivery) for delivery in history.all["delivery"]]
+    for call in history.all["read"]:
+        handed += [(call["t"], call["node"], value) for value in call.get("answer", {}).get("values", [])]
+    for asked, node, record in handed:
+        write = history.writes.get(record["name"])
+        if write and team.is_urgent(write.kind):
+            history.counts["time-sensitive records checked for age"] += 1
+            expires = record.get("expires", math.inf)
+            answered = write.call.get("answer", {}).get("t", math.inf)
+            if expires > answered + team.EXPIRY + history.clock_error or "expires" not in record:
+                yield Finding(
+                    "P5",
+                    f"{node} would hand over {write} until {expires - answered:.3f} s after it was saved",
+                )
+            elif asked > expires + history.clock_error:
+                yield Finding("P5", f"{node} was handed {write} {asked - expires:.3f} s after its expiry")
+
+
+def check_deadline(history: History) -> Iterator[Finding]:
+    calm = _Calm(history)
+    arrivals: defaultdict[tuple[object, ...], list[tuple[float, float]]] = defaultdict(list)
+    for delivery in history.all["delivery"]:
+        if delivery["subscriber"] == "urgent" and (write := history.writes.get(delivery["name"])):
+            arrivals[delivery["node"], _value(write)].append((delivery["t"], write.called))
+    delays = []
+    for write in history.writes.values():
+        if not (write.saved and team.is_urgent(write.kind) and team.policy(write.kind) != "none"):
+            continue
+        for node in history.nodes:
+            if node != write.origin and calm.between(
+                write.origin, node, write.called - WAKING, write.called + DEADLINE
+            ):
+                # A newer value of the key serves as well.
+                times = arrivals[node, _value(write)]
+                later = times[bisect.bisect(times, (write.called - history.clock_error,)) :]
+                delay = next((t for t, called in later if called >= write.called), math.inf) - write.called
+                delays.append(delay)
+                if delay > DEADLINE:
+                    yield Finding("P6", f"{write} reached {node} after {delay:.3f} s")
+    delays.sort()
+    history.counts["deliveries held to 500 ms"] = len(delays)
+    arrived = [delay for delay in delays if delay < math.inf]
+    for name, share in [("median", 0.5), ("p99", 0.99), ("longest", 1.0)] if arrived else []:
+        history.counts[f"their delay in ms, {name}"] = round(1000 * arrived[int(share * (len(arrived) - 1))])
+
+
+def _value(write: Write) -> tuple[str, str, str]:
+    return write.kind, write.origin, write.key
+
+
+class _Calm:
+    """Knows when nodes were awake and their link was up."""
+
+    def __init__(self, history: History) -> None:
+        self._awake: defaultdict[str, list[list[float]]] = defaultdict(list)
+        running: dict[str, list[float]] = {}
+        for event in history.events:
+            if event["what"] == "format":
+                running.pop(event["source"], None)
+            elif event["what"] == "start":
+                running[event["source"]] = [event["t"], event["t"]]
+                self._awake[event["node"]].append(running[event["source"]])
+            elif event["source"] in running:
+                running[event["source"]][1] = event["t"]
+        troubles: defaultdict[frozenset[str], dict[float, float]] = defaultdict(dict)
+        for event in history.all["silence"] + history.all["outage"]:
+            troubles[frozenset([event["node"], event.get("sender") or event["node"]])][event["since"]] = (
+                event["t"]
+            )
+        for dead, call in history.retirements.items():
+            troubles[frozenset([dead])][call["t"]] = math.inf
+        self._troubles = troubles
+
+    def between(self, one: str, other: str, start: float, end: float) -> bool:
+        awake = all(any(on <= start and end <= off for on, off in self._awake[node]) for node in (one, other))
+        return awake and not any(
+            since < end and start < until
+            for nodes in ([one], [other], [one, other])
+            for since, until in self._troubles[frozenset(nodes)].items()
+        )

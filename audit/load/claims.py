@@ -1,0 +1,78 @@
+"""Claims: every node wants the same few tasks, and each keeps one of its own for good."""
+
+import asyncio
+import dataclasses
+
+import rille
+
+from ..record import now
+from .application import Application
+
+_HOT_TASKS = ["hot-a", "hot-b"]
+_SECONDS_A_CHORE = 5
+
+
+def keepsake(node: str) -> str:
+    """A task that is never given back, so only its holder's retirement can free it."""
+    return f"keepsake-of-{node}"
+
+
+async def play(application: Application) -> None:
+    await asyncio.gather(
+        *(_contend(application, task) for task in _HOT_TASKS), _do_chores(application), _covet(application)
+    )
+    for task in _HOT_TASKS:
+        await _ask(application, "release", task)
+    for node in application.team.nodes:
+        await _ask(application, "claim", keepsake(node))
+    await _list_mine(application)
+    application.recorder.note("finished", part="claims")
+
+
+async def _contend(application: Application, task: str) -> None:
+    while application.is_loading():
+        if await _ask(application, "claim", task):
+            await application.idle(0.3)
+            if application.random.random() < 0.8:
+                await _ask(application, "release", task)
+        elif application.random.random() < 0.05:
+            await _ask(application, "release", task)
+        await application.idle(0.4)
+
+
+async def _do_chores(application: Application) -> None:
+    while application.is_loading():
+        task = f"chore-{int(now() / _SECONDS_A_CHORE)}"
+        if await _ask(application, "claim", task):
+            await _ask(application, "complete", task)
+        await application.idle(1)
+
+
+async def _covet(application: Application) -> None:
+    await _ask(application, "claim", keepsake(application.team.me))
+    while application.is_loading():
+        await _list_mine(application)
+        await application.idle(2)
+        await _ask(application, "claim", keepsake(application.random.choice(application.team.nodes)))
+
+
+async def _ask(application: Application, request: str, task: str) -> bool:
+    call = application.recorder.call("task", request=request, task=task)
+    try:
+        outcome: rille.Outcome = await getattr(application.client, request)(task)
+    except rille.Error as error:
+        application.recorder.fail(call, error)
+        return False
+    application.recorder.note(
+        "answer", call=call, outcome=type(outcome).__name__, **dataclasses.asdict(outcome)
+    )
+    return bool(outcome)
+
+
+async def _list_mine(application: Application) -> None:
+    call = application.recorder.call("mine")
+    try:
+        tasks = await application.client.my_tasks()
+        application.recorder.note("answer", call=call, tasks={task.name: task.fence for task in tasks})
+    except rille.Error as error:
+        application.recorder.fail(call, error)

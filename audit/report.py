@@ -1,0 +1,37 @@
+"""Checks the files of a record, and prints the verdict."""
+
+from collections import Counter
+from pathlib import Path
+
+from . import record
+from .checks import check
+from .history import Finding, History
+
+_SHOWN = 8
+
+
+def judge(paths: list[Path], clock_error: float, deadline: bool) -> tuple[History, list[Finding]]:
+    files = [file for path in paths for file in (sorted(path.rglob("*.jsonl")) if path.is_dir() else [path])]
+    history = History((event for file in files for event in record.read(file)), clock_error)
+    return history, check(history, deadline=deadline)
+
+
+def show(history: History, findings: list[Finding]) -> None:
+    saved = [write for write in history.writes.values() if write.saved]
+    counts = history.counts + Counter(
+        [f"fault: {event['fault']}" for event in history.all["outage"] + history.all["fault"]]
+        + [f"fault: {event['action']}" for event in history.all["disk"]]
+        + ["fault: retire" for _ in history.retirements]
+    )
+    counts["boots"] = len({status["boot"] for status in history.all["status"]})
+    counts["saved writes"] = len(saved)
+    counts["saved bytes"] = sum(write.size for write in saved)
+    counts["saved bytes, largest record"] = max((write.size for write in saved), default=0)
+    counts["replication waits that succeeded"] = sum(write.replicated is not None for write in saved)
+    for name, count in sorted(counts.items()):
+        print(f"{count:>12,}  {name}")
+    for promise, count in sorted(Counter(finding.promise for finding in findings).items()):
+        print(f"\n{promise}: {count} violations")
+        for finding in [finding for finding in findings if finding.promise == promise][:_SHOWN]:
+            print(f"  {finding.text}")
+    print(f"\n{len(findings)} violations" if findings else "\nEvery promise that was checked holds.")

@@ -1,0 +1,278 @@
+"""Each check accepts a sound record, and objects once one thing in it is broken."""
+
+from pathlib import Path
+
+import pytest
+
+from ..record import Recorder, read
+from .story import ALL, LATEST, NODES, NONE, POSE, WARNING, Story
+
+
+@pytest.fixture
+def story() -> Story:
+    return Story()
+
+
+@pytest.mark.parametrize("kind", [ALL, LATEST, NONE])
+def test_a_saved_write_must_be_on_the_disk(story: Story, kind: str) -> None:
+    first, second = story.write("a", kind), story.write("a", kind)
+    story.inspect("a", first, second)
+    assert story.broken() == set()
+    story.inspect("a", first)
+    assert story.broken() == {"P1"}
+
+
+def test_a_batch_is_on_the_disk_whole_or_not_at_all(story: Story) -> None:
+    story.call("a", "write", None, kind=ALL, records=[["one", "k1", 20], ["two", "k2", 20]])
+    story.inspect("a")
+    assert story.broken() == set()
+    story.inspect("a", {"name": "one", "version": 0})
+    assert story.broken() == {"batch"}
+
+
+@pytest.mark.parametrize("kept", [True, False])
+def test_a_replicated_write_is_on_some_peers_disk(story: Story, kept: bool) -> None:
+    record = story.write("a", ALL)
+    story.replicated(record)
+    story.inspect("b")
+    story.inspect("c", *[record] * kept)
+    assert story.broken() == (set() if kept else {"P2"})
+
+
+@pytest.mark.parametrize("replicated", [True, False])
+def test_only_what_was_not_replicated_is_lost_with_a_disk(story: Story, replicated: bool) -> None:
+    first, second = story.write("a", ALL), story.write("a", ALL)
+    if replicated:
+        story.replicated(second)
+    story.wipe("a")
+    story.gap("b", first)
+    story.deliver("b", second)
+    assert story.broken() == ({"P2"} if replicated else set())
+
+
+def test_what_a_peer_holds_reaches_everyone_despite_a_lost_disk(story: Story) -> None:
+    record = story.write("a", ALL)
+    story.wipe("a")
+    story.note("c", "subscribe", subscriber="bulk", count=0)
+    story.finish()
+    assert story.broken(ended=True) == set()
+    story.deliver("b", record)
+    assert story.broken(ended=True) == {"P3"}
+
+
+@pytest.mark.parametrize("order", ["012", "0112", "021", "02", "01"])
+def test_records_come_once_and_in_order(story: Story, order: str) -> None:
+    records = [story.write("a", ALL) for _ in range(3)]
+    story.deliver("b", *(records[int(index)] for index in order))
+    story.finish()
+    assert story.broken(ended=True) == (set() if order == "012" else {"P3"})
+
+
+@pytest.mark.parametrize(("stored", "again", "sound"), [(1, 1, True), (2, 1, False), (0, 1, False)])
+def test_a_token_resumes_exactly(story: Story, stored: int, again: int, sound: bool) -> None:
+    records = [story.write("a", ALL) for _ in range(3)]
+    story.deliver("b", *records[:2])
+    story.note("b", "subscribe", subscriber="bulk", count=stored)
+    story.deliver("b", *records[again:])
+    assert story.broken() == (set() if sound else {"P3"})
+
+
+@pytest.mark.parametrize("acknowledged", [True, False])
+@pytest.mark.parametrize("repeated", [True, False])
+def test_a_cursor_repeats_just_what_was_not_acknowledged(
+    story: Story, acknowledged: bool, repeated: bool
+) -> None:
+    first, second = story.write("a", ALL), story.write("a", ALL)
+    story.deliver("b", first, to="cursor")
+    if acknowledged:
+        story.acknowledge("b")
+    story.note("b", "subscribe", subscriber="cursor", count=None)
+    story.deliver("b", *[first] * repeated, second, to="cursor")
+    assert story.broken() == ({"P3"} if acknowledged == repeated else set())
+
+
+@pytest.mark.parametrize("passed", [True, False])
+def test_nothing_is_pruned_before_the_cursor_has_passed_it(story: Story, passed: bool) -> None:
+    first, second = story.write("a", ALL), story.write("a", ALL)
+    if passed:
+        story.deliver("b", first, to="cursor")
+        story.acknowledge("b")
+    story.gap("b", first)
+    story.deliver("b", second)
+    assert story.broken() == (set() if passed else {"P3"})
+
+
+@pytest.mark.parametrize("told", [True, False])
+def test_an_expired_record_leaves_a_gap(story: Story, told: bool) -> None:
+    first, second = story.write("a", WARNING), story.write("a", WARNING)
+    if told:
+        story.gap("b", first, to="urgent")
+    story.deliver("b", second)
+    assert story.broken() == (set() if told else {"P3"})
+
+
+@pytest.mark.parametrize("floors", [True, False])
+@pytest.mark.parametrize("wiped", [True, False])
+def test_only_a_client_without_floors_on_a_lost_disk_may_regress(
+    story: Story, floors: bool, wiped: bool
+) -> None:
+    old, new = story.write("a", LATEST), story.write("a", LATEST)
+    story.read("b", new, floors=floors)
+    if wiped:
+        story.wipe("b")
+    story.read("b", old, floors=floors)
+    assert story.broken() == (set() if wiped and not floors else {"P4"})
+
+
+def test_a_subscription_does_not_regress(story: Story) -> None:
+    old, new = story.write("a", POSE), story.write("a", POSE)
+    story.deliver("b", old, new)
+    assert story.broken() == set()
+    story.deliver("b", old)
+    assert story.broken() == {"P4"}
+
+
+@pytest.mark.parametrize("version", [500, 501])
+def test_a_write_beats_what_its_writer_saw(story: Story, version: int) -> None:
+    story.deliver("b", story.write("a", LATEST, version=500))
+    story.write("b", LATEST, version=version)
+    assert story.broken() == (set() if version > 500 else {"P4"})
+
+
+@pytest.mark.parametrize("stale", ["", "c", "abc"])
+def test_every_node_ends_with_the_last_value(story: Story, stale: str) -> None:
+    old, new = story.write("a", LATEST), story.write("a", LATEST)
+    for node in NODES:
+        story.deliver(node, new)
+        story.deliver(node, new, to="cursor")
+    story.finish(new)
+    for node in stale:
+        story.note(node, "picture", kind=LATEST, values=[old], winners=[old])
+    assert story.broken(ended=True) == ({"P4"} if stale else set())
+
+
+@pytest.mark.parametrize(("delay", "extension", "sound"), [(1.9, 0, True), (2.1, 0, False), (0, 0.1, False)])
+def test_nothing_outlives_its_expiry(story: Story, delay: float, extension: float, sound: bool) -> None:
+    pose = story.write("a", POSE)
+    story.now += delay
+    story.deliver("b", pose | {"expires": pose["expires"] + extension})
+    assert story.broken() == (set() if sound else {"P5"})
+
+
+@pytest.mark.parametrize(
+    ("delay", "cut", "sound"), [(0.4, False, True), (0.6, False, False), (0.6, True, True)]
+)
+def test_neighbours_get_a_warning_in_time(story: Story, delay: float, cut: bool, sound: bool) -> None:
+    since, warning = story.now, story.write("a", WARNING)
+    story.deliver("c", warning)
+    story.now += delay
+    if cut:
+        story.note("b", "silence", sender="a", since=since)
+    story.deliver("b", warning)
+    story.now += 1
+    story.finish()
+    assert story.broken(deadline=True) == (set() if sound else {"P6"})
+
+
+@pytest.mark.parametrize(
+    ("node", "request_", "outcome", "fields", "sound"),
+    [
+        ("b", "claim", "Refused", {"holder": "a"}, True),
+        ("a", "claim", "Granted", {"fence": 5}, True),
+        ("b", "release", "NotHolder", {}, True),
+        ("b", "claim", "Granted", {"fence": 6}, False),
+        ("a", "claim", "Granted", {"fence": 6}, False),
+        ("b", "claim", "Refused", {"holder": "c"}, False),
+        ("b", "claim", "AlreadyCompleted", {"by": "a"}, False),
+        ("a", "release", "NotHolder", {}, False),
+        ("b", "release", "Done", {}, False),
+    ],
+)
+def test_answers_while_a_task_is_held(
+    story: Story, node: str, request_: str, outcome: str, fields: dict[str, object], sound: bool
+) -> None:
+    story.task("a", "claim", "Granted", fence=5)
+    story.task(node, request_, outcome, **fields)
+    assert story.broken() == (set() if sound else {"P7"})
+
+
+@pytest.mark.parametrize("node", ["a", "b"])
+@pytest.mark.parametrize("fence", [4, 5, 6])
+@pytest.mark.parametrize("ending", ["release", "complete"])
+def test_only_a_released_task_is_granted_again_with_a_higher_fence(
+    story: Story, node: str, fence: int, ending: str
+) -> None:
+    story.task("a", "claim", "Granted", fence=5)
+    story.task("a", ending, "Done")
+    story.task(node, "claim", "Granted", fence=fence)
+    assert story.broken() == (set() if fence > 5 and ending == "release" else {"P7"})
+
+
+@pytest.mark.parametrize(("tasks", "sound"), [({"task": 5}, True), ({}, False)])
+def test_a_node_is_told_its_own_tasks(story: Story, tasks: dict[str, int], sound: bool) -> None:
+    story.task("a", "claim", "Granted", fence=5)
+    story.call("a", "mine", {"tasks": tasks})
+    assert story.broken() == (set() if sound else {"P7"})
+
+
+def test_retirement_frees_a_task(story: Story) -> None:
+    story.task("a", "claim", "Granted", fence=5)
+    story.call("b", "retire", {}, dead="a")
+    story.task("b", "claim", "Granted", fence=6)
+    assert story.broken() == set()
+    story.task("c", "claim", "Refused", holder="a")
+    assert story.broken() == {"P7"}
+
+
+@pytest.mark.parametrize("silent", ["b", "bc"])
+def test_a_grant_needs_a_majority(story: Story, silent: str) -> None:
+    story.task("a", "claim", "Granted", fence=1)
+    story.now += 1
+    for sender in silent:
+        story.note("a", "silence", sender=sender, since=0.0)
+    assert story.broken() == ({"P7"} if silent == "bc" else set())
+
+
+def test_records_are_those_that_were_written(story: Story) -> None:
+    record = story.write("a", ALL)
+    story.deliver("b", record | {"name": "garbled"})
+    story.deliver("c", record | {"id": [ALL, "a", 9, 9]})
+    assert story.broken() == {"integrity", "identity"}
+
+
+def test_a_local_record_stays_local(story: Story) -> None:
+    story.deliver("b", story.write("a", NONE))
+    assert story.broken() == {"none"}
+
+
+def test_a_refused_write_changes_nothing(story: Story) -> None:
+    record = story.write("a", ALL, error="DiskFull")
+    assert story.broken() == set()
+    story.deliver("b", record)
+    assert story.broken() == {"refusal"}
+
+
+@pytest.mark.parametrize(
+    ("size", "error", "sound"), [(601, "TooLarge", True), (601, "", False), (9, "OverRate", False)]
+)
+def test_just_what_is_past_a_limit_is_refused(story: Story, size: int, error: str, sound: bool) -> None:
+    story.write("a", POSE, size=size, error=error)
+    assert story.broken() == (set() if sound else {"refusal"})
+
+
+def test_crashes_overruns_and_hangs_are_violations(story: Story) -> None:
+    story.finish()
+    assert story.broken(ended=True) == set()
+    story.note("a", "crash", why="a panic")
+    story.note("a", "status", voting=False, catching_up=[], owed={}, disk_used=3, budget=2)
+    assert story.broken(ended=True) == {"crash", "budget", "progress"}
+
+
+def test_only_a_line_that_a_kill_cut_short_is_skipped(tmp_path: Path) -> None:
+    path = tmp_path / "a.jsonl"
+    path.write_text('{"what":"deli')
+    Recorder(path, "a").note("start")
+    assert [event["what"] for event in read(path)] == ["format", "start"]
+    path.write_text("garbage\n" * 2)
+    with pytest.raises(ValueError, match="not an event"):
+        list(read(path))
