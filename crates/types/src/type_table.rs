@@ -89,7 +89,9 @@ impl TypeTable {
             let fix = "give the records a second that one node may write, such as 20";
             return Err(Mistake::new("max_rate", "`max_rate` is not a number above zero", fix));
         }
-        Ok(UrgentLimits::new(expiry, self.max_bytes, self.max_rate, radio))
+        // Records that are never sent take no air, so only a rate that is stated limits them.
+        let is_local = self.policy == Policy::None;
+        Ok(UrgentLimits::new(expiry, self.max_bytes, self.max_rate.or(is_local.then_some(1e6)), radio))
     }
 
     fn refuse_limits(&self) -> Result<(), Mistake> {

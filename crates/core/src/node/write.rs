@@ -48,7 +48,7 @@ pub struct Accepted {
 impl Writer {
     pub fn new(store: &Store, now: Time) -> Self {
         let budgets = |def: &TypeDef| {
-            let limits = def.limits.filter(|_| def.policy != Policy::None)?;
+            let limits = def.limits?;
             let bucket = |rate: f64, one: f64| Bucket::new(rate, rate * BURST_SECONDS + one, now);
             Some([bucket(limits.max_rate, 1.0), bucket(limits.max_byte_rate, limits.max_bytes as f64)])
         };
