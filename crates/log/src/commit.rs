@@ -95,7 +95,10 @@ impl Log {
             self.store.files.unwritten.remove(&name);
         }
         self.store.files.in_flight = None;
-        let (writer, plan) = *commit;
+        let (mut writer, plan) = *commit;
+        if std::mem::take(&mut self.usage.free_is_stale) {
+            writer.refresh_free();
+        }
         self.spare.keep(Arc::into_inner(plan.bytes).unwrap_or_default());
         self.take_back(writer);
         Ok(())

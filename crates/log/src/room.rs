@@ -37,6 +37,8 @@ pub struct Usage {
     files: u64,
     reserve: u64,
     free: u64,
+    /// Whether the free space was looked at while the running commit had an older figure.
+    pub free_is_stale: bool,
     /// The part of the budget that compaction and checkpoints need, and that callers are not offered.
     headroom: u64,
     /// The size of the running commit.
@@ -61,8 +63,9 @@ impl Log {
     /// Looks at the disk's free space again.
     pub fn refresh_room(&mut self) {
         self.usage.free = self.disk.free_space().unwrap_or(self.usage.free);
-        if let Some(writer) = &mut self.writer {
-            writer.free = self.usage.free;
+        match &mut self.writer {
+            Some(writer) => writer.free = self.usage.free,
+            None => self.usage.free_is_stale = true,
         }
     }
 
@@ -98,6 +101,7 @@ impl Log {
             files: self.store.catalog.footprint() + writer.footprint(),
             reserve: writer.reserve.size(),
             free: writer.free,
+            free_is_stale: false,
             headroom: one_compaction + segment / 2 + 4 * BLOCK + writer.checkpoint.headroom(),
             in_flight: 0,
         }
