@@ -231,6 +231,14 @@ impl Log {
         self.table.put(key, value);
     }
 
+    /// Has the next commit write an entry again, so that it outlives damage to the commit that first wrote it.
+    pub fn repeat(&mut self, key: &[u8]) {
+        if let Some(value) = self.table.get(key).map(<[u8]>::to_vec) {
+            self.table.delete(key);
+            self.table.put(key, &value);
+        }
+    }
+
     /// Removes an entry of the table.
     pub fn delete(&mut self, key: &[u8]) {
         self.table.delete(key);

@@ -71,6 +71,7 @@ impl Bulk {
         let patience = PATIENCE.max(self.tempo.idle_beacon * 2);
         let mut overdue: Vec<_> = self.holes.stuck.iter().map(|(no, (_, since))| (*since, *no)).collect();
         overdue.retain(|(since, _)| *since + patience < cx.now);
+        overdue.retain(|(_, no)| !self.skip_pruned(cx, *no));
         overdue.sort_unstable();
         for (_, no) in overdue.into_iter().take(2) {
             self.holes.stuck.insert(no, (cx.store[no].prefix(), cx.now));
@@ -85,24 +86,45 @@ impl Bulk {
         }
     }
 
+    /// Gives up on what the neighbours have pruned. Returns whether there was any.
+    ///
+    /// This node had acknowledged those bytes before its disk lost them, so they are owed to nobody. An inquiry
+    /// could stand for ever: a node beyond the neighbours may still hold them, and no neighbour would pass them on.
+    fn skip_pruned(&mut self, cx: &mut Context, no: RunNo) -> bool {
+        let (view, run) = (&self.views[no as usize], &cx.store[no]);
+        let holders = view.spread.at(run.prefix()).done & cx.sharing(no);
+        let pruned = holders.iter().map(|node| view.nodes[node.index()].pruned).min().unwrap_or(0);
+        let gone = run.prefix()..pruned;
+        let skips =
+            !gone.is_empty() && view.known.covers(cx.sharing(no)) && run.ancestry != Ancestry::Unknown;
+        if skips {
+            self.give_up(cx, no, gone, "the neighbours have pruned these bytes");
+        }
+        skips
+    }
+
+    fn give_up(&mut self, cx: &mut Context, no: RunNo, lost: Range<u64>, why: &str) {
+        if cx.store.put_void(no, &lost) {
+            tracing::warn!(name = ?cx.store[no].name, ?lost, "{why}; subscribers are told of a gap");
+            self.holes.given_up += 1;
+            self.tell(cx, no, lost);
+            self.wake(no);
+        }
+    }
+
     fn may_be_lost(&self, cx: &Context, no: RunNo, offset: u64) -> bool {
-        let (view, origin) = (&self.views[no as usize], cx.store[no].name.origin);
-        let pruned: NodeSet =
-            view.known.iter().filter(|node| view.nodes[node.index()].pruned > offset).collect();
-        let holders = (view.spread.at(offset).done & cx.sharing(no)) - pruned;
-        holders.is_empty()
-            && (origin == cx.store.me || cx.store.retired.contains(origin) || !pruned.is_empty())
+        let origin = cx.store[no].name.origin;
+        let holders = self.views[no as usize].spread.at(offset).done & cx.sharing(no);
+        holders.is_empty() && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
 
     pub(super) fn take_lack(&mut self, cx: &mut Context, no: RunNo, mut range: Range<u64>, signed: NodeSet) {
         let (store, key) = (&*cx.store, (no, range.start));
-        for ranges in [store.log.held(no), store.log.voids(no)] {
-            range.end =
-                ranges.overlapping(&range).next().map_or(range.end, |known| known.start.max(range.start));
-            if range.is_empty() {
-                self.holes.inquiries.remove(&key);
-                return;
-            }
+        let done = store[no].done.overlapping(&range).next();
+        range.end = done.map_or(range.end, |done| done.start.max(range.start));
+        if range.is_empty() {
+            self.holes.inquiries.remove(&key);
+            return;
         }
         if store.is_current(no) && range.end > store[no].top() {
             return;
@@ -125,13 +147,8 @@ impl Bulk {
         if inquiry.signed.covers(store.teammates() | NodeSet::of(store.me)) {
             let (name, lost) = (store[no].name, range.start..inquiry.end);
             // Whoever knew what precedes the run would have said so by now.
-            cx.store.meet(name, Ancestry::First);
-            if cx.store.put_void(no, &lost) {
-                tracing::warn!(?name, ?lost, "no teammate has these bytes; subscribers are told of a gap");
-                self.holes.given_up += 1;
-                self.tell(cx, no, lost);
-                self.wake(no);
-            }
+            cx.store.meet(name, Ancestry::Lost);
+            self.give_up(cx, no, lost, "no teammate has these bytes");
         }
     }
 

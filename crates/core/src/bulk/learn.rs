@@ -122,6 +122,8 @@ impl Bulk {
         cx.store.learn_end(no, summary.extent.map_or(top, |extent| extent.end.max(top)));
         if summary.ask {
             self.introduce(cx, no);
+        } else if summary.extent.is_some() && summary.prefix < cx.store[no].pruned {
+            self.remind(cx, no);
         }
         let name = cx.store[no].name;
         let is_writer = (name.origin, name.boot) == (from, cx.links.session(from).boot);

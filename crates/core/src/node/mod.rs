@@ -246,6 +246,9 @@ impl Node {
             self.store.save_acks();
             self.store.drop_stale();
         }
+        if self.ticks.is_multiple_of(SLOW_TICKS) {
+            self.store.trace_runs();
+        }
         if tight {
             self.prune(now);
         }

@@ -71,8 +71,7 @@ impl Store {
     pub fn apply(&mut self, no: RunNo) -> Vec<Content> {
         let mut overtaken = Vec::new();
         let own_past = self[no].name.origin == self.me && !self.is_current(no);
-        let eldest = || self.ancestors(no).last().map_or(no, |(run, _)| run);
-        if own_past && self[eldest()].ancestry == Ancestry::Unknown {
+        if own_past && self.root_ancestry(no) == Ancestry::Unknown {
             return overtaken;
         }
         let (mut reader, before) = (Reader::default(), self[no].applied);

@@ -131,6 +131,11 @@ impl Store {
         std::iter::successors(self[no].parent, |(parent, _)| self[*parent].parent)
     }
 
+    /// What precedes the first known run of the chain that `no` is on.
+    pub fn root_ancestry(&self, no: RunNo) -> Ancestry {
+        self[self.ancestors(no).last().map_or(no, |(run, _)| run)].ancestry
+    }
+
     /// Whether saying that a child is rooted says all that there is to say about this run.
     pub fn is_covered(&self, no: RunNo) -> bool {
         let run = &self[no];
@@ -211,6 +216,14 @@ impl Store {
 
     /// What the commit that starts now will make durable.
     pub fn take_staged(&mut self) -> Staged {
+        // Until a peer has them, these bytes must not depend on an older commit, which may be damaged already.
+        for &(no, _) in &self.staged {
+            let kind = self[no].name.kind;
+            if self.is_current(no) && !self.schema.is_urgent(kind) {
+                self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));
+                self.log.repeat(&self.type_key(table::HEAD, kind));
+            }
+        }
         std::mem::take(&mut self.staged)
     }
 
@@ -302,7 +315,7 @@ impl Store {
     pub fn close_local_holes(&mut self, no: RunNo) {
         let end = if self.is_current(no) { self[no].top() } else { self[no].end };
         if !self.schema.is_bulk(self[no].name.kind) && end > 0 {
-            self.meet(self[no].name, Ancestry::First);
+            self.meet(self[no].name, Ancestry::Lost);
             self.put_void(no, &(0..end));
         }
     }
@@ -345,6 +358,15 @@ impl Store {
 
     pub fn type_key(&self, tag: u8, kind: TypeId) -> Vec<u8> {
         table::key(tag, &self.type_numbers[kind.index()].to_be_bytes())
+    }
+
+    /// Logs where every run stands, which is what explains a stream that is stuck.
+    pub fn trace_runs(&self) {
+        for (no, Run { name, ancestry, end, done, pruned, applied, acked, .. }) in self.runs() {
+            let (kind, origin, boot) = (&self.schema[name.kind].name, name.origin.0, name.boot);
+            let voids = self.log.voids(no);
+            tracing::trace!(no, kind, origin, %boot, ?ancestry, end, ?done, ?voids, pruned, applied, ?acked);
+        }
     }
 
     fn save_run(&mut self, no: RunNo) {

@@ -60,6 +60,7 @@ impl Store {
         // Damage can take a run's entry and leave its bytes. Its number must not be given to another run.
         let named = stored.last().map_or(0, |(no, _)| *no as usize + 1);
         self.runs.resize_with(named.max(self.log.runs().last().map_or(0, |no| *no as usize + 1)), || None);
+        self.discard_nameless_runs(&stored);
         let mut links = Vec::new();
         for (no, stored) in stored {
             let Some(kind) = self.kind_of(stored.type_number) else { continue };
@@ -79,6 +80,16 @@ impl Store {
         }
         for (no, ancestry) in links {
             self.link(no, ancestry);
+        }
+    }
+
+    /// Frees the bytes of runs whose entries damage has taken. Peers send them again under their names.
+    fn discard_nameless_runs(&mut self, stored: &[(RunNo, StoredRun)]) {
+        for no in self.log.runs() {
+            if stored.binary_search_by_key(&no, |(no, _)| *no).is_err() {
+                let end = self.log.held(no).last().map_or(0, |range| range.end);
+                self.log.discard(no, 0..end);
+            }
         }
     }
 
@@ -120,14 +131,13 @@ fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<bool, OpenError>
     Ok(true)
 }
 
+/// A number follows from the type's name, so that damage to a type's entry does not cut it off from its runs.
 fn number_types(log: &mut Log, schema: &Schema) -> Result<Vec<u16>, OpenError> {
-    let numbers =
-        table::tagged(log, table::TYPE).map(|(_, value)| table::decode::<StoredType>(value).number + 1);
-    let mut next = numbers.max().unwrap_or(0);
+    let mut taken: BTreeSet<u16> =
+        table::tagged(log, table::TYPE).map(|(_, value)| table::decode::<StoredType>(value).number).collect();
     let used: BTreeSet<u16> = table::tagged(log, table::RUN)
         .map(|(_, value)| table::decode::<StoredRun>(value).type_number)
         .collect();
-    next = next.max(used.last().map_or(0, |number| number + 1));
     let mut number = |kind| {
         let def = &schema[kind];
         let key = table::key(table::TYPE, def.name.as_bytes());
@@ -140,9 +150,12 @@ fn number_types(log: &mut Log, schema: &Schema) -> Result<Vec<u16>, OpenError> {
                 def.name
             ))),
             _ => {
-                table::save(log, &key, &StoredType { number: next, policy: def.policy, urgent });
-                next += 1;
-                Ok(next - 1)
+                let mut number = crc32fast::hash(&table::encode(&(&def.name, def.policy, urgent))) as u16;
+                while !taken.insert(number) {
+                    number = number.wrapping_add(1);
+                }
+                table::save(log, &key, &StoredType { number, policy: def.policy, urgent });
+                Ok(number)
             }
         }
     };

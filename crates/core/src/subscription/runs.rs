@@ -28,6 +28,8 @@ pub struct RunCursor {
     rootless: Vec<RunNo>,
     /// The runs that may have something to read.
     open: BTreeSet<RunNo>,
+    /// Runs of lost ancestry, which wait for the other chains of their streams.
+    deferred: BTreeSet<RunNo>,
     /// The run being read, and for how many more steps before the others get a turn.
     turn: (RunNo, u32),
     reader: Reader,
@@ -107,6 +109,7 @@ impl RunCursor {
             return false;
         }
         self.open.insert(no);
+        self.open.append(&mut self.deferred);
         if self.rootless.iter().any(|no| store[*no].ancestry != Ancestry::Unknown) {
             self.trace_ancestors(store);
             self.open = self.own_runs(store).collect();
@@ -125,6 +128,7 @@ impl RunCursor {
             self.turn = if no == self.turn.0 && self.turn.1 > 0 { (no, self.turn.1 - 1) } else { (no, 256) };
             let Some(offset) = self.place_in(store, no) else {
                 self.open.remove(&no);
+                self.deferred.extend((store[no].ancestry == Ancestry::Lost).then_some(no));
                 continue;
             };
             let RunName { kind, origin, boot } = store[no].name;
@@ -140,6 +144,7 @@ impl RunCursor {
                 Step::Wait { .. } => {
                     self.open.remove(&no);
                     self.passed.insert(no, offset);
+                    self.open.append(&mut self.deferred);
                     self.open
                         .extend(store[no].children.iter().filter(|child| !self.passed.contains_key(child)));
                     continue;
@@ -177,7 +182,13 @@ impl RunCursor {
     }
 
     fn may_start(&self, store: &mut Store, no: RunNo) -> bool {
-        let Some((parent, len)) = store[no].parent else { return store[no].ancestry != Ancestry::Unknown };
+        let Some((parent, len)) = store[no].parent else {
+            return match store[no].ancestry {
+                Ancestry::Unknown => false,
+                Ancestry::Lost => self.has_read_other_chains(store, no),
+                _ => true,
+            };
+        };
         match self.passed.get(&parent) {
             Some(&passed) if passed >= len => true,
             // A crash can cut a large record short. Nobody was told that it was saved.
@@ -190,6 +201,16 @@ impl RunCursor {
             }
             _ => false,
         }
+    }
+
+    /// Whether all has been read that a run of lost ancestry may follow.
+    fn has_read_other_chains(&self, store: &Store, no: RunNo) -> bool {
+        let RunName { kind, origin, .. } = store[no].name;
+        let mut stream = store.runs().filter(|(_, run)| (run.name.kind, run.name.origin) == (kind, origin));
+        stream.all(|(other, run)| {
+            let is_read = run.durable() >= run.end && !self.open.contains(&other);
+            is_read || store.is_current(other) || store.root_ancestry(other) == Ancestry::Lost
+        })
     }
 
     /// Notes that the token now lists a run. Returns the boots whose marks it can drop.

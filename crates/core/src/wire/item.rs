@@ -195,6 +195,8 @@ pub enum Ancestry {
     First,
     /// The first `len` bytes of the run of `boot`.
     After { boot: BootId, len: u64 },
+    /// Nobody knows any more, so it may follow any other run of its stream.
+    Lost,
 }
 
 mod tag {
@@ -496,6 +498,7 @@ impl Label {
             Ancestry::Unknown => 0,
             Ancestry::First => 1,
             Ancestry::After { .. } => 2,
+            Ancestry::Lost => 3,
         };
         out.extend([form << 5 | name.origin.0, name.kind.0]);
         out.extend(name.boot.0);
@@ -517,6 +520,7 @@ impl Label {
             0 => Ancestry::Unknown,
             1 => Ancestry::First,
             2 => Ancestry::After { boot: input.boot()?, len: take_offset(input)? },
+            3 => Ancestry::Lost,
             _ => return None,
         };
         Some(Self { alias, meaning: Some((name, ancestry)) })
