@@ -4,7 +4,7 @@
 //! Somebody is always asleep, so nearly every byte is missed by someone, and one frame can repair a different loss
 //! for each listener.
 
-use rille_types::NodeSet;
+use rille_types::{MAX_NODES, NodeSet};
 
 use super::offer::Offer;
 use crate::tempo::knob;
@@ -19,67 +19,74 @@ pub struct Lane {
     pub served: NodeSet,
 }
 
-/// What each listener's gain counts for.
-pub struct Needs(pub [f32; 32]);
-
-impl Needs {
-    pub fn of(&self, nodes: NodeSet) -> f32 {
-        nodes.iter().map(|node| self.0[node.index()]).sum()
-    }
-}
-
 /// The best lanes that a greedy search finds, from a few different first offers.
-pub fn choose(offers: &[Offer], needs: &Needs) -> Vec<Lane> {
-    let leaders = || offers.iter().enumerate().filter(|(_, offer)| offer.leads && !offer.range.is_empty());
-    let best_by = |score: &dyn Fn(&Offer) -> f32| {
-        leaders()
-            .map(|(index, offer)| (score(offer), index))
-            .max_by(|a, b| a.0.total_cmp(&b.0))
-            .map(|(_, index)| index)
-    };
-    // The offer that is best alone, and for each listener its best of those that others could be mixed with.
-    let mut seeds: Vec<usize> = best_by(&|offer| offer.worth * needs.of(offer.want)).into_iter().collect();
-    let wanting = leaders().fold(NodeSet::EMPTY, |nodes, (_, offer)| nodes | offer.want);
-    for node in wanting.iter().take(MAX_LANES) {
-        let score = |offer: &Offer| match offer.want.contains(node) {
-            true => {
-                offer.worth
-                    * (needs.of(offer.want) + needs.of(offer.have & wanting))
-                    * f32::from(u8::from(!(offer.have & wanting).is_empty()))
-            }
-            false => -1.0,
-        };
-        seeds.extend(best_by(&score).filter(|seed| !seeds.contains(seed)));
-    }
-    let grown = seeds.into_iter().map(|seed| grow(offers, needs, seed));
+pub fn choose(offers: &[Offer]) -> Vec<Lane> {
+    let mut candidates = Vec::with_capacity(offers.len());
+    let grown = seeds(offers).into_iter().map(|seed| grow(offers, seed, &mut candidates));
     grown.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, lanes)| lanes).unwrap_or_default()
 }
 
+/// The offer that is best alone, and for each listener its best of those that others could be mixed with.
+fn seeds(offers: &[Offer]) -> Vec<usize> {
+    let leaders = || offers.iter().enumerate().filter(|(_, offer)| offer.leads && !offer.range.is_empty());
+    let wanting = leaders().fold(NodeSet::EMPTY, |nodes, (_, offer)| nodes | offer.want);
+    let (mut alone, mut mixable) = ((0.0, 0), [(0.0, 0); MAX_NODES]);
+    for (index, offer) in leaders() {
+        let (worth, partners) = (offer.worth(offer.want), (offer.have & wanting).len());
+        if worth > alone.0 {
+            alone = (worth, index);
+        }
+        let promise = worth * (1.0 + partners as f32 / offer.want.len() as f32);
+        for node in offer.want.iter().filter(|_| partners > 0) {
+            if promise > mixable[node.index()].0 {
+                mixable[node.index()] = (promise, index);
+            }
+        }
+    }
+    mixable.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let mut seeds = Vec::new();
+    let most = knob("SEEDS", 8.0) as usize;
+    for (worth, index) in [alone].into_iter().chain(mixable) {
+        if worth > 0.0 && seeds.len() < most && !seeds.contains(&index) {
+            seeds.push(index);
+        }
+    }
+    seeds
+}
+
 /// Adds the offer that gains most, until none gains.
-fn grow(offers: &[Offer], needs: &Needs, seed: usize) -> (f32, Vec<Lane>) {
-    let mut lanes = vec![Lane { offer: seed, served: offers[seed].want }];
-    let (mut value, mut have_all) = (offers[seed].worth * needs.of(offers[seed].want), offers[seed].have);
-    let mut served = offers[seed].want;
-    while lanes.len() < knob("LANES", MAX_LANES as f64) as usize {
-        let gain = |offer: &Offer| {
-            let won = offer.worth * needs.of(offer.want & have_all);
-            let lost = |lane: &Lane| offers[lane.offer].worth * needs.of(lane.served - offer.have);
-            if offer.have.covers(served) { won } else { won - lanes.iter().map(lost).sum::<f32>() }
-        };
-        // Every lane must keep a listener.
-        let fits = |offer: &Offer| {
-            !(offer.want & have_all).is_empty()
-                && !offer.range.is_empty()
-                && lanes.iter().all(|lane| !(lane.served & offer.have).is_empty())
-        };
-        let candidates = offers.iter().enumerate().filter(|(_, offer)| fits(offer));
-        let best = candidates.map(|(index, offer)| (gain(offer), index)).max_by(|a, b| a.0.total_cmp(&b.0));
-        let Some((gain, index)) = best.filter(|(gain, _)| *gain > 0.0) else { break };
+fn grow(offers: &[Offer], seed: usize, candidates: &mut Vec<usize>) -> (f32, Vec<Lane>) {
+    let first = &offers[seed];
+    let mut lanes = vec![Lane { offer: seed, served: first.want }];
+    let (mut value, mut have_all) = (first.worth(first.want), first.have);
+    candidates.clear();
+    candidates.extend((0..offers.len()).filter(|index| !offers[*index].range.is_empty()));
+    let look = knob("LOOK", 0.09) as f32;
+    let wanting = offers.iter().fold(NodeSet::EMPTY, |nodes, offer| nodes | offer.want);
+    while lanes.len() < MAX_LANES {
+        let served = lanes.iter().fold(NodeSet::EMPTY, |nodes, lane| nodes | lane.served);
+        let mut best = (0.0, 0.0, None);
+        candidates.retain(|&index| {
+            let offer = &offers[index];
+            let (won, spoils) = (offer.want & have_all, !offer.have.covers(served));
+            // Every lane must keep a listener.
+            if won.is_empty() || spoils && lanes.iter().any(|lane| (lane.served & offer.have).is_empty()) {
+                return false;
+            }
+            let lost = |lane: &Lane| offers[lane.offer].worth(lane.served - offer.have);
+            let gain = offer.worth(won) - if spoils { lanes.iter().map(lost).sum() } else { 0.0 };
+            // Of equal offers, the one that most others have leaves room for more lanes.
+            let promise = gain + look * (have_all & offer.have & wanting).len() as f32;
+            if gain > 0.0 && promise > best.0 {
+                best = (promise, gain, Some(index));
+            }
+            true
+        });
+        let (_, gain, Some(index)) = best else { break };
         let offer = &offers[index];
         lanes.iter_mut().for_each(|lane| lane.served &= offer.have);
         lanes.push(Lane { offer: index, served: offer.want & have_all });
         (value, have_all) = (value + gain, have_all & offer.have);
-        served = lanes.iter().fold(NodeSet::EMPTY, |nodes, lane| nodes | lane.served);
     }
     (value, lanes)
 }
@@ -91,12 +98,20 @@ mod tests {
 
     fn offer(want: u32, have: u32) -> Offer {
         let (want, have) = (NodeSet(want), NodeSet(have));
-        Offer { run: 0, range: 0..100, class: Class::Key, want, have, worth: 1.0, leads: true }
+        Offer {
+            run: 0,
+            range: 0..100,
+            class: Class::Key,
+            want,
+            have,
+            leads: true,
+            weight: 1.0,
+            gains: [1000; MAX_NODES],
+        }
     }
 
     fn chosen(offers: &[Offer]) -> Vec<(usize, u32)> {
-        let mut lanes: Vec<_> =
-            choose(offers, &Needs([1.0; 32])).iter().map(|lane| (lane.offer, lane.served.0)).collect();
+        let mut lanes: Vec<_> = choose(offers).iter().map(|lane| (lane.offer, lane.served.0)).collect();
         lanes.sort_unstable();
         lanes
     }

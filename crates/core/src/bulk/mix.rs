@@ -6,7 +6,7 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeSet, Time};
 
-use super::clique::{self, Lane, Needs};
+use super::clique::{self, Lane};
 use super::offer::{Offer, Offers};
 use super::{Bulk, Context};
 use crate::tempo::{Class, knob};
@@ -42,7 +42,7 @@ impl Bulk {
         latency: Duration,
         draft: &mut Draft,
     ) -> f32 {
-        let (flown, Offers { bytes: mut offers, voids, needs }) = (cx.now + latency, offers);
+        let (flown, Offers { bytes: mut offers, voids }) = (cx.now + latency, offers);
         for (no, range) in voids {
             if !self
                 .names
@@ -59,8 +59,8 @@ impl Bulk {
         }
         let mut value = 0.0;
         while draft.room() >= LEAST_BYTES {
-            let lanes = clique::choose(&offers, &needs);
-            let Some(added) = self.fill_mix(cx, &mut offers, &lanes, &needs, listeners, flown, draft) else {
+            let lanes = clique::choose(&offers);
+            let Some(added) = self.fill_mix(cx, &mut offers, &lanes, listeners, flown, draft) else {
                 break;
             };
             value += added;
@@ -74,12 +74,11 @@ impl Bulk {
         cx: &mut Context,
         offers: &mut [Offer],
         lanes: &[Lane],
-        needs: &Needs,
         listeners: NodeSet,
         flown: Time,
         draft: &mut Draft,
     ) -> Option<f32> {
-        let tracks = lay_tracks(offers, lanes, needs, draft.room());
+        let tracks = lay_tracks(offers, lanes, draft.room());
         let mut segments = Vec::new();
         let mut labels = 1;
         for &index in tracks.iter().flat_map(|track| &track.offers) {
@@ -88,11 +87,11 @@ impl Bulk {
         }
         let room = draft.room().saturating_sub(labels);
         if room < LEAST_BYTES / 2 {
-            return (lanes.len() > 1).then(|| {
-                self.fill_mix(cx, offers, &lanes[..lanes.len() / 2], needs, listeners, flown, draft)
-            })?;
+            return (lanes.len() > 1)
+                .then(|| self.fill_mix(cx, offers, &lanes[..lanes.len() / 2], listeners, flown, draft))?;
         }
         let mut body = vec![0; best_length(&tracks, room)?];
+        let (cap, bw, bg) = (knob("CAP", 3.0) as f32, knob("BW", 0.75) as f32, knob("BG", 0.35) as f32);
         let (mut sent, mut value) = (Vec::new(), 0.0);
         for track in &tracks {
             let mut at = 0;
@@ -104,6 +103,7 @@ impl Bulk {
                     break;
                 }
                 offer.range.start = range.end;
+                self.views[offer.run as usize].survey.expire();
                 let bytes = cx.store.read(offer.run, range.clone())?;
                 xor(&mut body[at..], &bytes);
                 segments.push(Segment {
@@ -112,8 +112,11 @@ impl Bulk {
                     at,
                 });
                 sent.push((offer.run, range, offer.want & track.served, offer.class));
-                value +=
-                    offer.worth.min(knob("CAP", 4.0) as f32) * needs.of(track.served) * bytes.len() as f32;
+                value += {
+                    let n = (track.served & offer.want).len() as f32;
+                    let w = offer.weight.min(cap);
+                    n * w.powf(bw) * (offer.gain(track.served) / n).powf(bg)
+                } * bytes.len() as f32;
                 at += bytes.len();
             }
         }
@@ -130,17 +133,18 @@ impl Bulk {
 
     fn note_sent(&mut self, cx: &mut Context, no: RunNo, range: Range<u64>, to: NodeSet, flown: Time) {
         cx.store[no].sent = cx.store[no].sent.max(range.end);
+        self.views[no as usize].survey.expire();
         self.views[no as usize].spread.mark_sent(range, NodeSet::EMPTY, to, flown);
     }
 }
 
 /// Extends each lane that is shorter than `room` with other offers that serve the same listeners.
-fn lay_tracks(offers: &[Offer], lanes: &[Lane], needs: &Needs, room: usize) -> Vec<Track> {
+fn lay_tracks(offers: &[Offer], lanes: &[Lane], room: usize) -> Vec<Track> {
     let served = lanes.iter().fold(NodeSet::EMPTY, |nodes, lane| nodes | lane.served);
     let mut used: Vec<usize> = lanes.iter().map(|lane| lane.offer).collect();
     let lay = |lane: &Lane| {
         let first = &offers[lane.offer];
-        let value = first.worth * needs.of(lane.served);
+        let value = first.worth(lane.served);
         let mut track = Track { served: lane.served, offers: vec![lane.offer], len: first.len(), value };
         // A lone lane gains nothing by this: the next mix can be chosen freely.
         while lanes.len() > 1
@@ -153,8 +157,11 @@ fn lay_tracks(offers: &[Offer], lanes: &[Lane], needs: &Needs, room: usize) -> V
                     && offer.len() > 0
                     && !used.contains(index)
             };
-            let Some((index, next)) =
-                offers.iter().enumerate().filter(fits).max_by(|a, b| a.1.worth.total_cmp(&b.1.worth))
+            let Some((index, next)) = offers
+                .iter()
+                .enumerate()
+                .filter(fits)
+                .max_by(|a, b| a.1.worth(lane.served).total_cmp(&b.1.worth(lane.served)))
             else {
                 break;
             };

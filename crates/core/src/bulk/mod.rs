@@ -5,6 +5,7 @@
 //! what is known, so one that is lost, repeated or late costs air and never an answer.
 
 mod clique;
+mod duty;
 mod hearsay;
 mod holes;
 mod learn;
@@ -13,8 +14,10 @@ mod mix;
 mod names;
 mod offer;
 mod spread;
+mod survey;
 mod tell;
 mod unmix;
+mod worth;
 
 use std::collections::BTreeSet;
 
@@ -27,7 +30,9 @@ pub use self::level::Level;
 use self::names::Names;
 pub use self::offer::Offers;
 use self::spread::Spread;
+use self::survey::Survey;
 use self::tell::Teller;
+use self::worth::Worth;
 use crate::link::Links;
 use crate::store::Store;
 use crate::tempo::{Class, Tempo};
@@ -37,12 +42,11 @@ pub struct Bulk {
     tempo: Tempo,
     /// For each run, what is known of it elsewhere.
     views: Vec<View>,
-    /// The runs of which a neighbour may lack something.
-    active: BTreeSet<RunNo>,
+    /// For each type, the runs of which a neighbour may lack something.
+    active: Vec<BTreeSet<RunNo>>,
     /// The neighbours as this module last saw them.
     neighbours: NodeSet,
-    /// For each type, what a byte of it is worth to one listener.
-    weights: Vec<f32>,
+    worth: Worth,
     names: Names,
     teller: Teller,
     hearsay: Hearsay,
@@ -62,6 +66,9 @@ struct View {
     /// The nodes whose present boot has said what it holds.
     known: NodeSet,
     nodes: Vec<NodeView>,
+    /// The index of its type.
+    kind: usize,
+    survey: Survey,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,9 +95,9 @@ impl Bulk {
         let size = store.schema.team.nodes.len();
         Self {
             views: Vec::new(),
-            active: BTreeSet::new(),
+            active: vec![BTreeSet::new(); store.schema.types.len()],
             neighbours: NodeSet::EMPTY,
-            weights: offer::weights(&store.schema),
+            worth: Worth::new(&store.schema),
             names: Names::new(size),
             teller: Teller::new(audiences, size),
             hearsay: Hearsay::default(),
@@ -109,7 +116,9 @@ impl Bulk {
         while self.views.len() < cx.store.run_count() {
             let no = self.views.len() as RunNo;
             let nodes = vec![NodeView { moved_at: cx.now, ..NodeView::default() }; team.nodes.len()];
-            self.views.push(View { spread: Spread::default(), known: NodeSet::EMPTY, nodes });
+            let kind = cx.store.get(no).map_or(0, |run| run.name.kind.index());
+            let (spread, survey) = (Spread::default(), Survey::default());
+            self.views.push(View { spread, known: NodeSet::EMPTY, nodes, kind, survey });
             if cx.store.get(no).is_some_and(|run| cx.store.schema.is_bulk(run.name.kind)) {
                 for node in team.everyone().iter() {
                     self.presume(cx, no, node);
@@ -135,7 +144,9 @@ impl Bulk {
     }
 
     fn wake(&mut self, no: RunNo) {
-        self.active.insert(no);
+        let view = &mut self.views[no as usize];
+        view.survey.expire();
+        self.active[view.kind].insert(no);
         self.news = true;
     }
 
@@ -164,6 +175,7 @@ impl Bulk {
         self.add_views(cx);
         self.ask_unknown(cx);
         self.chase_holes(cx);
+        self.weigh_lags(cx);
     }
 
     /// When news for the outlet is worth a frame, and when news of claims is.

@@ -1,0 +1,95 @@
+//! Decides which of the holders of some bytes should send them.
+//!
+//! All who hold a byte see the same summary, and would answer it together. So for each listener, each stripe of a
+//! run falls to one of the holders that it hears, by a lottery that every node can work out alone.
+
+use std::time::Duration;
+
+use rille_log::RunNo;
+use rille_types::{NodeId, NodeSet};
+
+use super::spread::Span;
+use super::{Context, View};
+use crate::tempo::knob;
+
+static STRIPE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("STRIPE", 24576.0) as u64);
+
+/// The end of the stripe that `offset` is in.
+pub fn stripe_end(offset: u64) -> u64 {
+    (offset / *STRIPE + 1) * *STRIPE
+}
+
+/// Whose job a stripe is, by listener. For one in neither set, it may fall to a node that this one does not hear,
+/// or to one that is not doing it.
+#[derive(Clone, Copy, Default)]
+pub struct Duties {
+    pub mine: NodeSet,
+    pub theirs: NodeSet,
+}
+
+/// The lottery of one run.
+pub struct Lottery<'a> {
+    cx: &'a Context<'a>,
+    view: &'a View,
+    seed: u64,
+    /// Nobody else can have the bytes from here on.
+    unsent: u64,
+    /// How long a listener waits for a stripe's owner before the others step in.
+    patience: Duration,
+    /// The last stripe that was drawn, and the nodes that beat this one there.
+    drawn: (u64, NodeSet),
+}
+
+impl<'a> Lottery<'a> {
+    pub fn new(cx: &'a Context, no: RunNo, view: &'a View, patience: Duration) -> Self {
+        let run = &cx.store[no];
+        let seed = run.name.boot.to_u64() ^ u64::from(run.name.kind.0) << 56;
+        let unsent = if cx.store.is_current(no) { run.sent } else { u64::MAX };
+        Self { cx, view, seed, unsent, patience, drawn: (u64::MAX, NodeSet::EMPTY) }
+    }
+
+    /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
+    pub fn draw(&mut self, span: &Span, want: NodeSet, offset: u64) -> Duties {
+        if offset >= self.unsent {
+            return Duties { mine: want, theirs: NodeSet::EMPTY };
+        }
+        let (winners, links) = (self.winners(offset / *STRIPE), self.cx.links);
+        let mut duties = Duties::default();
+        for node in want.iter() {
+            let rivals = winners & links.session(node).hears;
+            if !(rivals & links.heard & span.done).is_empty() {
+                if !self.is_stalled(node, span, offset) {
+                    duties.theirs.insert(node);
+                }
+            } else if (rivals - links.heard).is_empty() {
+                duties.mine.insert(node);
+            }
+        }
+        duties
+    }
+
+    /// The nodes that go before this one in a stripe.
+    fn winners(&mut self, stripe: u64) -> NodeSet {
+        if self.drawn.0 != stripe {
+            let lot =
+                |node: NodeId| scramble((self.seed ^ stripe << 24).wrapping_add(u64::from(node.0) << 48));
+            let (mine, team) = (lot(self.cx.store.me), self.cx.store.schema.team.everyone());
+            self.drawn = (stripe, team.iter().filter(|node| lot(*node) > mine).collect());
+        }
+        self.drawn.1
+    }
+
+    /// Whether `node` has long been held up by this stripe. Then its owner knows something else than this node does.
+    fn is_stalled(&self, node: NodeId, span: &Span, offset: u64) -> bool {
+        let (since, node) = (self.cx.links.session(node).since, &self.view.nodes[node.index()]);
+        node.prefix / *STRIPE == offset / *STRIPE
+            && self.cx.now - node.moved_at.max(span.flown).max(since) > self.patience
+    }
+}
+
+/// The finaliser of SplitMix64.
+fn scramble(bits: u64) -> u64 {
+    let bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ bits >> 31
+}
