@@ -26,8 +26,13 @@ struct Reader {
     cursors: Vec<Cursor>,
     /// The run of its last record.
     run: Option<usize>,
-    /// Whether it was told of a gap since.
-    told: bool,
+    /// The lives of the origin's disk in which it was told of a gap since their last record, as [`bit`]s.
+    told: u64,
+}
+
+/// The records of different lives may interleave, so a gap in one says nothing of another.
+fn bit(stream: &Stream, run: usize) -> u64 {
+    1 << (stream.runs[run].life % u64::BITS)
 }
 
 /// Where every application stands in every stream.
@@ -92,7 +97,8 @@ impl Order {
         }
         step.pass(entry.run, entry.write.seq);
         step.reader.cursors[entry.run].next = entry.write.seq.saturating_add(1);
-        (step.reader.run, step.reader.told) = (Some(entry.run), false);
+        step.reader.run = Some(entry.run);
+        step.reader.told &= !bit(step.stream, entry.run);
     }
 
     pub fn gap(
@@ -105,8 +111,9 @@ impl Order {
     ) {
         let mut step =
             self.step(facts, violations, at, node, facts.history.stream_index(place.origin, place.kind));
-        step.reader.told = true;
-        if let Some(run) = step.stream.run_of(place.boot) {
+        let run = step.stream.run_of(place.boot);
+        step.reader.told |= run.map_or(u64::MAX, |run| bit(step.stream, run));
+        if let Some(run) = run {
             // One gap can stand for many pruned boots.
             if facts.setup.team.disk_budget.is_some() {
                 step.pass_runs_before(run);
@@ -182,7 +189,7 @@ impl Step<'_> {
     /// Moves the cursor of `run` to `next`, and objects to the writes that this skips without an excuse.
     fn pass(&mut self, run: usize, next: u64) {
         let Self { facts, at, node, stream, .. } = *self;
-        let (told, cursor) = (self.reader.told, &mut self.reader.cursors[run]);
+        let (told, cursor) = (self.reader.told & bit(stream, run) != 0, &mut self.reader.cursors[run]);
         let skipped = between(stream, run, cursor.next, next).iter().map(|write| stream.entry(run, write));
         if next > cursor.next {
             *cursor = Cursor { next, had_gap: cursor.had_gap || told };
