@@ -65,7 +65,6 @@ pub struct Application {
     claims: Plan<PlannedClaim>,
     /// For each type, whether the scenario limits it.
     limited: Vec<bool>,
-    named_cursor: bool,
     pub tasks: TaskKeeper,
     memory: Memory,
     subscriber: Subscriber,
@@ -93,7 +92,6 @@ impl Application {
             writes: writes.peekable(),
             claims: claims.peekable(),
             limited: scenario.team.type_ids().map(|kind| scenario.sets_limits(kind)).collect(),
-            named_cursor,
             tasks: TaskKeeper::new(scenario, me),
             subscriber: Subscriber::new(named_cursor, &token),
             memory: Memory::new(scenario.team.types.len(), token),
@@ -131,7 +129,7 @@ impl Application {
     /// Starts afresh, beside a node with an empty disk.
     pub fn wipe(&mut self) {
         self.memory = Memory::new(self.limited.len(), Token::default());
-        self.subscriber = Subscriber::new(self.named_cursor, &Token::default());
+        self.subscriber.wipe();
         self.cut_waits.clear();
         self.tasks.wiped();
     }

@@ -10,7 +10,6 @@ use super::Context;
 use super::memory::{Memory, Progress};
 use crate::recorder::{self, Path};
 
-const CURSOR_NAME: &str = "application";
 const ACKNOWLEDGE_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Subscriber {
@@ -18,6 +17,12 @@ pub struct Subscriber {
     /// Whether the subscription may have events.
     pub readable: bool,
     cursor: Option<Cursor>,
+    /// How often the application has started afresh. A restored disk may hold the cursors of those before it.
+    generation: u32,
+}
+
+fn cursor_name(generation: u32) -> String {
+    format!("application-{generation}")
 }
 
 /// A named cursor repeats what was not acknowledged, so the application itself skips what it has handled.
@@ -34,12 +39,23 @@ struct Cursor {
 impl Subscriber {
     pub fn new(named_cursor: bool, start: &Token) -> Self {
         let cursor = named_cursor.then(|| Cursor { handled: Progress::of(start), ..Cursor::default() });
-        Self { open: None, readable: false, cursor }
+        Self { open: None, readable: false, cursor, generation: 0 }
+    }
+
+    /// Starts afresh, under a new name.
+    pub fn wipe(&mut self) {
+        *self =
+            Self { generation: self.generation + 1, ..Self::new(self.cursor.is_some(), &Token::default()) };
     }
 
     pub fn connect(&mut self, memory: &mut Memory, cx: &mut Context) {
+        for earlier in (0..self.generation).filter(|_| self.cursor.is_some()) {
+            if let Err(refusal) = cx.node.set_cursor(cx.local, &cursor_name(earlier), None) {
+                cx.refused("to delete a cursor", &refusal);
+            }
+        }
         let start = match self.cursor {
-            Some(_) => Start::Cursor(CURSOR_NAME.to_owned()),
+            Some(_) => Start::Cursor(cursor_name(self.generation)),
             None => Start::Token(memory.token.clone()),
         };
         let floors = memory.subscription_floors(cx.team);
@@ -89,7 +105,7 @@ impl Subscriber {
     pub fn acknowledge(&mut self, memory: &Memory, cx: &mut Context) {
         let is_due = self.poll_at() <= cx.now;
         let Some(cursor) = self.cursor.as_mut().filter(|_| is_due) else { return };
-        let call = cx.node.set_cursor(cx.local, CURSOR_NAME, Some(&memory.token));
+        let call = cx.node.set_cursor(cx.local, &cursor_name(self.generation), Some(&memory.token));
         cursor.due = call.is_err().then(|| cx.now + ACKNOWLEDGE_EVERY);
         match call {
             Ok(call) => cursor.acknowledging = Some((call, Progress::of(&memory.token))),
