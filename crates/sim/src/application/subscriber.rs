@@ -1,10 +1,12 @@
 //! The application's one subscription to every type, resumed from a token or from a named cursor.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rille_check::Observation;
 use rille_core::{CallId, Event, Start, Subscribe, SubscriptionId, Token};
-use rille_types::{Policy, Time};
+use rille_types::{NodeId, Policy, Time, TypeId};
 
 use super::Context;
 use super::memory::{Memory, Progress};
@@ -32,6 +34,10 @@ struct Cursor {
     /// What the node has saved as acknowledged, and so must not repeat.
     acknowledged: Progress,
     acknowledging: Option<(CallId, Progress)>,
+    /// For each time-sensitive stream, the highest version handled.
+    newest: BTreeMap<(TypeId, NodeId), u64>,
+    /// The versions that had been handled, but not acknowledged, when this boot began.
+    unacknowledged: BTreeMap<(TypeId, NodeId), RangeInclusive<u64>>,
     /// When to acknowledge the events that have come since the last time.
     due: Option<Time>,
 }
@@ -62,7 +68,8 @@ impl Subscriber {
         match cx.node.subscribe(cx.local, Subscribe { kinds: cx.team.type_ids().collect(), start, floors }) {
             Ok((id, token)) => {
                 (self.open, self.readable) = (Some(id), true);
-                if self.cursor.is_some() {
+                if let Some(cursor) = &mut self.cursor {
+                    cursor.resume(&token);
                     memory.token = token;
                 }
             }
@@ -123,6 +130,14 @@ impl Subscriber {
 }
 
 impl Cursor {
+    fn resume(&mut self, token: &Token) {
+        let range = |(&stream, &newest)| {
+            let marks = token.0.iter().filter(|((kind, origin, _), _)| (*kind, *origin) == stream);
+            (stream, marks.map(|(_, mark)| mark.version + 1).max().unwrap_or(0)..=newest)
+        };
+        self.unacknowledged = self.newest.iter().map(range).collect();
+    }
+
     fn is_repeat(&mut self, event: &Event, cx: &mut Context) -> bool {
         self.due.get_or_insert(cx.now + ACKNOWLEDGE_EVERY);
         let place = event.place;
@@ -133,7 +148,16 @@ impl Cursor {
         if self.acknowledged.has_passed(place) {
             cx.fail(format!("a named cursor repeated {place:?}, which had been acknowledged"));
         }
-        let repeat = self.handled.has_passed(place);
+        let mut repeat = self.handled.has_passed(place);
+        let definition = &cx.team.types[place.kind.index()];
+        if let Some(record) = event.record.as_ref().filter(|_| definition.limits.is_some()) {
+            // What is repeated may include a record of an earlier boot, in place of the gap that stood for it.
+            let stream = (place.kind, place.origin);
+            repeat |= definition.policy == Policy::All
+                && self.unacknowledged.get(&stream).is_some_and(|range| range.contains(&record.version));
+            let newest = self.newest.entry(stream).or_default();
+            *newest = record.version.max(*newest);
+        }
         if repeat {
             cx.recorder.count(Path::CursorRepeat);
         } else {
