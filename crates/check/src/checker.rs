@@ -12,7 +12,8 @@ use crate::promises::p7_claims::Claims;
 use crate::promises::{p2_replicated, p5_expiry};
 use crate::report::Timeline;
 use crate::violation::Violations;
-use crate::{NodeChange, Observation, Phase, Promise, Record, RecordId, Report, Setup};
+use crate::world::DiskLoss;
+use crate::{NodeChange, Observation, Phase, Promise, Record, RecordId, Report, Request, Setup};
 
 /// Watches one team's run.
 pub struct Checker {
@@ -78,7 +79,13 @@ impl Checker {
             Observation::Read { node, called, kind, key, each_origin, records } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
             }
-            Observation::ClaimCalled { call, node, request } => self.claims.called(at, call, node, request),
+            Observation::ClaimCalled { call, node, request } => {
+                // The team may decide this without the caller ever hearing of it.
+                if let Request::Retire(dead) = request {
+                    self.facts.world.losses.push(DiskLoss { node: dead, at, back_to: Time::ZERO });
+                }
+                self.claims.called(at, call, node, request);
+            }
             Observation::ClaimAnswered { call, outcome } => {
                 if let Some(dead) = self.claims.answered(&self.facts, &mut self.violations, at, call, outcome)
                 {
