@@ -28,13 +28,21 @@ pub struct Hearsay {
     own: Vec<RunNo>,
 }
 
+impl Hearsay {
+    pub fn note_own(&mut self, no: RunNo) {
+        if !self.own.contains(&no) {
+            self.own.push(no);
+        }
+    }
+}
+
 impl Bulk {
     /// Takes a node's own word for what it has fsynced. That may be less than before.
     pub(super) fn acknowledge(&mut self, cx: &mut Context, no: RunNo, node: NodeId, acked: u64) {
         if cx.store.set_acked(no, node, acked) {
             self.hearsay.changed.insert((no, node));
-            if cx.store[no].name.origin == cx.store.me && !self.hearsay.own.contains(&no) {
-                self.hearsay.own.push(no);
+            if cx.store[no].name.origin == cx.store.me {
+                self.hearsay.note_own(no);
             }
         }
     }

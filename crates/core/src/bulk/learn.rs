@@ -33,6 +33,16 @@ impl Bulk {
                     self.take_lack(cx, no, range.clone(), *signed);
                 }
             }
+            Item::AskWhole { run, end } => {
+                if let Some(no) = self.resolve(cx, from, run) {
+                    self.vouch.asked(cx, no, *end);
+                }
+            }
+            Item::Whole { run, range, whole } => {
+                if let Some(no) = self.resolve(cx, from, run) {
+                    self.take_verdict(cx, no, range.clone(), *whole);
+                }
+            }
             Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),
             Item::AskLevel { epoch } => self.level.asked(cx, from, *epoch),
             Item::Level { node, epoch, behind, kinds } if *node == me => {

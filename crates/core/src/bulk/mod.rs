@@ -17,6 +17,7 @@ mod spread;
 mod survey;
 mod tell;
 mod unmix;
+mod vouch;
 mod worth;
 
 use std::collections::BTreeSet;
@@ -32,6 +33,7 @@ pub use self::offer::Offers;
 use self::spread::Spread;
 use self::survey::Survey;
 use self::tell::Teller;
+use self::vouch::Vouch;
 use self::worth::Worth;
 use crate::link::Links;
 use crate::store::Store;
@@ -52,6 +54,7 @@ pub struct Bulk {
     hearsay: Hearsay,
     holes: Holes,
     pub level: Level,
+    pub vouch: Vouch,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
     /// Frames filled since one carried key records that were waiting.
@@ -103,6 +106,7 @@ impl Bulk {
             hearsay: Hearsay::default(),
             holes: Holes::default(),
             level: Level::new(store),
+            vouch: Vouch::default(),
             news: false,
             key_starved: 0,
             unconfirmed_frames: 0,
@@ -189,6 +193,7 @@ impl Bulk {
         self.names.fill(listeners, draft);
         self.fill_summaries(cx, outlet, listeners, draft);
         self.fill_inquiries(cx, listeners, draft);
+        self.fill_vouches(cx, listeners, draft);
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
         self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
         self.level.fill(cx, listeners, draft);

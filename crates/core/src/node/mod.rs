@@ -240,6 +240,7 @@ impl Node {
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
         let (bulk, mut cx) = self.bulk(now);
         bulk.tick(&mut cx);
+        self.ask_vouchers();
         self.store.log.refresh_room();
         let tight = self.is_tight();
         if tight || self.ticks.is_multiple_of(SLOW_TICKS) {

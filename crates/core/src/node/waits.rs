@@ -7,6 +7,7 @@ use rille_types::{Policy, Time};
 
 use super::Node;
 use crate::store::Store;
+use crate::store::table::{self, Current};
 use crate::wire::{Ancestry, RunName};
 use crate::{CallId, Notice, Receipt, Refusal};
 
@@ -55,40 +56,85 @@ impl Node {
 
     /// Answers the waits on the streams of runs that have grown or been acknowledged.
     pub(super) fn check_waits(&mut self, changed: &[RunNo]) {
-        let store = &self.store;
         let mut next = 0;
         while let Some((&(no, ..), _)) = self.waits.0.range((next, 0, CallId(0))..).next() {
             next = no + 1;
-            let RunName { kind, origin, .. } = store[no].name;
-            if !changed.iter().any(|run| (store[*run].name.kind, store[*run].name.origin) == (kind, origin)) {
+            let stream = |run: &RunNo| (self.store[*run].name.kind, self.store[*run].name.origin);
+            if !changed.iter().any(|run| stream(run) == stream(&no)) {
                 continue;
             }
-            let covered =
-                (no, 0, CallId(0))..=(no, replicated(store, no).min(store[no].durable()), CallId(u64::MAX));
-            let (mut moved, mut kept) = (Vec::new(), Vec::new());
-            for ((_, end, call), key) in self.waits.0.extract_if(covered, |_, _| true) {
-                // A peer acknowledges a void without having its bytes.
-                if !store.log.voids(no).contains(&(end - 1)) {
-                    self.notices.push_back(Notice::Replicated(call));
-                } else if let Some(newer) =
-                    store.current(kind, &key, origin).filter(|newer| is_later(store, newer, no, end))
-                {
-                    moved.push(((newer.run, newer.end, call), key));
-                } else if store.schema[kind].policy == Policy::Latest && store.is_of_this_disk(no, end) {
-                    // A value from a lost past has overtaken it, so it is about to be written again.
-                    kept.push(((no, end, call), key));
-                } else {
-                    self.notices.push_back(Notice::Expired(call));
+            let mut from = (no, 0, CallId(0));
+            let last = (no, replicated(&self.store, no).min(self.store[no].durable()), CallId(u64::MAX));
+            while let Some((&(_, end, call), key)) = self.waits.0.range(from..=last).next() {
+                let verdict = self.judge(no, end, &key.clone());
+                from = (no, end, CallId(call.0 + 1));
+                match verdict {
+                    Verdict::Replicated => self.notices.push_back(Notice::Replicated(call)),
+                    Verdict::Lost => self.notices.push_back(Notice::Expired(call)),
+                    Verdict::Superseded(newer) => {
+                        let key = self.waits.0[&(no, end, call)].clone();
+                        self.waits.0.insert((newer.run, newer.end, call), key);
+                        next = if newer.run < no { next.min(newer.run) } else { next };
+                    }
+                    Verdict::Overtaken => continue,
+                    Verdict::Unvouched => break,
                 }
+                self.waits.0.remove(&(no, end, call));
             }
-            next = moved.iter().map(|((run, ..), _)| *run).fold(next, RunNo::min);
-            self.waits.0.extend(moved.into_iter().chain(kept));
+        }
+    }
+
+    /// What has become of a record whose place a peer has acknowledged. A peer acknowledges a void too.
+    fn judge(&mut self, no: RunNo, end: u64, key: &str) -> Verdict {
+        let store = &mut self.store;
+        let RunName { kind, origin, .. } = store[no].name;
+        if store.is_whole(no, end) {
+            return match needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end)) {
+                None | Some(Some(true)) => Verdict::Replicated,
+                Some(Some(false)) => Verdict::Lost,
+                Some(None) => Verdict::Unvouched,
+            };
+        }
+        match store.current(kind, key, origin).filter(|newer| is_later(store, newer, no, end)) {
+            Some(newer) => Verdict::Superseded(newer),
+            None if store.schema[kind].policy == Policy::Latest && store.is_of_this_disk(no, end) => {
+                Verdict::Overtaken
+            }
+            None => Verdict::Lost,
+        }
+    }
+
+    /// Asks neighbours about the first record of each run that waits only for their word.
+    pub(super) fn ask_vouchers(&mut self) {
+        let mut next = 0;
+        while let Some((&(no, end, _), _)) = self.waits.0.range((next, 0, CallId(0))..).next() {
+            next = no + 1;
+            if needs_voucher(&self.store, no, end) && end <= replicated(&self.store, no) {
+                self.bulk.vouch.ask(no, end, self.links.neighbours);
+            }
         }
     }
 }
 
+enum Verdict {
+    Replicated,
+    Lost,
+    /// The wait goes on for this value.
+    Superseded(Current),
+    /// A value from a lost past has overtaken it, so it is about to be written again.
+    Overtaken,
+    /// No neighbour has said yet whether it holds the bytes.
+    Unvouched,
+}
+
+fn needs_voucher(store: &Store, no: RunNo, end: u64) -> bool {
+    store.schema[store[no].name.kind].policy == Policy::All
+        && !store.is_current(no)
+        && table::load(&store.log, &table::key(table::REPLICATED, &no.to_be_bytes())).unwrap_or(0u64) < end
+}
+
 /// Whether a current value, which is whole, follows the record that ends at `end` of run `no`.
-fn is_later(store: &Store, value: &crate::store::table::Current, no: RunNo, end: u64) -> bool {
+fn is_later(store: &Store, value: &Current, no: RunNo, end: u64) -> bool {
     store.precedes((no, end), (value.run, value.start))
         && !store.log.voids(value.run).contains(&(value.end - 1))
 }

@@ -338,6 +338,11 @@ impl Store {
         for no in std::mem::take(&mut self.unsaved_acks) {
             let acked = table::encode(&self[no].acked);
             self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &acked);
+            if self.is_current(no) {
+                let prefix = self.teammates().iter().map(|node| self[no].acked[node.index()]).max();
+                let key = table::key(table::REPLICATED, &no.to_be_bytes());
+                table::save(&mut self.log, &key, &prefix.unwrap_or(0));
+            }
         }
     }
 

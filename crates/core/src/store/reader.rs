@@ -24,6 +24,21 @@ pub struct Reader {
     buffer: Bytes,
 }
 
+impl Store {
+    /// Whether no part of the durable record that ends at `end` is void.
+    pub fn is_whole(&mut self, no: RunNo, end: u64) -> bool {
+        let Some(void) = self.log.voids(no).overlapping(0..end).next_back().cloned() else { return true };
+        if void.end >= end || void.end < self[no].pruned {
+            return void.end < end;
+        }
+        match Reader::default().next(self, no, void.end) {
+            Step::Record { .. } => true,
+            Step::Gap { end: next_start } => next_start < end,
+            Step::Wait { .. } => false,
+        }
+    }
+}
+
 impl Reader {
     /// What follows `offset`.
     pub fn next(&mut self, store: &mut Store, no: RunNo, offset: u64) -> Step {

@@ -26,6 +26,8 @@ pub const LAST: u8 = b'N';
 pub const RUN: u8 = b'R';
 /// Run number: what each node has acknowledged.
 pub const ACKED: u8 = b'A';
+/// Run number: the prefix that a peer acknowledged while this node was writing the run.
+pub const REPLICATED: u8 = b'P';
 /// Type number, key, a zero byte, origin: [`Current`].
 pub const CURRENT: u8 = b'L';
 /// Run number and start: the end of an own record that is superseded but may be on its way to a peer.

@@ -62,6 +62,17 @@ pub enum Item<'a> {
         range: Range<u64>,
         signed: NodeSet,
     },
+    /// Asks whether listeners have fsynced all of the record that ends at `end`.
+    AskWhole {
+        run: Label,
+        end: u64,
+    },
+    /// The answer to that, which holds for every record whose last byte is in `range`.
+    Whole {
+        run: Label,
+        range: Range<u64>,
+        whole: bool,
+    },
     /// Asks neighbours to say when the sender has all that they hold now.
     AskLevel {
         epoch: u8,
@@ -283,6 +294,16 @@ impl<'a> Item<'a> {
                 put_range(out, 0, range);
                 out.put_varint(signed.0.into());
             }
+            Self::AskWhole { run, end } => {
+                out.push(tagged(tag::LACK, &[true]));
+                run.encode(out);
+                out.put_varint(*end);
+            }
+            Self::Whole { run, range, whole } => {
+                out.push(tagged(tag::LACK, &[false, true, *whole]));
+                run.encode(out);
+                put_range(out, 0, range);
+            }
             Self::AskLevel { epoch } => out.extend([tag::ASK_LEVEL, *epoch]),
             Self::Level { node, epoch, behind, kinds } => {
                 out.extend([tagged(tag::LEVEL, &[*behind]), node.0, *epoch]);
@@ -326,6 +347,12 @@ impl<'a> Item<'a> {
             }
             tag::HEARSAY => {
                 Self::Hearsay { node: take_node(input)?, run: Label::decode(input)?, acked: input.varint()? }
+            }
+            tag::LACK if flags[0] => {
+                Self::AskWhole { run: Label::decode(input)?, end: take_offset(input).filter(|end| *end > 0)? }
+            }
+            tag::LACK if flags[1] => {
+                Self::Whole { run: Label::decode(input)?, range: take_range(input, 0)?, whole: flags[2] }
             }
             tag::LACK => Self::Lack {
                 run: Label::decode(input)?,

@@ -1,0 +1,78 @@
+//! Asks neighbours whether they really hold a record of an earlier boot (P2).
+//!
+//! An acknowledgement also passes over a hole that was given up. The origin signed for that hole, but a disk that is
+//! restored later has forgotten so and holds the bytes again. Only the boot that writes a run can trust a bare prefix.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rangemap::RangeMap;
+use rille_log::RunNo;
+use rille_types::NodeSet;
+
+use super::{Bulk, Context};
+use crate::wire::{Draft, Item};
+
+/// The most answers that wait for a frame. Questions are repeated, so others may be dropped.
+const MOST_ANSWERS: usize = 64;
+
+#[derive(Default)]
+pub struct Vouch {
+    /// For each run, the end of a record to ask about, and who has yet to be asked.
+    questions: BTreeMap<RunNo, (u64, NodeSet)>,
+    /// Each with the nodes that wait for it.
+    answers: BTreeMap<RunNo, (Range<u64>, bool, NodeSet)>,
+    /// What neighbours have said, by the last bytes of records.
+    said: BTreeMap<RunNo, RangeMap<u64, bool>>,
+}
+
+impl Vouch {
+    /// Whether a neighbour holds the record that ends at `end`, if one has said.
+    pub fn verdict(&self, no: RunNo, end: u64) -> Option<bool> {
+        self.said.get(&no)?.get(&(end - 1)).copied()
+    }
+
+    pub fn ask(&mut self, no: RunNo, end: u64, nodes: NodeSet) {
+        self.questions.insert(no, (end, nodes));
+    }
+
+    pub(super) fn asked(&mut self, cx: &mut Context, no: RunNo, end: u64) {
+        let (origin, durable) = (cx.store[no].name.origin, cx.store[no].durable());
+        if end > durable || self.answers.len() >= MOST_ANSWERS {
+            return;
+        }
+        let whole = cx.store.is_whole(no, end);
+        let next_void = cx.store.log.voids(no).overlapping(end - 1..durable).next();
+        let until = match next_void {
+            Some(void) if whole => void.start,
+            Some(void) if void.start < end => void.end,
+            None if whole => durable,
+            _ => end,
+        };
+        self.answers.insert(no, (end - 1..until, whole, NodeSet::of(origin)));
+    }
+}
+
+impl Bulk {
+    pub(super) fn take_verdict(&mut self, cx: &Context, no: RunNo, range: Range<u64>, whole: bool) {
+        if cx.store[no].name.origin == cx.store.me {
+            self.vouch.said.entry(no).or_default().insert(range, whole);
+            self.hearsay.note_own(no);
+        }
+    }
+
+    pub(super) fn fill_vouches(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+        self.vouch.questions.retain(|&no, &mut (end, ref mut unasked)| {
+            if !(*unasked & listeners).is_empty()
+                && self.names.push(cx.store, no, listeners, draft, |run| Item::AskWhole { run, end })
+            {
+                *unasked -= listeners;
+            }
+            !unasked.is_empty()
+        });
+        self.vouch.answers.retain(|&no, (range, whole, asker)| {
+            let answer = |run| Item::Whole { run, range: range.clone(), whole: *whole };
+            !listeners.covers(*asker) || !self.names.push(cx.store, no, listeners, draft, answer)
+        });
+    }
+}
