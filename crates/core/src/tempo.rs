@@ -41,6 +41,10 @@ pub struct Tempo {
     pub brisk_beacon: Duration,
     /// The longest silence otherwise.
     pub idle_beacon: Duration,
+    /// How long a greeting is given to be answered, while the whole team may be greeting.
+    pub greeting_gap: Duration,
+    /// The least gap before a frame that is sent for claim messages alone.
+    pub claims_gap: Duration,
     /// How long news of key records waits, so that one summary covers many frames.
     summary_delay: Duration,
 }
@@ -54,6 +58,8 @@ impl Tempo {
             full_frame: Duration::ZERO,
             brisk_beacon: Duration::ZERO,
             idle_beacon: Duration::ZERO,
+            greeting_gap: Duration::ZERO,
+            claims_gap: Duration::ZERO,
             summary_delay: Duration::ZERO,
         };
         let size = team.nodes.len() as u32;
@@ -63,6 +69,11 @@ impl Tempo {
         // A round of bare beacons takes at most a sixth of the air when brisk, and 2% when idle.
         tempo.brisk_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
         tempo.idle_beacon = (beacon_round * 50).clamp(ms(500), ms(5000));
+        tempo.greeting_gap = beacon_round.mul_f64(knob("GREET", 2.7)).clamp(ms(30), ms(2000));
+        // Every node answers a claim, and without broadcast tells each teammate.
+        tempo.claims_gap = beacon_round
+            .mul_f64(if team.radio.broadcast { knob("CG", 2.0) } else { 4.0 })
+            .clamp(ms(20), ms(2000));
         // Every node reports on every origin, so the cost of a round of summaries is quadratic.
         let summary_round = tempo.bytes_time(40) * size * size;
         tempo.summary_delay = summary_round.mul_f64(knob("SUM", 35.0)).clamp(ms(250), ms(20_000));

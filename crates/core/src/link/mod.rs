@@ -6,6 +6,7 @@
 pub mod clock;
 mod kinds;
 pub mod pacer;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +23,7 @@ use crate::wire::{Draft, Echo, Envelope, Item, Preamble};
 /// It is renewed this often when it is this loose, and far sooner when it is looser.
 const ECHO_RENEWAL: Duration = Duration::from_secs(30);
 const USUAL_SLACK: Duration = ms(40);
-/// Greetings come this fast, this many times, and then only in frames that leave anyway.
-const GREETING_GAP: Duration = ms(30);
+/// Greetings come this many times, and then only in frames that leave anyway.
 const GREETINGS: u8 = 8;
 
 pub struct Links {
@@ -37,6 +37,8 @@ pub struct Links {
     pub heard: NodeSet,
     /// Those of them that hear this node.
     pub neighbours: NodeSet,
+    /// When a node last came into range.
+    pub met_at: Time,
     /// The nodes that are owed an echo.
     unanswered: NodeSet,
     /// For each type, the nodes known to have it.
@@ -53,6 +55,7 @@ pub struct Peer {
     greetings_left: u8,
     /// When an echo is worth a frame of its own.
     greet_at: Option<Time>,
+    greeted_at: Time,
     /// Its team file lists other nodes.
     pub other_roster: bool,
     /// The share of its frames that are lost while the link is up.
@@ -70,6 +73,8 @@ pub struct Session {
     count: u8,
     lag: LagMeter,
     pub heard_at: Time,
+    /// When it promised its next frame, and when its silence means that the link is down.
+    pub expected_by: Time,
     heard_until: Time,
     /// About when it made its newest frame, on our clock.
     pub spoke_at: Time,
@@ -101,8 +106,10 @@ pub enum Arrival {
 
 impl Links {
     pub fn new(schema: Arc<Schema>, me: NodeId, boot: BootId, born: Time) -> Self {
+        // A radio repeats a frame that has one addressee.
+        let loss = if schema.team.radio.broadcast { 0.1 } else { 0.002 };
         Self {
-            peers: schema.team.nodes.iter().map(|_| Peer { loss: 0.1, ..Peer::default() }).collect(),
+            peers: schema.team.nodes.iter().map(|_| Peer { loss, ..Peer::default() }).collect(),
             sharing: vec![NodeSet::EMPTY; schema.types.len()],
             schema,
             me,
@@ -110,6 +117,7 @@ impl Links {
             born,
             heard: NodeSet::EMPTY,
             neighbours: NodeSet::EMPTY,
+            met_at: Time::ZERO,
             unanswered: NodeSet::EMPTY,
             types_to_send: 0..0,
         }
@@ -141,6 +149,12 @@ impl Links {
         self.neighbours.iter().filter(|&node| self.session(node).hears.contains(sender)).collect()
     }
 
+    /// Whether a neighbour hears a node that this one does not, or is deaf to one that this one hears.
+    pub fn has_hidden(&self) -> bool {
+        let circle = self.heard | NodeSet::of(self.me);
+        self.neighbours.iter().any(|node| self.session(node).hears | NodeSet::of(node) != circle)
+    }
+
     pub fn receive(
         &mut self,
         now: Time,
@@ -162,7 +176,7 @@ impl Links {
             .newest
             .is_none_or(|(before, at)| before.boot != envelope.boot || now - at > Duration::from_secs(6))
         {
-            peer.greetings_left = GREETINGS;
+            (peer.greetings_left, self.met_at) = (GREETINGS, now);
         }
         peer.newest = Some((envelope, now));
         if let Some(echo) = echo {
@@ -205,6 +219,7 @@ impl Links {
             count: preamble.count.wrapping_sub(1),
             lag: LagMeter::default(),
             heard_at: now,
+            expected_by: now,
             heard_until: now,
             spoke_at: now,
             hears: NodeSet::EMPTY,
@@ -246,9 +261,14 @@ impl Links {
         (session.stamp, session.count, session.hears) = (envelope.stamp, preamble.count, preamble.hears);
         (session.heard_at, session.spoke_at) = (now, now - wait - airtime);
         // A link is down once a silence is too long to be chance: about one in 10^5.
-        let frames = (-5.0 / peer.loss.clamp(0.05, 0.8).log10()).min(30.0);
-        session.heard_until =
-            now + (Preamble::PACE_STEP * preamble.pace.into()).mul_f64(frames) + wait + airtime * 2;
+        let least_loss = if self.schema.team.radio.broadcast { 0.05 } else { 0.005 };
+        let frames = (-5.0 / peer.loss.clamp(least_loss, 0.8).log10()).min(30.0);
+        let pace = Preamble::PACE_STEP * preamble.pace.into();
+        session.expected_by = now + pace;
+        session.heard_until = now + pace.mul_f64(frames) + wait + airtime * 2;
+        if !was_heard {
+            self.met_at = now;
+        }
         let renew = session.needs_echo(now) || !session.kinds.is_known();
         self.heard.insert(from);
         if preamble.hears.contains(self.me) {
@@ -315,10 +335,11 @@ impl Links {
         self.neighbours &= self.heard;
     }
 
-    /// When a greeting is worth a frame for `audience`, whose last frame left at `last_sent`.
-    pub fn due(&self, audience: NodeSet, last_sent: Time) -> Time {
-        let asked = audience.iter().filter_map(|node| self.peer(node).greet_at).min();
-        asked.map_or(Time::NEVER, |at| at.max(last_sent + GREETING_GAP))
+    /// When a greeting is worth a frame for `audience`. A greeting is given `gap` to be answered.
+    pub fn due(&self, audience: NodeSet, gap: Duration) -> Time {
+        let peers = || audience.iter().map(|node| self.peer(node));
+        let Some(asked) = peers().filter_map(|peer| peer.greet_at).min() else { return Time::NEVER };
+        peers().map(|peer| peer.greeted_at + gap).fold(asked, Time::max)
     }
 
     /// Adds the echoes that `audience` is owed. `past_version` gives the highest version of a node's other boots.
@@ -331,7 +352,9 @@ impl Links {
     ) {
         for node in audience.iter() {
             let peer = &mut self.peers[node.index()];
-            peer.greet_at = None;
+            if peer.greet_at.take().is_some() {
+                peer.greeted_at = now;
+            }
             let Some((newest, at)) = peer.newest.filter(|_| self.unanswered.contains(node)) else { continue };
             let session = peer.session.as_ref().filter(|session| session.boot == newest.boot);
             let ask_types = session.is_some_and(|session| !session.kinds.is_known());

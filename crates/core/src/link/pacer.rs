@@ -1,73 +1,81 @@
-//! Decides how much of the channel this node's bulk frames may take.
-//!
-//! The radio says nothing, so the signal is how long frames wait for the channel, which every listener can measure.
-//! Each node's share grows steadily and shrinks with the square of that wait, so the shares settle where the channel
-//! is nearly always busy and its queue is short, whatever the real rate is and whoever else uses it. A long wait
-//! stops bulk at once.
+//! Decides when this node's bulk frames leave.
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet, Team, Time};
 
+use super::turns::Turns;
 use crate::bucket::Bucket;
 use crate::tempo::{Tempo, knob};
+use crate::wire::Bid;
 
 /// The unit of delay is a full frame, but no less than this, which is above the jitter of a busy computer.
 const LEAST_UNIT: f64 = 0.006;
 
-const BID_STEPS: f64 = 12.0;
+const SLACK_STEPS: f64 = 24.0;
+const SLACK_BASE: f64 = 0.1;
 
 pub struct Pacer {
     /// The airtime of a full frame, and the unit of delay, in seconds.
     full_frame: f64,
     unit: f64,
-    /// The share of the nominal channel that this node allows itself.
-    share: f64,
-    /// Airtime in hand, in seconds.
-    credit: f64,
+    broadcast: bool,
+    team_size: f64,
+    turns: Turns,
+    /// When the frames known here will have left the air, and the unheard ones have had their share. In seconds.
+    free_at: f64,
+    slack: f64,
+    stretch: f64,
+    blind: f64,
+    slow: f64,
+    partial: f64,
+    last_turn: Time,
+    trust: f64,
     /// The recent wait of frames for the channel, in seconds.
     delay: f64,
     /// No bulk leaves before this.
     halted_until: Time,
     trickle: Bucket,
-    updated: Time,
-    /// Whether there was more to send than the share allowed.
+    /// Whether there is more to send than one frame takes.
     hungry: bool,
-    team_size: f64,
-    /// The share of a node whose offer is average, when the queue is as long as it should be.
-    level: f64,
     steered: Time,
-    /// The binary logarithm of what this node's bulk has lately been worth.
-    value: f64,
-    bids: [u8; 32],
     /// The longest wait seen since this node's last frame, if it is long enough to tell its sender.
     complaint: Option<(NodeId, Duration)>,
 }
 
+fn seconds(time: Time) -> f64 {
+    time.0 as f64 / 1e6
+}
+
 impl Pacer {
-    pub fn new(tempo: &Tempo, team_size: usize, now: Time) -> Self {
-        let full_frame = tempo.full_frame.as_secs_f64();
+    pub fn new(tempo: &Tempo, team: &Team, me: NodeId, now: Time) -> Self {
+        let (full_frame, team_size) = (tempo.full_frame.as_secs_f64(), team.nodes.len() as f64);
         Self {
             full_frame,
             unit: full_frame.max(LEAST_UNIT),
-            share: 0.5 / team_size as f64,
-            credit: 0.0,
+            broadcast: team.radio.broadcast,
+            team_size,
+            turns: Turns::new(me),
+            free_at: seconds(now),
+            slack: if team.radio.broadcast { knob("S0", 0.5) } else { 3.0 },
+            stretch: team_size,
+            blind: 0.0,
+            slow: full_frame,
+            partial: 0.0,
+            last_turn: now,
+            trust: 1.0,
             delay: 0.0,
             halted_until: now,
-            trickle: Bucket::new(0.2 / team_size as f64, 0.004, now),
-            updated: now,
+            trickle: Bucket::new(knob("TRICKLE", 0.2) / team_size, 0.004, now),
             hungry: false,
-            team_size: team_size as f64,
-            level: 0.8 / team_size as f64,
             steered: now,
-            value: 2.0,
-            bids: [0; 32],
             complaint: None,
         }
     }
 
+    /// The share of the nominal channel that this node's bulk may take.
     pub fn share(&self) -> f64 {
-        self.share
+        1.0 / (self.stretch * self.turns.round)
     }
 
     pub fn is_hungry(&self) -> bool {
@@ -78,9 +86,20 @@ impl Pacer {
         Duration::from_secs_f64(self.delay)
     }
 
-    /// Notes that a frame of `sender` waited for the channel.
-    pub fn observe(&mut self, now: Time, sender: NodeId, wait: Duration, bid: u8) {
-        self.bids[sender.index()] = bid;
+    fn slot(&self) -> f64 {
+        self.full_frame * self.stretch
+    }
+
+    /// Notes a frame of `sender` that has just ended, and how long it waited for the channel.
+    pub fn observe(
+        &mut self,
+        now: Time,
+        sender: NodeId,
+        airtime: Duration,
+        wait: Duration,
+        bid: Option<Bid>,
+    ) {
+        self.blind = (wait.as_secs_f64() * knob("BW", 1.5)).min(self.blind);
         self.delay += (wait.as_secs_f64().min(1.0) - self.delay) / knob("EW", 6.0);
         if wait.as_secs_f64() > knob("COMPL", 5.0) * self.unit
             && self.complaint.is_none_or(|(_, worst)| wait > worst)
@@ -88,69 +107,103 @@ impl Pacer {
             self.complaint = Some((sender, wait));
         }
         self.halt(now, wait.as_secs_f64() - knob("GATE", 6.0) * self.unit);
+        if let Some(bid) = bid {
+            let theirs = SLACK_BASE * (f64::from(bid.slack) / SLACK_STEPS).exp2();
+            let mine = self.slack + SLACK_BASE;
+            self.trust *= 0.8;
+            self.slack = mine * (theirs / mine).powf(knob("CONS", 0.05).max(self.trust)) - SLACK_BASE;
+        }
+        if self.broadcast {
+            let airtime = airtime.as_secs_f64();
+            let gap = seconds(now) - airtime - self.free_at;
+            self.turns.hear(sender, bid, (gap / self.slot() + knob("ROUND", 0.5)) as u32);
+            let start =
+                seconds(now) - airtime - wait.as_secs_f64() * knob("OPEN", 0.0) * (1.0 - 1.0 / self.stretch);
+            self.occupy(now, start, airtime * if bid.is_none() { 1.1 } else { 1.0 });
+            self.free_at += (wait.as_secs_f64() - knob("W0", 2.0) * self.unit).max(0.0) * knob("WK", 0.0);
+        }
     }
 
-    /// Notes that a listener saw this node's own frames wait.
-    pub fn complained(&mut self, now: Time, wait: Duration) {
-        self.delay = self.delay.max(wait.as_secs_f64().min(1.0) / 2.0);
-        self.halt(now, wait.as_secs_f64() - knob("GATE", 6.0) * self.unit);
+    fn occupy(&mut self, now: Time, start: f64, airtime: f64) {
+        let limit = seconds(now.max(self.halted_until)) + knob("DEBT", 3.0) * self.slot().max(self.unit);
+        self.free_at = (self.free_at.max(start) + airtime * self.stretch).min(limit);
+    }
+
+    /// Notes that a listener saw the frames of `node` wait.
+    pub fn complained(&mut self, now: Time, node: NodeId, is_me: bool, wait: Duration) {
+        self.complaint.take_if(|(other, _)| *other == node);
+        if is_me {
+            self.delay = self.delay.max(wait.as_secs_f64().min(1.0) / 2.0);
+            self.halt(now, knob("OWNK", 1.0) * (wait.as_secs_f64() - knob("OWN", 4.0) * self.unit));
+        } else {
+            self.halt(now, knob("OVH", 1.0) * (wait.as_secs_f64() - knob("OVH0", 8.0) * self.unit));
+        }
     }
 
     fn halt(&mut self, now: Time, excess: f64) {
         if excess > 0.0 {
             self.halted_until =
                 self.halted_until.max(now + Duration::from_secs_f64((excess * knob("HALT", 0.5)).min(0.5)));
+            self.free_at = self.free_at.max(seconds(self.halted_until));
         }
+    }
+
+    pub fn complaint_is_pressing(&self, audience: NodeSet) -> bool {
+        self.complaint.is_some_and(|(node, wait)| {
+            audience.contains(node) && wait.as_secs_f64() > knob("PRESS", 100.0) * self.unit
+        })
     }
 
     pub fn take_complaint(&mut self, audience: NodeSet) -> Option<(NodeId, Duration)> {
         self.complaint.take_if(|(node, _)| audience.contains(*node))
     }
 
-    pub fn bid(&self) -> u8 {
-        if self.hungry { (self.value * BID_STEPS + 128.0).clamp(1.0, 255.0) as u8 } else { 0 }
+    pub fn bid(&self) -> Option<Bid> {
+        let (worth, ticket) = self.turns.place();
+        let slack = ((self.slack / SLACK_BASE + 1.0).log2() * SLACK_STEPS).round() as u8;
+        self.hungry.then_some(Bid { worth, ticket, slack })
     }
 
     /// Notes what a byte of the last frame was worth.
-    pub fn note_value(&mut self, value: f64) {
-        self.value += (value.max(0.01).log2() - self.value) * knob("VEW", 0.3);
+    pub fn note_value(&mut self, value: f32) {
+        self.turns.note_value(value);
     }
 
-    pub fn advance(&mut self, now: Time, neighbours: NodeSet) {
-        let earning = (now - self.updated.max(self.halted_until)).as_secs_f64();
-        self.updated = now;
-        self.credit = (self.credit + earning * self.share).min(self.full_frame * knob("CCAP", 1.0) + 0.002);
+    pub fn advance(&mut self, now: Time, links: &super::Links) {
+        let neighbours = links.neighbours;
+        self.turns.keep(neighbours);
         if neighbours.is_empty() {
             // When the links return, everybody has something to say at once.
-            self.credit = self.credit.min(-0.5 * self.full_frame);
+            self.halt(now, knob("UP", 4.0) * self.unit);
             self.steered = now;
         } else if now - self.steered >= Duration::from_secs_f64(self.unit) {
-            self.steer((now - self.steered).as_secs_f64().min(0.1), neighbours);
+            self.steer((now - self.steered).as_secs_f64().min(0.1), neighbours, links.has_hidden());
             self.steered = now;
         }
     }
 
-    fn steer(&mut self, elapsed: f64, neighbours: NodeSet) {
-        let load = self.delay / (self.unit * knob("TARGET", 1.5));
-        let weight = |value: f64| ((value - self.value) * knob("GAMMA", 3.0)).clamp(-8.0, 8.0).exp2();
-        let bids = neighbours.iter().map(|node| self.bids[node.index()]).filter(|bid| *bid > 0);
-        let (count, rivals) = bids.fold((1.0, 1.0), |(count, sum), bid| {
-            (count + 1.0, sum + weight((f64::from(bid) - 128.0) / BID_STEPS))
-        });
-        let portion = (count / rivals).max(knob("WMIN", 0.1));
-        if self.hungry {
-            let step = elapsed * knob("GAIN", 0.3);
-            let pull = (self.level * self.team_size).powf(knob("PULL", 0.5));
-            self.level = (self.level * (step * (1.0 - (load * pull).min(4.0))).exp())
-                .clamp(0.02 / self.team_size, 1.0);
+    fn steer(&mut self, elapsed: f64, neighbours: NodeSet, has_hidden: bool) {
+        let load = self.delay / (self.unit * (knob("TARGET", 2.4) - knob("TH", 0.9) * self.partial));
+        if self.hungry || !self.turns.rivals().is_empty() || load > 1.0 {
+            let pull = (1.0 + self.slack).powf(-knob("PULL", 0.2));
+            let change = (elapsed * knob("GAIN", 0.5) * ((load * pull).min(4.0) - 1.0)).exp();
+            let base = knob("BASE", 0.3);
+            self.slack = ((self.slack + base) * change - base).clamp(0.0, 30.0);
         }
-        let damping = (1.0 + knob("P", 0.2) * (1.0 - load)).max(0.2);
-        self.share = (self.level * portion * damping).min(1.0);
+        let heard = if self.broadcast { neighbours.len() as f64 } else { 0.0 };
+        let unheard =
+            (self.team_size - 1.0 - heard) / self.turns.strength.powf(knob("CR", 1.0)) * knob("UNH", 1.0);
+        let damping = 1.0 + knob("P", 0.2) * (load - 1.0) + knob("P2", 0.0) * (load - 1.0).max(0.0);
+        self.stretch = ((1.0 + self.slack * (1.0 + unheard)) * damping).max(1.0);
+        self.slow += (self.delay - self.slow) * elapsed / 4.0;
+        self.partial +=
+            (f64::from(u8::from(has_hidden)) - self.partial) * elapsed / if has_hidden { 2.0 } else { 5.0 };
     }
 
     /// Whether a frame that leaves anyway may carry bulk.
-    pub fn may_ride(&self) -> bool {
-        self.credit >= 0.0 && self.updated >= self.halted_until
+    pub fn may_ride(&self, now: Time) -> bool {
+        let round = self.slot() * self.turns.round;
+        now >= self.halted_until && self.turn_at() <= seconds(now) + knob("RIDE", 0.2) * round
     }
 
     /// From when a frame may carry a little for claims and summaries, which cannot wait for a turn.
@@ -158,18 +211,40 @@ impl Pacer {
         self.halted_until.max(self.trickle.solvent_at())
     }
 
-    pub fn spend_trickle(&mut self, airtime: Duration) {
-        self.trickle.spend(self.updated, airtime.as_secs_f64());
+    pub fn spend_trickle(&mut self, now: Time, airtime: Duration) {
+        self.trickle.spend(now, airtime.as_secs_f64());
+    }
+
+    fn turn_at(&self) -> f64 {
+        let at = self.free_at + f64::from(self.turns.ahead) * self.slot() - knob("LEAD", 0.3) * self.unit;
+        let calm = (knob("CALM", 1.0) * self.unit / self.slow.max(self.delay).max(1e-5)).max(1.0);
+        if self.broadcast && self.blind > knob("BLIND", 1.5) * self.unit * calm.powi(3) {
+            at.max(seconds(self.last_turn) + knob("BT", 8.0) * self.unit)
+        } else {
+            at
+        }
     }
 
     /// When bulk is worth a frame of its own.
     pub fn ready_at(&self) -> Time {
-        self.updated.max(self.halted_until)
-            + Duration::from_secs_f64((self.full_frame - self.credit).max(0.0) / self.share)
+        Time((self.turn_at() * 1e6) as u64).max(self.halted_until)
     }
 
-    pub fn spend(&mut self, airtime: Duration) {
-        self.credit = (self.credit - airtime.as_secs_f64()).max(-1.5 * self.full_frame);
+    /// Notes a frame of this node's, before its preamble is written.
+    pub fn take_turn(&mut self, now: Time) {
+        self.free_at = self.free_at.max(seconds(now) - f64::from(self.turns.ahead) * self.slot());
+        self.turns.take_turn();
+    }
+
+    pub fn sent(&mut self, now: Time, airtime: Duration, is_turn: bool) {
+        if is_turn {
+            self.blind += airtime.as_secs_f64();
+            self.last_turn = now;
+            self.occupy(now, 0.0, airtime.as_secs_f64());
+        } else if self.broadcast {
+            let start = seconds(now) - f64::from(self.turns.ahead) * self.slot();
+            self.occupy(now, start, airtime.as_secs_f64());
+        }
     }
 
     /// Notes whether the last look for bulk found a full frame.

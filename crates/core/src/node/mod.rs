@@ -131,7 +131,7 @@ impl Node {
         let mut node = Self {
             sealer: Sealer::new(&key),
             links: Links::new(schema.clone(), me, boot, now),
-            pacer: Pacer::new(&tempo, team.nodes.len(), now),
+            pacer: Pacer::new(&tempo, &team, me, now),
             urgent: Urgent::new(&store, tempo.clone(), now),
             bulk: Bulk::new(&store, tempo.clone(), &audiences),
             claims: ClaimsHost::new(&mut store, now),

@@ -57,7 +57,7 @@ impl Node {
             }
         };
         self.counters.frames_received += 1;
-        self.pacer.observe(now, from, wait, preamble.bid);
+        self.pacer.observe(now, from, self.tempo.airtime(size), wait, preamble.bid);
         let (bulk, cx) = self.bulk(now);
         if first {
             bulk.new_session(&cx, from);
@@ -87,8 +87,8 @@ impl Node {
                 self.links.learn_type(from, kind, count, fingerprint, name);
                 self.bulk.meet_again(from);
             }
-            Item::Wait { node, millis } if node == me => {
-                self.pacer.complained(now, Duration::from_millis(millis))
+            Item::Wait { node, millis } => {
+                self.pacer.complained(now, node, node == me, Duration::from_millis(millis))
             }
             Item::Part(part) => {
                 if self.urgent.receive(now, &mut self.store, &self.links, envelope, &part) {

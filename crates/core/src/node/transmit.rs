@@ -9,13 +9,11 @@ use rille_types::{NodeId, NodeSet, Team, Time};
 
 use super::{Node, Transmit};
 use crate::bulk::Offers;
-use crate::tempo::ms;
+use crate::tempo::{knob, ms};
 use crate::wire::{Draft, Envelope, Item, Preamble, TICK_MICROS};
 
 /// How far stamps may run ahead of the clock to stay unique.
 const STAMP_LEAD: Duration = ms(2);
-/// The least gap before a frame that is sent for claim messages alone.
-const CLAIMS_GAP: Duration = ms(20);
 
 /// The most that a frame carries for claims and summaries when it is not this node's turn.
 const TRICKLE_BYTES: usize = 150;
@@ -26,6 +24,7 @@ pub struct Outlet {
     pub audience: NodeSet,
     count: u8,
     last_sent: Time,
+    last_turn: Time,
     /// When the last frame said that the next would come at the latest.
     promised: Time,
     /// Whether this node has claim messages of its own that have not been sent here.
@@ -42,6 +41,7 @@ impl Outlet {
             audience,
             count: 0,
             last_sent: zero,
+            last_turn: zero,
             promised: zero,
             has_claims: false,
             quiet_until: zero,
@@ -58,7 +58,7 @@ impl Node {
     /// The frame to send now, if any.
     pub fn poll_frame(&mut self, now: Time) -> Option<Transmit> {
         self.run_timers(now);
-        self.pacer.advance(now, self.links.neighbours);
+        self.pacer.advance(now, &self.links);
         if self.bulk.take_news() {
             self.outlets.iter_mut().for_each(|outlet| outlet.quiet_until = Time::ZERO);
         }
@@ -70,8 +70,9 @@ impl Node {
         for index in 0..self.outlets.len() {
             let due = self.due(now, index);
             if due <= now {
-                let offers = self.offers(now, index, !self.pacer.may_ride());
-                return Some(self.transmit(now, index, offers));
+                let has_turn = self.may_ride(now, index);
+                let offers = self.offers(now, index, !has_turn);
+                return Some(self.transmit(now, index, offers, has_turn));
             }
             self.frame_at = self.frame_at.min(due);
         }
@@ -81,25 +82,21 @@ impl Node {
     /// A frame that leaves for its bulk alone: a full one, or whatever there is after a while.
     fn poll_bulk_frame(&mut self, now: Time) -> Option<Transmit> {
         loop {
-            let open = self
-                .outlets
-                .iter()
-                .enumerate()
-                .filter(|(_, outlet)| !(outlet.audience & self.links.neighbours).is_empty());
+            let open = self.outlets.iter().enumerate().filter(|(_, outlet)| self.is_open(now, outlet));
             let ready_at = |outlet: &Outlet| outlet.quiet_until.max(self.pacer.ready_at()).max(now);
-            let (at, last_sent, index) =
-                open.map(|(index, outlet)| (ready_at(outlet), outlet.last_sent, index)).min()?;
+            let (at, last_turn, index) =
+                open.map(|(index, outlet)| (ready_at(outlet), outlet.last_turn, index)).min()?;
             if at > now {
                 self.frame_at = self.frame_at.min(at);
                 return None;
             }
-            let (offers, gathered_at) = (self.offers(now, index, false), last_sent + ms(125));
+            let (offers, gathered_at) = (self.offers(now, index, false), last_turn + ms(125));
             match offers.size() {
                 0 => self.outlets[index].quiet_until = now + self.tempo.brisk_beacon,
                 bytes if (bytes as usize) < self.tempo.frame_bytes / 2 && now < gathered_at => {
                     self.outlets[index].quiet_until = gathered_at;
                 }
-                _ => return Some(self.transmit(now, index, offers)),
+                _ => return Some(self.transmit(now, index, offers, true)),
             }
         }
     }
@@ -115,46 +112,127 @@ impl Node {
     }
 
     /// The longest that an outlet may stay silent.
-    fn pace(&self, now: Time, outlet: &Outlet) -> Duration {
-        let links = &self.links;
-        let brisk = match outlet.to {
-            // Nobody is in range, so the air is free, and the first warning after the outage must get through.
-            _ if links.heard.is_empty() => self.schema.has_urgent(),
-            Some(node) if !links.heard.contains(node) => {
-                links.neighbours.iter().any(|other| links.session(other).hears.contains(node))
-            }
-            _ => self.urgent.is_brisk(now),
+    fn pace(&self, now: Time) -> Duration {
+        // With nobody in range the air is free, and the first warning after the outage must get through.
+        let is_alone = self.links.heard.is_empty() && self.schema.has_urgent();
+        if is_alone || self.urgent.is_brisk(now) { self.tempo.brisk_beacon } else { self.tempo.idle_beacon }
+    }
+
+    /// When to try a teammate that is out of range, on a radio without broadcast.
+    ///
+    /// The radio repeats such a frame in vain, so it is dear. The tries are shared out so that when a link returns,
+    /// some frame crosses it soon. Whoever gets that frame tries everybody.
+    fn probe_due(&self, outlet: &Outlet, node: NodeId) -> Time {
+        let (links, me, brisk) = (&self.links, self.store.me, self.tempo.brisk_beacon);
+        let pace = (brisk / 2).max(ms(125));
+        let is_near = || links.neighbours.iter().any(|other| links.session(other).hears.contains(node));
+        let in_rotation = |gap| {
+            let absent = self.outlets.iter().filter(|other| (other.audience & links.heard).is_empty());
+            let (first, last) = absent.fold((Time::NEVER, Time::ZERO), |(first, last), other| {
+                (first.min(other.last_sent), last.max(other.last_sent))
+            });
+            if outlet.last_sent == first { last + gap } else { Time::NEVER }
         };
-        if brisk { self.tempo.brisk_beacon } else { self.tempo.idle_beacon }
+        let soon = match () {
+            () if !self.schema.has_urgent() && links.met_at <= outlet.last_sent => Time::NEVER,
+            () if links.is_calling(links.met_at, node) => Time::NEVER,
+            () if links.met_at > outlet.last_sent || me < node && is_near() => outlet.last_sent + pace,
+            () if links.heard.is_empty() => in_rotation(brisk / self.outlets.len() as u32),
+            () if links.heard.iter().all(|other| me < other) => in_rotation((brisk / 4).max(ms(125))),
+            () => Time::NEVER,
+        };
+        if outlet.last_sent == Time::ZERO {
+            Time::ZERO
+        } else {
+            soon.min(outlet.last_sent + self.tempo.idle_beacon)
+        }
     }
 
     /// When something needs a frame, whatever the pacer says.
     fn due(&self, now: Time, index: usize) -> Time {
         let outlet = &self.outlets[index];
         let (audience, last_sent) = (outlet.audience, outlet.last_sent);
-        let mut due = outlet.promised.min(last_sent + self.pace(now, outlet));
-        due = due.min(self.links.due(audience, last_sent)).min(self.urgent.due(now, &self.links, audience));
+        let beacon = match outlet.to.filter(|node| !self.links.heard.contains(*node)) {
+            Some(node) => self.probe_due(outlet, node),
+            None => outlet.promised.min(last_sent + self.pace(now)),
+        };
+        let (fresh, repeat) = self.urgent.due(now, &self.links, audience);
+        let greeting = self
+            .links
+            .due(audience, self.tempo.greeting_gap.max(self.pacer.delay().mul_f64(knob("GD", 1.5))));
+        let greeting = if self.pacer.complaint_is_pressing(audience) {
+            greeting.min(last_sent + self.tempo.greeting_gap * 2)
+        } else {
+            greeting
+        };
+        let (mut summary, mut claims) = (Time::NEVER, Time::NEVER);
         if !(audience & self.links.neighbours).is_empty() {
-            let (summary, claims_summary) = self.bulk.due(index);
-            let claims = if outlet.has_claims { Time::ZERO } else { claims_summary };
-            let wanted =
-                summary.max(last_sent + self.tempo.brisk_beacon).min(claims.max(last_sent + CLAIMS_GAP));
-            due = due.min(wanted.max(self.pacer.trickle_at()));
+            (summary, claims) = self.bulk.due(index);
+            summary = summary.max(last_sent + self.tempo.brisk_beacon).max(self.pacer.trickle_at());
+            claims = if outlet.has_claims { Time::ZERO } else { claims };
+            claims = claims.max(last_sent + self.tempo.claims_gap).max(self.pacer.trickle_at());
+        }
+        let held = |due: Time, hold: f64| {
+            let hold = ms(hold as u64).saturating_sub(self.pacer.delay().mul_f64(knob("HD", 1.0)));
+            let turn_comes = due != Time::NEVER
+                && outlet.to.is_none()
+                && self.pacer.is_hungry()
+                && self.pacer.ready_at() <= due + hold;
+            if turn_comes { due + hold } else { due }
+        };
+        let why = [
+            held(beacon.min(summary), knob("BHOLD", 70.0)),
+            held(fresh, knob("HOLD", 100.0)),
+            repeat,
+            greeting,
+            held(claims, knob("CHOLD", 50.0)),
+        ];
+        let due = why.into_iter().fold(Time::NEVER, Time::min);
+        if due <= now {
+            tracing::trace!(
+                why = ["beacon", "fresh", "repeat", "greet", "claims"]
+                    [why.iter().position(|at| *at <= now).unwrap_or(4)],
+                "due"
+            );
         }
         due
     }
 
-    fn transmit(&mut self, now: Time, index: usize, offers: Offers) -> Transmit {
-        let pace = self.pace(now, &self.outlets[index]);
+    /// Whether an outlet has listeners for bulk. One that is overdue may be gone, and the radio would repeat the frame.
+    fn is_open(&self, now: Time, outlet: &Outlet) -> bool {
+        let listeners = outlet.audience & self.links.neighbours;
+        listeners
+            .iter()
+            .any(|node| now <= self.links.session(node).expected_by + ms(knob("EXP", 30.0) as u64))
+    }
+
+    /// Whether a frame that leaves anyway may carry bulk. Outlets take this node's turns in rotation.
+    fn may_ride(&self, now: Time, index: usize) -> bool {
+        let outlet = &self.outlets[index];
+        let is_before = |other: &&Outlet| {
+            other.last_turn < outlet.last_turn && other.quiet_until <= now && self.is_open(now, other)
+        };
+        self.pacer.may_ride(now)
+            && self.is_open(now, outlet)
+            && self.outlets.iter().filter(is_before).count() <= self.outlets.len() / 2
+    }
+
+    fn transmit(&mut self, now: Time, index: usize, offers: Offers, has_turn: bool) -> Transmit {
+        let pace = self.pace(now);
         let outlet = &mut self.outlets[index];
         (outlet.count, outlet.last_sent, outlet.promised) = (outlet.count.wrapping_add(1), now, now + pace);
         let (to, audience, listeners) = (outlet.to, outlet.audience, outlet.audience & self.links.neighbours);
         let pace = pace.as_micros().div_ceil(Preamble::PACE_STEP.as_micros()) as u8;
+        let has_trickle = self.pacer.trickle_at() <= now;
+        let is_turn = has_turn && offers.size() > TRICKLE_BYTES as u64;
+        if is_turn {
+            self.pacer.take_turn(now);
+            outlet.last_turn = now;
+        }
         let mut draft = Draft::new(
             Preamble { count: outlet.count, pace, bid: self.pacer.bid(), hears: self.links.heard },
             self.tempo.frame_bytes,
         );
-        let (has_turn, has_trickle) = (self.pacer.may_ride(), self.pacer.trickle_at() <= now);
         outlet.has_claims &= listeners.is_empty() || !has_turn && !has_trickle;
 
         let latency = self.pacer.delay() * 2 + self.tempo.full_frame + ms(2);
@@ -173,7 +251,7 @@ impl Node {
             let room = draft.room();
             let value = bulk.fill(&mut cx, offers, listeners, latency, &mut draft);
             if has_turn && draft.bytes.bulk > TRICKLE_BYTES as u64 {
-                self.pacer.note_value(f64::from(value) / (room as f64).min(draft.bytes.bulk as f64 * 1.5));
+                self.pacer.note_value(value / (room as f32).min(draft.bytes.bulk as f32 * 1.5));
             }
         }
 
@@ -183,15 +261,17 @@ impl Node {
             (Envelope { sender: self.store.me, boot: self.store.boot, stamp: self.stamp }, draft.bytes);
         let frame = self.sealer.seal(envelope, draft);
         let rationed = (bytes.total() - essential.total()) as usize;
+        let is_turn = is_turn || rationed > TRICKLE_BYTES;
+        self.pacer.sent(now, self.tempo.airtime(frame.len()), is_turn);
         match rationed {
             0 => {}
-            _ if has_turn && rationed > TRICKLE_BYTES => self.pacer.spend(self.tempo.airtime(frame.len())),
+            _ if is_turn => {}
             _ if bytes.urgent > 0 => {
-                self.pacer.spend_trickle(self.tempo.airtime(rationed) - self.tempo.airtime(0))
+                self.pacer.spend_trickle(now, self.tempo.airtime(rationed) - self.tempo.airtime(0))
             }
-            _ => self.pacer.spend_trickle(self.tempo.airtime(frame.len())),
+            _ => self.pacer.spend_trickle(now, self.tempo.airtime(frame.len())),
         }
-        tracing::trace!(?to, ?bytes, neighbours = ?self.links.neighbours, share = self.pacer.share(), delay = ?self.pacer.delay(), "frame");
+        tracing::trace!(?to, ?bytes, neighbours = ?self.links.neighbours, share = self.pacer.share(), delay = ?self.pacer.delay(), bid = ?self.pacer.bid(), has_turn, "frame");
         self.bulk.unconfirmed_frames += u32::from(bytes.bulk as usize > self.tempo.frame_bytes * 2 / 3);
         self.counters.frames_sent += 1;
         self.counters.sent += bytes;

@@ -24,6 +24,8 @@ pub struct Confirmations {
     pub(super) staged: Vec<Save>,
     /// Durable, and not yet reported.
     pub(super) saved: Vec<Save>,
+    /// When the first of those became durable.
+    pub(super) saved_at: Time,
 }
 
 pub struct Save {
@@ -77,7 +79,7 @@ impl Urgent {
     pub(super) fn confirmations_due(&self, has_neighbours: bool) -> Time {
         match &self.confirmations {
             _ if !has_neighbours => Time::NEVER,
-            Confirmations { saved, .. } if !saved.is_empty() => Time::ZERO,
+            Confirmations { saved, .. } if !saved.is_empty() => self.confirmations.saved_at,
             Confirmations { waits, asked_at, .. } if !waits.is_empty() => *asked_at + ASK_GAP,
             _ => Time::NEVER,
         }

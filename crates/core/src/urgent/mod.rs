@@ -51,6 +51,8 @@ pub struct Urgent {
     repeats: Bucket,
     relays: Bucket,
     pub repeat_count: u64,
+    /// How long a frame has lately taken to reach its listeners.
+    latency: Duration,
     /// Records that are posted once the commit that is being staged is durable.
     staged: Vec<Record>,
 }
@@ -81,6 +83,7 @@ impl Urgent {
             repeats: Bucket::new(0.3 / size as f64, 0.1f64.max(tempo.full_frame.as_secs_f64() * 4.0), now),
             relays: Bucket::new(0.3 / size as f64, tempo.full_frame.as_secs_f64() * 2.0, now),
             repeat_count: 0,
+            latency: Duration::ZERO,
             staged: Vec::new(),
             schema,
             tempo,
@@ -371,6 +374,9 @@ impl Urgent {
 
     pub fn settle(&mut self, now: Time, staged: Staged) {
         staged.posts.into_iter().for_each(|record| self.post(now, record));
+        if self.confirmations.saved.is_empty() {
+            self.confirmations.saved_at = now;
+        }
         self.confirmations.saved.extend(staged.saves);
     }
 
@@ -417,8 +423,17 @@ impl Urgent {
     }
 
     /// The nodes that a frame for `audience` is meant to reach.
-    fn reach(&self, links: &Links, audience: NodeSet) -> NodeSet {
-        if self.schema.team.radio.broadcast { audience } else { audience & links.heard }
+    fn reach(&self, now: Time, links: &Links, audience: NodeSet) -> NodeSet {
+        match self.schema.team.radio.broadcast {
+            true => audience,
+            false => audience
+                .iter()
+                .filter(|&node| {
+                    links.heard.contains(node)
+                        || links.is_calling(now, node) && !links.peer(node).other_roster
+                })
+                .collect(),
+        }
     }
 }
 

@@ -36,20 +36,20 @@ impl Alarms {
         if !broadcast && loss < 0.03 {
             // The radio has retried already.
             return Self {
-                denied: ms(60),
-                silent: ms(330),
-                denied_versions: ms(240),
-                silent_versions: ms(400),
-                gap: ms(80),
+                denied: ms(knob("UD", 150.0) as u64),
+                silent: ms(300),
+                denied_versions: ms(300),
+                silent_versions: if loss < 0.003 { DEADLINE } else { ms(380) },
+                gap: ms(100),
             };
         }
         let scale = if loss < 0.14 { 1.0 } else { -(loss - 0.04).log10() };
         let scaled = |millis: f64| Duration::from_micros((millis * scale * 1000.0) as u64);
         Self {
-            denied: scaled(120.0),
-            silent: scaled(250.0),
-            denied_versions: scaled(240.0),
-            silent_versions: scaled(330.0),
+            denied: scaled(knob("DEN", 120.0)),
+            silent: scaled(knob("SIL", 250.0)),
+            denied_versions: scaled(knob("DENV", 240.0)),
+            silent_versions: scaled(knob("SILV", 330.0)),
             gap: scaled(25.0),
         }
     }
@@ -76,24 +76,25 @@ struct Pick {
 
 impl Urgent {
     /// When a part is worth a frame for `audience`.
-    pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Time {
-        let mut due = self.confirmations_due(!(audience & links.neighbours).is_empty());
-        self.pick_own(now, links, audience, &mut |pick| {
-            if pick.prompt {
-                due = due.min(pick.at);
-            }
+    pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> (Time, Time) {
+        let mut fresh = self.confirmations_due(!(audience & links.neighbours).is_empty());
+        let mut due = Time::NEVER;
+        self.pick_own(now, links, audience, &mut |pick| match pick.reason {
+            Reason::Fresh => fresh = fresh.min(pick.at),
+            _ if pick.prompt => due = due.min(pick.at),
+            _ => {}
         });
-        due
+        (fresh, due)
     }
 
     fn pick_own(&self, now: Time, links: &Links, audience: NodeSet, pick: &mut impl FnMut(Pick)) {
         let own = &self.feeds[0];
-        let Some(first) = self.reach(links, audience).iter().next() else { return };
+        let Some(first) = self.reach(now, links, audience).iter().next() else { return };
         for (index, part) in
             own.parts.iter().enumerate().rev().take_while(|(_, part)| now < part.arrived + DEADLINE)
         {
             if part.aired[first.index()] == Time::ZERO && part.expires > now {
-                pick(Pick { reason: Reason::Fresh, feed: 0, part: index, at: Time::ZERO, prompt: true });
+                pick(Pick { reason: Reason::Fresh, feed: 0, part: index, at: part.arrived, prompt: true });
             }
         }
         for node in (audience & links.heard).iter().filter(|node| own.acked[node.index()] < own.top()) {
@@ -104,41 +105,46 @@ impl Urgent {
     fn pick_repeats(&self, now: Time, links: &Links, node: NodeId, pick: &mut impl FnMut(Pick)) {
         let (own, session, loss) = (&self.feeds[0], links.session(node), links.peer(node).loss);
         let alarms = Alarms::new(loss.min(0.6), self.schema.team.radio.broadcast);
-        let mut alarm = (Time::NEVER, Time::ZERO);
+        let (mut alarm, mut oldest, mut last_call, mut denials) = (Time::NEVER, Time::NEVER, Time::ZERO, 0);
         for (_, part) in lacking(own, node).filter(|(_, part)| now < part.born_at() + LAST_CALL) {
-            let born = part.born_at();
+            let (born, denied) = (part.born_at(), is_denied(part, node, session));
+            denials += u32::from(denied && part.index == 0);
             let age = match part.superseded {
                 true if session.spoke_at >= born + alarms.denied_versions => Duration::ZERO,
-                false if is_denied(part, node, session) => alarms.denied,
-                // So long a silence means that the link is down.
-                _ if session.heard_at + self.tempo.brisk_beacon + ms(25) < born => continue,
+                false if denied => alarms.denied,
                 true => alarms.silent_versions,
                 false => alarms.silent,
             };
-            alarm = (alarm.0.min(born + age), alarm.1.max(born + LAST_CALL));
+            (alarm, oldest, last_call) = (alarm.min(born + age), oldest.min(born), born + LAST_CALL);
         }
+        if denials as f64 >= knob("TWO", 2.0) {
+            alarm = alarm.min(oldest + alarms.denied_versions.mul_f64(knob("TWOA", 1.0)));
+        }
+        // Each frame of its that fails to come makes it likelier that the link is down.
+        let missed = (now - session.expected_by).as_secs_f64() / self.tempo.brisk_beacon.as_secs_f64();
+        let left = (oldest.min(now) + LAST_CALL - now).saturating_sub(self.latency);
+        let gap = alarms
+            .gap
+            .max(left.mul_f64(alarms.gap.as_secs_f64() * knob("LEFT", 14.0)))
+            .mul_f64(1.0 + missed * missed * knob("MISS", 1.0));
         // No number of repeats gets through such a link in time, and they would slow the others.
         let hopeless = loss > 0.6;
         for (index, part) in lacking(own, node).filter(|(_, part)| part.is_live(now)) {
-            let again = (part.aired[node.index()] + alarms.gap).max(self.repeats.solvent_at());
+            let (sent, solvent) = (part.aired[node.index()] - self.latency, self.repeats.solvent_at());
             let reason = if now < part.born_at() + DEADLINE { Reason::Repeat } else { Reason::Backlog };
-            if again.max(alarm.0) < alarm.1 && !hopeless {
-                pick(Pick {
-                    reason,
-                    feed: 0,
-                    part: index,
-                    at: again.max(alarm.0),
-                    prompt: reason == Reason::Repeat,
-                });
+            let mut pick =
+                |at: Time, prompt| pick(Pick { reason, feed: 0, part: index, at: at.max(solvent), prompt });
+            if (sent + gap).max(alarm).max(solvent).max(now) < last_call && !hopeless {
+                pick((sent + gap).max(alarm), reason == Reason::Repeat);
+            }
+            if oldest != Time::NEVER && !hopeless && reason == Reason::Repeat {
+                pick(
+                    (sent + gap / 2).max(alarm.min(oldest + alarms.silent_versions.mul_f64(knob("RA", 0.8)))),
+                    false,
+                );
             }
             if is_denied(part, node, session) {
-                pick(Pick {
-                    reason,
-                    feed: 0,
-                    part: index,
-                    at: again.max(part.born_at() + alarms.denied),
-                    prompt: false,
-                });
+                pick(part.born_at() + alarms.denied, false);
             }
         }
     }
@@ -153,7 +159,11 @@ impl Urgent {
                     session.hears.contains(feed.origin) || now < session.since + self.tempo.brisk_beacon;
                 // A neighbour of the origin is helped only once it has missed a second chance.
                 let overdue = |(_, part): (usize, &Held)| {
-                    session.spoke_at >= part.arrived + ms(130) && now < part.born_at() + LAST_CALL
+                    now < part.born_at() + LAST_CALL
+                        && (session.spoke_at >= part.arrived + ms(knob("OVER", 130.0) as u64)
+                            || is_denied(part, node, session)
+                                && !part.superseded
+                                && now >= part.born_at() + ms(knob("HELP", 500.0) as u64))
                 };
                 if direct && !(self.schema.team.radio.broadcast && lacking(feed, node).any(overdue)) {
                     continue;
@@ -162,7 +172,7 @@ impl Urgent {
                     let Some(kind) = part.kind else { continue };
                     let aired = part.aired[node.index()];
                     let at = match self.schema[kind].policy {
-                        _ if direct => aired + ms(40),
+                        _ if direct => aired + ms(knob("HGAP", 40.0) as u64),
                         _ if !is_denied(part, node, session) => continue,
                         // Those out of the origin's range get only some versions of a busy key.
                         Policy::Latest if aired == Time::ZERO => {
@@ -185,7 +195,8 @@ impl Urgent {
         latency: Duration,
         draft: &mut Draft,
     ) {
-        let reach = self.reach(links, audience);
+        self.latency = latency;
+        let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
         let mut keep =
             |pick: Pick| picks.extend((pick.at <= now).then_some((pick.reason, pick.feed, pick.part)));

@@ -18,10 +18,21 @@ pub struct Preamble {
     pub count: u8,
     /// The sender will send again within this many steps of [`Preamble::PACE_STEP`].
     pub pace: u8,
-    /// What its bulk frames have lately been worth, on a logarithmic scale. Zero if it has too little to send.
-    pub bid: u8,
+    /// Present while the sender wants turns for its bulk.
+    pub bid: Option<Bid>,
     /// The nodes that the sender has heard lately.
     pub hears: NodeSet,
+}
+
+/// A node's request for turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bid {
+    /// What its bulk frames have lately been worth, on a logarithmic scale. Never zero.
+    pub worth: u8,
+    /// Its place in the order of turns.
+    pub ticket: u16,
+    /// How much air it leaves for frames that it cannot hear, on a logarithmic scale.
+    pub slack: u8,
 }
 
 impl Preamble {
@@ -34,7 +45,10 @@ pub fn parse(body: &[u8]) -> Option<(Preamble, Vec<Item<'_>>)> {
     let preamble = Preamble {
         count: input.byte()?,
         pace: input.byte()?,
-        bid: input.byte()?,
+        bid: match input.byte()? {
+            0 => None,
+            worth => Some(Bid { worth, ticket: u16::from_le_bytes(input.array()?), slack: input.byte()? }),
+        },
         hears: take_nodes(&mut input)?,
     };
     let mut items = Vec::with_capacity(8);
@@ -56,7 +70,11 @@ impl Draft {
     pub fn new(preamble: Preamble, frame_bytes: usize) -> Self {
         let mut buffer = Vec::with_capacity(frame_bytes);
         buffer.resize(seal::HEADER_BYTES, 0);
-        buffer.extend([preamble.count, preamble.pace, preamble.bid]);
+        buffer.extend([preamble.count, preamble.pace, preamble.bid.map_or(0, |bid| bid.worth)]);
+        if let Some(Bid { ticket, slack, .. }) = preamble.bid {
+            buffer.extend(ticket.to_le_bytes());
+            buffer.push(slack);
+        }
         buffer.put_varint(preamble.hears.0.into());
         let header = (buffer.len() + seal::TAG_BYTES) as u64;
         Self {
