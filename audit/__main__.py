@@ -2,8 +2,10 @@
 
 import argparse
 import asyncio
+import gc
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import traceback
@@ -112,6 +114,8 @@ async def record(arguments: argparse.Namespace) -> None:
     members = team.Team.of(arguments.dir)
     recorder = Recorder(arguments.file, members.me)
     parts = []
+    # A full collection of the imported modules would stall the subscriber that P6 is timed by.
+    gc.freeze()
     try:
         if arguments.start:
             machine = Machine(arguments.start.absolute(), arguments.dir, recorder, [])
@@ -151,5 +155,7 @@ def main() -> int:
 
 try:
     sys.exit(main())
-except (OSError, ValueError) as error:
+except (OSError, ValueError, subprocess.CalledProcessError) as error:
     sys.exit(f"error: {error}")
+except (KeyboardInterrupt, asyncio.CancelledError):
+    sys.exit("interrupted")

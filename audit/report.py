@@ -1,5 +1,6 @@
 """Checks the files of a record, and prints the verdict."""
 
+import gc
 from collections import Counter
 from pathlib import Path
 
@@ -11,6 +12,9 @@ _SHOWN = 8
 
 
 def judge(paths: list[Path], clock_error: float, deadline: bool) -> tuple[History, list[Finding]]:
+    # The collector would walk a million events again and again, and find nothing.
+    gc.collect()
+    gc.disable()
     files = [file for path in paths for file in (sorted(path.rglob("*.jsonl")) if path.is_dir() else [path])]
     history = History((event for file in files for event in record.read(file)), clock_error)
     return history, check(history, deadline=deadline)

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from .. import team
 from ..history import Finding, History, answered
 from ..record import Event
 
@@ -25,6 +26,7 @@ class _Tenure:
 
 
 def check(history: History) -> Iterator[Finding]:
+    yield from _assumption(history)
     tasks: defaultdict[str, list[Event]] = defaultdict(list)
     for call in history.all["task"]:
         tasks[call["task"]].append(call)
@@ -36,6 +38,20 @@ def check(history: History) -> Iterator[Finding]:
             history.counts[f"claim calls answered {call['answer'].get('outcome', call['what'])}"] += 1
             if 2 * len(_within_reach(history, call)) <= len(history.nodes):
                 yield Finding("P7", f"{_describe(call)} without a majority in reach")
+
+
+def _assumption(history: History) -> Iterator[Finding]:
+    """Faults that are injected by hand can outrun recovery, and the run then says nothing about P7."""
+    lost: set[str] = set()
+    recovering: set[str] = set()
+    for event in history.events:
+        if event["what"] == "disk":
+            lost = (lost if recovering else set()) | {event["node"]}
+            recovering.add(event["node"])
+            if len(lost) > team.DISK_FAULTS:
+                yield Finding("assumption", f"{sorted(lost)} lost their disks before all had recovered")
+        elif event["what"] == "status" and event["voting"]:
+            recovering.discard(event["node"])
 
 
 def _describe(call: Event) -> str:

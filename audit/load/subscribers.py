@@ -75,4 +75,5 @@ class _Subscriber:
             else:
                 self._recorder.note("delivery", subscriber=self._name, asked=asked, **describe(event))
             # A backlog is handed over without waiting, which would starve the prompt subscriber.
-            await asyncio.sleep(0)
+            if self._name != PROMPT:
+                await asyncio.sleep(0)

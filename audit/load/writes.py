@@ -11,6 +11,7 @@ from .application import HOT_KEYS, Application
 
 _BULK_WRITES_A_SECOND = 3
 _URGENT_WRITES_A_SECOND = 8
+_EMPTY_SHARE = 0.03
 
 
 async def play(application: Application) -> None:
@@ -45,7 +46,7 @@ class _Writer:
                 return [self._record(kind, 20), self._record(kind, team.URGENT_MAX_BYTES + 1)]
             if luck < 0.03:
                 return [self._record(kind, 20) for _ in range(4 * team.URGENT_MAX_RATE)]
-            return [self._record(kind, self._random.choice([0, 60, 60, 60, 200, team.URGENT_MAX_BYTES]))]
+            return [self._record(kind, self._random.choice([60, 60, 60, 200, team.URGENT_MAX_BYTES]))]
         if kind == "all.key":
             largest = min(team.MAX_RECORD_BYTES, self._application.team.budget // 8)
             mean = self._application.bytes_a_second / _BULK_WRITES_A_SECOND
@@ -53,10 +54,12 @@ class _Writer:
             if luck < 0.2 * mean / largest:
                 return [self._record(kind, largest)]
             return [self._record(kind, self._random.randint(0, int(1.6 * mean)))]
-        sizes = [0, 16, 100, 100, 1400, 3000]
+        sizes = [16, 100, 100, 1400, 3000]
         return [self._record(kind, self._random.choice(sizes)) for _ in range(5 if luck < 0.1 else 1)]
 
     def _record(self, kind: str, size: int) -> rille.NewRecord:
+        if size <= team.URGENT_MAX_BYTES and self._random.random() < _EMPTY_SHARE:
+            size = 0
         # Without a payload, only a key of its own can tell a record from all others.
         if team.policy(kind) == "all" or size < 16:
             key = os.urandom(8).hex()

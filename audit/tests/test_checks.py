@@ -233,6 +233,16 @@ def test_a_grant_needs_a_majority(story: Story, silent: str) -> None:
     assert story.broken() == ({"P7"} if silent == "bc" else set())
 
 
+@pytest.mark.parametrize("recovered", [True, False])
+def test_a_run_that_loses_too_many_disks_at_once_is_void(story: Story, recovered: bool) -> None:
+    story.wipe("a")
+    story.wipe("b")
+    if recovered:
+        story.finish()
+    story.wipe("c")
+    assert story.broken() == (set() if recovered else {"assumption"})
+
+
 def test_records_are_those_that_were_written(story: Story) -> None:
     record = story.write("a", ALL)
     story.deliver("b", record | {"name": "garbled"})
