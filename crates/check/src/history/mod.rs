@@ -230,7 +230,7 @@ impl History {
 
         let stream = self.stream(id.origin, id.kind);
         let same_value =
-            |entry: &Entry| entry.write.content == content && entry.write.version < record.version;
+            |entry: &Entry| entry.write.content == content && entry.write.version <= record.version;
         let original =
             self.may_restamp(id).then(|| stream.entries().filter(same_value).max_by_key(|e| e.rank));
         let entry = original.flatten().ok_or("no application wrote it, or its write was refused")?;
