@@ -6,6 +6,7 @@ mod read;
 mod receive;
 mod report;
 mod transmit;
+mod values;
 mod waits;
 mod write;
 
@@ -20,6 +21,7 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 use self::claims::ClaimsHost;
 use self::commit::Commits;
 use self::transmit::Outlet;
+use self::values::Unconfirmed;
 use self::waits::Waits;
 use self::write::Writer;
 use crate::bulk::{Bulk, Context};
@@ -96,6 +98,7 @@ pub struct Node {
     writer: Writer,
     commits: Commits,
     waits: Waits,
+    unconfirmed: Unconfirmed,
     outlets: Vec<Outlet>,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
     notices: VecDeque<Notice>,
@@ -138,6 +141,7 @@ impl Node {
             writer: Writer::new(&store, now),
             commits: Commits::default(),
             waits: Waits::default(),
+            unconfirmed: Unconfirmed::default(),
             outlets,
             subscriptions: BTreeMap::new(),
             notices: VecDeque::new(),
@@ -156,6 +160,9 @@ impl Node {
         for &no in &runs {
             node.store.close_local_holes(no);
         }
+        // The claims say who is retired, and so whose acknowledgements count.
+        node.store.retired = node.claims.machine.retired();
+        node.unconfirmed = Unconfirmed::of(&node.store);
         node.runs_grew(now, &runs);
         Ok(node)
     }
@@ -211,6 +218,9 @@ impl Node {
             self.store.close_local_holes(no);
             let (bulk, cx) = self.bulk(now);
             bulk.damaged(&cx, no);
+        }
+        if self.store.saw_lost_past {
+            self.repeat_unconfirmed(now);
         }
         self.bulk.level.follow(&mut self.store);
         if let Some(class) = self.store.staged_class() {

@@ -110,7 +110,7 @@ impl Node {
             let id = RecordId { kind: read.kind, origin: run.origin, boot: run.boot, seq: value.end };
             match self.store.fetch(value).and_then(|content| content.into_record(id)) {
                 Some(record) => records.push(record),
-                None if is_local || self.store.log.voids(value.run).overlaps(&(value.start..value.end)) => {}
+                None if is_local => {}
                 None => {
                     return Err(Refusal::CatchingUp(format!(
                         "a {name:?} value is damaged on this disk, and is being fetched again"

@@ -138,15 +138,19 @@ impl Node {
         }
     }
 
+    /// The bytes that may be accepted while `kept` stay free.
+    pub(super) fn room_above(&self, kept: u64) -> u64 {
+        let queued: usize = self.writer.queue.iter().map(|write| write.bytes).sum();
+        self.store.log.room().saturating_sub(kept + queued as u64)
+    }
+
     fn check_room(&mut self, records: &[Write]) -> Result<(), Refusal> {
         let kept = |record: &Write| match self.schema.is_urgent(record.kind) {
             true => self.store.log.reserve() / 8,
             false => self.store.room_kept_from(Class::of(&self.schema, record.kind)),
         };
         let bytes: usize = records.iter().map(|record| record.key.len() + record.payload.len() + 32).sum();
-        let queued: usize = self.writer.queue.iter().map(|write| write.bytes).sum();
-        let room =
-            self.store.log.room().saturating_sub(records.iter().map(kept).max().unwrap_or(0) + queued as u64);
+        let room = self.room_above(records.iter().map(kept).max().unwrap_or(0));
         if bytes as u64 <= room {
             return Ok(());
         }
@@ -182,7 +186,7 @@ impl Node {
         Ok(())
     }
 
-    fn accept(&mut self, now: Time, wall_ms: u64, call: Option<CallId>, records: Vec<Write>) {
+    pub(super) fn accept(&mut self, now: Time, wall_ms: u64, call: Option<CallId>, records: Vec<Write>) {
         let (receipts, clock) = (Vec::with_capacity(records.len()), self.store.clock);
         let mut write =
             Accepted { call, at: now, receipts, urgent: Vec::new(), chunks: VecDeque::new(), bytes: 0 };
@@ -232,19 +236,20 @@ impl Node {
         self.notices.extend(call.map(|call| Notice::Saved(call, receipts)));
     }
 
-    /// Enters a run's new records in the table of current values, and writes again those that a lost past overtook.
-    pub(super) fn apply(&mut self, now: Time, no: RunNo) {
-        let kind = self.store[no].name.kind;
-        if !self.schema.is_tabled(kind) {
-            return;
-        }
-        let again = |content: Content| {
-            Some(Write { kind, key: content.key, payload: content.payload.open()?, after: 0 })
-        };
-        let overtaken: Vec<_> = self.store.apply(no).into_iter().filter_map(again).collect();
-        if !overtaken.is_empty() {
-            self.accept(now, 0, None, overtaken);
-        }
+    /// Writes a value again under its own version.
+    pub(super) fn write_copy(&mut self, now: Time, kind: TypeId, content: &Content) {
+        let (no, store) = (self.store.own_run(kind), &mut self.store);
+        let (start, bytes) = store.reserve(no, content);
+        let id = RecordId { kind, origin: store.me, boot: store.boot, seq: store[no].end };
+        self.writer.queue.push_back(Accepted {
+            call: None,
+            at: now,
+            receipts: vec![Receipt { id, key: content.key.clone(), version: content.version }],
+            urgent: Vec::new(),
+            bytes: bytes.len(),
+            chunks: [(no, start, bytes.into())].into(),
+        });
+        self.commits.within(now, Duration::ZERO);
     }
 }
 

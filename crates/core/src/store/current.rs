@@ -9,10 +9,10 @@
 use rille_log::RunNo;
 use rille_types::{NodeId, Policy, TypeId};
 
-use super::Store;
 use super::reader::{Reader, Step};
 use super::record::{self, Content, Decoded};
 use super::table::{self, Current};
+use super::{Store, WITNESS};
 use crate::wire::Ancestry;
 
 /// The keys in one page of a scan, and the bytes after which it ends early.
@@ -23,7 +23,7 @@ const PAGE_BYTES: u64 = 1 << 20;
 pub type Page = (Vec<(String, Vec<Current>)>, Option<String>);
 
 impl Store {
-    /// Keys hold no zero byte, so this order is that of the keys.
+    /// Applications' keys hold no zero byte, so this order is that of the keys.
     fn current_key(&self, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {
         let [high, low] = self.type_numbers[kind.index()].to_be_bytes();
         [&[table::CURRENT, high, low], key.as_bytes(), &[0, origin.0]].concat()
@@ -41,9 +41,15 @@ impl Store {
         for (entry, value) in self.log.entries_from(&[&tag, first.as_bytes()].concat()) {
             let key =
                 entry.strip_prefix(&tag[..]).and_then(|rest| str::from_utf8(&rest[..rest.len() - 2]).ok());
+            if key.is_some_and(|key| key.starts_with(WITNESS) && !first.starts_with(WITNESS)) {
+                continue;
+            }
             let Some(key) = key.filter(|key| wanted(key)) else { break };
             let current: Current = table::decode(value);
-            if self.get(current.run).is_none() {
+            // A value that damage has taken for good must not meet a floor, or hide another origin's.
+            if self.get(current.run).is_none()
+                || self.log.voids(current.run).overlaps(&(current.start..current.end))
+            {
                 continue;
             }
             let full = page.len() == PAGE_KEYS || bytes >= PAGE_BYTES;
@@ -70,7 +76,8 @@ impl Store {
     /// because a record from a past that its disk lost has a higher version.
     pub fn apply(&mut self, no: RunNo) -> Vec<Content> {
         let mut overtaken = Vec::new();
-        let own_past = self[no].name.origin == self.me && !self.is_current(no);
+        let name = self[no].name;
+        let own_past = name.origin == self.me && !self.is_current(no);
         if own_past && self.root_ancestry(no) == Ancestry::Unknown {
             return overtaken;
         }
@@ -80,7 +87,14 @@ impl Store {
             self[no].applied = match reader.next(self, no, start) {
                 Step::Record { content, end } => {
                     let new = Current { version: content.version, run: no, start, end };
-                    overtaken.extend(self.enter(&content.key, new, own_past));
+                    let old = self.current(name.kind, &content.key, name.origin).filter(|old| *old != new);
+                    let is_contested = own_past
+                        && old.is_some_and(|old| old.version <= new.version && self.written_after(old, new));
+                    // A witness that settles it may be further up the chain.
+                    if is_contested && !self[no].rooted && old.is_some_and(|old| !self.is_current(old.run)) {
+                        break;
+                    }
+                    overtaken.extend(self.enter(&content, old, new, is_contested));
                     end
                 }
                 Step::Gap { end } => end,
@@ -93,42 +107,34 @@ impl Store {
         overtaken
     }
 
-    fn enter(&mut self, key: &str, new: Current, own_past: bool) -> Option<Content> {
+    fn enter(
+        &mut self,
+        content: &Content,
+        old: Option<Current>,
+        new: Current,
+        is_contested: bool,
+    ) -> Option<Content> {
         let name = self[new.run].name;
         if new.version > self.clock {
             self.clock = new.version;
             self.save_clock();
         }
-        let old = self.current(name.kind, key, name.origin).filter(|old| *old != new);
+        // An origin has sent this value twice. Neither may become void, because a peer may lack the other.
+        if old.is_some_and(|old| old.version == new.version && self.fetch(old).as_ref() == Some(content)) {
+            return None;
+        }
         let rank = |value: Current| (value.version, self[value.run].name.boot);
         if old.is_some_and(|old| rank(old) > rank(new)) {
             self.supersede(new);
             return None;
         }
-        let overtaken =
-            old.filter(|old| own_past && self.written_after(*old, new)).and_then(|old| self.fetch(old));
-        let entry = self.current_key(name.kind, key, name.origin);
+        let overtaken = old.filter(|_| is_contested).and_then(|old| self.fetch(old));
+        let entry = self.current_key(name.kind, &content.key, name.origin);
         table::save(&mut self.log, &entry, &new);
         if let Some(old) = old {
             self.supersede(old);
         }
         overtaken
-    }
-
-    /// Whether this disk wrote `own` after it had lost the past that `found` comes from.
-    fn written_after(&self, own: Current, found: Current) -> bool {
-        self.is_of_this_disk(own.run, own.end) && !self.precedes((own.run, own.end), (found.run, found.start))
-    }
-
-    /// Whether a place in an own run lies on the chain that this disk is writing.
-    pub fn is_of_this_disk(&self, no: RunNo, end: u64) -> bool {
-        let head = table::load::<RunNo>(&self.log, &self.type_key(table::HEAD, self[no].name.kind));
-        head.is_some_and(|head| self.get(head).is_some() && self.precedes((no, end), (head, u64::MAX)))
-    }
-
-    /// Whether a place, a run and an offset, comes no later than another on one chain.
-    pub fn precedes(&self, (no, offset): (RunNo, u64), later: (RunNo, u64)) -> bool {
-        std::iter::once(later).chain(self.ancestors(later.0)).any(|(run, len)| run == no && offset <= len)
     }
 
     fn supersede(&mut self, old: Current) {

@@ -6,6 +6,7 @@
 
 mod current;
 mod open;
+mod past;
 mod prune;
 pub mod reader;
 pub mod record;
@@ -20,6 +21,7 @@ use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
 pub use open::format;
+pub use past::WITNESS;
 pub use run::Run;
 
 use crate::schema::Schema;
@@ -46,6 +48,8 @@ pub struct Store {
     staged: Staged,
     /// Runs whose acknowledgements have changed since they were saved.
     unsaved_acks: BTreeSet<RunNo>,
+    /// The own runs that this boot has written a witness for.
+    witnessed: BTreeSet<RunNo>,
     /// The highest version given out or seen.
     pub clock: u64,
     /// Whether something has shown a past of this node that its disk does not have.

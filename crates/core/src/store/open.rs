@@ -37,6 +37,7 @@ impl Store {
             own_ancestry: Vec::new(),
             staged: Vec::new(),
             unsaved_acks: BTreeSet::new(),
+            witnessed: BTreeSet::new(),
             saw_lost_past: false,
             damaged: Vec::new(),
         };
@@ -94,8 +95,7 @@ impl Store {
     }
 
     fn ancestry_of_next_run(&self, kind: TypeId) -> Ancestry {
-        let head = table::load::<RunNo>(&self.log, &self.type_key(table::HEAD, kind));
-        match head.and_then(|no| self.get(no)) {
+        match self.head(kind).map(|no| &self[no]) {
             Some(run) if run.end > 0 => Ancestry::After { boot: run.name.boot, len: run.end },
             Some(run) => run.ancestry,
             None => Ancestry::First,

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use rille_log::RunNo;
 use rille_types::{BootId, NodeId, Policy, TypeId};
 
-use crate::store::Store;
 use crate::store::reader::{Reader, Step};
 use crate::store::record::Content;
+use crate::store::{Store, WITNESS};
 use crate::wire::{Ancestry, RunName};
 use crate::{Event, Mark, Record, RecordId, Token};
 
@@ -158,7 +158,7 @@ impl RunCursor {
                     .is_some_and(|current| (current.run, current.end) == (no, end))
             };
             let record = content
-                .filter(|content| !is_latest || is_current(content))
+                .filter(|content| !is_latest || is_current(content) && !content.key.starts_with(WITNESS))
                 .and_then(|content| content.into_record(place));
             if !is_latest || record.as_ref().is_some_and(&is_new) {
                 return Some(Event { place, replaces: self.mark(store, no), record });
