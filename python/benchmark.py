@@ -1,9 +1,10 @@
 """Times the Python clients: python python/benchmark.py NODE_DIRECTORY
 
-Use a new node of a team made by `rille init`. `examples/timing.rs` makes the same calls from Rust.
+Use a new node of a team made by `rille init`, or let `cargo bench --bench local -- python` start one.
 """
 
 import asyncio
+import random
 import sys
 import time
 from collections.abc import Iterator
@@ -13,6 +14,7 @@ import rille
 CALLS = 2000
 BATCHES, BATCH = 100, 1000
 PAYLOAD = bytes(range(64))
+TILES = [("map.fine", "", random.Random(1).randbytes(64 << 10))] * 16
 
 
 def timed(name: str) -> Iterator[int]:
@@ -43,6 +45,12 @@ def blocking(node: str) -> None:
         start = time.perf_counter()
         count = sum(1 for _ in client.subscribe("finding", token=before.token(), follow=False))
         print(f"blocking replay: {count / (time.perf_counter() - start):.0f} records/s")
+
+        start = time.perf_counter()
+        for _ in range(BATCHES):
+            client.write_batch(TILES)
+        megabytes = BATCHES * sum(len(payload) for _, _, payload in TILES) / 1e6
+        print(f"blocking tiles: {megabytes / (time.perf_counter() - start):.0f} MB/s")
 
 
 async def with_asyncio(node: str) -> None:

@@ -186,6 +186,13 @@ impl Node {
         let pages = fs::read_to_string(format!("/proc/{}/statm", self.process.id())).unwrap();
         pages.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()
     }
+
+    #[allow(dead_code, reason = "the benchmarks use it")]
+    pub fn peak_bytes(&self) -> usize {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
+        let kibibytes = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+        kibibytes.parse::<usize>().unwrap() << 10
+    }
 }
 
 impl Drop for Node {
