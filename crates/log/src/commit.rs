@@ -34,13 +34,17 @@ impl Log {
         let mut writer = self.writer.take().expect("the log is writable, and its last commit succeeded");
         let compaction = self.compact();
         let (segment, position) = (self.store.tail.name, self.store.tail.end);
+        // The copy outpaces the table's growth, so a rewrite always ends.
+        let piece_bytes = self.limits.checkpoint_piece().max(2 * self.table.staged_bytes());
         let (bytes, seals) = self.encode(wall_ms, &compaction, &mut writer);
         let bytes = Arc::new(bytes);
         self.store.files.in_flight =
             Some(InFlight { segment: segment.number, position, bytes: bytes.clone() });
         self.usage.in_flight = bytes.len() as u64;
         let reserve = self.reserve_after(self.usage.in_flight);
-        let seal = seals.then(|| self.seal(writer.checkpoint.needs_everything()));
+        let rewritten = writer.checkpoint.copy_table(&self.table, piece_bytes, seals);
+        self.seal_soon |= rewritten;
+        let seal = seals.then(|| self.seal(rewritten));
         let plan = Plan { segment, position, bytes, seal, removed: compaction.removed, reserve };
         Commit(Box::new((writer, plan)))
     }
@@ -79,11 +83,6 @@ impl Log {
         let mut entries = Vec::new();
         self.runs.checkpoint(everything, &mut entries);
         self.store.catalog.checkpoint(everything, &mut entries);
-        if everything {
-            self.table
-                .entries_from(&[])
-                .for_each(|(key, value)| Entry::Put { key, value }.encode(&mut entries));
-        }
         let indexes = self.store.files.unwritten.iter().map(|(name, file)| (*name, file.clone())).collect();
         Seal { next, indexes, snapshot: Snapshot { entries, tail: next.number } }
     }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use crate::format::{
-    self, CHECKPOINTS, Entry, FIRST_FRAME, NEW_CHECKPOINT, Salt, Scan, SegmentName, SegmentNo, Span,
+    self, CHECKPOINTS, Entry, FIRST_FRAME, NEW_CHECKPOINTS, Salt, Scan, SegmentName, SegmentNo, Span,
     keep_newest, proof_of_sync,
 };
 use crate::room::{Limits, Usage};
@@ -200,7 +200,7 @@ impl Log {
             name.number < self.store.tail.name.number && self.store.catalog.get(name.number).is_none()
         };
         for file in files {
-            if file == NEW_CHECKPOINT || SegmentName::parse(file).is_some_and(is_removed) {
+            if NEW_CHECKPOINTS.contains(&file.as_str()) || SegmentName::parse(file).is_some_and(is_removed) {
                 self.disk.remove(file).ok();
             }
         }

@@ -25,6 +25,11 @@ impl Limits {
         Self { budget, segment, reserve: (budget / 16).min(LARGEST_RESERVE) }
     }
 
+    /// How much of the table one commit adds to a checkpoint that is being rewritten.
+    pub fn checkpoint_piece(&self) -> usize {
+        self.segment as usize / 32
+    }
+
     pub fn zeros_ahead(&self) -> u64 {
         self.segment / 32
     }

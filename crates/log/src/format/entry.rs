@@ -11,7 +11,7 @@ use crate::RunNo;
 use crate::store::Segment;
 
 /// One change. The order of the variants and of their fields is part of the format.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry<'a> {
     /// The wall clock, in milliseconds, at which the frame's following data was first committed.
     Time(u64),
@@ -123,7 +123,7 @@ pub fn keep_newest<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Vec<Entry<'a
 }
 
 /// A set of ranges, each as its distance from the one before and its length.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ranges(Box<[(u64, u64)]>);
 
 impl From<&RangeSet<u64>> for Ranges {

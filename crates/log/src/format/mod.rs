@@ -23,7 +23,7 @@ pub const BLOCK: u64 = 4096;
 const MAGIC: &[u8; 8] = b"RILLELOG";
 
 pub const CHECKPOINTS: [&str; 2] = ["checkpoint-a", "checkpoint-b"];
-pub const NEW_CHECKPOINT: &str = "checkpoint-new";
+pub const NEW_CHECKPOINTS: [&str; 2] = ["checkpoint-a-new", "checkpoint-b-new"];
 pub const RESERVE: &str = "reserve";
 
 /// Positions in a file.

@@ -5,11 +5,11 @@
 
 use std::io;
 
-use super::write_file;
+use super::rewrite::Rewrite;
 use crate::format::{
-    self, CHECKPOINTS, Entry, FIRST_FRAME, FrameWriter, NEW_CHECKPOINT, Salt, Scan, SegmentNo, keep_newest,
-    proof_of_sync,
+    self, CHECKPOINTS, Entry, FrameWriter, Salt, Scan, SegmentNo, keep_newest, proof_of_sync,
 };
+use crate::table::Table;
 use crate::{Disk, OpenError};
 
 /// Nothing after a hole in a checkpoint is used, so its salt need not be secret.
@@ -23,7 +23,7 @@ pub struct CheckpointCopy<'a> {
     bodies: Vec<&'a [u8]>,
     /// The first segment that it does not cover.
     pub tail: Option<SegmentNo>,
-    /// The end of its first commit, which is the size that it was last rewritten to.
+    /// The end of its first commit that covers a segment, which is the size that it was last rewritten to.
     base: u32,
     end: u32,
     /// Whether the file can be appended to.
@@ -35,10 +35,13 @@ impl<'a> CheckpointCopy<'a> {
         let scan = Scan::growing(CHECKPOINT_SALT, bytes);
         let intact = format::header_is_intact(file, bytes)? && scan.damage.is_empty() && scan.torn_bytes == 0;
         let readable = scan.damage.first().map_or(scan.end, |span| span.start);
-        let mut ends = scan.frames.iter().filter(|frame| frame.ends_commit && frame.span.end <= readable);
-        let Some(first) = ends.next() else { return Ok(Self::default()) };
-        let last = ends.next_back().unwrap_or(first);
-        let Some(Entry::Tail(tail)) = Entry::decode_all(last.body).last() else { return Ok(Self::default()) };
+        let ends = scan.frames.iter().filter(|frame| frame.ends_commit && frame.span.end <= readable);
+        let mut seals = ends.filter_map(|frame| match Entry::decode_all(frame.body).last() {
+            Some(Entry::Tail(tail)) => Some((frame, tail)),
+            _ => None,
+        });
+        let Some(oldest @ (first, _)) = seals.next() else { return Ok(Self::default()) };
+        let (last, tail) = seals.next_back().unwrap_or(oldest);
         let bodies =
             scan.frames.iter().filter(|frame| frame.span.end <= last.span.end).map(|frame| frame.body);
         Ok(Self {
@@ -58,7 +61,7 @@ impl<'a> CheckpointCopy<'a> {
 
 /// The state of runs and segments at a seal, as encoded entries.
 pub struct Snapshot {
-    /// What changed since the last snapshot. If [`Checkpoint::needs_everything`], all, and the table too.
+    /// What changed since the last snapshot. If a rewrite ends with this seal, all.
     pub entries: Vec<u8>,
     pub tail: SegmentNo,
 }
@@ -73,13 +76,22 @@ pub struct Checkpoint {
     /// Changes to the table since the last snapshot, as encoded entries.
     journal: Vec<u8>,
     condensed_journal: usize,
+    rewrite: Option<Rewrite>,
 }
 
 impl Checkpoint {
     pub fn new(newer: &CheckpointCopy, older: &CheckpointCopy) -> Self {
         let alike = newer.intact && older.intact && (newer.tail, newer.end) == (older.tail, older.end);
         let CheckpointCopy { tail: covered, base, end, .. } = *newer;
-        Self { covered, needs_everything: !alike, base, end, journal: Vec::new(), condensed_journal: 0 }
+        Self {
+            covered,
+            needs_everything: !alike,
+            base,
+            end,
+            journal: Vec::new(),
+            condensed_journal: 0,
+            rewrite: None,
+        }
     }
 
     /// Segments below this number are not needed for opening.
@@ -91,14 +103,32 @@ impl Checkpoint {
         self.needs_everything
     }
 
-    /// The room that both copies take.
+    /// The room that both copies take, and the new ones so far.
     pub fn footprint(&self) -> u64 {
+        self.copies_footprint() + self.rewrite.as_ref().map_or(0, Rewrite::footprint)
+    }
+
+    fn copies_footprint(&self) -> u64 {
         if self.end == 0 { 0 } else { 2 * format::in_blocks(u64::from(self.end) + 16) }
     }
 
     /// The most room that the next snapshot's table entries, and a rewrite, need beyond that.
     pub fn headroom(&self) -> u64 {
-        self.footprint() / 2 + 3 * self.journal.len() as u64
+        let rewritten = self.rewrite.as_ref().map_or(0, Rewrite::footprint);
+        self.copies_footprint().saturating_sub(rewritten) + 4 * self.journal.len() as u64
+    }
+
+    /// Gives a rewrite about `bytes` more of the table; a seal starts one if it is due. Returns whether one has it all.
+    pub fn copy_table(&mut self, table: &Table, bytes: usize, seals: bool) -> bool {
+        let doubled = self.end as usize + self.journal.len() > 2 * self.base as usize + SMALL;
+        if seals && (doubled || self.needs_everything) {
+            self.rewrite.get_or_insert_with(Rewrite::new);
+        }
+        self.rewrite.as_mut().is_some_and(|rewrite| {
+            // Files that cannot be built on are replaced at once.
+            rewrite.copy(table, if self.needs_everything { usize::MAX } else { bytes });
+            rewrite.has_whole_table()
+        })
     }
 
     pub fn record(&mut self, table_change: &Entry) {
@@ -115,32 +145,59 @@ impl Checkpoint {
     }
 
     /// Notes that a snapshot was not written.
-    pub fn skip(&mut self) {
+    pub fn skip(&mut self, disk: &dyn Disk) {
         self.needs_everything = true;
-        self.journal = Vec::new();
-        self.condensed_journal = 0;
+        (self.journal, self.condensed_journal) = (Vec::new(), 0);
+        self.abandon_rewrite(disk);
     }
 
     pub fn write(&mut self, disk: &dyn Disk, snapshot: &Snapshot) {
-        let (journal, everything) = (std::mem::take(&mut self.journal), self.needs_everything);
-        self.skip();
-        let changes = Entry::decode_all(&snapshot.entries).chain([Entry::Tail(snapshot.tail)]);
-        let written = if everything {
-            self.rewrite(disk, encode_whole(changes))
-        } else if self.end as usize + journal.len() + snapshot.entries.len() > 2 * self.base as usize + SMALL
-        {
-            self.merge(disk, Entry::decode_all(&journal).chain(changes))
-                .and_then(|file| self.rewrite(disk, file))
-        } else {
-            self.append(disk, &keep_newest(Entry::decode_all(&journal).chain(changes)))
-        };
-        if written.is_ok() {
-            (self.covered, self.needs_everything) = (Some(snapshot.tail), false);
+        match self.try_write(disk, snapshot) {
+            Ok(()) => (self.covered, self.needs_everything) = (Some(snapshot.tail), false),
+            Err(_) => self.skip(disk),
         }
     }
 
-    fn append(&mut self, disk: &dyn Disk, entries: &[Entry]) -> io::Result<()> {
-        let (position, commit) = (self.end, encode(self.end, entries));
+    fn try_write(&mut self, disk: &dyn Disk, snapshot: &Snapshot) -> io::Result<()> {
+        let journal = std::mem::take(&mut self.journal);
+        self.condensed_journal = 0;
+        let table_changes = keep_newest(Entry::decode_all(&journal));
+        let rest = Entry::decode_all(&snapshot.entries).chain([Entry::Tail(snapshot.tail)]);
+        let Some(rewrite) = &mut self.rewrite else { return self.append(disk, table_changes, rest) };
+        // Pieces that are copied from now on have these changes in them.
+        let missed = if rewrite.footprint() == 0 { Vec::new() } else { table_changes.clone() };
+        if !rewrite.has_whole_table() {
+            if rewrite.write(disk, missed).is_err() {
+                self.abandon_rewrite(disk);
+            }
+            return self.append(disk, table_changes, rest);
+        }
+        rewrite.write(disk, missed.into_iter().chain(rest).collect())?;
+        let end = rewrite.install(disk)?;
+        (self.base, self.end, self.rewrite) = (end, end, None);
+        Ok(())
+    }
+
+    /// Writes the piece that this commit has copied, if any. After a failure, the next seal starts over.
+    pub fn advance_rewrite(&mut self, disk: &dyn Disk) {
+        if self.rewrite.as_mut().is_some_and(|rewrite| rewrite.write(disk, Vec::new()).is_err()) {
+            self.abandon_rewrite(disk);
+        }
+    }
+
+    fn abandon_rewrite(&mut self, disk: &dyn Disk) {
+        if let Some(rewrite) = self.rewrite.take() {
+            rewrite.abandon(disk);
+        }
+    }
+
+    fn append<'a>(
+        &mut self,
+        disk: &dyn Disk,
+        table_changes: Vec<Entry<'a>>,
+        rest: impl Iterator<Item = Entry<'a>>,
+    ) -> io::Result<()> {
+        let (position, commit) = (self.end, encode(self.end, table_changes.into_iter().chain(rest)));
         self.end += commit.len() as u32;
         for name in CHECKPOINTS {
             let file = disk.open(name)?;
@@ -150,41 +207,10 @@ impl Checkpoint {
         }
         Ok(())
     }
-
-    /// A whole new file, from a copy that is still intact and `changes`.
-    fn merge<'a>(&self, disk: &dyn Disk, changes: impl Iterator<Item = Entry<'a>>) -> io::Result<Vec<u8>> {
-        for name in CHECKPOINTS {
-            let Ok(bytes) = disk.open(name).and_then(|file| format::read_whole(&*file)) else { continue };
-            if let Ok(copy) = CheckpointCopy::parse(name, &bytes)
-                && copy.tail == self.covered
-            {
-                let changes: Vec<Entry> = changes.collect();
-                return Ok(encode_whole(copy.entries().chain(changes)));
-            }
-        }
-        Err(io::ErrorKind::InvalidData.into())
-    }
-
-    fn rewrite(&mut self, disk: &dyn Disk, mut file: Vec<u8>) -> io::Result<()> {
-        let end = file.len() as u32;
-        file.extend(proof_of_sync(CHECKPOINT_SALT, end));
-        for name in CHECKPOINTS {
-            write_file(disk, NEW_CHECKPOINT, &file)?;
-            disk.rename(NEW_CHECKPOINT, name)?;
-            disk.sync_names()?;
-        }
-        (self.base, self.end) = (end, end);
-        Ok(())
-    }
 }
 
-fn encode_whole<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Vec<u8> {
-    let mut entries = keep_newest(entries);
-    entries.retain(|entry| !matches!(entry, Entry::Delete { .. } | Entry::Removed(_)));
-    [format::header(), encode(FIRST_FRAME, &entries)].concat()
-}
-
-fn encode(position: u32, entries: &[Entry]) -> Vec<u8> {
+/// One commit of a checkpoint.
+pub fn encode<'a>(position: u32, entries: impl Iterator<Item = Entry<'a>>) -> Vec<u8> {
     let mut frames = FrameWriter::new(CHECKPOINT_SALT, position, Vec::new());
     for entry in entries {
         if frames.is_too_full_for(entry.usual_size()) {

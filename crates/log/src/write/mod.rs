@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod reserve;
+mod rewrite;
 
 use std::io;
 use std::sync::Arc;
@@ -95,6 +96,7 @@ impl Writer {
             self.disk.remove(&name.index_file()).ok();
         }
         let indexed = plan.seal.as_ref().map(|seal| self.seal(plan, seal)).unwrap_or_default();
+        self.checkpoint.advance_rewrite(&*self.disk);
         self.checkpoint.condense_journal();
         if plan.seal.is_some() || !plan.removed.is_empty() || self.footprint() + self.reserve.size() != before
         {
@@ -158,7 +160,7 @@ impl Writer {
         self.tail = create_segment(disk, seal.next).ok();
         match self.tail {
             Some(_) => self.checkpoint.write(disk, &seal.snapshot),
-            None => self.checkpoint.skip(),
+            None => self.checkpoint.skip(disk),
         }
         indexed
     }

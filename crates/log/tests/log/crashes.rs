@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
-use rille_log::{Log, SimDisk, check};
+use rille_log::{Disk, Log, SimDisk, check};
 
 use crate::model::{Model, SMALL_BUDGET, open, random};
 
@@ -129,4 +129,42 @@ fn the_model_notices_a_disk_that_lies_about_fsync() {
     let (committed, _) = work(&mut open(&disk, SMALL_BUDGET), Model::new(), 50, &mut random(0));
     disk.crash(0);
     assert!(Model::of(&mut open(&disk, SMALL_BUDGET)) != committed);
+}
+
+/// Changes 20 of 2,000 keys, which take dozens of pieces of a checkpoint, and commits.
+fn churn_table(log: &mut Log, model: &mut Model, random: &mut Pcg64Mcg) -> std::io::Result<()> {
+    for _ in 0..20 {
+        let (key, value) = (random.random_range(0..2000u16).to_be_bytes(), random.random::<[u8; 30]>());
+        if random.random_bool(0.2) {
+            log.delete(&key);
+            model.table.remove(&key[..]);
+        } else {
+            log.put(&key, &value);
+            model.table.insert(key.into(), value.into());
+        }
+    }
+    // Bytes that soon die, so that segments are sealed during a rewrite, and then removed.
+    log.discard(0, 0..2000);
+    log.insert(0, 0, &[7; 2000]);
+    model.runs[0].slice(&(0..2000)).fill(7);
+    model.runs[0].held.insert(0..2000);
+    log.commit(0)
+}
+
+#[test]
+fn a_large_table_is_rewritten_over_many_commits_and_is_exact_at_each() {
+    let (disk, random) = (SimDisk::new(0), &mut random(0));
+    let (mut log, mut model) = (open(&disk, SMALL_BUDGET), Model::new());
+    let (mut streak, mut longest, mut rewrites) = (0, 0, 0);
+    for commit in 0..1000 {
+        churn_table(&mut log, &mut model, random).unwrap();
+        let rewriting = disk.list().unwrap().iter().any(|name| name.ends_with("-new"));
+        rewrites += usize::from(streak > 0 && !rewriting);
+        streak = if rewriting { streak + 1 } else { 0 };
+        longest = longest.max(streak);
+        let copy = disk.snapshot();
+        copy.crash(commit);
+        reopen(&copy, &model, None, &format!("commit {commit}"));
+    }
+    assert!(longest > 30 && rewrites > 3, "{rewrites} rewrites, of at most {longest} commits");
 }
