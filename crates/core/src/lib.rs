@@ -12,6 +12,7 @@
 //! | `wire` | The frame format. |
 
 mod api;
+mod batch;
 mod bucket;
 mod bulk;
 mod codec;
@@ -27,6 +28,7 @@ mod urgent;
 mod wire;
 
 pub use api::*;
+pub use batch::Batch;
 pub use node::{Config, Node, OpenError, Transmit};
 pub use offline::{Archive, Archived};
 pub use status::*;

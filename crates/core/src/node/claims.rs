@@ -9,7 +9,8 @@ use rille_types::Time;
 
 use super::Node;
 use super::write::check_name;
-use crate::store::record::{Content, Payload};
+use crate::store::payload::Payload;
+use crate::store::record::Content;
 use crate::store::{Store, table};
 use crate::subscription::{RunCursor, cursors};
 use crate::{CallId, Notice, Refusal, Token};

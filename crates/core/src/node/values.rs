@@ -7,7 +7,7 @@ use rille_log::RunNo;
 use rille_types::{Time, TypeId};
 
 use super::Node;
-use crate::Write;
+use crate::{Batch, Write};
 use crate::store::Store;
 use crate::store::record::Content;
 use crate::tempo::Class;
@@ -56,7 +56,7 @@ impl Node {
             writes.splice(0..0, self.store.witness_for(no).map(|key| write(key, Bytes::new())));
         }
         if !writes.is_empty() {
-            self.accept(now, 0, None, writes);
+            self.accept(now, 0, None, Batch::new(&self.schema.team, writes));
         }
     }
 

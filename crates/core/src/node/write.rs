@@ -3,17 +3,17 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use rille_log::RunNo;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId};
 
 use super::Node;
 use crate::bucket::Bucket;
-use crate::store::record::{Content, Payload};
+use crate::store::record::Content;
 use crate::store::{Store, table};
 use crate::tempo::Class;
 use crate::urgent;
-use crate::{CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, Write};
+use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, Write};
 
 /// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.
 const BRISK_COMMIT_BYTES: usize = 1 << 20;
@@ -41,8 +41,21 @@ pub struct Accepted {
     /// Its time-sensitive records, by their place in `receipts`.
     urgent: Vec<(usize, Record)>,
     /// What has yet to be staged: run, offset and bytes.
-    chunks: VecDeque<(RunNo, u64, Bytes)>,
+    chunks: VecDeque<(RunNo, u64, BytesMut)>,
     bytes: usize,
+}
+
+impl Accepted {
+    /// Joins small records of one run, because staging costs more for each chunk than for its bytes.
+    fn add(&mut self, no: RunNo, start: u64, bytes: Vec<u8>) {
+        self.bytes += bytes.len();
+        match self.chunks.back_mut() {
+            Some((run, _, chunk)) if *run == no && chunk.len() + bytes.len() <= SMALL_WRITE_BYTES => {
+                chunk.extend_from_slice(&bytes);
+            }
+            _ => self.chunks.push_back((no, start, Bytes::from(bytes).into())),
+        }
+    }
 }
 
 impl Writer {
@@ -100,14 +113,20 @@ impl Writer {
 impl Node {
     /// Accepts all of `records` or none. Answered by [`Notice::Saved`].
     pub fn write(&mut self, now: Time, wall_ms: u64, records: Vec<Write>) -> Result<CallId, Refusal> {
+        self.write_batch(now, wall_ms, Batch::new(&self.schema.team, records))
+    }
+
+    /// The same for records that may have been compressed already.
+    pub fn write_batch(&mut self, now: Time, wall_ms: u64, batch: Batch) -> Result<CallId, Refusal> {
+        let records = batch.records();
         if self.store.retired.contains(self.store.me) {
             return Err(Refusal::Retired);
         }
         records.iter().try_for_each(|record| self.check_record(record))?;
-        self.check_room(&records)?;
-        self.spend_budgets(now, &records)?;
+        self.check_room(records)?;
+        self.spend_budgets(now, records)?;
         let call = self.next_call();
-        self.accept(now, wall_ms, Some(call), records);
+        self.accept(now, wall_ms, Some(call), batch);
         Ok(call)
     }
 
@@ -186,18 +205,17 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn accept(&mut self, now: Time, wall_ms: u64, call: Option<CallId>, records: Vec<Write>) {
-        let (receipts, clock) = (Vec::with_capacity(records.len()), self.store.clock);
+    pub(super) fn accept(&mut self, now: Time, wall_ms: u64, call: Option<CallId>, batch: Batch) {
+        let (receipts, clock) = (Vec::with_capacity(batch.records().len()), self.store.clock);
         let mut write =
             Accepted { call, at: now, receipts, urgent: Vec::new(), chunks: VecDeque::new(), bytes: 0 };
-        for Write { kind, key, payload, after } in records {
+        for (Write { kind, key, payload, after }, stored) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
             store.clock = store.clock.max(after);
             let version =
                 if is_urgent || def.policy != Policy::All { store.next_version(wall_ms) } else { 0 };
-            let stored = if def.compress && !is_urgent { Payload::smallest } else { Payload::plain };
-            let content = Content { key, version, payload: stored(payload.clone()) };
+            let content = Content { key, version, payload: stored };
             let no = store.own_run(kind);
             let (start, bytes) = store.reserve(no, &content);
             let mut id =
@@ -214,8 +232,7 @@ impl Node {
                     Record { id, key: content.key.clone(), version, payload, expires },
                 ));
             }
-            write.bytes += bytes.len();
-            write.chunks.push_back((no, start, bytes.into()));
+            write.add(no, start, bytes);
             write.receipts.push(Receipt { id, key: content.key, version });
         }
         if self.store.clock != clock {
@@ -247,7 +264,7 @@ impl Node {
             receipts: vec![Receipt { id, key: content.key.clone(), version: content.version }],
             urgent: Vec::new(),
             bytes: bytes.len(),
-            chunks: [(no, start, bytes.into())].into(),
+            chunks: [(no, start, Bytes::from(bytes).into())].into(),
         });
         self.commits.within(now, Duration::ZERO);
     }

@@ -7,6 +7,7 @@
 mod current;
 mod open;
 mod past;
+pub mod payload;
 mod prune;
 pub mod reader;
 pub mod record;

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES};
 
+use super::payload::Payload;
 use crate::codec::{Put, Take};
 use crate::wire::RunName;
 use crate::{Record, RecordId};
@@ -37,58 +38,6 @@ impl Content {
             expires: None,
         })
     }
-}
-
-/// A payload as it is stored and sent.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Payload {
-    bytes: Bytes,
-    compressed: bool,
-}
-
-impl Payload {
-    pub fn plain(bytes: Bytes) -> Self {
-        Self { bytes, compressed: false }
-    }
-
-    /// Compresses `bytes` if that saves a sixteenth or more.
-    pub fn smallest(bytes: Bytes) -> Self {
-        if bytes.len() < 128 || looks_random(&bytes) {
-            return Self::plain(bytes);
-        }
-        // The protocol's thread does this, so large records get the fast level.
-        let level = if bytes.len() > 256 << 10 { 1 } else { 6 };
-        let packed = miniz_oxide::deflate::compress_to_vec(&bytes, level);
-        if packed.len() > bytes.len() - bytes.len() / 16 {
-            return Self::plain(bytes);
-        }
-        Self { bytes: packed.into(), compressed: true }
-    }
-
-    #[cfg(test)]
-    pub fn stored_len(&self) -> usize {
-        self.bytes.len()
-    }
-
-    /// What the application wrote.
-    pub fn open(self) -> Option<Bytes> {
-        if !self.compressed {
-            return Some(self.bytes);
-        }
-        miniz_oxide::inflate::decompress_to_vec_with_limit(&self.bytes, MAX_RECORD_BYTES)
-            .ok()
-            .map(Bytes::from)
-    }
-}
-
-/// Whether a sample's bytes are about evenly spread, as in data that is compressed already.
-fn looks_random(bytes: &[u8]) -> bool {
-    let mut counts = [0u32; 256];
-    // An odd stride visits every byte of two- and four-byte cells.
-    bytes.iter().step_by((bytes.len() / 512) | 1).for_each(|&byte| counts[usize::from(byte)] += 1);
-    let samples: u32 = counts.iter().sum();
-    let equal_pairs: u32 = counts.iter().map(|count| count * count.saturating_sub(1)).sum();
-    equal_pairs * 160 < samples * (samples - 1)
 }
 
 fn checksum(name: &RunName, offset: u64, bytes: &[u8]) -> [u8; 4] {
@@ -163,7 +112,6 @@ pub fn decode(name: &RunName, offset: u64, bytes: &Bytes) -> Decoded {
 
 #[cfg(test)]
 mod tests {
-    use rand::{RngCore, SeedableRng};
     use rille_types::{BootId, NodeId, TypeId};
 
     use super::*;
@@ -185,18 +133,6 @@ mod tests {
                     matches!(short, Decoded::Short { needed, .. } if needed > cut && needed <= bytes.len())
                 );
             }
-        }
-    }
-
-    #[test]
-    fn only_payloads_that_shrink_are_compressed() {
-        let mut noise = vec![0; 20_000];
-        rand_pcg::Pcg64::seed_from_u64(1).fill_bytes(&mut noise);
-        let grid: Vec<u8> = noise.iter().map(|byte| if *byte < 10 { 100 } else { 0 }).collect();
-        for (bytes, shrinks) in [(Bytes::from(noise), false), (Bytes::from(grid), true)] {
-            let payload = Payload::smallest(bytes.clone());
-            assert_eq!(payload.stored_len() < bytes.len() / 4, shrinks);
-            assert_eq!(payload.open(), Some(bytes));
         }
     }
 }

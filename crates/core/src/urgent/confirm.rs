@@ -9,7 +9,8 @@ use rille_types::{BootId, NodeId, Policy, Time};
 
 use super::Urgent;
 use crate::store::Store;
-use crate::store::record::{Content, Payload};
+use crate::store::payload::Payload;
+use crate::store::record::Content;
 use crate::tempo::ms;
 use crate::wire::{Ancestry, Draft, Envelope, Item, RunName};
 use crate::{CallId, Notice, Receipt};

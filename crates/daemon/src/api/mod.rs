@@ -1,6 +1,7 @@
 //! The gRPC service that applications call.
 
 mod calls;
+mod compressor;
 mod listener;
 mod replies;
 mod requests;

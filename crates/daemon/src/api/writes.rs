@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use rille_client::proto::{self, WriteRequest, WriteStreamReply};
-use rille_core::{Notice, Write};
+use rille_core::{Batch, Notice, Write};
 use rille_types::{BootId, Urgency};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_stream::Stream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Result, Status, Streaming};
 
+use super::compressor::Compressor;
 use super::{replies, requests};
 use crate::shared::Shared;
 
@@ -27,6 +28,7 @@ const UNANSWERED_RECORDS: usize = 16_384;
 pub struct Writer {
     shared: Arc<Shared>,
     room: Arc<Semaphore>,
+    compressor: Compressor,
 }
 
 /// A write that the node has accepted, or the reason why it has not.
@@ -34,7 +36,7 @@ type Submitted = Result<oneshot::Receiver<Notice>>;
 
 impl Writer {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, room: Arc::new(Semaphore::new(UNSAVED_BYTES)) }
+        Self { shared, room: Arc::new(Semaphore::new(UNSAVED_BYTES)), compressor: Compressor::new() }
     }
 
     /// Returns once the records are saved.
@@ -83,11 +85,12 @@ impl Writer {
             )));
         }
         let records = requests::writes(self.shared.team(), request)?;
-        let room = take(&self.room, self.bulk_bytes(&records).min(UNSAVED_BYTES)).await;
+        let batch = self.compressor.prepare(Batch::new(self.shared.team(), records)).await?;
+        let room = take(&self.room, self.bulk_bytes(batch.records()).min(UNSAVED_BYTES)).await;
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
             let call =
-                boot.node.write(now, self.shared.clock.wall_ms(), records).map_err(replies::refusal)?;
+                boot.node.write_batch(now, self.shared.clock.wall_ms(), batch).map_err(replies::refusal)?;
             Ok(boot.answer_to(call, room))
         })?
     }

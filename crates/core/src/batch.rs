@@ -1,0 +1,61 @@
+//! The records of one write, and the part of saving them that needs no node.
+
+use rille_types::Team;
+
+use crate::Write;
+use crate::store::payload::{Payload, Prospect};
+
+/// The records of one write. Compressing large ones takes long, so a driver may do that on another thread.
+#[derive(Debug)]
+pub struct Batch {
+    records: Vec<Write>,
+    /// The records to compress, by their place in `records`.
+    prospects: Vec<(usize, Prospect)>,
+    /// Those that have been.
+    packed: Vec<(usize, Payload)>,
+}
+
+impl Batch {
+    /// Takes only a glance at each payload.
+    pub fn new(team: &Team, records: Vec<Write>) -> Self {
+        let prospect = |(index, record): (usize, &Write)| {
+            team.types.get(record.kind.index()).filter(|def| def.compress && def.limits.is_none())?;
+            Some((index, Prospect::of(&record.payload)?))
+        };
+        let prospects = records.iter().enumerate().filter_map(prospect).collect();
+        Self { records, prospects, packed: Vec::new() }
+    }
+
+    /// The records as the application gave them.
+    pub fn records(&self) -> &[Write] {
+        &self.records
+    }
+
+    /// The sizes of the payloads that [`compress`](Self::compress) has yet to work on.
+    pub fn to_compress(&self) -> impl Iterator<Item = usize> {
+        self.prospects.iter().map(|(index, _)| self.records[*index].payload.len())
+    }
+
+    /// Does now what [`Node::write_batch`](crate::Node::write_batch) would otherwise do.
+    pub fn compress(&mut self) {
+        for (index, prospect) in self.prospects.drain(..) {
+            self.packed.push((index, Payload::smallest(self.records[index].payload.clone(), prospect)));
+        }
+    }
+
+    /// The bytes that the payloads take in a run.
+    pub fn stored_bytes(self) -> usize {
+        self.into_stored().map(|(_, stored)| stored.stored_len()).sum()
+    }
+
+    /// Each record, with its payload as it is to be stored.
+    pub(crate) fn into_stored(mut self) -> impl Iterator<Item = (Write, Payload)> {
+        self.compress();
+        let mut packed = self.packed.into_iter().peekable();
+        self.records.into_iter().enumerate().map(move |(index, record)| {
+            let packed = packed.next_if(|(place, _)| *place == index).map(|(_, payload)| payload);
+            let stored = packed.unwrap_or_else(|| Payload::plain(record.payload.clone()));
+            (record, stored)
+        })
+    }
+}
