@@ -100,3 +100,26 @@ async fn metrics_keep_names_as_text() {
     assert!(page.contains(r#"rille_peer_up{node="a",peer="rôver \"1\" \\ x",team="K\n2"} 0"#), "{page}");
     assert!(page.contains("# TYPE rille_sent_bytes_total counter"), "{page}");
 }
+
+#[tokio::test]
+async fn tiles_that_shrink_a_lot_come_back_whole_by_get_scan_and_subscription() {
+    let team = Team::pair();
+    let node = team.start("a").await;
+    // Together they are stored in under a page, and inflate to more than a message may have.
+    let size = |index: usize| if index % 100 == 50 { 5 << 20 } else { 200_000 };
+    let tile = |index: usize| (0..size(index)).map(|place| (place / 1000 + index) as u8).collect::<Vec<_>>();
+    for index in 0..200 {
+        node.client.write("map.coarse", &format!("{index:03}"), tile(index)).await.unwrap();
+    }
+
+    let (mut scan, mut tiles) = (node.client.scan("map.coarse", ""), node.follow("map.coarse").await);
+    let mut scanned = Vec::new();
+    while let Some(page) = scan.next_page().await.unwrap() {
+        scanned.extend(page.records);
+    }
+    assert_eq!(scanned.len(), 200);
+    for (index, record) in scanned.iter().enumerate() {
+        assert!(record.payload == tile(index) && next_record(&mut tiles).await == *record, "tile {index}");
+    }
+    assert!(node.client.get("map.coarse", "150").await.unwrap().record.as_ref() == Some(&scanned[150]));
+}

@@ -16,6 +16,7 @@ mod batch;
 mod bucket;
 mod bulk;
 mod codec;
+mod giants;
 mod link;
 mod node;
 mod offline;
@@ -29,6 +30,7 @@ mod wire;
 
 pub use api::*;
 pub use batch::Batch;
+pub use giants::Giants;
 pub use node::{Config, Node, OpenError, Transmit};
 pub use offline::{Archive, Archived};
 pub use status::*;

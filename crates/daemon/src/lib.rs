@@ -2,7 +2,7 @@
 //!
 //! One thread does everything but commits. On it the *driver* feeds the node with frames, timers and finished
 //! commits, and the *API* serves applications; they take turns at the node through `Shared`. A second thread
-//! runs one commit at a time, so an fsync never delays a frame. Large writes are compressed on passing threads.
+//! runs one commit at a time, so an fsync never delays a frame. Large payloads are compressed and inflated on passing threads.
 
 mod api;
 mod boot;

@@ -13,7 +13,7 @@ use crate::store::payload::Payload;
 use crate::store::record::Content;
 use crate::store::{Store, table};
 use crate::subscription::{RunCursor, cursors};
-use crate::{CallId, Notice, Refusal, Token};
+use crate::{CallId, Giants, Notice, Refusal, Token};
 
 pub struct ClaimsHost {
     pub machine: Claims,
@@ -81,7 +81,7 @@ impl Node {
         let ClaimsHost { machine, inbox, token } = &mut self.claims;
         let has_mail = grown.iter().filter(|no| inbox.grown(&self.store, **no)).count() > 0;
         if has_mail {
-            while let Some(event) = inbox.next(&mut self.store, |_| true) {
+            while let Some(event) = inbox.next(&mut self.store, &mut Giants::default(), |_| true) {
                 let (from, boot) = (event.place.origin, event.place.boot);
                 match &event.record {
                     _ if (from, boot) == (self.store.me, self.store.boot) => {}

@@ -4,16 +4,23 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
 use super::Node;
 use super::write::check_name;
+use crate::store::PAGE_BYTES;
 use crate::store::table::Current;
 use crate::subscription::{Subscription, cursors};
 use crate::{
-    CallId, Event, Floor, Keys, Notice, Read, Record, RecordId, Refusal, Start, Subscribe, SubscriptionId,
-    Token, Values,
+    CallId, Event, Floor, Giants, Keys, Notice, Read, Record, RecordId, Refusal, Start, Subscribe,
+    SubscriptionId, Token, Values,
 };
 
 impl Node {
     /// Reads current values.
     pub fn read(&mut self, now: Time, read: &Read) -> Result<Values, Refusal> {
+        let mut giants = Giants::default();
+        self.read_deferring(now, read, &mut giants).map(|values| giants.fill_values(values))
+    }
+
+    /// The same, but payloads that are slow to inflate are left in `giants`.
+    pub fn read_deferring(&mut self, now: Time, read: &Read, giants: &mut Giants) -> Result<Values, Refusal> {
         let def = self.type_def(read.kind)?;
         if def.policy == Policy::All {
             return Err(Refusal::Invalid(format!(
@@ -34,7 +41,7 @@ impl Node {
         let values = if is_urgent {
             Ok(self.read_board(now, read, first, wanted))
         } else {
-            self.read_table(read, first, wanted)
+            self.read_table(read, first, wanted, giants)
         };
         self.follow_store(now);
         values
@@ -69,6 +76,7 @@ impl Node {
         read: &Read,
         first: &str,
         wanted: impl Fn(&str) -> bool,
+        giants: &mut Giants,
     ) -> Result<Values, Refusal> {
         let name = &self.schema[read.kind].name;
         if self.bulk.level.catching_up().contains(&read.kind) {
@@ -76,7 +84,7 @@ impl Node {
                 "this node's disk is empty or old, and it has yet to regain {name:?} from a peer"
             )));
         }
-        let (page, next) = self.store.page(read.kind, first, &wanted);
+        let (page, mut next) = self.store.page(read.kind, first, &wanted);
         let rank = |value: &Current| (value.version, self.store[value.run].name.origin);
         let on_page =
             |key: &str| key >= first && wanted(key) && next.as_deref().is_none_or(|next| key < next);
@@ -104,12 +112,24 @@ impl Node {
                 false => values.extend(of_key.into_iter().max_by_key(rank)),
             }
         }
-        let mut records = Vec::with_capacity(values.len());
+        let (mut records, mut bytes) = (Vec::<Record>::with_capacity(values.len()), 0);
         for value in values {
             let run = self.store[value.run].name;
             let id = RecordId { kind: read.kind, origin: run.origin, boot: run.boot, seq: value.end };
-            match self.store.fetch(value).and_then(|content| content.into_record(id)) {
-                Some(record) => records.push(record),
+            match self.store.fetch(value) {
+                // The page was cut by its stored size, and may inflate to a thousand times that.
+                Some(content)
+                    if (bytes >= PAGE_BYTES || !giants.is_empty())
+                        && records.last().is_some_and(|last| last.key != content.key) =>
+                {
+                    next = Some(content.key);
+                    break;
+                }
+                Some(content) => {
+                    let record = giants.record(id, content);
+                    bytes += record.payload.len() as u64;
+                    records.push(record);
+                }
                 None if is_local => {}
                 None => {
                     return Err(Refusal::CatchingUp(format!(
@@ -194,7 +214,18 @@ impl Node {
 
     /// The subscription's next event. After a `None`, [`Notice::Readable`] says when to ask again.
     pub fn next_event(&mut self, now: Time, subscription: SubscriptionId) -> Option<Event> {
-        self.subscriptions.get_mut(&subscription)?.next(now, &mut self.store, &self.urgent.board)
+        let mut giants = Giants::default();
+        self.next_event_deferring(now, subscription, &mut giants).map(|event| giants.fill_event(event))
+    }
+
+    /// The same, but a payload that is slow to inflate is left in `giants`.
+    pub fn next_event_deferring(
+        &mut self,
+        now: Time,
+        subscription: SubscriptionId,
+        giants: &mut Giants,
+    ) -> Option<Event> {
+        self.subscriptions.get_mut(&subscription)?.next(now, &mut self.store, &self.urgent.board, giants)
     }
 
     /// Closes a subscription.

@@ -17,7 +17,7 @@ use crate::wire::Ancestry;
 
 /// The keys in one page of a scan, and the bytes after which it ends early.
 const PAGE_KEYS: usize = 1000;
-const PAGE_BYTES: u64 = 1 << 20;
+pub const PAGE_BYTES: u64 = 1 << 20;
 
 /// The values of some keys, and the key at which the next page starts.
 pub type Page = (Vec<(String, Vec<Current>)>, Option<String>);

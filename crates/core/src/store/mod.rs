@@ -21,6 +21,7 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
+pub use current::PAGE_BYTES;
 pub use open::format;
 pub use past::WITNESS;
 pub use run::Run;

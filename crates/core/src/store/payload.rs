@@ -74,11 +74,16 @@ impl Payload {
 
     /// What the application wrote.
     pub fn open(self) -> Option<Bytes> {
+        self.open_up_to(MAX_RECORD_BYTES)
+    }
+
+    /// Gives up once it has inflated `limit` bytes.
+    pub fn open_up_to(self, limit: usize) -> Option<Bytes> {
         if !self.compressed {
             return Some(self.bytes);
         }
         let (&cell, stream) = self.bytes.split_first()?;
-        let bytes = miniz_oxide::inflate::decompress_to_vec_with_limit(stream, MAX_RECORD_BYTES).ok()?;
+        let bytes = miniz_oxide::inflate::decompress_to_vec_with_limit(stream, limit).ok()?;
         match usize::from(cell) {
             0 => Some(bytes.into()),
             cell => CELLS.contains(&cell).then(|| sums(&bytes, cell).into()),

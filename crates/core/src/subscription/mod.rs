@@ -11,7 +11,7 @@ use rille_types::{NodeId, Policy, Time, TypeId};
 pub use self::runs::RunCursor;
 use crate::store::Store;
 use crate::urgent::{Board, seq_after};
-use crate::{Event, Floor, Mark, Record, RecordId, Token};
+use crate::{Event, Floor, Giants, Mark, Record, RecordId, Token};
 
 pub struct Subscription {
     runs: RunCursor,
@@ -80,10 +80,16 @@ impl Subscription {
         news && std::mem::take(&mut self.dry)
     }
 
-    pub fn next(&mut self, now: Time, store: &mut Store, board: &Board) -> Option<Event> {
+    pub fn next(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        board: &Board,
+        giants: &mut Giants,
+    ) -> Option<Event> {
         let event = self
             .next_post(now, store, board)
-            .or_else(|| self.runs.next(store, |record| is_new(&self.floors, record)));
+            .or_else(|| self.runs.next(store, giants, |record| is_new(&self.floors, record)));
         self.dry = event.is_none();
         event
     }

@@ -12,7 +12,7 @@ use crate::store::reader::{Reader, Step};
 use crate::store::record::Content;
 use crate::store::{Store, WITNESS};
 use crate::wire::{Ancestry, RunName};
-use crate::{Event, Mark, Record, RecordId, Token};
+use crate::{Event, Giants, Mark, Record, RecordId, Token};
 
 /// No peer can tell the ancestry of a `none` type's runs after a rollback, so tokens keep this many of their marks.
 const LOCAL_MARKS: usize = 16;
@@ -118,7 +118,12 @@ impl RunCursor {
     }
 
     /// The next record or gap. Of a `latest` type, only values that are current and that `is_new` accepts.
-    pub fn next(&mut self, store: &mut Store, is_new: impl Fn(&Record) -> bool) -> Option<Event> {
+    pub fn next(
+        &mut self,
+        store: &mut Store,
+        giants: &mut Giants,
+        is_new: impl Fn(&Record) -> bool,
+    ) -> Option<Event> {
         loop {
             let from = self.turn.0 + RunNo::from(self.turn.1 == 0);
             let Some(&no) = self.open.range(from..).next().or(self.open.first()) else {
@@ -159,7 +164,7 @@ impl RunCursor {
             };
             let record = content
                 .filter(|content| !is_latest || is_current(content) && !content.key.starts_with(WITNESS))
-                .and_then(|content| content.into_record(place));
+                .map(|content| giants.record(place, content));
             if !is_latest || record.as_ref().is_some_and(&is_new) {
                 return Some(Event { place, replaces: self.mark(store, no), record });
             }

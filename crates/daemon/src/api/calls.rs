@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use rille_claims::{self as claims, Outcome, TaskState, TaskView};
 use rille_client::proto::{self, Empty, TaskRequest, node_server};
-use rille_core::{CallId, Node, Notice, Read, Refusal, Token};
+use rille_core::{CallId, Giants, Node, Notice, Read, Refusal, Token};
 use rille_types::{BootId, Team, Time};
 use tokio_stream::Stream;
 use tonic::{Request, Response, Result, Streaming};
 
 use super::writes::Writer;
-use super::{replies, requests, status, streams};
+use super::{packing, replies, requests, status, streams};
 use crate::shared::Shared;
 
 type Reply<T> = Result<Response<T>>;
@@ -56,9 +56,10 @@ impl Calls {
         })?
     }
 
-    fn read(&self, read: &Read) -> Reply<proto::Values> {
-        let values =
-            self.shared.give_input(|boot, now| boot.node.read(now, read))?.map_err(replies::refusal)?;
+    async fn read(&self, read: &Read) -> Reply<proto::Values> {
+        let mut giants = Giants::default();
+        let values = self.shared.give_input(|boot, now| boot.node.read_deferring(now, read, &mut giants))?;
+        let values = packing::inflate(values.map_err(replies::refusal)?, giants, Giants::fill_values).await?;
         Ok(replies::values(&self.shared, values).into())
     }
 
@@ -111,11 +112,11 @@ impl node_server::Node for Calls {
     }
 
     async fn get(&self, request: Request<proto::GetRequest>) -> Reply<proto::Values> {
-        self.read(&requests::get(self.team(), request.into_inner())?)
+        self.read(&requests::get(self.team(), request.into_inner())?).await
     }
 
     async fn scan(&self, request: Request<proto::ScanRequest>) -> Reply<proto::Values> {
-        self.read(&requests::scan(self.team(), request.into_inner())?)
+        self.read(&requests::scan(self.team(), request.into_inner())?).await
     }
 
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {

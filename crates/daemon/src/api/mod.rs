@@ -1,8 +1,8 @@
 //! The gRPC service that applications call.
 
 mod calls;
-mod compressor;
 mod listener;
+mod packing;
 mod replies;
 mod requests;
 mod status;

@@ -4,13 +4,13 @@
 use std::sync::Arc;
 
 use rille_client::proto::{self, Events};
-use rille_core::{Subscribe, SubscriptionId};
+use rille_core::{Giants, Subscribe, SubscriptionId};
 use rille_types::BootId;
 use tokio::sync::broadcast::error::RecvError;
 use tokio_stream::Stream;
 use tonic::Result;
 
-use super::replies;
+use super::{packing, replies};
 use crate::shared::Shared;
 
 /// A message is closed once it has this much. Making one takes well under a millisecond.
@@ -33,19 +33,26 @@ impl Drop for Subscription {
 
 impl Subscription {
     /// The next events, and whether the node has no more for now.
-    fn batch(&self) -> Result<(Vec<proto::Event>, bool)> {
-        let batch = self.shared.with_same_boot(self.boot, |boot, now| {
+    async fn batch(&self) -> Result<(Vec<proto::Event>, bool)> {
+        let mut giants = Giants::default();
+        let (events, dry) = self.shared.with_same_boot(self.boot, |boot, now| {
             let (mut events, mut bytes) = (Vec::new(), 0);
-            while bytes < BATCH_BYTES {
-                let Some(event) = boot.node.next_event(now, self.id) else { return (events, true) };
+            while bytes < BATCH_BYTES && giants.is_empty() {
+                let Some(event) = boot.node.next_event_deferring(now, self.id, &mut giants) else {
+                    return (events, true);
+                };
                 let content =
                     event.record.as_ref().map_or(0, |record| record.key.len() + record.payload.len());
                 bytes += content + EVENT_OVERHEAD_BYTES;
-                events.push(replies::event(&self.shared, event));
+                events.push(event);
             }
             (events, false)
-        });
-        Ok(batch?)
+        })?;
+        let fill = |giants: &Giants, events: Vec<_>| {
+            events.into_iter().map(|each| giants.fill_event(each)).collect()
+        };
+        let events = packing::inflate(events, giants, fill).await?;
+        Ok((events.into_iter().map(|event| replies::event(&self.shared, event)).collect(), dry))
     }
 }
 
@@ -63,7 +70,7 @@ pub fn subscribe(
     Ok(async_stream::try_stream! {
         yield Events { start: Some(start), events: Vec::new() };
         loop {
-            let (events, dry) = subscription.batch()?;
+            let (events, dry) = subscription.batch().await?;
             if !events.is_empty() {
                 yield Events { start: None, events };
             }

@@ -10,8 +10,7 @@ use tokio_stream::Stream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Result, Status, Streaming};
 
-use super::compressor::Compressor;
-use super::{replies, requests};
+use super::{packing, replies, requests};
 use crate::shared::Shared;
 
 /// Bulk bytes that may be accepted and not yet saved; a larger write goes alone. This bounds memory, and the
@@ -28,7 +27,6 @@ const UNANSWERED_RECORDS: usize = 16_384;
 pub struct Writer {
     shared: Arc<Shared>,
     room: Arc<Semaphore>,
-    compressor: Compressor,
 }
 
 /// A write that the node has accepted, or the reason why it has not.
@@ -36,7 +34,7 @@ type Submitted = Result<oneshot::Receiver<Notice>>;
 
 impl Writer {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, room: Arc::new(Semaphore::new(UNSAVED_BYTES)), compressor: Compressor::new() }
+        Self { shared, room: Arc::new(Semaphore::new(UNSAVED_BYTES)) }
     }
 
     /// Returns once the records are saved.
@@ -85,7 +83,7 @@ impl Writer {
             )));
         }
         let records = requests::writes(self.shared.team(), request)?;
-        let batch = self.compressor.prepare(Batch::new(self.shared.team(), records)).await?;
+        let batch = packing::compress(Batch::new(self.shared.team(), records)).await?;
         let room = take(&self.room, self.bulk_bytes(batch.records()).min(UNSAVED_BYTES)).await;
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {

@@ -1,0 +1,51 @@
+//! Payloads that take so long to inflate that a driver may do it on another thread.
+
+use bytes::Bytes;
+
+use crate::store::payload::Payload;
+use crate::store::record::Content;
+use crate::{Event, Record, RecordId, Values};
+
+/// A payload up to this size is inflated at once, which takes about a millisecond.
+const INLINE_BYTES: usize = 256 << 10;
+
+/// The payloads that a read has left out. Its records are not fit to hand over until they are filled in.
+#[derive(Debug, Default)]
+pub struct Giants(Vec<(RecordId, Payload)>);
+
+impl Giants {
+    /// Whether the read's records are complete as they are.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The record, with an empty payload if it is a giant.
+    pub(crate) fn record(&mut self, id: RecordId, Content { key, version, payload }: Content) -> Record {
+        let opened = payload.clone().open_up_to(INLINE_BYTES).unwrap_or_else(|| {
+            self.0.push((id, payload));
+            Bytes::new()
+        });
+        Record { id, key, version, payload: opened, expires: None }
+    }
+
+    /// `None` only if an origin has checksummed bytes that do not inflate.
+    fn fill(&self, record: Record) -> Option<Record> {
+        match self.0.iter().find(|(id, _)| *id == record.id) {
+            Some((_, payload)) => Some(Record { payload: payload.clone().open()?, ..record }),
+            None => Some(record),
+        }
+    }
+
+    /// Completes an event of [`Node::next_event_deferring`](crate::Node::next_event_deferring).
+    pub fn fill_event(&self, event: Event) -> Event {
+        Event { record: event.record.and_then(|record| self.fill(record)), ..event }
+    }
+
+    /// Completes the answer of [`Node::read_deferring`](crate::Node::read_deferring).
+    pub fn fill_values(&self, values: Values) -> Values {
+        Values {
+            records: values.records.into_iter().filter_map(|record| self.fill(record)).collect(),
+            ..values
+        }
+    }
+}
