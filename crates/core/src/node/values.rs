@@ -7,10 +7,10 @@ use rille_log::RunNo;
 use rille_types::{Time, TypeId};
 
 use super::Node;
-use crate::{Batch, Write};
 use crate::store::Store;
 use crate::store::record::Content;
 use crate::tempo::Class;
+use crate::{Batch, Write};
 
 /// For each own `latest` run that some teammate lacked a part of when this boot began, the prefix that all had.
 #[derive(Default)]
