@@ -119,7 +119,8 @@ impl UrgentLimits {
     /// Fills in what a team file leaves out. A type that states neither limit may use a quarter of the channel.
     pub fn new(expiry: Duration, max_bytes: Option<usize>, max_rate: Option<f64>, radio: &Radio) -> Self {
         let stated = max_bytes.is_some() || max_rate.is_some();
-        let max_bytes = max_bytes.unwrap_or((radio.rate_bps as usize / 488).clamp(512, 16_384) / 64 * 64);
+        let max_bytes =
+            max_bytes.unwrap_or((radio.rate_bps as usize / 500).clamp(512, 16_384).next_multiple_of(64));
         let max_rate = max_rate.unwrap_or((radio.rate_bps / 10_000).clamp(20, 1000) as f64);
         let max_byte_rate = if stated { max_bytes as f64 * max_rate } else { radio.rate_bps as f64 / 32.0 };
         Self { expiry, max_bytes, max_rate, max_byte_rate }
