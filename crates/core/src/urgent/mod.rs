@@ -171,6 +171,11 @@ impl Urgent {
         }
         let index = self.feed_index(origin, boot);
         let mut held = self.hold(now, session, envelope, part);
+        // Only a late frame or a loose anchor makes it look expired. If it were taken, no better copy would come.
+        let is_doubtful = held.expires <= now
+            && held
+                .kind
+                .is_some_and(|kind| self.expires(kind, now.0 as i64 - part.age_millis as i64 * 1000) > now);
         let earshot = links.earshot(envelope.sender);
         let is_latest = held.kind.is_some_and(|kind| self.schema[kind].policy == Policy::Latest);
         let feed = &mut self.feeds[index];
@@ -187,7 +192,7 @@ impl Urgent {
             feed.done.insert(part.dead_from..part.seq);
         }
         let mut outranked = false;
-        if is_new {
+        if is_new && !is_doubtful {
             feed.insert(held);
             if self.youngest[origin.index()]
                 .is_none_or(|old| self.feeds[old].youngest < self.feeds[index].youngest)
