@@ -189,8 +189,8 @@ impl Node {
 
     /// Passes newly durable bytes on to all that reads or sends them.
     fn runs_grew(&mut self, now: Time, runs: &[RunNo]) {
+        let applied = self.apply(now, runs);
         for &no in runs {
-            self.apply(now, no);
             let (bulk, cx) = self.bulk(now);
             bulk.grown(&cx, no);
             if self.store.is_current(no) && self.store[no].name.kind == self.schema.claims {
@@ -198,7 +198,7 @@ impl Node {
             }
         }
         self.run_claims(now, runs);
-        self.wake_subscriptions(runs);
+        self.wake_subscriptions(&[runs, &applied].concat());
         self.follow_store(now);
     }
 

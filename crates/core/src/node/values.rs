@@ -1,6 +1,6 @@
 //! Keeps the table of current values, and makes the team agree on this node's after a lost or restored disk (P4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rille_log::RunNo;
@@ -28,36 +28,46 @@ impl Unconfirmed {
 }
 
 impl Node {
-    /// Enters a run's new records in the table of current values.
-    pub(super) fn apply(&mut self, now: Time, no: RunNo) {
-        let (store, name) = (&self.store, self.store[no].name);
-        if !self.schema.is_tabled(name.kind) {
-            return;
+    /// Enters the runs' new records in the table of current values. Returns other runs that may have moved too.
+    pub(super) fn apply(&mut self, now: Time, runs: &[RunNo]) -> Vec<RunNo> {
+        let mut pasts = BTreeSet::new();
+        for &no in runs {
+            let name = self.store[no].name;
+            if !self.schema.is_tabled(name.kind) {
+                continue;
+            }
+            if name.origin == self.store.me && !self.store.is_current(no) {
+                pasts.insert(name.kind);
+            } else {
+                self.store.apply(no, false);
+            }
         }
-        if name.origin != store.me || store.is_current(no) {
-            self.store.apply(no);
-            return;
-        }
-        // Later runs of this node's past may have been waiting for this one.
-        let mut runs: Vec<_> =
-            store.own_runs(name.kind).filter(|run| store[*run].applied < store[*run].durable()).collect();
-        runs.sort_by_cached_key(|run| store.ancestors(*run).count());
-        for run in runs {
-            self.apply_own(now, name.kind, run);
-        }
+        pasts.into_iter().flat_map(|kind| self.apply_past(now, kind)).collect()
     }
 
-    /// Also writes again the values that a lost past has overtaken.
-    fn apply_own(&mut self, now: Time, kind: TypeId, no: RunNo) {
+    /// Also writes the witnesses that are owed, and again the values that a lost past has overtaken.
+    fn apply_past(&mut self, now: Time, kind: TypeId) -> Vec<RunNo> {
+        let store = &mut self.store;
+        let past: Vec<_> = store.own_runs(kind).filter(|no| !store.is_current(*no)).collect();
+        let is_whole = past.iter().all(|no| store[*no].rooted && store[*no].durable() >= store[*no].end);
         let write = |key, payload| Write { kind, key, payload, after: 0 };
         let again = |content: Content| Some(write(content.key, content.payload.open()?));
-        let mut writes: Vec<_> = self.store.apply(no).into_iter().filter_map(again).collect();
-        if self.schema.is_bulk_latest(kind) {
-            writes.splice(0..0, self.store.witness_for(no).map(|key| write(key, Bytes::new())));
+        let mut overtaken = Vec::new();
+        // All that is beyond doubt goes first.
+        for past_is_whole in [false, is_whole] {
+            for &no in &past {
+                if store[no].applied < store[no].durable() {
+                    overtaken.extend(store.apply(no, past_is_whole).into_iter().filter_map(again));
+                }
+            }
         }
+        let shared = past.iter().filter(|_| self.schema.is_bulk(kind));
+        let witnesses = shared.filter_map(|no| store.witness_for(*no)).map(|key| write(key, Bytes::new()));
+        let writes: Vec<_> = witnesses.chain(overtaken).collect();
         if !writes.is_empty() {
             self.accept(now, 0, None, Batch::new(&self.schema.team, writes));
         }
+        past
     }
 
     /// Once this disk is known to be old: sends again the values that a teammate may have been told to skip, in

@@ -74,7 +74,7 @@ impl Store {
 
     /// Enters a run's newly durable records in the table. Returns the values that this node must write again,
     /// because a record from a past that its disk lost has a higher version.
-    pub fn apply(&mut self, no: RunNo) -> Vec<Content> {
+    pub fn apply(&mut self, no: RunNo, past_is_whole: bool) -> Vec<Content> {
         let mut overtaken = Vec::new();
         let name = self[no].name;
         let own_past = name.origin == self.me && !self.is_current(no);
@@ -90,8 +90,8 @@ impl Store {
                     let old = self.current(name.kind, &content.key, name.origin).filter(|old| *old != new);
                     let is_contested = own_past
                         && old.is_some_and(|old| old.version <= new.version && self.written_after(old, new));
-                    // A witness that settles it may be further up the chain.
-                    if is_contested && !self[no].rooted && old.is_some_and(|old| !self.is_current(old.run)) {
+                    // The rest of the past may hold a witness, or a successor of the value that is here.
+                    if is_contested && !past_is_whole && old.is_some_and(|old| !self.is_current(old.run)) {
                         break;
                     }
                     overtaken.extend(self.enter(&content, old, new, is_contested));

@@ -65,9 +65,9 @@ impl Store {
     pub fn witness_for(&mut self, no: RunNo) -> Option<String> {
         let (name, is_tip) = (self[no].name, self[no].children.is_empty());
         let is_owed = is_tip
-            && self[no].applied > 0
-            && self.head(name.kind).is_none_or(|head| !self.runs_up_to(head).contains(&no))
-            && self.witnessed.insert(no);
+            && !self.is_current(no)
+            && self.witnessed.insert(no)
+            && self.head(name.kind).is_none_or(|head| !self.runs_up_to(head).contains(&no));
         is_owed.then(|| format!("{WITNESS}{} {}", self.boot, name.boot))
     }
 }
