@@ -130,6 +130,7 @@ enum Verdict {
 fn needs_voucher(store: &Store, no: RunNo, end: u64) -> bool {
     store.schema[store[no].name.kind].policy == Policy::All
         && !store.is_current(no)
+        && store[no].pruned < end
         && table::load(&store.log, &table::key(table::REPLICATED, &no.to_be_bytes())).unwrap_or(0u64) < end
 }
 

@@ -111,6 +111,8 @@ impl Urgent {
     pub fn publish(&mut self, now: Time, store: &mut Store, mut record: Record, born: Time) -> RecordId {
         if record.version <= self.lost_version {
             record.version = store.next_version(0);
+            // Writes that are on their way to the disk must stay above it.
+            self.lost_version = record.version;
             store.save_clock();
             save_last(store, record.id.kind, record.version);
         }
