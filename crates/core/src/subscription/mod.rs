@@ -108,13 +108,14 @@ impl Subscription {
             let mark = self.marks.0.get(&(id.kind, id.origin, id.boot)).copied();
             let mut event =
                 Event { place: id, replaces: others.map(|((.., boot), _)| *boot).collect(), record: None };
-            if store.schema[id.kind].policy == Policy::Latest {
+            // After a lost disk an origin's versions may start low, until it is told and sends its records again.
+            if newest_other.is_some_and(|mark| record.version <= mark.version) {
+                continue;
+            } else if store.schema[id.kind].policy == Policy::Latest {
                 if !is_new(&self.floors, record) {
                     continue;
                 }
-            } else if mark.is_some_and(|mark| id.seq <= mark.seq)
-                || newest_other.is_some_and(|mark| record.version <= mark.version)
-            {
+            } else if mark.is_some_and(|mark| id.seq <= mark.seq) {
                 continue;
             } else if mark.map_or(seq_after(newest_other.map_or(0, |mark| mark.version)), |mark| mark.seq) + 1
                 != id.seq
