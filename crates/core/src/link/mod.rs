@@ -69,6 +69,8 @@ pub struct Session {
     /// The newest of our stamps that it has echoed.
     echoed: Time,
     echoed_at: Time,
+    /// How many echoes it has given.
+    echoes: u8,
     stamp: Time,
     count: u8,
     lag: LagMeter,
@@ -87,7 +89,10 @@ impl Session {
     fn needs_echo(&self, now: Time) -> bool {
         let slack = (self.spoke_at.0 as i64 - self.anchor.earliest(self.stamp.0 as i64)).max(1) as f64;
         let looseness = slack / USUAL_SLACK.as_micros() as f64;
-        (now - self.echoed_at).as_secs_f64() * looseness * looseness > ECHO_RENEWAL.as_secs_f64()
+        let since = now - self.echoed_at;
+        // On a crowded channel every anchor is loose, and more echoes only add to the crowd.
+        let pause = ECHO_RENEWAL.min(ms(10) * (1 << (2 * self.echoes.min(6))));
+        since >= pause && since.as_secs_f64() * looseness * looseness > ECHO_RENEWAL.as_secs_f64()
     }
 }
 
@@ -215,6 +220,7 @@ impl Links {
             anchor: self.anchor(envelope, echo),
             echoed: echo.stamp,
             echoed_at: now,
+            echoes: 0,
             stamp: envelope.stamp,
             count: preamble.count.wrapping_sub(1),
             lag: LagMeter::default(),
@@ -235,6 +241,7 @@ impl Links {
         let peer = &mut self.peers[envelope.sender.index()];
         let session = peer.session.as_mut().expect("opened by now");
         session.anchor.improve(anchor);
+        session.echoes = session.echoes.saturating_add(1);
         (session.echoed, session.echoed_at) = (session.echoed.max(echo.stamp), now);
         if echo.ask {
             self.unanswered.insert(envelope.sender);

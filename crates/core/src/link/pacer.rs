@@ -12,6 +12,9 @@ use crate::wire::Bid;
 /// The unit of delay is a full frame, but no less than this, which is above the jitter of a busy computer.
 const LEAST_UNIT: f64 = 0.006;
 
+/// A node waits for its turn no longer than it takes every node to send this many full frames.
+const MOST_ROUNDS: f64 = 12.0;
+
 const SLACK_STEPS: f64 = 24.0;
 const SLACK_BASE: f64 = 0.1;
 
@@ -30,6 +33,8 @@ pub struct Pacer {
     slow: f64,
     partial: f64,
     last_turn: Time,
+    /// Since when it has not been this node's turn.
+    waiting_since: Time,
     trust: f64,
     /// The recent wait of frames for the channel, in seconds.
     delay: f64,
@@ -63,6 +68,7 @@ impl Pacer {
             slow: full_frame,
             partial: 0.0,
             last_turn: now,
+            waiting_since: now,
             trust: 1.0,
             delay: 0.0,
             halted_until: now,
@@ -172,6 +178,9 @@ impl Pacer {
     pub fn advance(&mut self, now: Time, links: &super::Links) {
         let neighbours = links.neighbours;
         self.turns.keep(neighbours);
+        if neighbours.is_empty() || self.fair_turn_at() <= seconds(now) {
+            self.waiting_since = now;
+        }
         if neighbours.is_empty() {
             // When the links return, everybody has something to say at once.
             self.halt(now, knob("UP", 4.0) * self.unit);
@@ -215,7 +224,12 @@ impl Pacer {
         self.trickle.spend(now, airtime.as_secs_f64());
     }
 
+    /// Beacons alone can keep the channel busy enough to put a fair turn off for ever, so there is a limit.
     fn turn_at(&self) -> f64 {
+        self.fair_turn_at().min(seconds(self.waiting_since) + MOST_ROUNDS * self.team_size * self.unit)
+    }
+
+    fn fair_turn_at(&self) -> f64 {
         let at = self.free_at + f64::from(self.turns.ahead) * self.slot() - knob("LEAD", 0.3) * self.unit;
         let calm = (knob("CALM", 1.0) * self.unit / self.slow.max(self.delay).max(1e-5)).max(1.0);
         if self.broadcast && self.blind > knob("BLIND", 1.5) * self.unit * calm.powi(3) {
@@ -239,7 +253,7 @@ impl Pacer {
     pub fn sent(&mut self, now: Time, airtime: Duration, is_turn: bool) {
         if is_turn {
             self.blind += airtime.as_secs_f64();
-            self.last_turn = now;
+            (self.last_turn, self.waiting_since) = (now, now);
             self.occupy(now, 0.0, airtime.as_secs_f64());
         } else if self.broadcast {
             let start = seconds(now) - f64::from(self.turns.ahead) * self.slot();
