@@ -28,7 +28,7 @@ impl Client {
         receipts.pop().ok_or(Error::BadAnswer("receipt"))
     }
 
-    /// Saves records with one fsync. The node accepts all of them or none.
+    /// Saves records together. The node accepts all of them or none.
     pub async fn write_batch(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<Vec<Receipt>> {
         let request = &self.write_request(records)?;
         let write =

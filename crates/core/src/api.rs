@@ -186,7 +186,7 @@ pub enum Notice {
     Saved(CallId, Vec<Receipt>),
     /// Another node has fsynced the record.
     Replicated(CallId),
-    /// The time-sensitive record expired before another node acknowledged it.
+    /// The record expired, or was lost with this node's disk, before another node acknowledged it.
     Expired(CallId),
     /// The change to a named cursor is fsynced.
     CursorSaved(CallId),

@@ -43,7 +43,7 @@ class AsyncClient:
         return (await self.write_batch([NewRecord(kind, key, payload)]))[0]
 
     async def write_batch(self, records: Iterable[tuple[str, str, bytes]]) -> list[Receipt]:
-        """Saves records (type, key, payload) with one fsync. The node accepts all of them or none."""
+        """Saves records (type, key, payload) together. The node accepts all of them or none."""
         request = proto.WriteRequest()
         for kind, key, payload in records:
             request.records.add(kind=kind, key=key, payload=payload, after=self._floors.highest(kind, key))

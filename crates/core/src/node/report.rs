@@ -112,7 +112,11 @@ impl Node {
                 false => "No teammate has been heard since this boot. If one is in range, check its address.".into(),
             }),
             (self.bulk.unconfirmed_frames > UNCONFIRMED_FRAMES && !self.links.neighbours.is_empty()).then(|| {
-                format!("Small frames reach the neighbours, but large ones do not. `mtu` ({}) is probably too high for the radio.", radio.mtu)
+                format!(
+                    "Small frames reach the neighbours, but they keep no large ones. Unless their disks are full, \
+                     `mtu` ({}) is too high for the radio.",
+                    radio.mtu
+                )
             }),
             (!self.store.has_room(Class::Key)).then(|| {
                 "The disk or its budget is full, so bulk records are refused. Free space, bring absent teammates into \

@@ -29,9 +29,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Serves until `stop`, and then until the open calls have ended.
 pub async fn serve(listener: UnixListener, shared: Arc<Shared>, stop: oneshot::Receiver<()>) {
-    let service = NodeServer::new(calls::Calls::new(shared))
-        .max_decoding_message_size(MAX_MESSAGE_BYTES)
-        .max_encoding_message_size(MAX_MESSAGE_BYTES);
+    // Replies have no limit: one key can have a value of the largest size from each origin.
+    let service = NodeServer::new(calls::Calls::new(shared)).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let connections = async_stream::stream! {
         loop {
             let connection = listener.accept().await.map(|(connection, _)| connection);
