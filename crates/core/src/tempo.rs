@@ -76,7 +76,7 @@ impl Tempo {
             .clamp(ms(20), ms(2000));
         // Every node reports on every origin, so the cost of a round of summaries is quadratic.
         let summary_round = tempo.bytes_time(40) * size * size;
-        tempo.summary_delay = summary_round.mul_f64(knob("SUM", 35.0)).clamp(ms(250), ms(20_000));
+        tempo.summary_delay = summary_round.mul_f64(knob("SUM", 28.0)).clamp(ms(250), ms(20_000));
         tempo
     }
 
@@ -100,7 +100,7 @@ impl Tempo {
 
     /// How long bytes on their way are neither sent again nor mixed, unless a summary settles the matter.
     pub fn flight_time(&self, class: Class) -> Duration {
-        self.summary_delay(class).mul_f64(knob("FLY", 2.3)) + self.brisk_beacon + self.full_frame * 4
+        self.summary_delay(class).mul_f64(knob("FLY", 2.6)) + self.brisk_beacon + self.full_frame * 4
     }
 }
 

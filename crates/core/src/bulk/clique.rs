@@ -7,10 +7,13 @@
 use rille_types::{MAX_NODES, NodeSet};
 
 use super::offer::Offer;
-use crate::tempo::knob;
 
 /// Leaves each lane two of a mix's sixteen segments.
 const MAX_LANES: usize = 8;
+/// The first offers that are tried. Eight did no better.
+const MAX_SEEDS: usize = 4;
+/// What it is worth to leave a listener able to take a further lane. It only breaks near ties.
+const ROOM_WORTH: f32 = 0.09;
 
 /// An offer in a mix, and the listeners that can recover it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,9 +48,8 @@ fn seeds(offers: &[Offer]) -> Vec<usize> {
     }
     mixable.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut seeds = Vec::new();
-    let most = knob("SEEDS", 8.0) as usize;
     for (worth, index) in [alone].into_iter().chain(mixable) {
-        if worth > 0.0 && seeds.len() < most && !seeds.contains(&index) {
+        if worth > 0.0 && seeds.len() < MAX_SEEDS && !seeds.contains(&index) {
             seeds.push(index);
         }
     }
@@ -61,7 +63,6 @@ fn grow(offers: &[Offer], seed: usize, candidates: &mut Vec<usize>) -> (f32, Vec
     let (mut value, mut have_all) = (first.worth(first.want), first.have);
     candidates.clear();
     candidates.extend((0..offers.len()).filter(|index| !offers[*index].range.is_empty()));
-    let look = knob("LOOK", 0.09) as f32;
     let wanting = offers.iter().fold(NodeSet::EMPTY, |nodes, offer| nodes | offer.want);
     while lanes.len() < MAX_LANES {
         let served = lanes.iter().fold(NodeSet::EMPTY, |nodes, lane| nodes | lane.served);
@@ -76,7 +77,7 @@ fn grow(offers: &[Offer], seed: usize, candidates: &mut Vec<usize>) -> (f32, Vec
             let lost = |lane: &Lane| offers[lane.offer].worth(lane.served - offer.have);
             let gain = offer.worth(won) - if spoils { lanes.iter().map(lost).sum() } else { 0.0 };
             // Of equal offers, the one that most others have leaves room for more lanes.
-            let promise = gain + look * (have_all & offer.have & wanting).len() as f32;
+            let promise = gain + ROOM_WORTH * (have_all & offer.have & wanting).len() as f32;
             if gain > 0.0 && promise > best.0 {
                 best = (promise, gain, Some(index));
             }
@@ -106,7 +107,7 @@ mod tests {
             have,
             leads: true,
             weight: 1.0,
-            gains: [1000; MAX_NODES],
+            gains: [200; MAX_NODES],
         }
     }
 

@@ -10,13 +10,15 @@ use rille_types::{NodeId, NodeSet};
 
 use super::spread::Span;
 use super::{Context, View};
-use crate::tempo::knob;
 
-static STRIPE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("STRIPE", 24576.0) as u64);
+const STRIPE_BYTES: u64 = 24 << 10;
+/// What bytes are worth that a node out of range may be sending too, and bytes that are another node's duty.
+const UNSURE_SHARE: f32 = 0.8;
+const THEIR_SHARE: f32 = 0.3;
 
 /// The end of the stripe that `offset` is in.
 pub fn stripe_end(offset: u64) -> u64 {
-    (offset / *STRIPE + 1) * *STRIPE
+    (offset / STRIPE_BYTES + 1) * STRIPE_BYTES
 }
 
 /// Whose job a stripe is, by listener. For one in neither set, it may fall to a node that this one does not hear,
@@ -25,6 +27,17 @@ pub fn stripe_end(offset: u64) -> u64 {
 pub struct Duties {
     pub mine: NodeSet,
     pub theirs: NodeSet,
+}
+
+impl Duties {
+    /// How much of its worth to `listener` a stripe keeps, given that somebody else may send it too.
+    pub fn share(self, listener: NodeId) -> f32 {
+        match listener {
+            _ if self.mine.contains(listener) => 1.0,
+            _ if self.theirs.contains(listener) => THEIR_SHARE,
+            _ => UNSURE_SHARE,
+        }
+    }
 }
 
 /// The lottery of one run.
@@ -53,11 +66,19 @@ impl<'a> Lottery<'a> {
         if offset >= self.unsent {
             return Duties { mine: want, theirs: NodeSet::EMPTY };
         }
-        let (winners, links) = (self.winners(offset / *STRIPE), self.cx.links);
+        let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.links);
+        // Those that the bytes are on their way to will most likely have them.
+        let holders = links.heard
+            & (span.done
+                | if crate::tempo::knob("FLYH", 1.0) > 0.0 {
+                    (span.flying & links.neighbours) - want
+                } else {
+                    NodeSet::EMPTY
+                });
         let mut duties = Duties::default();
         for node in want.iter() {
             let rivals = winners & links.session(node).hears;
-            if !(rivals & links.heard & span.done).is_empty() {
+            if !(rivals & holders).is_empty() {
                 if !self.is_stalled(node, span, offset) {
                     duties.theirs.insert(node);
                 }
@@ -82,13 +103,13 @@ impl<'a> Lottery<'a> {
     /// Whether `node` has long been held up by this stripe. Then its owner knows something else than this node does.
     fn is_stalled(&self, node: NodeId, span: &Span, offset: u64) -> bool {
         let (since, node) = (self.cx.links.session(node).since, &self.view.nodes[node.index()]);
-        node.prefix / *STRIPE == offset / *STRIPE
+        node.prefix / STRIPE_BYTES == offset / STRIPE_BYTES
             && self.cx.now - node.moved_at.max(span.flown).max(since) > self.patience
     }
 }
 
 /// The finaliser of SplitMix64.
-fn scramble(bits: u64) -> u64 {
+pub fn scramble(bits: u64) -> u64 {
     let bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     bits ^ bits >> 31

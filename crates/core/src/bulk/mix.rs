@@ -8,8 +8,8 @@ use rille_types::{NodeSet, Time};
 
 use super::clique::{self, Lane};
 use super::offer::{Offer, Offers};
-use super::{Bulk, Context};
-use crate::tempo::{Class, knob};
+use super::{Bulk, Context, worth};
+use crate::tempo::Class;
 use crate::wire::{Draft, Item, MAX_SEGMENTS, Mix, Segment};
 
 /// Less room than this is not worth a mix's labels.
@@ -23,17 +23,30 @@ pub fn xor(into: &mut [u8], bytes: &[u8]) {
     into.iter_mut().zip(bytes).for_each(|(a, b)| *a ^= b);
 }
 
+/// The frame that is being filled.
+struct Frame<'a> {
+    draft: &'a mut Draft,
+    listeners: NodeSet,
+    /// When it should reach them.
+    flown: Time,
+}
+
 /// A lane's offers, laid end to end.
 struct Track {
     served: NodeSet,
     offers: Vec<usize>,
-    len: usize,
-    value: f32,
+}
+
+/// The start of an offer, and its place in the body of a mix.
+struct Piece {
+    offer: usize,
+    served: NodeSet,
+    place: Range<usize>,
 }
 
 impl Bulk {
     /// Adds what is on offer. `latency`: the time that a frame takes to reach the listeners.
-    /// Returns the worth of what was added, in bytes of the least type for one listener.
+    /// Returns what that counts for in the bid for turns, in bytes of the least type for one listener.
     pub fn fill(
         &mut self,
         cx: &mut Context,
@@ -42,15 +55,14 @@ impl Bulk {
         latency: Duration,
         draft: &mut Draft,
     ) -> f32 {
-        let (flown, Offers { bytes: mut offers, voids }) = (cx.now + latency, offers);
+        let Offers { bytes: mut offers, voids } = offers;
+        let mut frame = Frame { draft, listeners, flown: cx.now + latency };
         for (no, range) in voids {
-            if !self
-                .names
-                .push(cx.store, no, listeners, draft, |run| Item::Void { run, range: range.clone() })
-            {
+            let void = |run| Item::Void { run, range: range.clone() };
+            if !self.names.push(cx.store, no, listeners, frame.draft, void) {
                 break;
             }
-            self.note_sent(cx, no, range, listeners, flown);
+            self.note_sent(cx, no, range, listeners, frame.flown);
         }
         let has_key = offers.iter().any(|offer| offer.class == Class::Key && offer.leads);
         self.key_starved = if has_key { self.key_starved + 1 } else { 0 };
@@ -58,127 +70,129 @@ impl Bulk {
             offers.retain(|offer| offer.class != Class::MissionCritical);
         }
         let mut value = 0.0;
-        while draft.room() >= LEAST_BYTES {
-            let lanes = clique::choose(&offers);
-            let Some(added) = self.fill_mix(cx, &mut offers, &lanes, listeners, flown, draft) else {
-                break;
-            };
+        while frame.draft.room() >= LEAST_BYTES
+            && let Some(pieces) = self.plan_mix(cx, &offers, &frame)
+            && let Some(added) = self.add_mix(cx, &mut offers, &pieces, &mut frame)
+        {
             value += added;
         }
         value
     }
 
-    #[allow(clippy::too_many_arguments)]
-    fn fill_mix(
+    /// The pieces of the best mix that fits.
+    fn plan_mix(&mut self, cx: &Context, offers: &[Offer], frame: &Frame) -> Option<Vec<Piece>> {
+        let mut lanes = clique::choose(offers);
+        while !lanes.is_empty() {
+            let tracks = lay_tracks(offers, &lanes, frame.draft.room());
+            let label = |index: &usize| {
+                let offer = &offers[*index];
+                Segment::cost(&self.names.label(cx.store, offer.run, frame.listeners), offer.range.start)
+            };
+            let labels = 1 + tracks.iter().flat_map(|track| &track.offers).map(label).sum::<usize>();
+            let room = frame.draft.room().saturating_sub(labels);
+            if room >= LEAST_BYTES / 2 {
+                return Some(cut(offers, &tracks, room));
+            }
+            lanes.truncate(lanes.len() / 2);
+        }
+        None
+    }
+
+    /// Adds a mix, unless its bytes cannot be read, and takes them off the offers. Returns what it counts for.
+    fn add_mix(
         &mut self,
         cx: &mut Context,
         offers: &mut [Offer],
-        lanes: &[Lane],
-        listeners: NodeSet,
-        flown: Time,
-        draft: &mut Draft,
+        pieces: &[Piece],
+        frame: &mut Frame,
     ) -> Option<f32> {
-        let tracks = lay_tracks(offers, lanes, draft.room());
-        let mut segments = Vec::new();
-        let mut labels = 1;
-        for &index in tracks.iter().flat_map(|track| &track.offers) {
-            let run = self.names.label(cx.store, offers[index].run, listeners);
-            labels += Segment::cost(&run, offers[index].range.start);
+        let mut body = vec![0; pieces.iter().map(|piece| piece.place.end).max()?];
+        let mut segments = Vec::with_capacity(pieces.len());
+        for piece in pieces {
+            let offer = &offers[piece.offer];
+            let range = offer.range.start..offer.range.start + piece.place.len() as u64;
+            self.views[offer.run as usize].survey.expire();
+            xor(&mut body[piece.place.clone()], &cx.store.read(offer.run, range.clone())?);
+            let run = self.names.label(cx.store, offer.run, frame.listeners);
+            segments.push(Segment { run, range, at: piece.place.start });
         }
-        let room = draft.room().saturating_sub(labels);
-        if room < LEAST_BYTES / 2 {
-            return (lanes.len() > 1)
-                .then(|| self.fill_mix(cx, offers, &lanes[..lanes.len() / 2], listeners, flown, draft))?;
-        }
-        let mut body = vec![0; best_length(&tracks, room)?];
-        let (cap, bw, bg) = (knob("CAP", 3.0) as f32, knob("BW", 0.75) as f32, knob("BG", 0.35) as f32);
-        let (mut sent, mut value) = (Vec::new(), 0.0);
-        for track in &tracks {
-            let mut at = 0;
-            for &index in &track.offers {
-                let offer = &mut offers[index];
-                let range =
-                    offer.range.start..offer.range.end.min(offer.range.start + (body.len() - at) as u64);
-                if range.is_empty() {
-                    break;
-                }
-                offer.range.start = range.end;
-                self.views[offer.run as usize].survey.expire();
-                let bytes = cx.store.read(offer.run, range.clone())?;
-                xor(&mut body[at..], &bytes);
-                segments.push(Segment {
-                    run: self.names.label(cx.store, offer.run, listeners),
-                    range: range.clone(),
-                    at,
-                });
-                sent.push((offer.run, range, offer.want & track.served, offer.class));
-                value += {
-                    let n = (track.served & offer.want).len() as f32;
-                    let w = offer.weight.min(cap);
-                    n * w.powf(bw) * (offer.gain(track.served) / n).powf(bg)
-                } * bytes.len() as f32;
-                at += bytes.len();
-            }
-        }
-        segments.iter().for_each(|segment| self.names.told(&segment.run, listeners));
-        assert!(draft.push(&Item::Mix(Mix { segments, body: &body })), "the labels were counted");
-        for (no, range, served, class) in sent {
-            self.note_sent(cx, no, range, if tracks.len() == 1 { listeners } else { served }, flown);
-            if class == Class::Key {
+        segments.iter().for_each(|segment| self.names.told(&segment.run, frame.listeners));
+        assert!(frame.draft.push(&Item::Mix(Mix { segments, body: &body })), "the labels were counted");
+
+        let mut value = 0.0;
+        for piece in pieces {
+            let (offer, len) = (&mut offers[piece.offer], piece.place.len());
+            let sent = offer.range.start..offer.range.start + len as u64;
+            offer.range.start = sent.end;
+            let to = if pieces.len() == 1 { frame.listeners } else { piece.served };
+            self.note_sent(cx, offer.run, sent, to, frame.flown);
+            if offer.class == Class::Key {
                 self.key_starved = 0;
             }
+            value += worth::bid(offer.weight, offer.gain(piece.served), piece.served) * len as f32;
         }
         Some(value)
     }
 
     fn note_sent(&mut self, cx: &mut Context, no: RunNo, range: Range<u64>, to: NodeSet, flown: Time) {
         cx.store[no].sent = cx.store[no].sent.max(range.end);
-        self.views[no as usize].survey.expire();
-        self.views[no as usize].spread.mark_sent(range, NodeSet::EMPTY, to, flown);
+        let view = &mut self.views[no as usize];
+        view.survey.expire();
+        view.spread.mark_sent(range, NodeSet::EMPTY, to, flown);
     }
 }
 
 /// Extends each lane that is shorter than `room` with other offers that serve the same listeners.
 fn lay_tracks(offers: &[Offer], lanes: &[Lane], room: usize) -> Vec<Track> {
-    let served = lanes.iter().fold(NodeSet::EMPTY, |nodes, lane| nodes | lane.served);
+    let all_served = lanes.iter().fold(NodeSet::EMPTY, |nodes, lane| nodes | lane.served);
     let mut used: Vec<usize> = lanes.iter().map(|lane| lane.offer).collect();
-    let lay = |lane: &Lane| {
-        let first = &offers[lane.offer];
-        let value = first.worth(lane.served);
-        let mut track = Track { served: lane.served, offers: vec![lane.offer], len: first.len(), value };
+    let lay = |&Lane { offer, served }: &Lane| {
+        let (mut track, mut len) = (Track { served, offers: vec![offer] }, offers[offer].len().min(room));
         // A lone lane gains nothing by this: the next mix can be chosen freely.
         while lanes.len() > 1
-            && track.len + LEAST_BYTES + LABEL_BYTES * used.len() < room
+            && len + LEAST_BYTES + LABEL_BYTES * used.len() < room
             && used.len() < MAX_SEGMENTS
         {
             let fits = |(index, offer): &(usize, &Offer)| {
-                offer.want.covers(lane.served)
-                    && offer.have.covers(served - lane.served)
-                    && offer.len() > 0
+                offer.want.covers(served)
+                    && offer.have.covers(all_served - served)
+                    && !offer.range.is_empty()
                     && !used.contains(index)
             };
-            let Some((index, next)) = offers
-                .iter()
-                .enumerate()
-                .filter(fits)
-                .max_by(|a, b| a.1.worth(lane.served).total_cmp(&b.1.worth(lane.served)))
-            else {
-                break;
-            };
+            let fitting =
+                offers.iter().enumerate().filter(fits).map(|(index, offer)| (offer.worth(served), index));
+            let Some((_, index)) = fitting.max_by(|a, b| a.0.total_cmp(&b.0)) else { break };
             used.push(index);
             track.offers.push(index);
-            track.len = track.len.saturating_add(next.len());
+            len += offers[index].len().min(room);
         }
         track
     };
     lanes.iter().map(lay).collect()
 }
 
-/// The length of body that gives the most for its air. Where a track ends, a new mix may do better than padding.
-fn best_length(tracks: &[Track], room: usize) -> Option<usize> {
+/// Cuts the tracks where they give the most for their air. Where an offer ends, a new mix may do better.
+fn cut(offers: &[Offer], tracks: &[Track], room: usize) -> Vec<Piece> {
+    let mut pieces = Vec::new();
+    for track in tracks {
+        let mut at = 0;
+        for &offer in &track.offers {
+            let end = at + offers[offer].len().min(room - at);
+            pieces.push(Piece { offer, served: track.served, place: at..end });
+            at = end;
+        }
+    }
+    let worths: Vec<f32> = pieces.iter().map(|piece| offers[piece.offer].worth(piece.served)).collect();
     let density = |len: usize| {
-        let value: f32 = tracks.iter().map(|track| track.value * track.len.min(len) as f32).sum();
-        value / (len + knob("LEN", 4.0) as usize * LABEL_BYTES * tracks.len()) as f32
+        let lens = pieces.iter().map(|piece| piece.place.end.min(len).saturating_sub(piece.place.start));
+        let value: f32 = lens.zip(&worths).map(|(len, worth)| len as f32 * worth).sum();
+        value / (len + LABEL_BYTES * tracks.len()) as f32
     };
-    tracks.iter().map(|track| track.len.min(room)).max_by(|a, b| density(*a).total_cmp(&density(*b)))
+    let ends = pieces.iter().map(|piece| (density(piece.place.end), piece.place.end));
+    let len = ends.max_by(|a, b| a.0.total_cmp(&b.0)).map_or(0, |(_, len)| len);
+    pieces.retain_mut(|piece| {
+        piece.place.end = piece.place.end.min(len);
+        piece.place.start < piece.place.end
+    });
+    pieces
 }

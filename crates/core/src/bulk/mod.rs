@@ -34,7 +34,6 @@ use self::spread::Spread;
 use self::survey::Survey;
 use self::tell::Teller;
 use self::vouch::Vouch;
-use self::worth::Worth;
 use crate::link::Links;
 use crate::store::Store;
 use crate::tempo::{Class, Tempo};
@@ -48,7 +47,8 @@ pub struct Bulk {
     active: Vec<BTreeSet<RunNo>>,
     /// The neighbours as this module last saw them.
     neighbours: NodeSet,
-    worth: Worth,
+    /// For each type, what a byte of it is worth to one listener.
+    weights: Vec<f32>,
     names: Names,
     teller: Teller,
     hearsay: Hearsay,
@@ -100,7 +100,7 @@ impl Bulk {
             views: Vec::new(),
             active: vec![BTreeSet::new(); store.schema.types.len()],
             neighbours: NodeSet::EMPTY,
-            worth: Worth::new(&store.schema),
+            weights: worth::weights(&store.schema),
             names: Names::new(size),
             teller: Teller::new(audiences, size),
             hearsay: Hearsay::default(),
@@ -179,7 +179,6 @@ impl Bulk {
         self.add_views(cx);
         self.ask_unknown(cx);
         self.chase_holes(cx);
-        self.weigh_lags(cx);
     }
 
     /// When news for the outlet is worth a frame, and when news of claims is.

@@ -1,15 +1,17 @@
 //! Gathers the bytes that this node could send, from the runs that matter most.
 
 use std::collections::BTreeSet;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 
 use rille_log::RunNo;
 use rille_types::{MAX_NODES, NodeSet};
 
+use super::duty::scramble;
 use super::{Bulk, Context};
-use crate::tempo::{Class, knob};
+use crate::tempo::Class;
 
+/// How many runs of one type each listener is offered at a time, which bounds the search for a mix.
+const RUNS_A_LISTENER: u8 = 8;
 /// About what a void takes on the wire.
 const VOID_BYTES: u64 = 16;
 
@@ -26,11 +28,11 @@ pub struct Offer {
     /// What a byte of its type is worth.
     pub weight: f32,
     /// How much of that each listener gains, in units of [`Offer::FULL_GAIN`].
-    pub gains: [u16; MAX_NODES],
+    pub gains: [u8; MAX_NODES],
 }
 
 impl Offer {
-    pub const FULL_GAIN: f32 = 1000.0;
+    pub const FULL_GAIN: f32 = 200.0;
 
     pub fn len(&self) -> usize {
         usize::try_from(self.range.end - self.range.start).unwrap_or(usize::MAX)
@@ -72,7 +74,6 @@ impl Bulk {
         let mut offers =
             Offers { bytes: Vec::with_capacity(if claims_only { 0 } else { 256 }), voids: Vec::new() };
         let setting = setting(cx, listeners);
-        self.worth.weigh(cx, listeners);
         for kind in cx.store.schema.ids().filter(|kind| !claims_only || *kind == cx.store.schema.claims) {
             let mut active = std::mem::take(&mut self.active[kind.index()]);
             self.gather(cx, &mut active, listeners, setting, &mut offers);
@@ -91,7 +92,6 @@ impl Bulk {
         offers: &mut Offers,
     ) {
         let (mut open, mut runs, mut finished) = (listeners, [0; MAX_NODES], Vec::new());
-        let most = knob("RUNS", 16.0) as u8;
         for &no in active.iter() {
             if open.is_empty() {
                 break;
@@ -115,7 +115,7 @@ impl Bulk {
             offers.voids.extend_from_slice(&survey.offers.voids);
             for node in (survey.served & open).iter() {
                 runs[node.index()] += 1;
-                if runs[node.index()] == most {
+                if runs[node.index()] == RUNS_A_LISTENER {
                     open.remove(node);
                 }
             }
@@ -134,10 +134,9 @@ impl Bulk {
 
 /// A digest of who hears whom, on which every survey rests.
 fn setting(cx: &Context, listeners: NodeSet) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    (listeners, cx.links.heard).hash(&mut hasher);
-    for session in listeners.iter().map(|node| cx.links.session(node)) {
-        (session.hears, session.since.0).hash(&mut hasher);
-    }
-    hasher.finish()
+    let sessions = listeners.iter().map(|node| cx.links.session(node));
+    let words = sessions.flat_map(|session| [session.hears.0.into(), session.since.0]);
+    words.fold(u64::from(listeners.0) << 32 | u64::from(cx.links.heard.0), |digest, word| {
+        scramble(digest) ^ word
+    })
 }

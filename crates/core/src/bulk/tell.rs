@@ -228,7 +228,7 @@ impl Bulk {
             told.again.remove(0..untold_from);
             pending.insert(no, Telling { extent: false, ask: false, ..told });
         } else if told.fresh && cx.store.schema.team.radio.broadcast || run.durable() < run.prefix() {
-            let due = cx.now + self.tempo.summary_delay(cx.class(no)).mul_f64(knob("AGAIN", 1.0));
+            let due = cx.now + self.tempo.summary_delay(cx.class(no)).mul_f64(knob("AGAIN", 0.6));
             let again = if told.fresh { told.news } else { RangeSet::new() };
             pending.insert(no, Telling { due, again, ..Telling::default() });
         }

@@ -1,42 +1,31 @@
-//! What a byte is worth, by its type, its age and its listener.
+//! What a byte is worth, by its type and its listener. `journal/coding.md` has the runs behind the constants.
 
-use rille_types::{MAX_NODES, NodeSet};
+use rille_types::{NodeId, NodeSet, Time};
 
-use super::{Bulk, Context};
+use super::{Context, NodeView};
 use crate::schema::Schema;
 use crate::tempo::{Class, knob};
 
-pub struct Worth {
-    /// For each type, what a byte of it is worth to one listener.
-    pub weights: Vec<f32>,
-    /// What each listener counts for.
-    pub needs: [f32; MAX_NODES],
-    /// What each listener counts for because of how far it lags.
-    lags: [f32; MAX_NODES],
-}
+/// How much more a type is worth than the next lower priority of its class.
+const PRIORITY_STEP: f32 = 1.6;
+/// Priorities beyond this many count as the highest, so that no class reaches the next.
+const PRIORITY_STEPS: usize = 7;
 
-impl Worth {
-    pub fn new(schema: &Schema) -> Self {
-        Self { weights: weights(schema), needs: [1.0; MAX_NODES], lags: [1.0; MAX_NODES] }
-    }
+/// Bytes this far beyond a listener's first hole are halfway between full worth and [`FAR_WORTH`].
+const NEAR_BYTES: f32 = 400_000.0;
+const FAR_WORTH: f32 = 0.4;
+/// The worth of a run whose listener still lacks part of an earlier run of the stream.
+const UNROOTED_WORTH: f32 = 0.27;
 
-    /// Weighs `listeners` as things stand now.
-    pub fn weigh(&mut self, cx: &Context, listeners: NodeSet) {
-        let (relay, fresh, grace) =
-            (knob("RELAY", 0.04) as f32, knob("FRESH", 1.0) as f32, knob("GRACE", 0.5));
-        for node in listeners.iter() {
-            let session = cx.links.session(node);
-            let behind_it = session.hears - cx.links.heard - NodeSet::of(cx.store.me);
-            let is_new = (cx.now - session.since).as_secs_f64() < grace;
-            self.needs[node.index()] = self.lags[node.index()]
-                * (1.0 + relay * behind_it.len().min(3) as f32)
-                * if is_new { fresh } else { 1.0 };
-        }
-    }
-}
+/// What a listener gains in worth for each node that it hears and this one does not, up to [`MOST_BEHIND`].
+const RELAY_BONUS: f32 = 0.04;
+const MOST_BEHIND: usize = 3;
 
-/// Classes are far enough apart to be strict.
-fn weights(schema: &Schema) -> Vec<f32> {
+/// A bid takes no type to be worth more than this.
+const MOST_BID_WEIGHT: f32 = 16.0;
+
+/// For each type, what a byte of it is worth to one listener. Classes are far enough apart to be strict.
+pub fn weights(schema: &Schema) -> Vec<f32> {
     let weight = |kind| {
         let class = Class::of(schema, kind);
         let peers = schema.ids().filter(|other| schema.is_bulk(*other) && Class::of(schema, *other) == class);
@@ -49,28 +38,31 @@ fn weights(schema: &Schema) -> Vec<f32> {
             Class::MissionCritical => 1e4,
             Class::Key => 1.0,
         };
-        base * (knob("STEP", 1.8) as f32).powi(lower.len().min(7) as i32)
+        base * (knob("STEP", PRIORITY_STEP.into()) as f32).powi(lower.len().min(PRIORITY_STEPS) as i32)
     };
     schema.ids().map(weight).collect()
 }
 
-/// What bytes count for when `later` bytes of their stream wait behind them.
-pub fn age(later: u64, k: f32) -> f32 {
-    1.0 + k * (1 + later / 65536).ilog2() as f32
+/// What the bytes at `offset` count for to a listener, which can use them only once it has all that precede them.
+pub fn nearness(listener: &NodeView, offset: u64) -> f32 {
+    if !listener.rooted && listener.told_at != Time::ZERO {
+        return knob("UNROOT", UNROOTED_WORTH.into()) as f32;
+    }
+    let ahead = offset.saturating_sub(listener.prefix) as f32;
+    let far = knob("FAR", FAR_WORTH.into()) as f32;
+    far + (1.0 - far) / (1.0 + ahead / knob("NEAR", NEAR_BYTES.into()) as f32)
 }
 
-impl Bulk {
-    /// Has a listener that lags count for a little more.
-    pub(super) fn weigh_lags(&mut self, cx: &Context) {
-        let mut behind = [0.0f32; MAX_NODES];
-        for &no in self.active.iter().flatten() {
-            let (view, end) = (&self.views[no as usize], cx.store[no].end);
-            for node in (view.known & cx.links.neighbours).iter() {
-                behind[node.index()] += end.saturating_sub(view.nodes[node.index()].prefix) as f32;
-            }
-        }
-        let mean = behind.iter().sum::<f32>() / cx.links.neighbours.len().max(1) as f32;
-        let lag = knob("LAG", 0.1) as f32;
-        self.worth.lags = behind.map(|behind| ((behind + 1e5) / (mean + 1e5)).powf(lag).clamp(0.5, 2.0));
-    }
+/// What a listener counts for. One that can pass bytes on to nodes out of range counts for more.
+pub fn reach(cx: &Context, listener: NodeId) -> f32 {
+    let behind = cx.links.session(listener).hears - cx.links.heard - NodeSet::of(cx.store.me);
+    1.0 + knob("RELAY", RELAY_BONUS.into()) as f32 * behind.len().min(MOST_BEHIND) as f32
+}
+
+/// What a byte counts for in the bid for turns: the geometric mean of its worth and its number of listeners.
+///
+/// Worth orders one node's offers. Between nodes it would hand the air to whoever has a coarse tile for one listener,
+/// and that tile would have found a place in a mix soon enough.
+pub fn bid(weight: f32, gain: f32, listeners: NodeSet) -> f32 {
+    (weight.min(knob("CAP", MOST_BID_WEIGHT.into()) as f32) * gain * listeners.len() as f32).sqrt()
 }
