@@ -34,7 +34,7 @@ bool HasExpired(const api::Record& record) {
 std::unique_ptr<api::Node::Stub> Connect(const std::string& directory) {
   grpc::ChannelArguments arguments;
   arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, "localhost");
-  arguments.SetMaxReceiveMessageSize(17 << 20);
+  arguments.SetMaxReceiveMessageSize(-1);
   const std::string target = "unix:" + directory + "/rille.sock";
   return api::Node::NewStub(grpc::CreateCustomChannel(target, grpc::InsecureChannelCredentials(), arguments));
 }

@@ -16,7 +16,7 @@ fn finish(command: &mut Command, status: i32) -> (String, String) {
     (out, errors)
 }
 
-fn text(node: &Node, arguments: &[&str], status: i32) -> String {
+pub fn text(node: &Node, arguments: &[&str], status: i32) -> String {
     finish(&mut node.command(arguments), status).0
 }
 

@@ -2,4 +2,5 @@
 
 mod commands;
 mod library;
+mod stored;
 mod team;
