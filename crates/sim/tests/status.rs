@@ -65,3 +65,20 @@ fn a_type_is_added_while_one_node_runs_the_old_file() {
     assert!(longest_delay(&report, "finding") < 10.0, "{report}");
     assert_eq!(report.delivered_share, 1.0, "{report}");
 }
+
+#[test]
+fn a_peer_with_a_full_disk_is_named_and_sent_no_bulk_until_it_has_room() {
+    let text = r#"
+duration = "2m"
+load = [{ type = "finding", nodes = ["a"], every = "1s", bytes = 20000, until = "80s" }]
+fault = [{ at = "1s", node = "b", kind = "full-disk", for = "90s", free = 0 }]"#;
+    let mut simulation = start(&scenario("ab", text));
+    let bulk_sent = |simulation: &Simulation| simulation.status(NodeId(0)).unwrap().counters.sent.bulk;
+    simulation.run_until(seconds(30));
+    let before = bulk_sent(&simulation);
+    simulation.run_until(seconds(85));
+    assert!(problems(&simulation, 0).contains("disk of \"b\" is full"));
+    assert_eq!(bulk_sent(&simulation), before);
+    simulation.run_until(seconds(119));
+    assert_eq!(simulation.status(NodeId(0)).unwrap().peers[0].owed_mission_critical, 0);
+}

@@ -16,6 +16,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 use self::clock::{Anchor, LagMeter};
 pub use self::kinds::Kinds;
 use crate::schema::{Schema, fingerprint};
+use crate::tempo::Class;
 use crate::tempo::ms;
 use crate::wire::{Draft, Echo, Envelope, Item, Preamble};
 
@@ -58,6 +59,8 @@ pub struct Peer {
     greeted_at: Time,
     /// Its team file lists other nodes.
     pub other_roster: bool,
+    /// The first class that its disk has no room for.
+    pub full: Option<Class>,
     /// The share of its frames that are lost while the link is up.
     pub loss: f64,
 }
@@ -141,7 +144,7 @@ impl Links {
         self.peer(node).newest.map(|(_, at)| at)
     }
 
-    /// The neighbours that have a type in common with this node.
+    /// The neighbours that have a type in common with this node, and room for it.
     pub fn sharing(&self, kind: TypeId) -> NodeSet {
         self.sharing[kind.index()] & self.neighbours
     }
@@ -327,9 +330,19 @@ impl Links {
         self.update_sharing(from);
     }
 
+    /// Notes the first class that `node` has no room for. Returns whether that has changed.
+    pub fn set_full(&mut self, node: NodeId, full: Option<Class>) -> bool {
+        let changed = std::mem::replace(&mut self.peers[node.index()].full, full) != full;
+        if changed {
+            self.update_sharing(node);
+        }
+        changed
+    }
+
     fn update_sharing(&mut self, node: NodeId) {
         for kind in self.schema.ids() {
-            match self.session(node).kinds.shares(kind) {
+            let has_room = self.peer(node).full.is_none_or(|full| Class::of(&self.schema, kind) < full);
+            match has_room && self.session(node).kinds.shares(kind) {
                 true => self.sharing[kind.index()].insert(node),
                 false => self.sharing[kind.index()].remove(node),
             }

@@ -7,6 +7,7 @@ use rille_types::{NodeId, Time};
 use super::Node;
 use crate::bulk::Context;
 use crate::link::Arrival;
+use crate::tempo::Class;
 use crate::wire::{self, Envelope, Item, Preamble};
 
 impl Node {
@@ -63,14 +64,19 @@ impl Node {
             bulk.new_session(&cx, from);
         }
         bulk.follow_links(&cx);
-        let mut frontiers = &[][..];
+        let (mut frontiers, mut full) = (&[][..], None);
         for item in items {
             match item {
                 Item::Frontiers(list) => frontiers = list,
+                Item::Full { mission_critical: true } => full = Some(Class::MissionCritical),
+                Item::Full { .. } => full = Some(Class::Key),
                 _ => self.take_item(now, envelope, item),
             }
         }
         self.urgent.acknowledge(from, frontiers);
+        if self.links.set_full(from, full) {
+            self.bulk.meet_again(from);
+        }
         let acknowledged = self.bulk.take_acknowledged();
         self.check_waits(&acknowledged);
         self.wake_subscriptions(&[]);

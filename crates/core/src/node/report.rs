@@ -92,6 +92,11 @@ impl Node {
                 differences.join("; ")
             ));
         }
+        if peer.full.is_some() && status.link == Link::Up {
+            return Some(format!(
+                "The disk of {name:?} is full, so what it is owed waits here. See `rille status` there."
+            ));
+        }
         (status.link == Link::OneWay && now - self.links.born > SILENCE).then(|| {
             format!("This node hears {name:?}, which does not hear it. Check for blocked broadcast or a firewall on the way there.")
         })
@@ -113,8 +118,8 @@ impl Node {
             }),
             (self.bulk.unconfirmed_frames > UNCONFIRMED_FRAMES && !self.links.neighbours.is_empty()).then(|| {
                 format!(
-                    "Small frames reach the neighbours, but they keep no large ones. Unless their disks are full, \
-                     `mtu` ({}) is too high for the radio.",
+                    "Small frames reach the neighbours, but large ones do not. `mtu` ({}) is probably too high \
+                     for the radio.",
                     radio.mtu
                 )
             }),

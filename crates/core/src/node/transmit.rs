@@ -9,6 +9,7 @@ use rille_types::{NodeId, NodeSet, Team, Time};
 
 use super::{Node, Transmit};
 use crate::bulk::Offers;
+use crate::tempo::Class;
 use crate::tempo::{knob, ms};
 use crate::wire::{Draft, Envelope, Item, Preamble, TICK_MICROS};
 
@@ -240,6 +241,9 @@ impl Node {
         self.urgent.fill(now, &self.links, audience, latency, &mut draft);
         if let Some((node, wait)) = self.pacer.take_complaint(audience) {
             draft.push(&Item::Wait { node, millis: wait.as_millis() as u64 });
+        }
+        if !self.store.has_room(Class::Key) {
+            draft.push(&Item::Full { mission_critical: !self.store.has_room(Class::MissionCritical) });
         }
         // All the rest is rationed, or the links' return would bring a storm that makes warnings late.
         let essential = draft.bytes;

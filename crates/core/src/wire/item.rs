@@ -73,6 +73,10 @@ pub enum Item<'a> {
         range: Range<u64>,
         whole: bool,
     },
+    /// The sender has no room for key records, or for mission-critical ones either. It says so in every frame.
+    Full {
+        mission_critical: bool,
+    },
     /// Asks neighbours to say when the sender has all that they hold now.
     AskLevel {
         epoch: u8,
@@ -226,6 +230,7 @@ mod tag {
     pub const LACK: u8 = 12;
     pub const ASK_LEVEL: u8 = 13;
     pub const LEVEL: u8 = 14;
+    pub const FULL: u8 = 15;
 }
 
 /// The most segments in one mix.
@@ -304,6 +309,7 @@ impl<'a> Item<'a> {
                 run.encode(out);
                 put_range(out, 0, range);
             }
+            Self::Full { mission_critical } => out.push(tagged(tag::FULL, &[*mission_critical])),
             Self::AskLevel { epoch } => out.extend([tag::ASK_LEVEL, *epoch]),
             Self::Level { node, epoch, behind, kinds } => {
                 out.extend([tagged(tag::LEVEL, &[*behind]), node.0, *epoch]);
@@ -366,7 +372,7 @@ impl<'a> Item<'a> {
                 behind: flags[0],
                 kinds: input.sized()?,
             },
-            _ => return None,
+            tag::FULL.. => Self::Full { mission_critical: flags[0] },
         })
     }
 }
