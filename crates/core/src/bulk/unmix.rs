@@ -44,7 +44,7 @@ impl Bulk {
                 let at = segment.at + (range.start - segment.range.start) as usize;
                 let place = at..at + (range.end - range.start) as usize;
                 match unmix(cx, mix, &runs, index, place.clone()).filter(|_| may_fill(cx, no, &range)) {
-                    Some(bytes) if cx.store.has_room(cx.class(no)) => {
+                    Some(bytes) if cx.store.has_room_for(no, range.start) => {
                         cx.store.put(no, range.start, &bytes);
                         useful += bytes.len();
                         self.tell(cx, no, range);

@@ -11,6 +11,7 @@ pub mod payload;
 mod prune;
 pub mod reader;
 pub mod record;
+mod room;
 mod run;
 pub mod table;
 
@@ -271,20 +272,6 @@ impl Store {
     fn readable_until(&self, no: RunNo, offset: u64) -> u64 {
         let ends = self.log.held(no).get(&offset).zip(self[no].settled.get(&offset));
         ends.map_or(offset, |(held, settled)| held.end.min(settled.end))
-    }
-
-    /// Whether records of a class may be stored. Bulk stops first, so that poses, warnings and claims go on.
-    pub fn has_room(&self, class: Class) -> bool {
-        self.log.room() > self.room_kept_from(class)
-    }
-
-    /// The room that a class must leave for those before it.
-    pub fn room_kept_from(&self, class: Class) -> u64 {
-        match class {
-            Class::Claims => 0,
-            Class::MissionCritical => self.log.reserve(),
-            Class::Key => self.log.reserve() * 5 / 4,
-        }
     }
 
     pub fn holds(&self, no: RunNo, range: &Range<u64>) -> bool {

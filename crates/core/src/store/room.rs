@@ -1,0 +1,50 @@
+//! Shares out the last of the disk. Bulk stops first, so that poses, warnings and claims go on.
+//!
+//! Nothing is pruned until every teammate has it. If nodes that are apart filled their budgets with their own
+//! records, none could take the others' afterwards. So writes leave some *transit* room, in which the team moves
+//! through each run in step: a node takes only a little more than everybody has.
+
+use rille_log::RunNo;
+use rille_types::MAX_RECORD_BYTES;
+
+use super::Store;
+use crate::tempo::Class;
+
+/// The runs that can each have a full window in the transit room.
+const WINDOWS: u64 = 32;
+
+impl Store {
+    /// The room that writes of a class must leave.
+    pub fn room_kept_from(&self, class: Class) -> u64 {
+        self.floor(class) + self.transit_room()
+    }
+
+    /// Whether records of a class may be written.
+    pub fn has_room(&self, class: Class) -> bool {
+        self.log.room() > self.room_kept_from(class)
+    }
+
+    /// Whether received bytes at `offset` of a run may be stored.
+    pub fn has_room_for(&self, no: RunNo, offset: u64) -> bool {
+        let (class, room) = (Class::of(&self.schema, self[no].name.kind), self.log.room());
+        let is_next = || {
+            let reached = self.acked_by_all(no).min(self[no].prefix());
+            class == Class::Claims || self[no].rooted && offset <= reached + self.transit_room() / WINDOWS
+        };
+        self.has_room(class) || room > self.floor(class) && is_next()
+    }
+
+    fn floor(&self, class: Class) -> u64 {
+        match class {
+            Class::Claims => 0,
+            Class::MissionCritical => self.log.reserve(),
+            Class::Key => self.log.reserve() * 5 / 4,
+        }
+    }
+
+    /// Without a budget nothing is pruned, so there is no use for it.
+    fn transit_room(&self) -> u64 {
+        let team = &self.schema.team;
+        team.disk_budget.map_or(0, |budget| (budget / 8).min((MAX_RECORD_BYTES * team.nodes.len()) as u64))
+    }
+}
