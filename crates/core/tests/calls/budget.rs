@@ -1,0 +1,82 @@
+//! Pruning under a disk budget.
+
+use rille_core::Start;
+use rille_log::SimDisk;
+
+use crate::team::*;
+
+const BUDGET: Option<u64> = Some(4 << 20);
+
+/// Writes three budgets' worth, waiting for room when it must.
+fn write_plenty(team: &mut Script, node: usize, kind: rille_types::TypeId) {
+    for _ in 0..250 {
+        let taken = (0..20).any(|_| {
+            let is_taken = team.write_all(node, kind, &[("hot", &[1; 50_000])]).is_ok();
+            team.run(u64::from(!is_taken));
+            is_taken
+        });
+        assert!(taken, "no room was made");
+    }
+}
+
+#[test]
+fn a_cursor_holds_records_until_it_is_deleted() {
+    let mut team = Script::new(2, BUDGET);
+    assert_eq!(team.events(0, ALL, Start::Cursor("slow".into())), []);
+    let count = team.fill(0);
+    team.run(10);
+    let count = count + team.fill(0);
+    assert!(count * 50_000 < 4 << 20);
+    team.restart(0);
+    let events = team.events(0, ALL, Start::Cursor("slow".into()));
+    assert_eq!((events.iter().flatten().count(), events.len()), (count, count));
+
+    team.nodes[0].set_cursor(team.now, "slow", None).unwrap();
+    write_plenty(&mut team, 0, ALL);
+    assert_eq!(team.history(0, ALL)[0], None);
+}
+
+#[test]
+fn local_records_are_pruned_but_not_their_current_values() {
+    let mut team = Script::new(2, BUDGET);
+    team.write(0, NONE, "cold", b"kept");
+    write_plenty(&mut team, 0, NONE);
+    team.write(0, NONE, "hot", b"last");
+    team.restart(0);
+    assert_eq!(team.get(0, NONE, "cold").unwrap(), b"kept");
+    assert_eq!(team.get(0, NONE, "hot").unwrap(), b"last");
+    assert_eq!(team.history(0, NONE)[..2], [Some(b"kept".to_vec()), None]);
+}
+
+#[test]
+fn a_wiped_node_refills_with_what_is_left() {
+    let mut team = Script::new(3, BUDGET);
+    team.write(1, LATEST, "key", b"value");
+    write_plenty(&mut team, 0, ALL);
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(20);
+    team.write(0, ALL, "", b"last");
+    team.run(5);
+    let history = team.history(1, ALL);
+    assert_eq!((history.first(), history.last()), (Some(&None), Some(&Some(b"last".to_vec()))));
+    assert_eq!(team.get(1, LATEST, "key").unwrap(), b"value");
+}
+
+#[test]
+fn nodes_that_filled_their_budgets_apart_still_exchange_everything() {
+    let mut team = Script::new(3, BUDGET);
+    team.in_range.fill(false);
+    let written: usize = (0..3).map(|node| team.fill(node)).sum();
+    let (subscription, _) = team.subscribe(0, ALL, Start::Cursor("reader".into()));
+    team.in_range.fill(true);
+    let (mut token, mut read) = (rille_core::Token::default(), 0);
+    for _ in 0..120 {
+        team.run(1);
+        for event in team.drain(0, subscription) {
+            token.advance(&event);
+            read += usize::from(event.record.is_some());
+        }
+        team.nodes[0].set_cursor(team.now, "reader", Some(&token)).unwrap();
+    }
+    assert_eq!(read, written);
+}

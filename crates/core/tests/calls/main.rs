@@ -1,0 +1,6 @@
+//! Calls and histories that the swarm does not draw, or draws too seldom.
+
+mod budget;
+mod disks;
+mod reading;
+mod team;

@@ -1,0 +1,125 @@
+//! Reads, subscriptions and waits.
+
+use rille_core::{Keys, Notice, Start};
+use rille_types::TypeId;
+
+use crate::team::*;
+
+#[test]
+fn a_scan_gives_each_key_of_a_prefix_once_across_pages() {
+    let mut team = Script::new(2, None);
+    let keys: Vec<_> = (0..2500).map(|number| format!("b/{number:04}")).collect();
+    let others = ["", "a", "b", "b0"].map(String::from);
+    for (node, payload) in [(0, b"old"), (1, b"new")] {
+        let batch: Vec<_> = keys.iter().chain(&others).map(|key| (key.as_str(), &payload[..])).collect();
+        team.write_all(node, LATEST, &batch).unwrap();
+        team.run(3);
+    }
+    let (mut found, mut from, mut pages) = (Vec::new(), None, 0);
+    while pages == 0 || from.is_some() {
+        let values = team.read(0, LATEST, Keys::Prefix { prefix: "b/".into(), from });
+        assert!(values.records.iter().all(|record| record.payload == "new"));
+        found.extend(values.records.into_iter().map(|record| record.key));
+        (from, pages) = (values.next, pages + 1);
+    }
+    assert_eq!((found, pages), (keys, 3));
+}
+
+#[test]
+fn a_subscription_from_now_skips_what_is_here_and_its_token_resumes() {
+    let mut team = Script::new(2, None);
+    for payload in ["a", "b"] {
+        team.write(0, ALL, "", payload.as_bytes());
+        team.restart(0);
+    }
+    team.write(0, ALL, "", b"c");
+    team.run(3);
+    let (subscription, token) = team.subscribe(1, ALL, Start::Now);
+    assert_eq!(team.drain(1, subscription), []);
+    team.write(0, ALL, "", b"d");
+    team.run(1);
+    assert_eq!(team.drain(1, subscription).len(), 1);
+    team.restart(1);
+    assert_eq!(team.events(1, ALL, Start::Token(token)), records(["d"]));
+}
+
+#[test]
+fn a_subscription_from_now_gives_a_half_received_record_whole() {
+    let mut team = Script::new(2, None);
+    team.run(1);
+    team.write(0, ALL, "", b"before");
+    team.write(0, ALL, "", &vec![5; 4 << 20]);
+    team.run(1);
+    assert_eq!(team.history(1, ALL), records(["before"]));
+    let (subscription, _) = team.subscribe(1, ALL, Start::Now);
+    team.run(20);
+    let sizes: Vec<_> =
+        team.drain(1, subscription).into_iter().map(|event| Some(event.record?.payload.len())).collect();
+    assert_eq!(sizes, [Some(4 << 20)]);
+}
+
+#[test]
+fn a_large_record_that_a_crash_tore_holds_up_nothing() {
+    for kind in [ALL, LATEST, NONE] {
+        let mut team = Script::new(2, None);
+        team.write(0, kind, "a", b"before");
+        team.call_write(0, kind, &[("b", &vec![5; 12 << 20])]).unwrap();
+        team.step();
+        team.restart(0);
+        team.write(0, kind, "c", b"after");
+        team.run(30);
+        for node in 0..if kind == NONE { 1 } else { 2 } {
+            assert_eq!(team.history(node, kind), records(["before", "after"]), "{kind:?} at {node}");
+        }
+    }
+}
+
+#[test]
+fn thousands_of_waits_are_each_answered_once() {
+    for (kind, restarts) in [(ALL, false), (ALL, true), (LATEST, false), (LATEST, true)] {
+        let mut team = Script::new(2, None);
+        team.in_range[1] = false;
+        let keys: Vec<_> = (0..5000).map(|number| (number % 100).to_string()).collect();
+        let batch: Vec<_> = keys.iter().map(|key| (key.as_str(), &b"value"[..])).collect();
+        let receipts = team.write_all(0, kind, &batch).unwrap();
+        if restarts {
+            team.restart(0);
+        }
+        let wait = |receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        let calls: Vec<_> = receipts.into_iter().map(wait).collect();
+        team.run(2);
+        assert_eq!(team.notices[0], []);
+        team.in_range[1] = true;
+        team.run(5);
+        let answer = |notice: &Notice| if let Notice::Replicated(call) = notice { Some(*call) } else { None };
+        let mut answers: Vec<_> = team.notices[0].iter().filter_map(answer).collect();
+        answers.sort_unstable();
+        assert!(answers == calls, "{} answers for {kind:?}, restarted: {restarts}", answers.len());
+    }
+}
+
+#[test]
+fn a_type_that_leaves_the_team_file_and_returns_keeps_its_records() {
+    let mut team = Script::new(2, None);
+    team.write(0, ALL, "", b"first");
+    team.write(0, LATEST, "key", b"old");
+    let removed = team.team.types.remove(0);
+    team.restart(0);
+    team.run(3);
+    assert_eq!(team.get(0, TypeId(0), "key").unwrap(), b"old");
+    team.write(0, TypeId(0), "key", b"new");
+    team.write(1, ALL, "", b"meanwhile");
+    team.run(3);
+    assert_eq!(team.get(1, LATEST, "key").unwrap(), b"new");
+
+    team.team.types.push(removed);
+    team.restart(0);
+    team.write(0, TypeId(2), "", b"second");
+    team.run(5);
+    for (node, kind) in [(0, TypeId(2)), (1, ALL)] {
+        let mut history = team.history(node, kind);
+        history.retain(|payload| payload.as_deref() != Some(b"meanwhile"));
+        assert_eq!(history, records(["first", "second"]));
+        assert_eq!(team.history(node, kind).len(), 3);
+    }
+}

@@ -1,0 +1,188 @@
+//! A small team on a perfect radio, whose links, disks and calls a test controls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_core::{
+    CallId, Config, Event, Keys, Node, Notice, Read, Receipt, Refusal, Start, Subscribe, SubscriptionId,
+    Token, Values, Write,
+};
+use rille_log::SimDisk;
+use rille_types::{BootId, NodeId, Policy, Radio, Team, TeamKey, Time, TypeDef, TypeId, Urgency};
+
+pub const ALL: TypeId = TypeId(0);
+pub const LATEST: TypeId = TypeId(1);
+pub const NONE: TypeId = TypeId(2);
+const STEP: Duration = Duration::from_millis(2);
+
+pub struct Script {
+    pub team: Team,
+    pub now: Time,
+    pub nodes: Vec<Node>,
+    pub disks: Vec<SimDisk>,
+    /// For each node, whether it is in range of the others that are.
+    pub in_range: Vec<bool>,
+    /// For each node, what its present boot has told.
+    pub notices: Vec<Vec<Notice>>,
+    boots: u64,
+}
+
+impl Script {
+    pub fn new(size: usize, disk_budget: Option<u64>) -> Self {
+        let def = |(name, policy): (&str, _)| TypeDef {
+            name: name.into(),
+            policy,
+            urgency: Urgency::Key,
+            priority: 0,
+            limits: None,
+            compress: false,
+        };
+        let team = Team {
+            name: "test".into(),
+            nodes: (0..size).map(|node| format!("n{node}")).collect(),
+            types: [("all", Policy::All), ("latest", Policy::Latest), ("none", Policy::None)].map(def).into(),
+            radio: Radio { rate_bps: 20_000_000, mtu: 1500, broadcast: true },
+            disk_faults: 1,
+            disk_budget,
+        };
+        let disks: Vec<_> = (0..size as u64).map(SimDisk::new).collect();
+        let (in_range, notices) = (vec![true; size], vec![Vec::new(); size]);
+        let mut script =
+            Self { team, now: Time::ZERO, nodes: Vec::new(), disks, in_range, notices, boots: 0 };
+        for node in 0..size {
+            Node::format(&script.team, NodeId(node as u8), Arc::new(script.disks[node].clone())).unwrap();
+            let node = script.open(node);
+            script.nodes.push(node);
+        }
+        script
+    }
+
+    fn open(&mut self, node: usize) -> Node {
+        self.boots += 1;
+        let (team, boot) = (Arc::new(self.team.clone()), BootId::from_u64(self.boots));
+        let config = Config { team, key: TeamKey([7; 32]), me: NodeId(node as u8), boot };
+        Node::open(config, Arc::new(self.disks[node].clone()), self.now).unwrap()
+    }
+
+    /// Cuts a node's power, and starts it again with the present team file.
+    pub fn restart(&mut self, node: usize) {
+        self.disks[node].crash(self.boots);
+        self.nodes[node] = self.open(node);
+        self.notices[node].clear();
+    }
+
+    pub fn replace_disk(&mut self, node: usize, disk: SimDisk) {
+        self.disks[node] = disk;
+        self.restart(node);
+    }
+
+    /// Each node sends what is due, and makes one commit.
+    pub fn step(&mut self) {
+        self.now += STEP;
+        for from in 0..self.nodes.len() {
+            while let Some(transmit) = self.nodes[from].poll_frame(self.now) {
+                for to in (0..self.nodes.len())
+                    .filter(|to| *to != from && self.in_range[*to] && self.in_range[from])
+                {
+                    self.nodes[to].handle_frame(self.now, &transmit.frame);
+                }
+            }
+            let node = &mut self.nodes[from];
+            if let Some(commit) = node.poll_commit(self.now, 1) {
+                node.handle_commit(self.now, commit.run()).unwrap();
+            }
+            self.notices[from].extend(std::iter::from_fn(|| node.poll_notice()));
+        }
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// The wall clock stands still, so versions only count up.
+    pub fn call_write(
+        &mut self,
+        node: usize,
+        kind: TypeId,
+        records: &[(&str, &[u8])],
+    ) -> Result<CallId, Refusal> {
+        let write = |&(key, payload): &(&str, &[u8])| Write {
+            kind,
+            key: key.into(),
+            payload: payload.to_vec().into(),
+            after: 0,
+        };
+        self.nodes[node].write(self.now, 1, records.iter().map(write).collect())
+    }
+
+    /// Returns once the records are saved.
+    pub fn write_all(
+        &mut self,
+        node: usize,
+        kind: TypeId,
+        records: &[(&str, &[u8])],
+    ) -> Result<Vec<Receipt>, Refusal> {
+        let call = self.call_write(node, kind, records)?;
+        loop {
+            self.step();
+            let is_answer = |notice: &mut Notice| matches!(notice, Notice::Saved(saved, _) if *saved == call);
+            if let Some(Notice::Saved(_, receipts)) = self.notices[node].extract_if(.., is_answer).next() {
+                return Ok(receipts);
+            }
+        }
+    }
+
+    pub fn write(&mut self, node: usize, kind: TypeId, key: &str, payload: &[u8]) -> Receipt {
+        self.write_all(node, kind, &[(key, payload)]).unwrap().remove(0)
+    }
+
+    /// Writes `all` records until the node refuses one for want of room. Returns how many it took.
+    pub fn fill(&mut self, node: usize) -> usize {
+        let mut count = 0;
+        loop {
+            match self.write_all(node, ALL, &[("", &[1; 50_000])]) {
+                Ok(_) => count += 1,
+                Err(Refusal::DiskFull(_)) => return count,
+                Err(refusal) => panic!("{refusal}"),
+            }
+        }
+    }
+
+    pub fn read(&mut self, node: usize, kind: TypeId, keys: Keys) -> Values {
+        self.nodes[node].read(self.now, &Read { kind, keys, each_origin: false, floors: Vec::new() }).unwrap()
+    }
+
+    pub fn get(&mut self, node: usize, kind: TypeId, key: &str) -> Option<Vec<u8>> {
+        self.read(node, kind, Keys::One(key.into())).records.pop().map(|record| record.payload.into())
+    }
+
+    pub fn subscribe(&mut self, node: usize, kind: TypeId, start: Start) -> (SubscriptionId, Token) {
+        self.nodes[node]
+            .subscribe(self.now, Subscribe { kinds: vec![kind], start, floors: Vec::new() })
+            .unwrap()
+    }
+
+    pub fn drain(&mut self, node: usize, subscription: SubscriptionId) -> Vec<Event> {
+        std::iter::from_fn(|| self.nodes[node].next_event(self.now, subscription)).collect()
+    }
+
+    /// The payloads that a subscription gives at once. `None` is a gap.
+    pub fn events(&mut self, node: usize, kind: TypeId, start: Start) -> Vec<Option<Vec<u8>>> {
+        let (subscription, _) = self.subscribe(node, kind, start);
+        let events = self.drain(node, subscription);
+        self.nodes[node].unsubscribe(subscription);
+        events.into_iter().map(|event| event.record.map(|record| record.payload.into())).collect()
+    }
+
+    pub fn history(&mut self, node: usize, kind: TypeId) -> Vec<Option<Vec<u8>>> {
+        self.events(node, kind, Start::Token(Token::default()))
+    }
+}
+
+/// The events of a stream without gaps.
+pub fn records<const N: usize>(payloads: [&str; N]) -> Vec<Option<Vec<u8>>> {
+    payloads.map(|payload| Some(payload.into())).into()
+}
