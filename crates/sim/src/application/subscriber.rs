@@ -34,10 +34,10 @@ struct Cursor {
     /// What the node has saved as acknowledged, and so must not repeat.
     acknowledged: Progress,
     acknowledging: Option<(CallId, Progress)>,
-    /// For each time-sensitive stream, the highest version handled.
-    newest: BTreeMap<(TypeId, NodeId), u64>,
+    /// For each time-sensitive stream, the highest version handled, and when the last record was.
+    newest: BTreeMap<(TypeId, NodeId), (u64, Time)>,
     /// The versions that had been handled, but not acknowledged, when this boot began.
-    unacknowledged: BTreeMap<(TypeId, NodeId), RangeInclusive<u64>>,
+    unacknowledged: BTreeMap<(TypeId, NodeId), (RangeInclusive<u64>, Time)>,
     /// When to acknowledge the events that have come since the last time.
     due: Option<Time>,
 }
@@ -131,9 +131,9 @@ impl Subscriber {
 
 impl Cursor {
     fn resume(&mut self, token: &Token) {
-        let range = |(&stream, &newest)| {
+        let range = |(&stream, &(newest, at))| {
             let marks = token.0.iter().filter(|((kind, origin, _), _)| (*kind, *origin) == stream);
-            (stream, marks.map(|(_, mark)| mark.version + 1).max().unwrap_or(0)..=newest)
+            (stream, (marks.map(|(_, mark)| mark.version + 1).max().unwrap_or(0)..=newest, at))
         };
         self.unacknowledged = self.newest.iter().map(range).collect();
     }
@@ -150,13 +150,18 @@ impl Cursor {
         }
         let mut repeat = self.handled.has_passed(place);
         let definition = &cx.team.types[place.kind.index()];
-        if let Some(record) = event.record.as_ref().filter(|_| definition.limits.is_some()) {
+        if let Some((record, limits)) = event.record.as_ref().zip(definition.limits) {
             // What is repeated may include a record of an earlier boot, in place of the gap that stood for it.
+            // Its age tells it from a new record with a low version, after a lost disk.
             let stream = (place.kind, place.origin);
+            let age = limits.expiry.saturating_sub(record.expires.unwrap_or(cx.local) - cx.local);
             repeat |= definition.policy == Policy::All
-                && self.unacknowledged.get(&stream).is_some_and(|range| range.contains(&record.version));
+                && self
+                    .unacknowledged
+                    .get(&stream)
+                    .is_some_and(|(versions, at)| versions.contains(&record.version) && age >= cx.now - *at);
             let newest = self.newest.entry(stream).or_default();
-            *newest = record.version.max(*newest);
+            *newest = (record.version.max(newest.0), cx.now);
         }
         if repeat {
             cx.recorder.count(Path::CursorRepeat);
