@@ -181,7 +181,7 @@ impl Node {
         self.take_floors(now, &floors)?;
         let token = match &start {
             Start::Token(token) => self.check_token(token).map(|()| token.clone())?,
-            Start::Now => Subscription::token_of_all(&self.store, &self.urgent.board, &kinds),
+            Start::Now => Subscription::token_of_all(&mut self.store, &self.urgent.board, &kinds),
             Start::Cursor(name) => {
                 check_cursor_name(name)?;
                 cursors::save(&mut self.store, name, &kinds, &Token::default());

@@ -7,6 +7,8 @@ use super::Store;
 use super::record::{self, Content, Decoded, MAX_HEAD_BYTES};
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
+/// The last of these takes the protocol's thread some tens of milliseconds.
+const SEARCH_BACK_BYTES: [u64; 4] = [2 << 10, 16 << 10, 128 << 10, 1 << 20];
 
 pub enum Step {
     /// A record, which ends at `end`.
@@ -25,6 +27,25 @@ pub struct Reader {
 }
 
 impl Store {
+    /// Where a reader stands that has read all of a run that is here. The last record may be incomplete.
+    ///
+    /// If that one is too large to find its start, the reader is told of a gap in its place.
+    pub fn last_boundary(&mut self, no: RunNo) -> u64 {
+        let durable = self[no].durable();
+        if self.schema.is_tabled(self[no].name.kind) {
+            return self[no].applied;
+        }
+        let search_back = |bytes| {
+            let (mut reader, mut offset) = (Reader::default(), durable.saturating_sub(bytes));
+            let mut boundary = (offset == 0).then_some(0);
+            while let Step::Record { end, .. } | Step::Gap { end } = reader.next(self, no, offset) {
+                (offset, boundary) = (end, Some(end));
+            }
+            boundary
+        };
+        SEARCH_BACK_BYTES.into_iter().find_map(search_back).unwrap_or(durable)
+    }
+
     /// Whether no part of the durable record that ends at `end` is void.
     pub fn is_whole(&mut self, no: RunNo, end: u64) -> bool {
         let Some(void) = self.log.voids(no).overlapping(0..end).next_back().cloned() else { return true };
@@ -63,7 +84,8 @@ impl Reader {
     /// Finds the first record after `offset`, which is in the middle of one whose start is gone.
     fn search(&mut self, store: &mut Store, no: RunNo, offset: u64, readable_end: u64) -> Step {
         let run_end = store[no].end;
-        for start in offset..readable_end {
+        let searched = store[no].searched.clone();
+        for start in if searched.start == offset { searched.end } else { offset }..readable_end {
             match self.decode(store, no, start, readable_end) {
                 Some(Decoded::Whole(..) | Decoded::Short { sure: true, .. }) => {
                     return Step::Gap { end: start };
@@ -73,6 +95,9 @@ impl Reader {
                     if start + needed as u64 <= run_end && store.gone_until(no, readable_end).is_none() =>
                 {
                     return Step::Wait { needed: readable_end + 1 };
+                }
+                Some(Decoded::Invalid) if store[no].searched == (offset..start) || start == offset => {
+                    store[no].searched = offset..start + 1;
                 }
                 Some(_) => {}
                 None => return Step::Wait { needed: offset + 1 },

@@ -1,5 +1,7 @@
 //! What a node knows about one run.
 
+use std::ops::Range;
+
 use rangemap::RangeSet;
 use rille_log::RunNo;
 
@@ -28,6 +30,8 @@ pub struct Run {
     pub acked: Vec<u64>,
     /// No byte from here on has been sent in this boot.
     pub sent: u64,
+    /// Bytes at which a search has found that no record starts.
+    pub searched: Range<u64>,
 }
 
 impl Run {
@@ -48,6 +52,7 @@ impl Run {
             applied: 0,
             acked,
             sent: 0,
+            searched: 0..0,
         }
     }
 

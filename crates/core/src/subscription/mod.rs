@@ -55,7 +55,7 @@ impl Subscription {
     }
 
     /// The token of a subscriber that has read all that is here.
-    pub fn token_of_all(store: &Store, board: &Board, kinds: &[TypeId]) -> Token {
+    pub fn token_of_all(store: &mut Store, board: &Board, kinds: &[TypeId]) -> Token {
         let run_kinds: Vec<_> = kinds.iter().copied().filter(|kind| !store.schema.is_urgent(*kind)).collect();
         let mut token = RunCursor::token_of_all(store, &run_kinds);
         for &(id, version) in board.newest.values().filter(|(id, _)| kinds.contains(&id.kind)) {

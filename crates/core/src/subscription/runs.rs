@@ -59,13 +59,16 @@ impl RunCursor {
     }
 
     /// The marks of a subscriber that has read all that is here.
-    pub fn token_of_all(store: &Store, kinds: &[TypeId]) -> Token {
+    pub fn token_of_all(store: &mut Store, kinds: &[TypeId]) -> Token {
         let started = store.runs().filter(|(_, run)| kinds.contains(&run.name.kind) && run.durable() > 0);
         let implied = |no| {
             store.is_covered(no) && store[no].children.iter().all(|child| is_widely_known(store, *child))
         };
-        let marks = started.filter(|(no, _)| !implied(*no)).map(|(_, run)| {
-            ((run.name.kind, run.name.origin, run.name.boot), Mark { seq: run.durable(), version: 0 })
+        let listed: Vec<_> =
+            started.filter(|(no, _)| !implied(*no)).map(|(no, run)| (no, run.name)).collect();
+        let marks = listed.into_iter().map(|(no, name)| {
+            let seq = if store.is_covered(no) { store[no].durable() } else { store.last_boundary(no) };
+            ((name.kind, name.origin, name.boot), Mark { seq, version: 0 })
         });
         Token(marks.collect())
     }

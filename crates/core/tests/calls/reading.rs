@@ -44,18 +44,23 @@ fn a_subscription_from_now_skips_what_is_here_and_its_token_resumes() {
 }
 
 #[test]
-fn a_subscription_from_now_gives_a_half_received_record_whole() {
-    let mut team = Script::new(2, None);
-    team.run(1);
-    team.write(0, ALL, "", b"before");
-    team.write(0, ALL, "", &vec![5; 4 << 20]);
-    team.run(1);
-    assert_eq!(team.history(1, ALL), records(["before"]));
-    let (subscription, _) = team.subscribe(1, ALL, Start::Now);
-    team.run(20);
-    let sizes: Vec<_> =
-        team.drain(1, subscription).into_iter().map(|event| Some(event.record?.payload.len())).collect();
-    assert_eq!(sizes, [Some(4 << 20)]);
+fn a_subscription_from_now_gives_a_half_received_record_or_a_gap_for_a_huge_one() {
+    for (size, steps, expected) in [(500_000, 60, Some(500_000)), (8 << 20, 1200, None)] {
+        let mut team = Script::new(2, None);
+        team.run(1);
+        team.write_all(0, ALL, &[("", b"before"), ("", &vec![5; size])]).unwrap();
+        (0..steps).for_each(|_| team.step());
+        team.in_range[0] = false;
+        team.run(1);
+        assert_eq!(team.history(1, ALL), records(["before"]));
+        let (subscription, _) = team.subscribe(1, ALL, Start::Now);
+        team.in_range[0] = true;
+        team.write(0, ALL, "", b"after");
+        team.run(30);
+        let sizes: Vec<_> =
+            team.drain(1, subscription).into_iter().map(|event| Some(event.record?.payload.len())).collect();
+        assert_eq!(sizes, [expected, Some(5)]);
+    }
 }
 
 #[test]
