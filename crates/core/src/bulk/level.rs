@@ -68,6 +68,9 @@ impl Level {
             (self.open, self.behind, self.epoch) = (latest_types(store), true, self.epoch.wrapping_add(1));
             self.unsure.fill(NodeSet::EMPTY);
             store.log.put(&[table::BEHIND], &[]);
+            if store.log.get(&[table::FIRST_LOSS]).is_none() {
+                table::save(&mut store.log, &[table::FIRST_LOSS], &store.clock);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ use rille_types::TypeId;
 
 use super::Store;
 use super::table::{self, Current};
+use crate::wire::Ancestry;
 
 /// What the key of a witness starts with. Applications cannot write such a key, and are never shown one.
 pub const WITNESS: &str = "\0";
@@ -33,7 +34,14 @@ impl Store {
 
     /// Whether this disk wrote `own` after it had lost the past that `found` comes from, as far as is known.
     pub(super) fn written_after(&self, own: Current, found: Current) -> bool {
-        self.is_of_this_disk(own.run, own.end) && !self.runs_up_to(found.run).contains(&own.run)
+        if !self.is_of_this_disk(own.run, own.end) || self.runs_up_to(found.run).contains(&own.run) {
+            return false;
+        }
+        // A chain that has lost a link may well go on from `own`, unless something speaks against that.
+        self.root_ancestry(found.run) != Ancestry::Lost
+            || self.is_current(own.run)
+            || table::load(&self.log, &[table::FIRST_LOSS]).is_some_and(|version: u64| own.version > version)
+            || self.runs_up_to(own.run).contains(&found.run)
     }
 
     /// An own run, and those of its stream that are known to be from earlier boots.

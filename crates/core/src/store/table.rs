@@ -14,6 +14,8 @@ pub const FORMAT: u32 = 1;
 pub const IDENTITY: u8 = b'I';
 /// Present while the node is catching up.
 pub const BEHIND: u8 = b'B';
+/// The highest version that this node had given out when it first knew that its disk was behind.
+pub const FIRST_LOSS: u8 = b'D';
 /// The highest version that this node has given out.
 pub const CLOCK: u8 = b'V';
 /// Type name: [`StoredType`].
