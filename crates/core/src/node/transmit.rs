@@ -242,8 +242,8 @@ impl Node {
         if let Some((node, wait)) = self.pacer.take_complaint(audience) {
             draft.push(&Item::Wait { node, millis: wait.as_millis() as u64 });
         }
-        if !self.store.has_room(Class::Key) {
-            draft.push(&Item::Full { mission_critical: !self.store.has_room(Class::MissionCritical) });
+        if self.store.is_full(Class::Key) {
+            draft.push(&Item::Full { mission_critical: self.store.is_full(Class::MissionCritical) });
         }
         // All the rest is rationed, or the links' return would bring a storm that makes warnings late.
         let essential = draft.bytes;

@@ -24,14 +24,19 @@ impl Store {
         self.log.room() > self.room_kept_from(class)
     }
 
+    /// Whether no records of a class may be received, not even in transit.
+    pub fn is_full(&self, class: Class) -> bool {
+        self.log.room() <= self.floor(class)
+    }
+
     /// Whether received bytes at `offset` of a run may be stored.
     pub fn has_room_for(&self, no: RunNo, offset: u64) -> bool {
-        let (class, room) = (Class::of(&self.schema, self[no].name.kind), self.log.room());
+        let class = Class::of(&self.schema, self[no].name.kind);
         let is_next = || {
             let reached = self.acked_by_all(no).min(self[no].prefix());
             class == Class::Claims || self[no].rooted && offset <= reached + self.transit_room() / WINDOWS
         };
-        self.has_room(class) || room > self.floor(class) && is_next()
+        self.has_room(class) || !self.is_full(class) && is_next()
     }
 
     fn floor(&self, class: Class) -> u64 {
