@@ -215,6 +215,13 @@ impl History {
             };
         }
 
+        // A value that is sent again under its own version is not the record of some call that was cut off.
+        let is_copy = |entry: &Entry| (entry.write.content, entry.write.version) == (content, record.version);
+        let stream = self.stream(id.origin, id.kind);
+        if let Some(entry) = self.may_restamp(id).then(|| stream.entries().find(is_copy)).flatten() {
+            return Ok(self.note_restamped(id, entry));
+        }
+
         // Among equal records, prefer the oldest call that was made in that boot's time.
         let boot_era = self.boots.get(&(id.origin, id.boot)).copied();
         let now_era = self.eras[id.origin.index()];
@@ -230,13 +237,17 @@ impl History {
 
         let stream = self.stream(id.origin, id.kind);
         let same_value =
-            |entry: &Entry| entry.write.content == content && entry.write.version <= record.version;
+            |entry: &Entry| entry.write.content == content && entry.write.version < record.version;
         let original =
             self.may_restamp(id).then(|| stream.entries().filter(same_value).max_by_key(|e| e.rank));
         let entry = original.flatten().ok_or("no application wrote it, or its write was refused")?;
-        let first = RecordId { boot: stream.runs[entry.run].boot, seq: entry.write.seq, ..id };
-        self.restamped.insert(id, first);
-        Ok(Match { entry, first_sight: None })
+        Ok(self.note_restamped(id, entry))
+    }
+
+    fn note_restamped(&mut self, id: RecordId, entry: Entry) -> Match {
+        let boot = self.stream(id.origin, id.kind).runs[entry.run].boot;
+        self.restamped.insert(id, RecordId { boot, seq: entry.write.seq, ..id });
+        Match { entry, first_sight: None }
     }
 
     fn may_restamp(&self, id: RecordId) -> bool {
