@@ -13,6 +13,9 @@ const PACKET_HEADER_BYTES: usize = 28;
 /// A guess at the preamble and the wait before each frame. An error shows as delay, which the pacer answers.
 const FRAME_OVERHEAD: Duration = Duration::from_micros(800);
 
+/// About what one echo takes.
+const ECHO_BYTES: usize = 20;
+
 /// On a slow radio frames are kept short enough for this many, or a warning would wait too long behind a few.
 const FRAMES_A_SECOND: usize = 50;
 
@@ -43,6 +46,8 @@ pub struct Tempo {
     pub idle_beacon: Duration,
     /// How long a greeting is given to be answered, while the whole team may be greeting.
     pub greeting_gap: Duration,
+    /// The same for the few nodes whose time-sensitive records wait for it.
+    pub pressed_greeting_gap: Duration,
     /// The least gap before a frame that is sent for claim messages alone.
     pub claims_gap: Duration,
     /// How long news of key records waits, so that one summary covers many frames.
@@ -59,6 +64,7 @@ impl Tempo {
             brisk_beacon: Duration::ZERO,
             idle_beacon: Duration::ZERO,
             greeting_gap: Duration::ZERO,
+            pressed_greeting_gap: Duration::ZERO,
             claims_gap: Duration::ZERO,
             summary_delay: Duration::ZERO,
         };
@@ -69,11 +75,11 @@ impl Tempo {
         // A round of bare beacons takes at most a sixth of the air when brisk, and 2% when idle.
         tempo.brisk_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
         tempo.idle_beacon = (beacon_round * 50).clamp(ms(500), ms(5000));
-        tempo.greeting_gap = beacon_round.mul_f64(knob("GREET", 2.7)).clamp(ms(30), ms(2000));
-        // Every node answers a claim, and without broadcast tells each teammate.
-        tempo.claims_gap = beacon_round
-            .mul_f64(if team.radio.broadcast { knob("CG", 2.0) } else { 4.0 })
-            .clamp(ms(20), ms(2000));
+        let greeting_round = beacon_round + tempo.bytes_time(ECHO_BYTES) * size * (size - 1);
+        tempo.greeting_gap = (greeting_round * 3).clamp(ms(30), ms(2000));
+        tempo.pressed_greeting_gap = (tempo.greeting_gap / 4).max(ms(30));
+        // Every node answers a claim. Without broadcast the answers are many, and had better wait for other frames.
+        tempo.claims_gap = (beacon_round * if team.radio.broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
         // Every node reports on every origin, so the cost of a round of summaries is quadratic.
         let summary_round = tempo.bytes_time(40) * size * size;
         tempo.summary_delay = summary_round.mul_f64(knob("SUM", 28.0)).clamp(ms(250), ms(20_000));

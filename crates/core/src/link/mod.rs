@@ -4,6 +4,7 @@
 //! than the last. So a recorded frame, played back at any time, can at most provoke a greeting.
 
 pub mod clock;
+mod congestion;
 mod kinds;
 pub mod pacer;
 mod turns;
@@ -16,8 +17,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 use self::clock::{Anchor, LagMeter};
 pub use self::kinds::Kinds;
 use crate::schema::{Schema, fingerprint};
-use crate::tempo::Class;
-use crate::tempo::ms;
+use crate::tempo::{Class, ms};
 use crate::wire::{Draft, Echo, Envelope, Item, Preamble};
 
 /// The bound on a neighbour's clock loosens by a millisecond a second, and a slow echo gives a loose one.
@@ -56,7 +56,9 @@ pub struct Peer {
     greetings_left: u8,
     /// When an echo is worth a frame of its own.
     greet_at: Option<Time>,
+    /// When a frame last left for that reason, and when one last carried an echo.
     greeted_at: Time,
+    echo_sent: Time,
     /// Its team file lists other nodes.
     pub other_roster: bool,
     /// The first class that its disk has no room for.
@@ -358,20 +360,28 @@ impl Links {
     /// When a greeting is worth a frame for `audience`. A greeting is given `gap` to be answered.
     pub fn due(&self, audience: NodeSet, gap: Duration) -> Time {
         let peers = || audience.iter().map(|node| self.peer(node));
-        let Some(asked) = peers().filter_map(|peer| peer.greet_at).min() else { return Time::NEVER };
+        let Some(asked) = peers().filter_map(|peer| Some(peer.greet_at?.max(peer.echo_sent + gap))).min()
+        else {
+            return Time::NEVER;
+        };
         peers().map(|peer| peer.greeted_at + gap).fold(asked, Time::max)
     }
 
-    /// Adds the echoes that `audience` is owed. `past_version` gives the highest version of a node's other boots.
+    /// Adds the echoes that `audience` is owed, to each node once in `gap` at most.
+    /// `past_version` gives the highest version of a node's other boots.
     pub fn fill(
         &mut self,
         now: Time,
         audience: NodeSet,
+        gap: Duration,
         draft: &mut Draft,
         past_version: impl Fn(NodeId, BootId) -> u64,
     ) {
         for node in audience.iter() {
             let peer = &mut self.peers[node.index()];
+            if self.unanswered.contains(node) && now < peer.echo_sent + gap {
+                continue;
+            }
             if peer.greet_at.take().is_some() {
                 peer.greeted_at = now;
             }
@@ -390,6 +400,7 @@ impl Links {
                 version: past_version(node, newest.boot),
             };
             if draft.push(&Item::Echo(echo)) {
+                peer.echo_sent = now;
                 self.unanswered.remove(node);
             }
             if session.is_none() && !peer.other_roster {

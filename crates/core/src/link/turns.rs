@@ -1,8 +1,8 @@
-//! Decides whose bulk frame is next, without a token.
+//! Keeps the order in which neighbours send bulk, without a token.
 //!
-//! Each node holds a ticket, and the lowest goes first. A turn raises the ticket by a step that is the shorter the
-//! more the node's bulk is worth. Frames carry their sender's ticket, so every listener knows how many turns come
-//! before its own, and sends as those end. A frame that is lost, or a node that dies, costs one turn's time.
+//! Each node holds a ticket, and the lowest goes first. A turn is one frame. It raises the ticket by a step that is
+//! the shorter the more the node's bulk is worth. Frames carry their sender's ticket, so every listener can count
+//! the turns before its own. Listeners that disagree cost one frame of queue or of idle air, and nothing else.
 
 use rille_types::{NodeId, NodeSet};
 
@@ -10,9 +10,18 @@ use crate::tempo::knob;
 use crate::wire::Bid;
 
 /// The step of the node with the best offer.
-const STEP: f32 = 16.0;
-/// A bid's worth rises by this much each time that the value doubles.
+const STEP: u16 = 16;
+/// A bid's worth rises by this much each time that the value of a byte doubles, and is this for a value of one.
 const WORTH_PER_DOUBLING: f32 = 12.0;
+const WORTH_OF_ONE: f32 = 128.0;
+/// A node's share of the turns follows this power of its value.
+const PREFERENCE: f32 = 3.0;
+/// The poorest offer gets one turn for this many of the best. Only a turn shows a node what its offer is worth.
+const RAREST: f32 = 24.0;
+/// How much the newest frame counts in a node's value.
+const VALUE_GAIN: f32 = 0.3;
+/// A ticket that is further ahead than this many rounds comes from a group with other tickets.
+const MOST_ROUNDS: f64 = 3.0;
 
 #[derive(Clone, Copy, Default)]
 struct Place {
@@ -28,85 +37,92 @@ pub struct Turns {
     rivals: NodeSet,
     /// The binary logarithm of what a byte of this node's bulk has lately been worth.
     value: f32,
-    /// The turns before this node's next.
-    pub ahead: u32,
-    /// The turns from one of this node's to the next, on average.
-    pub round: f64,
-    /// The rivals and this node, each counted by its share of the best one's turns.
-    pub crowd: f64,
-    pub typical: f64,
-    pub strength: f64,
+    ahead: u32,
+    crowd: f64,
 }
 
 /// How far `ticket` is beyond `other`. Tickets wrap around.
 fn beyond(ticket: u16, other: u16) -> i32 {
-    (ticket.wrapping_sub(other) as i16).into()
+    ticket.wrapping_sub(other).cast_signed().into()
 }
 
 impl Turns {
     pub fn new(me: NodeId) -> Self {
-        let mut turns = Self {
-            me,
-            places: [Place::default(); 32],
-            rivals: NodeSet::EMPTY,
-            value: 2.0,
-            ahead: 0,
-            round: 1.0,
-            crowd: 1.0,
-            typical: 152.0,
-            strength: 1.0,
-        };
-        turns.note_value(4.0);
+        let places = [Place::default(); 32];
+        let mut turns = Self { me, places, rivals: NodeSet::EMPTY, value: 2.0, ahead: 0, crowd: 1.0 };
+        turns.note_value(turns.value.exp2());
         turns
     }
 
-    /// This node's worth and ticket.
-    pub fn place(&self) -> (u8, u16) {
-        let mine = self.places[self.me.index()];
-        (mine.worth, mine.ticket)
+    pub fn bid(&self, slack: u8) -> Bid {
+        Bid { worth: self.mine().worth, ticket: self.mine().ticket, slack }
     }
 
-    pub fn rivals(&self) -> NodeSet {
-        self.rivals
+    pub fn has_rivals(&self) -> bool {
+        !self.rivals.is_empty()
     }
 
-    /// Notes what a byte of the last frame was worth.
+    /// The turns before this node's next.
+    pub fn ahead(&self) -> f64 {
+        self.ahead.into()
+    }
+
+    /// The turns from one of the best node's to its next.
+    pub fn crowd(&self) -> f64 {
+        self.crowd
+    }
+
+    /// The turns from one of this node's to its next.
+    pub fn round(&self) -> f64 {
+        self.crowd * f64::from(self.mine().step) / f64::from(STEP)
+    }
+
+    /// Notes what a byte of this node's last frame was worth.
     pub fn note_value(&mut self, value: f32) {
-        self.value += (value.max(0.01).log2() - self.value) * knob("VEW", 0.3) as f32;
-        self.places[self.me.index()].worth =
-            (self.value * WORTH_PER_DOUBLING + 128.0).clamp(1.0, 255.0) as u8;
-        self.rank();
+        self.value += (value.max(0.01).log2() - self.value) * knob("VEW", VALUE_GAIN.into()) as f32;
+        let worth = self.value * WORTH_PER_DOUBLING + WORTH_OF_ONE;
+        self.places[self.me.index()].worth = worth.clamp(1.0, 255.0) as u8;
+        self.weigh();
+        self.count_ahead();
     }
 
     pub fn take_turn(&mut self) {
         self.advance(self.me);
-        self.rank();
+        self.count_ahead();
     }
 
-    /// Takes the bid in a frame of `node`, before which there was time for `unheard` turns.
+    /// Takes the bid in a frame of `node`. Before that frame there was time for `unheard` turns, so those who were
+    /// first in line have had theirs: their frames were lost, or they are gone.
     pub fn hear(&mut self, node: NodeId, bid: Option<Bid>, unheard: u32) {
         self.rivals.remove(node);
-        let mine = self.places[self.me.index()].ticket;
         for _ in 0..unheard.min(32) {
-            let first =
-                self.rivals.iter().min_by_key(|rival| beyond(self.places[rival.index()].ticket, mine));
-            first.into_iter().for_each(|rival| self.advance(rival));
+            let place_in_line =
+                |rival: &NodeId| beyond(self.places[rival.index()].ticket, self.mine().ticket);
+            let Some(first) = self.rivals.iter().min_by_key(place_in_line) else { break };
+            self.advance(first);
         }
         if let Some(Bid { worth, ticket, .. }) = bid {
             self.rivals.insert(node);
-            self.places[node.index()] = Place { ticket, worth, step: 0 };
-            self.typical += (f64::from(worth) - self.typical) * knob("TYP", 0.001);
-            self.weigh();
-            self.catch_up(node);
+            self.places[node.index()] = Place { ticket, worth, step: STEP };
         }
-        self.rank();
+        self.weigh();
+        if bid.is_some() {
+            self.catch_up_with(node);
+        }
+        self.count_ahead();
     }
 
+    /// Drops the rivals that are no longer among `neighbours`.
     pub fn keep(&mut self, neighbours: NodeSet) {
         if !neighbours.covers(self.rivals) {
             self.rivals &= neighbours;
-            self.rank();
+            self.weigh();
+            self.count_ahead();
         }
+    }
+
+    fn mine(&self) -> Place {
+        self.places[self.me.index()]
     }
 
     fn advance(&mut self, node: NodeId) {
@@ -115,10 +131,9 @@ impl Turns {
     }
 
     /// Nobody saves up turns by being idle or away: tickets far behind that of `node` move up.
-    fn catch_up(&mut self, node: NodeId) {
+    fn catch_up_with(&mut self, node: NodeId) {
         let heard = self.places[node.index()];
-        let back = (f64::from(heard.step) * knob("BACK", 2.0) + knob("BACK2", 1.0) * f64::from(STEP)) as u16;
-        let least = heard.ticket.wrapping_sub(back);
+        let least = heard.ticket.wrapping_sub(2 * heard.step + STEP);
         for other in (self.rivals | NodeSet::of(self.me)).iter() {
             let ticket = &mut self.places[other.index()].ticket;
             if beyond(*ticket, least) < 0 {
@@ -130,27 +145,67 @@ impl Turns {
     fn weigh(&mut self) {
         let nodes = self.rivals | NodeSet::of(self.me);
         let best = nodes.iter().map(|node| self.places[node.index()].worth).max().unwrap_or(0);
-        let (gamma, most) = (knob("GAMMA", 3.0) as f32, knob("MOST", 24.0) as f32);
+        let (preference, rarest) =
+            (knob("GAMMA", PREFERENCE.into()) as f32, knob("MOST", RAREST.into()) as f32);
         self.crowd = 0.0;
         for node in nodes.iter() {
             let place = &mut self.places[node.index()];
-            let rarity = (f32::from(best - place.worth) * gamma / WORTH_PER_DOUBLING).exp2().min(most);
-            place.step = (STEP * rarity) as u16;
+            let rarity = (f32::from(best - place.worth) * preference / WORTH_PER_DOUBLING).exp2().min(rarest);
+            place.step = (f32::from(STEP) * rarity) as u16;
             self.crowd += f64::from(1.0 / rarity);
         }
-        self.strength =
-            self.crowd * ((f64::from(best) - self.typical) * knob("ABS", 0.0) / 12.0).clamp(-3.0, 3.0).exp2();
     }
 
-    fn rank(&mut self) {
-        self.weigh();
-        let mine = self.places[self.me.index()];
-        self.round = self.crowd * f64::from(mine.step) / f64::from(STEP);
-        let turns_before = |rival: NodeId| {
+    fn count_ahead(&mut self) {
+        let turns_first = |rival: NodeId| {
             let place = self.places[rival.index()];
-            let lead = beyond(mine.ticket, place.ticket) + i32::from(rival < self.me);
-            (lead.max(0) as u32).div_ceil(place.step.into())
+            let lead = beyond(self.mine().ticket, place.ticket) + i32::from(rival < self.me);
+            lead.max(0).unsigned_abs().div_ceil(place.step.into())
         };
-        self.ahead = self.rivals.iter().map(turns_before).sum::<u32>().min((self.round * 3.0) as u32);
+        self.ahead =
+            self.rivals.iter().map(turns_first).sum::<u32>().min((self.round() * MOST_ROUNDS) as u32);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes whose bytes are worth `values`, after each has heard the others.
+    fn team(values: &[f32]) -> Vec<Turns> {
+        let mut nodes: Vec<_> = (0..values.len() as u8).map(|node| Turns::new(NodeId(node))).collect();
+        for (turns, &value) in nodes.iter_mut().zip(values) {
+            (0..50).for_each(|_| turns.note_value(value));
+        }
+        (0..nodes.len()).for_each(|sender| announce(&mut nodes, sender));
+        nodes
+    }
+
+    fn announce(nodes: &mut [Turns], sender: usize) {
+        let (from, bid) = (nodes[sender].me, nodes[sender].bid(0));
+        nodes.iter_mut().filter(|node| node.me != from).for_each(|node| node.hear(from, Some(bid), 0));
+    }
+
+    #[test]
+    fn one_node_is_next_and_shares_follow_worth_while_tickets_wrap() {
+        let (mut nodes, mut turns) = (team(&[2.05, 2.05, 1.025]), [0; 3]);
+        for _ in 0..17_000 {
+            let next: Vec<_> = (0..3).filter(|&node| nodes[node].ahead == 0).collect();
+            assert_eq!(next.len(), 1);
+            turns[next[0]] += 1;
+            nodes[next[0]].take_turn();
+            announce(&mut nodes, next[0]);
+        }
+        assert_eq!(turns, [8000, 8000, 1000]);
+    }
+
+    #[test]
+    fn a_silent_node_loses_its_turn() {
+        let mut nodes = team(&[1.0, 1.0, 1.0]);
+        assert_eq!(nodes[2].ahead, 2);
+        nodes[1].take_turn();
+        let bid = nodes[1].bid(0);
+        nodes[2].hear(NodeId(1), Some(bid), 1);
+        assert_eq!(nodes[2].ahead, 0);
     }
 }

@@ -2,9 +2,11 @@
 
 mod claims;
 mod commit;
+mod outlet;
 mod read;
 mod receive;
 mod report;
+mod schedule;
 mod transmit;
 mod values;
 mod waits;
@@ -20,7 +22,7 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 
 use self::claims::ClaimsHost;
 use self::commit::Commits;
-use self::transmit::Outlet;
+use self::outlet::Outlet;
 use self::values::Unconfirmed;
 use self::waits::Waits;
 use self::write::Writer;
@@ -108,6 +110,8 @@ pub struct Node {
     stamp: Time,
     /// When a frame is next due, as of the last [`poll_frame`](Self::poll_frame).
     frame_at: Time,
+    /// When a key or mission-critical record of this node's last became durable.
+    wrote_at: Time,
     tick_at: Time,
     ticks: u64,
     counters: Counters,
@@ -148,6 +152,7 @@ impl Node {
             last_id: 0,
             stamp: Time::ZERO,
             frame_at: now,
+            wrote_at: Time::ZERO,
             tick_at: now + TICK,
             ticks: 0,
             counters: Counters::default(),
@@ -195,6 +200,8 @@ impl Node {
             bulk.grown(&cx, no);
             if self.store.is_current(no) && self.store[no].name.kind == self.schema.claims {
                 self.outlets.iter_mut().for_each(|outlet| outlet.has_claims = true);
+            } else if self.store.is_current(no) && self.schema.is_bulk(self.store[no].name.kind) {
+                self.wrote_at = now;
             }
         }
         self.run_claims(now, runs);

@@ -4,6 +4,8 @@
 mod board;
 mod confirm;
 mod feed;
+mod relay;
+mod repeat;
 mod send;
 
 use std::sync::Arc;
@@ -179,7 +181,7 @@ impl Urgent {
                 .kind
                 .is_some_and(|kind| self.expires(kind, now.0 as i64 - part.age_millis as i64 * 1000) > now);
         let earshot = links.earshot(envelope.sender);
-        let is_latest = held.kind.is_some_and(|kind| self.schema[kind].policy == Policy::Latest);
+        let is_latest = self.is_latest(&held);
         let feed = &mut self.feeds[index];
         let is_new = !feed.done.contains(&part.seq);
         let position = feed.position(part.seq);

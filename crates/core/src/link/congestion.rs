@@ -1,0 +1,145 @@
+//! Works out how much air the frames that this node cannot hear are taking.
+//!
+//! The radio says nothing, so the signal is how long frames wait for the channel, which every listener can measure.
+//! Hidden nodes, other groups and a rate below the nominal one all show as a longer wait. The answer to each is to
+//! *stretch* every frame: to count it as longer than it is.
+//!
+//! Durations here are in seconds.
+
+use crate::tempo::{Tempo, knob};
+
+/// The unit of waiting is a full frame, but no less than this, which is above the jitter of a busy computer.
+const LEAST_UNIT: f64 = 0.006;
+/// On a slow radio the targets count in this unit, because P6's limit does not grow with the frames.
+const LONGEST_TARGET_UNIT: f64 = 0.014;
+
+/// The mean wait that is aimed at, in units. Where turns do not order all senders the queue is less even, so its
+/// mean must be shorter for the same worst case.
+const TARGET_IN_EARSHOT: f64 = 2.4;
+const TARGET_WITH_HIDDEN: f64 = 1.5;
+const TARGET_UNICAST: f64 = 1.9;
+
+/// The mean wait covers about this many frames, and the usual wait this many seconds.
+const MEAN_FRAMES: f64 = 6.0;
+const USUAL_SECONDS: f64 = 4.0;
+/// How long it takes to believe that there are hidden nodes, and that there are none.
+const HIDDEN_SECONDS: [f64; 2] = [2.0, 5.0];
+
+/// Slack plus this offset grows by this share a second for each target's worth of excess wait.
+const SLACK_OFFSET: f64 = 0.3;
+const SLACK_GAIN: f64 = 0.5;
+const MOST_SLACK: f64 = 8.0;
+/// Those with more slack put up with a longer wait, so groups that never hear each other end up sharing evenly.
+const FAIRNESS: f64 = 0.2;
+/// The share of an excess wait that stretches frames at once. A stronger answer costs more air than it saves delay.
+const DAMPING: f64 = 0.2;
+
+/// Each bid moves this node's slack by this share towards its own. The first bids after a boot count for more.
+const CONSENSUS: f64 = 0.05;
+const FIRST_BIDS_DECAY: f64 = 0.8;
+/// In a bid, slack plus this offset has this many steps for each doubling.
+const WIRE_OFFSET: f64 = 0.1;
+const WIRE_STEPS: f64 = 24.0;
+
+/// A mean wait below this many units, while there is bulk to send, means that the radio is faster than was guessed.
+const IDLE_WAIT: f64 = 0.5;
+const GUESS_GAIN: f64 = 0.3;
+
+/// What the pacer knows of the senders around.
+pub struct Surroundings {
+    /// Whether any node here is waiting to send bulk. Otherwise a short wait says nothing.
+    pub has_demand: bool,
+    pub has_hidden: bool,
+    /// The teammates whose frames are not heard here, for each one that takes turns here.
+    pub unheard: f64,
+}
+
+pub struct Congestion {
+    broadcast: bool,
+    pub unit: f64,
+    /// The wait of recent frames for the channel.
+    pub wait: f64,
+    usual_wait: f64,
+    /// The share of the recent past with hidden nodes about.
+    hidden: f64,
+    /// How much air is left for each unheard teammate, and once more for a low rate, for each second that is used.
+    slack: f64,
+    /// The weight of the next bid, while this boot has little experience of its own.
+    trust: f64,
+    /// The real airtime of a frame over the guessed one, and what that would be if frames had no overhead.
+    guess: f64,
+    least_guess: f64,
+    pub stretch: f64,
+}
+
+impl Congestion {
+    pub fn new(tempo: &Tempo, broadcast: bool) -> Self {
+        let full_frame = tempo.full_frame.as_secs_f64();
+        let slack = if broadcast { 0.5 } else { 3.0 };
+        Self {
+            broadcast,
+            unit: full_frame.max(LEAST_UNIT),
+            wait: 0.0,
+            usual_wait: full_frame,
+            hidden: 0.0,
+            slack,
+            trust: 1.0,
+            guess: 1.0,
+            least_guess: 1.0 - tempo.airtime(0).as_secs_f64() / full_frame,
+            stretch: 1.0 + slack,
+        }
+    }
+
+    pub fn note_wait(&mut self, wait: f64) {
+        self.wait += (wait.min(1.0) - self.wait) / MEAN_FRAMES;
+    }
+
+    /// Notes that a listener saw a frame of this node's wait. Its queue may be longer than any that it can see.
+    pub fn note_own_wait(&mut self, wait: f64) {
+        self.wait = self.wait.max(wait.min(1.0) / 2.0);
+    }
+
+    /// How many times shorter than a unit the wait has been of late, or one.
+    pub fn calm(&self) -> f64 {
+        (self.unit / self.usual_wait.max(self.wait).max(1e-5)).max(1.0)
+    }
+
+    pub fn slack_for_bid(&self) -> u8 {
+        ((self.slack / WIRE_OFFSET + 1.0).log2() * WIRE_STEPS).round() as u8
+    }
+
+    pub fn hear_slack(&mut self, slack: u8) {
+        let theirs = WIRE_OFFSET * (f64::from(slack) / WIRE_STEPS).exp2();
+        let mine = self.slack + WIRE_OFFSET;
+        self.trust *= FIRST_BIDS_DECAY;
+        self.slack = (mine * (theirs / mine).powf(self.trust.max(CONSENSUS)) - WIRE_OFFSET).min(MOST_SLACK);
+    }
+
+    /// Updates the stretch, `elapsed` after the last call.
+    pub fn steer(&mut self, elapsed: f64, around: &Surroundings) {
+        self.usual_wait += (self.wait - self.usual_wait) * elapsed / USUAL_SECONDS;
+        self.hidden += match around.has_hidden {
+            true => (1.0 - self.hidden) * elapsed / HIDDEN_SECONDS[0],
+            false => -self.hidden * elapsed / HIDDEN_SECONDS[1],
+        };
+        let load = self.wait / self.target();
+        if around.has_demand || load > 1.0 {
+            let excess = (load * (1.0 + self.slack).powf(-FAIRNESS)).min(4.0) - 1.0;
+            let slack = (self.slack + SLACK_OFFSET) * (elapsed * SLACK_GAIN * excess).exp() - SLACK_OFFSET;
+            self.slack = slack.clamp(0.0, MOST_SLACK);
+            let busy = (self.wait / (self.unit * IDLE_WAIT) - 1.0).min(2.0);
+            self.guess = (self.guess + elapsed * GUESS_GAIN * busy).clamp(self.least_guess, 1.0);
+        }
+        let stretch = (1.0 + self.slack * (1.0 + around.unheard)) * (1.0 + DAMPING * (load - 1.0));
+        self.stretch = stretch.max(1.0) * self.guess;
+    }
+
+    fn target(&self) -> f64 {
+        let (earshot, hidden) = (knob("TARGET", TARGET_IN_EARSHOT), knob("TH", TARGET_WITH_HIDDEN));
+        let units = match self.broadcast {
+            true => earshot + (hidden - earshot) * self.hidden,
+            false => TARGET_UNICAST,
+        };
+        units * self.unit.min(LONGEST_TARGET_UNIT)
+    }
+}

@@ -1,0 +1,64 @@
+//! Where frames go: to everybody on a broadcast radio, and otherwise to one teammate.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Team, Time};
+
+/// Each silence is shortened by up to this share, or nodes that once sent together would keep doing so.
+const JITTER: f32 = 0.15;
+
+pub struct Outlet {
+    pub to: Option<NodeId>,
+    pub audience: NodeSet,
+    /// Counts its frames, so that listeners can measure loss.
+    pub count: u8,
+    pub last_sent: Option<Time>,
+    pub last_turn: Time,
+    /// When the last frame said that the next would come at the latest.
+    pub promised: Time,
+    /// The share of a full silence after which the next frame is due.
+    patience: f32,
+    /// Whether this node has claim messages of its own that have not been sent here.
+    pub has_claims: bool,
+    /// Until then there is too little bulk for a frame of its own, unless more comes.
+    pub quiet_until: Time,
+}
+
+impl Outlet {
+    pub fn all(team: &Team, me: NodeId) -> Vec<Self> {
+        let outlet = |to, audience| Self {
+            to,
+            audience,
+            count: 0,
+            last_sent: None,
+            last_turn: Time::ZERO,
+            promised: Time::ZERO,
+            patience: 1.0,
+            has_claims: false,
+            quiet_until: Time::ZERO,
+        };
+        let teammates = team.everyone() - NodeSet::of(me);
+        match team.radio.broadcast {
+            true => vec![outlet(None, teammates)],
+            false => teammates.iter().map(|node| outlet(Some(node), NodeSet::of(node))).collect(),
+        }
+    }
+
+    /// When it will have been silent for `silence`. A new outlet has been silent for ever.
+    pub fn after(&self, silence: Duration) -> Time {
+        self.last_sent.map_or(Time::ZERO, |sent| sent + silence)
+    }
+
+    /// The same, but earlier by a random share.
+    pub fn about(&self, silence: Duration) -> Time {
+        self.after(silence.mul_f32(self.patience))
+    }
+
+    /// Notes a sealed frame, which promises another within `pace`.
+    pub fn sent(&mut self, now: Time, frame: &[u8], pace: Duration) {
+        // The end of a sealed frame is as good as random. A team may boot together, so the first silence varies most.
+        let chance = f32::from(frame[frame.len() - 1]) / 256.0;
+        self.patience = 1.0 - chance * if self.last_sent.is_some() { JITTER } else { 1.0 };
+        (self.count, self.last_sent, self.promised) = (self.count.wrapping_add(1), Some(now), now + pace);
+    }
+}

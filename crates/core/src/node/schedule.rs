@@ -1,0 +1,191 @@
+//! Decides when a frame leaves.
+//!
+//! Every frame costs a preamble and headers, so there should be few small ones. What can wait a little is held for
+//! this node's next turn, and a frame that cannot wait takes that turn early if it is near.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, Time};
+
+use super::outlet::Outlet;
+use super::transmit::Cargo;
+use super::{Node, Transmit};
+use crate::bulk::Offers;
+use crate::tempo::{knob, ms};
+
+/// How far stamps may run ahead of the clock to stay unique.
+const STAMP_LEAD: Duration = ms(2);
+
+/// How long a new time-sensitive value, a beacon and a claim message may be held for a turn, less the queue's delay.
+const HOLD_VALUE: Duration = ms(100);
+const HOLD_BEACON: Duration = ms(70);
+const HOLD_CLAIMS: Duration = ms(50);
+
+/// While a node's writes come closer together than this, it gathers them: it takes a turn only when it has this
+/// many frames to send, or after this long. That fills its frames, and gives it several repairs to mix.
+const WRITE_GAP: Duration = ms(200);
+const GATHER_FRAMES: u64 = 4;
+const GATHER_TIME: Duration = ms(1000);
+/// The least gap between turns that do not fill a frame.
+const SCRAP_GAP: Duration = ms(125);
+
+/// The least gap between tries of a teammate that is out of range.
+const PROBE_GAP: Duration = ms(180);
+/// A listener that is this much later than it promised gets no more bulk until it is heard.
+const OVERDUE: Duration = ms(30);
+
+impl Node {
+    /// The frame to send now, if any.
+    pub fn poll_frame(&mut self, now: Time) -> Option<Transmit> {
+        self.run_timers(now);
+        self.pacer.advance(now, &self.links);
+        if self.bulk.take_news() {
+            self.outlets.iter_mut().for_each(|outlet| outlet.quiet_until = Time::ZERO);
+        }
+        self.frame_at = self.links.born + (self.stamp - Time::ZERO) - STAMP_LEAD;
+        if self.frame_at > now {
+            return None;
+        }
+        self.frame_at = Time::NEVER;
+        for index in 0..self.outlets.len() {
+            let due = self.due(now, index);
+            if due <= now {
+                let cargo = self.cargo(now, index);
+                return Some(self.transmit(now, index, cargo));
+            }
+            self.frame_at = self.frame_at.min(due);
+        }
+        self.poll_turn(now)
+    }
+
+    /// When something needs a frame, whatever the pacer says.
+    fn due(&self, now: Time, index: usize) -> Time {
+        let outlet = &self.outlets[index];
+        let mut beacon = match outlet.to.filter(|node| !self.links.heard.contains(*node)) {
+            Some(node) => self.probe_due(outlet, node),
+            None => outlet.promised.min(outlet.about(self.pace(now))),
+        };
+        let mut claims = Time::NEVER;
+        if !(outlet.audience & self.links.neighbours).is_empty() {
+            let ((summary, claims_summary), trickle) = (self.bulk.due(index), self.pacer.trickle_at());
+            beacon = beacon.min(summary.max(outlet.after(self.tempo.brisk_beacon)).max(trickle));
+            claims = if outlet.has_claims { Time::ZERO } else { claims_summary };
+            claims = claims.max(outlet.after(self.tempo.claims_gap)).max(trickle);
+        }
+        let urgent = self.urgent.due(now, &self.links, outlet.audience);
+        let greeting = self.links.due(outlet.audience, self.greeting_gap(now));
+
+        let turn =
+            if outlet.to.is_none() && self.pacer.is_hungry() { self.pacer.ready_at() } else { Time::NEVER };
+        let held = |due: Time, hold: Duration| {
+            let latest = due + hold.saturating_sub(self.pacer.delay());
+            if turn <= latest { latest } else { due }
+        };
+        let holds = [
+            (beacon, ms(knob("BHOLD", HOLD_BEACON.as_millis() as f64) as u64)),
+            (urgent.soon, ms(knob("HOLD", HOLD_VALUE.as_millis() as f64) as u64)),
+            (claims, HOLD_CLAIMS),
+        ];
+        holds.into_iter().map(|(due, hold)| held(due, hold)).fold(urgent.at_once.min(greeting), Time::min)
+    }
+
+    /// The longest that an outlet may stay silent.
+    pub(super) fn pace(&self, now: Time) -> Duration {
+        // With nobody in range the air is free, and the first warning after the outage must get through.
+        let is_alone = self.links.heard.is_empty() && self.schema.has_urgent();
+        if is_alone || self.urgent.is_brisk(now) { self.tempo.brisk_beacon } else { self.tempo.idle_beacon }
+    }
+
+    /// How long a greeting is given to be answered.
+    pub(super) fn greeting_gap(&self, now: Time) -> Duration {
+        // No listener can use a time-sensitive record before it has an echo, so their writers greet more often.
+        let is_pressed = self.schema.team.radio.broadcast && self.urgent.is_racing(now);
+        let gap = if is_pressed { self.tempo.pressed_greeting_gap } else { self.tempo.greeting_gap };
+        gap.max(self.pacer.delay() * 3 / 2)
+    }
+
+    /// When to try a teammate that is out of range, on a radio without broadcast.
+    ///
+    /// The radio repeats such a frame in vain, so it is dear. Of each pair of nodes only one keeps trying.
+    fn probe_due(&self, outlet: &Outlet, node: NodeId) -> Time {
+        let (me, met_at) = (self.store.me, self.links.met_at);
+        let is_mine = (me < node) == (me.0 + node.0).is_multiple_of(2);
+        let gap = (self.tempo.brisk_beacon / 2).max(PROBE_GAP);
+        outlet.about(match () {
+            () if !is_mine || self.links.is_calling(met_at, node) => self.tempo.idle_beacon,
+            // Links tend to return together.
+            () if Some(met_at) > outlet.last_sent => gap / 4,
+            () if self.schema.has_urgent() => gap,
+            () => self.tempo.idle_beacon,
+        })
+    }
+
+    /// The bulk for a frame that leaves anyway.
+    fn cargo(&mut self, now: Time, index: usize) -> Cargo {
+        if self.may_ride(now, index) {
+            let offers = self.look_for_bulk(now, index);
+            if self.pacer.is_hungry() || self.gathered_at(index) <= now {
+                return Cargo::Ride(offers);
+            }
+        }
+        Cargo::Trickle(self.offers(now, index, true))
+    }
+
+    /// Whether a frame that leaves anyway may take a turn. The outlets that have waited longest come first.
+    fn may_ride(&self, now: Time, index: usize) -> bool {
+        let outlet = &self.outlets[index];
+        let is_before = |other: &&Outlet| {
+            other.last_turn < outlet.last_turn && other.quiet_until <= now && self.is_open(now, other)
+        };
+        self.pacer.may_ride(now)
+            && self.is_open(now, outlet)
+            && self.outlets.iter().filter(is_before).count() <= self.outlets.len() / 2
+    }
+
+    /// A frame that leaves for its bulk alone: a full one, or whatever there is after a while.
+    fn poll_turn(&mut self, now: Time) -> Option<Transmit> {
+        let turn = self.pacer.ready_at().max(now);
+        loop {
+            let open = self.outlets.iter().enumerate().filter(|(_, outlet)| self.is_open(now, outlet));
+            let (at, last_turn, index) =
+                open.map(|(index, outlet)| (outlet.quiet_until.max(turn), outlet.last_turn, index)).min()?;
+            if at > now {
+                self.frame_at = self.frame_at.min(at);
+                return None;
+            }
+            let offers = self.look_for_bulk(now, index);
+            let scraps_at = self.gathered_at(index).max(last_turn + SCRAP_GAP);
+            self.outlets[index].quiet_until = match offers.size() {
+                0 => now + self.tempo.brisk_beacon,
+                _ if !self.pacer.is_hungry() && now < scraps_at => scraps_at,
+                _ => return Some(self.transmit(now, index, Cargo::Turn(offers))),
+            };
+        }
+    }
+
+    /// Whether an outlet has listeners for bulk.
+    fn is_open(&self, now: Time, outlet: &Outlet) -> bool {
+        let listeners = outlet.audience & self.links.neighbours;
+        listeners.iter().any(|node| now <= self.links.session(node).expected_by + OVERDUE)
+    }
+
+    /// When gathering ends, however little there is.
+    fn gathered_at(&self, index: usize) -> Time {
+        (self.outlets[index].last_turn + GATHER_TIME).min(self.wrote_at + WRITE_GAP)
+    }
+
+    /// All that could be sent. Tells the pacer whether that is enough to ask for turns.
+    fn look_for_bulk(&mut self, now: Time, index: usize) -> Offers {
+        let offers = self.offers(now, index, false);
+        let frames =
+            if now < self.wrote_at + WRITE_GAP { knob("HUNGRY", GATHER_FRAMES as f64) as u64 } else { 1 };
+        self.pacer.set_hungry(offers.size() >= frames * self.tempo.frame_bytes as u64);
+        offers
+    }
+
+    fn offers(&mut self, now: Time, index: usize, claims_only: bool) -> Offers {
+        let listeners = self.outlets[index].audience & self.links.neighbours;
+        let (bulk, cx) = self.bulk(now);
+        bulk.offers(&cx, listeners, claims_only)
+    }
+}
