@@ -35,10 +35,13 @@ impl Urgent {
                 if direct && !self.needs_help(now, feed, node, session) {
                     continue;
                 }
-                for (index, part) in lacking(feed, node).filter(|(_, part)| part.is_live(now)) {
+                for (place, (index, part)) in
+                    lacking(feed, node).filter(|(_, part)| part.is_live(now)).enumerate()
+                {
                     let Some(kind) = part.kind else { continue };
                     let aired = part.aired[node.index()];
                     let at = match self.schema[kind].policy {
+                        Policy::All if direct && place > 0 => continue,
                         _ if direct => aired + ms(knob("HGAP", HELP_GAP.as_millis() as f64) as u64),
                         _ if !is_denied(part, node, session) => continue,
                         Policy::Latest if aired == Time::ZERO => {

@@ -99,17 +99,22 @@ impl Urgent {
         let lag = Lag::of(now, own, node, session, &alarms).filter(|_| loss <= HOPELESS_LOSS);
         let lag = lag.map(|lag| (self.repeat_gap(now, &lag, session, &alarms), lag));
         let solvent = self.repeats.solvent_at();
-        for (index, part) in lacking(own, node).filter(|(_, part)| part.is_live(now)) {
+        for (place, (index, part)) in lacking(own, node).filter(|(_, part)| part.is_live(now)).enumerate() {
+            // A frontier denies only the first part. Most of those after it have probably arrived.
+            let earliest = match place == 0 || self.is_latest(part) {
+                true => solvent,
+                false => solvent.max(part.born_at() + alarms.silent.mul_f64(knob("REST", 1.0))),
+            };
             let reason = if now < part.born_at() + DEADLINE { Reason::Repeat } else { Reason::Backlog };
             let mut pick =
-                |at: Time, prompt| pick(Pick { reason, feed: 0, part: index, at: at.max(solvent), prompt });
+                |at: Time, prompt| pick(Pick { reason, feed: 0, part: index, at: at.max(earliest), prompt });
             if is_denied(part, node, session) {
                 pick(part.born_at() + alarms.denied, false);
             }
             let Some((gap, lag)) = &lag else { continue };
             let sent = part.aired[node.index()] - self.latency;
             let again = (sent + *gap).max(lag.alarm);
-            if again.max(solvent).max(now) < lag.last_call {
+            if again.max(earliest).max(now) < lag.last_call {
                 pick(again, reason == Reason::Repeat);
             }
             // A place in a frame that leaves anyway costs far less, so it is taken sooner and more often.

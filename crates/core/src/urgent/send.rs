@@ -154,12 +154,14 @@ impl Urgent {
         latency: Duration,
         bytes: usize,
     ) {
-        let airtime = self.tempo.airtime(bytes);
+        let airtime = self.tempo.airtime(bytes).as_secs_f64();
+        // Parts that share a frame do not each pay for its overhead.
+        let marginal = airtime - self.tempo.airtime(0).as_secs_f64();
         match reason {
-            Reason::Fresh => _ = self.repeats.spend(now, -REPEATS_EARNED * airtime.as_secs_f64()),
-            Reason::Relay => _ = self.relays.spend(now, (airtime - self.tempo.airtime(0)).as_secs_f64()),
+            Reason::Fresh => _ = self.repeats.spend(now, -REPEATS_EARNED * airtime),
+            Reason::Relay => _ = self.relays.spend(now, marginal),
             Reason::Repeat | Reason::Backlog => {
-                self.repeats.spend(now, airtime.as_secs_f64());
+                self.repeats.spend(now, marginal.midpoint(airtime));
                 self.repeat_count += 1;
             }
         }
