@@ -19,6 +19,11 @@ const ECHO_BYTES: usize = 20;
 /// On a slow radio frames are kept short enough for this many, or a warning would wait too long behind a few.
 const FRAMES_A_SECOND: usize = 50;
 
+/// News of key records waits for this many times the air that a round of summaries takes.
+const SUMMARY_ROUNDS: u32 = 28;
+/// Bytes are in flight for this many summary delays, which covers both tellings and their wait for a frame.
+const FLIGHT_DELAYS: f64 = 2.6;
+
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -82,7 +87,7 @@ impl Tempo {
         tempo.claims_gap = (beacon_round * if team.radio.broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
         // Every node reports on every origin, so the cost of a round of summaries is quadratic.
         let summary_round = tempo.bytes_time(40) * size * size;
-        tempo.summary_delay = summary_round.mul_f64(knob("SUM", 28.0)).clamp(ms(250), ms(20_000));
+        tempo.summary_delay = (summary_round * SUMMARY_ROUNDS).clamp(ms(250), ms(20_000));
         tempo
     }
 
@@ -95,18 +100,18 @@ impl Tempo {
         FRAME_OVERHEAD + self.bytes_time(bytes + PACKET_HEADER_BYTES)
     }
 
-    /// How long news of a run may wait for a summary.
-    pub fn summary_delay(&self, class: Class) -> Duration {
+    /// How long news of a run may wait for a summary. Haste is cheap for a lone record, and dear for a steady flow.
+    pub fn summary_delay(&self, class: Class, is_steady: bool) -> Duration {
         match class {
             Class::Claims => self.summary_delay / 16,
-            Class::MissionCritical => self.summary_delay / 2,
-            Class::Key => self.summary_delay,
+            Class::MissionCritical if !is_steady => self.summary_delay / 2,
+            Class::MissionCritical | Class::Key => self.summary_delay,
         }
     }
 
     /// How long bytes on their way are neither sent again nor mixed, unless a summary settles the matter.
-    pub fn flight_time(&self, class: Class) -> Duration {
-        self.summary_delay(class).mul_f64(knob("FLY", 2.6)) + self.brisk_beacon + self.full_frame * 4
+    pub fn flight_time(&self, summary_delay: Duration) -> Duration {
+        summary_delay.mul_f64(FLIGHT_DELAYS) + self.brisk_beacon + self.full_frame * 4
     }
 }
 

@@ -107,7 +107,7 @@ mod tests {
             have,
             leads: true,
             weight: 1.0,
-            gains: [200; MAX_NODES],
+            gains: [1000; MAX_NODES],
         }
     }
 

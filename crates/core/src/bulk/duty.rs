@@ -11,6 +11,7 @@ use rille_types::{NodeId, NodeSet};
 use super::spread::Span;
 use super::{Context, View};
 
+/// Long enough that few frames cross into the next stripe.
 const STRIPE_BYTES: u64 = 24 << 10;
 /// What bytes are worth that a node out of range may be sending too, and bytes that are another node's duty.
 const UNSURE_SHARE: f32 = 0.8;
@@ -34,7 +35,7 @@ impl Duties {
     pub fn share(self, listener: NodeId) -> f32 {
         match listener {
             _ if self.mine.contains(listener) => 1.0,
-            _ if self.theirs.contains(listener) => THEIR_SHARE,
+            _ if self.theirs.contains(listener) => crate::tempo::knob("THEIRS", THEIR_SHARE.into()) as f32,
             _ => UNSURE_SHARE,
         }
     }
@@ -68,13 +69,7 @@ impl<'a> Lottery<'a> {
         }
         let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.links);
         // Those that the bytes are on their way to will most likely have them.
-        let holders = links.heard
-            & (span.done
-                | if crate::tempo::knob("FLYH", 1.0) > 0.0 {
-                    (span.flying & links.neighbours) - want
-                } else {
-                    NodeSet::EMPTY
-                });
+        let holders = links.heard & (span.done | ((span.flying & links.neighbours) - want));
         let mut duties = Duties::default();
         for node in want.iter() {
             let rivals = winners & links.session(node).hears;

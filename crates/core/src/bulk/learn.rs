@@ -115,9 +115,8 @@ impl Bulk {
         }
         self.add_views(cx);
         for node in arrived.iter() {
-            // Links often return together, and one telling then serves all.
-            self.teller
-                .arrived(cx.now + self.tempo.brisk_beacon.mul_f64(crate::tempo::knob("BACKIN", 0.3)), node);
+            // Links often return together, and one telling then serves all. Until then the neighbour sends in vain.
+            self.teller.arrived(cx.now + self.tempo.brisk_beacon / 3, node);
         }
         self.holes.arrived(cx.now);
         for (no, run) in cx.store.bulk_runs() {

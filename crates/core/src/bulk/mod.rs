@@ -1,8 +1,8 @@
 //! Spreads runs through the team.
 //!
 //! Nothing is queued for anybody. Each node says what it holds (`tell`), keeps track of what its neighbours hold
-//! (`learn`), and fills each frame with the bytes that they lack most (`offer`, `mix`). Every message only adds to
-//! what is known, so one that is lost, repeated or late costs air and never an answer.
+//! (`learn`), and fills each frame with the bytes that they lack most (`survey`, `offer`, `clique`, `mix`). Every
+//! message only adds to what is known, so one that is lost, repeated or late costs air and never an answer.
 
 mod clique;
 mod duty;
@@ -21,6 +21,8 @@ mod vouch;
 mod worth;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
@@ -38,6 +40,10 @@ use crate::link::Links;
 use crate::store::Store;
 use crate::tempo::{Class, Tempo};
 use crate::wire::Draft;
+
+/// A run is a steady flow once it has grown for this long without such a pause.
+const STEADY: Duration = Duration::from_secs(2);
+const PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Bulk {
     tempo: Tempo,
@@ -72,6 +78,8 @@ struct View {
     /// The index of its type.
     kind: usize,
     survey: Survey,
+    /// From when to when it has last grown here without a pause.
+    growing: Range<Time>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -122,7 +130,14 @@ impl Bulk {
             let nodes = vec![NodeView { moved_at: cx.now, ..NodeView::default() }; team.nodes.len()];
             let kind = cx.store.get(no).map_or(0, |run| run.name.kind.index());
             let (spread, survey) = (Spread::default(), Survey::default());
-            self.views.push(View { spread, known: NodeSet::EMPTY, nodes, kind, survey });
+            self.views.push(View {
+                spread,
+                known: NodeSet::EMPTY,
+                nodes,
+                kind,
+                survey,
+                growing: Time::ZERO..Time::ZERO,
+            });
             if cx.store.get(no).is_some_and(|run| cx.store.schema.is_bulk(run.name.kind)) {
                 for node in team.everyone().iter() {
                     self.presume(cx, no, node);
@@ -135,8 +150,17 @@ impl Bulk {
     pub fn grown(&mut self, cx: &Context, no: RunNo) {
         self.add_views(cx);
         if cx.store.schema.is_bulk(cx.store[no].name.kind) {
+            let growing = &mut self.views[no as usize].growing;
+            *growing = if cx.now < growing.end + PAUSE { growing.start } else { cx.now }..cx.now;
             self.wake(no);
         }
+    }
+
+    /// How long news of a run may wait for a summary. Every node works this out alike, as long as it hears the run.
+    fn summary_delay(&self, cx: &Context, no: RunNo) -> Duration {
+        let steady =
+            |View { growing, .. }: &View| growing.start + STEADY < cx.now && cx.now < growing.end + PAUSE;
+        self.tempo.summary_delay(cx.class(no), self.views.get(no as usize).is_some_and(steady))
     }
 
     /// Notes that damage has taken bytes of a run, which peers must send again.
@@ -164,8 +188,8 @@ impl Bulk {
         let runs = store.bulk_runs().filter(|(_, run)| Class::of(&store.schema, run.name.kind) == class);
         let owed = |(no, run): (RunNo, &crate::store::Run)| -> u64 {
             let unacked = run.acked[node.index()].min(run.top())..run.top();
-            let clip = |range: &std::ops::Range<u64>| range.start.max(unacked.start)..range.end;
-            let lacking = |range: std::ops::Range<u64>| match self.views.get(no as usize) {
+            let clip = |range: &Range<u64>| range.start.max(unacked.start)..range.end;
+            let lacking = |range: Range<u64>| match self.views.get(no as usize) {
                 Some(view) => view.spread.lacking(range, node),
                 None => range.end - range.start,
             };

@@ -28,11 +28,11 @@ pub struct Offer {
     /// What a byte of its type is worth.
     pub weight: f32,
     /// How much of that each listener gains, in units of [`Offer::FULL_GAIN`].
-    pub gains: [u8; MAX_NODES],
+    pub gains: [u16; MAX_NODES],
 }
 
 impl Offer {
-    pub const FULL_GAIN: f32 = 200.0;
+    pub const FULL_GAIN: f32 = 1000.0;
 
     pub fn len(&self) -> usize {
         usize::try_from(self.range.end - self.range.start).unwrap_or(usize::MAX)

@@ -4,6 +4,10 @@ use std::ops::Range;
 
 use rille_types::{NodeId, NodeSet, Time};
 
+/// How far [`Spread::hole_at`] looks for the end of a hole, and for the next one.
+const HOLE_SPANS: usize = 4;
+const HELD_SPANS: usize = 256;
+
 /// The state of the bytes from `start` up to the next span's start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Span {
@@ -48,6 +52,21 @@ impl Spread {
             .filter(|(span, _)| !span.done.contains(node))
             .map(|(span, end)| end.min(range.end) - span.start.max(range.start))
             .sum()
+    }
+
+    /// The length of the hole that `node` has at `offset`, and at least how much it has right behind that.
+    /// `None` if the hole goes on for many spans.
+    pub fn hole_at(&self, offset: u64, node: NodeId) -> Option<(u64, u64)> {
+        let mut spans = self.from(offset).map(|(span, _)| span);
+        let held = spans.by_ref().take(HOLE_SPANS).find(|span| span.done.contains(node))?.start;
+        let mut end = held;
+        for span in spans.take(HELD_SPANS) {
+            end = span.start;
+            if !span.done.contains(node) {
+                break;
+            }
+        }
+        Some((held - offset, end - held))
     }
 
     pub fn mark_done(&mut self, range: Range<u64>, nodes: NodeSet) {

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::{MAX_NODES, NodeSet, Time};
+use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 
 use super::duty::{self, Duties, Lottery};
 use super::offer::{Offer, Offers};
 use super::spread::Span;
 use super::{Bulk, Context, View, worth};
-use crate::tempo::{Class, knob};
+use crate::tempo::Class;
 
 /// The search for a listener ends after this many places, or with this many bytes that this node should send it.
 const MOST_STEPS: u32 = 12;
@@ -62,6 +62,7 @@ struct Surveyor<'a> {
     class: Class,
     weight: f32,
     flight_time: Duration,
+    /// How long lost bytes wait for the other listeners' summaries, so that one frame can repair for them all.
     gather_time: Duration,
     lacking: NodeSet,
     /// The listeners for which the search goes on.
@@ -77,7 +78,10 @@ impl Bulk {
         offers.bytes.clear();
         offers.voids.clear();
         let (run, view, class) = (&cx.store[no], &self.views[no as usize], cx.class(no));
-        let flight_time = self.tempo.flight_time(class);
+        let summary_delay = self.summary_delay(cx, no);
+        let flight_time = self.tempo.flight_time(summary_delay);
+        let gathers =
+            class != Class::Claims && cx.store.schema.team.radio.broadcast && cx.links.neighbours.len() > 2;
         // Only fsynced records leave their origin.
         let top =
             if cx.store.is_current(no) { run.settled.last().map_or(0, |range| range.end) } else { run.top() };
@@ -89,11 +93,7 @@ impl Bulk {
             class,
             weight: self.weights[run.name.kind.index()],
             flight_time,
-            gather_time: if class == Class::Claims {
-                Duration::ZERO
-            } else {
-                self.tempo.summary_delay(class).mul_f64(knob("GATHER", 1.5))
-            },
+            gather_time: if gathers { summary_delay * 3 / 2 } else { Duration::ZERO },
             lacking,
             open: lacking,
             searches: [Search::default(); MAX_NODES],
@@ -206,6 +206,15 @@ impl Surveyor<'_> {
         }
     }
 
+    /// For how many ordinary listeners `node` counts at `offset`.
+    fn gain(&self, node: NodeId, offset: u64) -> f32 {
+        let listener = &self.view.nodes[node.index()];
+        let is_among_first = listener.rooted && self.open.contains(node);
+        let hole = is_among_first.then(|| self.view.spread.hole_at(offset, node)).flatten();
+        let release = hole.map_or(1.0, |(hole, held)| worth::release(hole, held));
+        worth::nearness(listener, offset) * release * worth::reach(self.cx, node)
+    }
+
     fn push(&mut self, span: &Span, want: NodeSet, range: Range<u64>, duties: Duties) {
         // Offers must not overlap, and the last may reach into this stripe.
         if let Some(last) = self.survey.offers.bytes.last_mut().filter(|last| last.range.end > range.start) {
@@ -216,15 +225,11 @@ impl Surveyor<'_> {
         }
         let mut gains = [0; MAX_NODES];
         for node in want.iter() {
-            let nearness = worth::nearness(&self.view.nodes[node.index()], range.start);
-            let gain = duties.share(node) * nearness * worth::reach(self.cx, node);
-            gains[node.index()] = (gain * Offer::FULL_GAIN) as u8;
+            gains[node.index()] =
+                (duties.share(node) * self.gain(node, range.start) * Offer::FULL_GAIN) as u16;
         }
-        // A repair waits for the other listeners' summaries, so that one frame serves them all.
-        let is_repair = span.flying.covers(want)
-            && self.cx.links.neighbours.len() > 2
-            && self.cx.store.schema.team.radio.broadcast;
-        let leads = duties.theirs != want && !(is_repair && self.awaits(span.flown + self.gather_time));
+        let is_lost = span.flying.covers(want);
+        let leads = duties.theirs != want && !(is_lost && self.awaits(span.flown + self.gather_time));
         if leads {
             self.survey.served |= want - duties.theirs;
         }

@@ -12,7 +12,7 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::{Bulk, Context};
-use crate::tempo::{Class, knob, ms};
+use crate::tempo::{Class, ms};
 use crate::wire::{Draft, Extent, Item, Summary};
 
 /// The most that a summary takes without its ranges, and that each range takes in practice.
@@ -20,6 +20,8 @@ const SUMMARY_BYTES: usize = 20;
 const RANGE_BYTES: usize = 5;
 /// How far back summaries are remembered, for a neighbour that turns out to have missed them.
 const MEMORY: Duration = Duration::from_secs(30);
+/// When news is told again, as a share of its first delay. Both tellings must come before the bytes are sent again.
+const SECOND_TELLING: f64 = 0.6;
 /// The runs asked about at each tick.
 const ASKS: usize = 24;
 
@@ -101,8 +103,7 @@ impl Teller {
 impl Bulk {
     /// Plans to tell that this node does not need `range`.
     pub(super) fn tell(&mut self, cx: &Context, no: RunNo, range: Range<u64>) {
-        let class = cx.class(no);
-        let due = cx.now + self.tempo.summary_delay(class);
+        let due = cx.now + self.summary_delay(cx, no);
         self.teller.plan(cx.store.teammates(), no, due, false, |telling| {
             telling.news.insert(range.clone());
             telling.fresh = true;
@@ -219,6 +220,7 @@ impl Bulk {
         listeners: NodeSet,
         untold_from: Option<u64>,
     ) {
+        let again_at = cx.now + self.summary_delay(cx, no).mul_f64(SECOND_TELLING);
         let Outlet { audience, pending, .. } = &mut self.teller.outlets[outlet];
         let (audience, mut told) = (*audience, pending.remove(&no).expect("it was due"));
         let run = &cx.store[no];
@@ -228,9 +230,8 @@ impl Bulk {
             told.again.remove(0..untold_from);
             pending.insert(no, Telling { extent: false, ask: false, ..told });
         } else if told.fresh && cx.store.schema.team.radio.broadcast || run.durable() < run.prefix() {
-            let due = cx.now + self.tempo.summary_delay(cx.class(no)).mul_f64(knob("AGAIN", 0.6));
             let again = if told.fresh { told.news } else { RangeSet::new() };
-            pending.insert(no, Telling { due, again, ..Telling::default() });
+            pending.insert(no, Telling { due: again_at, again, ..Telling::default() });
         }
         self.teller.recent.push_back((cx.now, listeners, no, from));
         for node in (audience - listeners).iter() {

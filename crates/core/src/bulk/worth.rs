@@ -17,6 +17,12 @@ const FAR_WORTH: f32 = 0.4;
 /// The worth of a run whose listener still lacks part of an earlier run of the stream.
 const UNROOTED_WORTH: f32 = 0.27;
 
+/// A hole counts double if it holds up this many times its own bytes.
+const RELEASE_RATIO: f32 = 10.0;
+const MOST_RELEASE: f32 = 5.0;
+/// A smaller hole takes a lane of a frame all the same.
+const LEAST_HOLE_BYTES: u64 = 1400;
+
 /// What a listener gains in worth for each node that it hears and this one does not, up to [`MOST_BEHIND`].
 const RELAY_BONUS: f32 = 0.04;
 const MOST_BEHIND: usize = 3;
@@ -50,13 +56,20 @@ pub fn nearness(listener: &NodeView, offset: u64) -> f32 {
     }
     let ahead = offset.saturating_sub(listener.prefix) as f32;
     let far = knob("FAR", FAR_WORTH.into()) as f32;
-    far + (1.0 - far) / (1.0 + ahead / knob("NEAR", NEAR_BYTES.into()) as f32)
+    far + (1.0 - far) / (1.0 + ahead / NEAR_BYTES)
+}
+
+/// How much more a hole counts for because of the `held` bytes that the listener has right behind it.
+///
+/// Without this, a few holes that fit into no good mix hold up a stream for minutes.
+pub fn release(hole: u64, held: u64) -> f32 {
+    (1.0 + held as f32 / (hole.max(LEAST_HOLE_BYTES) as f32 * RELEASE_RATIO)).min(MOST_RELEASE)
 }
 
 /// What a listener counts for. One that can pass bytes on to nodes out of range counts for more.
 pub fn reach(cx: &Context, listener: NodeId) -> f32 {
     let behind = cx.links.session(listener).hears - cx.links.heard - NodeSet::of(cx.store.me);
-    1.0 + knob("RELAY", RELAY_BONUS.into()) as f32 * behind.len().min(MOST_BEHIND) as f32
+    1.0 + RELAY_BONUS * behind.len().min(MOST_BEHIND) as f32
 }
 
 /// What a byte counts for in the bid for turns: the geometric mean of its worth and its number of listeners.
