@@ -16,7 +16,7 @@ there, and compared 2778347 with c37d77f on an idle one, alternately, three runs
 | Replay, records a second | 918,000–1,475,000 | 1,135,000–1,219,000 |
 
 `compression.md` tells of the second and third. I aimed no change at tiles and do not know which one helped them. None
-of the changes touches what is sent or when; I did not measure the picture's share again.
+of the changes alters what is sent of the scenarios' random payloads; I did not measure the picture's share again.
 
 ## The checkpoint
 
