@@ -21,6 +21,8 @@ pub struct Subscription {
     first_new_post: u64,
     /// The subscriber's marks in time-sensitive streams.
     marks: Token,
+    /// For each of those streams, the highest version read from boots that have been replaced.
+    outlived: BTreeMap<(TypeId, NodeId), u64>,
     floors: BTreeMap<(TypeId, NodeId), BTreeMap<String, u64>>,
     /// Whether its reader waits to be told of more.
     dry: bool,
@@ -49,6 +51,7 @@ impl Subscription {
             next_post: 0,
             first_new_post: board.next(),
             marks,
+            outlived: BTreeMap::new(),
             floors: by_stream,
             dry: false,
         }
@@ -109,7 +112,9 @@ impl Subscription {
             let mut event =
                 Event { place: id, replaces: others.map(|((.., boot), _)| *boot).collect(), record: None };
             // After a lost disk an origin's versions may start low, until it is told and sends its records again.
-            if newest_other.is_some_and(|mark| record.version <= mark.version) {
+            let outlived = self.outlived.get(&(id.kind, id.origin)).copied();
+            let past = outlived.max(newest_other.map(|mark| mark.version));
+            if past >= Some(record.version) {
                 continue;
             } else if store.schema[id.kind].policy == Policy::Latest {
                 if !is_new(&self.floors, record) {
@@ -127,6 +132,7 @@ impl Subscription {
                 self.next_post = number;
                 return Some(event);
             }
+            self.outlived.extend(past.map(|version| ((id.kind, id.origin), version)));
             event.record = Some(record.clone());
             self.marks.advance(&event);
             self.next_post = number + 1;
