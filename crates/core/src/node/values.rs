@@ -81,6 +81,7 @@ impl Node {
                 (page, from) = self.store.page(kind, &first, |_| true);
                 for value in page.into_iter().flat_map(|(_, values)| values) {
                     if runs.get(&value.run).is_some_and(|acked| *acked < value.end)
+                        && self.store.is_of_this_disk(value.run, value.end)
                         && self.room_above(self.store.room_kept_from(Class::Key)) > value.end - value.start
                         && let Some(content) = self.store.fetch(value)
                     {

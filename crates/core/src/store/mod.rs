@@ -166,8 +166,13 @@ impl Store {
     /// Notes that a run is at least `end` long.
     pub fn learn_end(&mut self, no: RunNo, end: u64) {
         if end > self[no].end && !self.is_current(no) {
-            self.saw_lost_past |= self[no].name.origin == self.me;
             self[no].end = end;
+            // A hole can stand for many boots, and is news only in the first.
+            let key = || table::key(table::HEARD_END, &no.to_be_bytes());
+            if self[no].name.origin == self.me && table::load(&self.log, &key()).unwrap_or(0u64) < end {
+                table::save(&mut self.log, &key(), &end);
+                self.saw_lost_past = true;
+            }
         }
     }
 
