@@ -57,6 +57,21 @@ fn the_last_piece_is_lost_and_nothing_more_is_written() {
 }
 
 #[test]
+fn the_largest_record_crosses_short_contacts_and_a_restart() {
+    // It needs at least 28 s of air, and no contact lasts 9 s.
+    let body = r#"
+        duration = "3m"
+        radio = { rate_bps = 8_000_000 }
+        outages = { up = 0.5, mean_up = "5s" }
+        load = [{ type = "tile", nodes = ["a"], backlog = 1, bytes = 16777216 }]
+        fault = [{ at = "40s", node = "b", kind = "kill", for = "2s" }]"#;
+    let report = play(&scenario("ab", body));
+    assert!((42.0..180.0).contains(&longest_delay(&report, "tile")), "{report}");
+    // Loss and headers alone make this 1.17.
+    assert!(report.air.amplification < 1.35, "{report}");
+}
+
+#[test]
 fn a_relay_that_overhears_another_still_serves_the_node_behind_it() {
     let body = r#"
         duration = "60s"

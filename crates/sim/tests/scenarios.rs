@@ -31,6 +31,16 @@ fn tube_short() {
 }
 
 #[test]
+fn havoc() {
+    play_builtin("havoc");
+}
+
+#[test]
 fn fading() {
     play_builtin("fading");
+}
+
+#[test]
+fn unicast() {
+    play_builtin("unicast");
 }
