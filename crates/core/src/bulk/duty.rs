@@ -35,7 +35,7 @@ impl Duties {
     pub fn share(self, listener: NodeId) -> f32 {
         match listener {
             _ if self.mine.contains(listener) => 1.0,
-            _ if self.theirs.contains(listener) => crate::tempo::knob("THEIRS", THEIR_SHARE.into()) as f32,
+            _ if self.theirs.contains(listener) => THEIR_SHARE,
             _ => UNSURE_SHARE,
         }
     }

@@ -1,19 +1,19 @@
-//! What a byte is worth, by its type and its listener. `journal/coding.md` has the runs behind the constants.
+//! What a byte is worth, by its type and its listener. `journal/` has the runs behind the constants.
 
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::{Context, NodeView};
 use crate::schema::Schema;
-use crate::tempo::{Class, knob};
+use crate::tempo::Class;
 
-/// How much more a type is worth than the next lower priority of its class.
-const PRIORITY_STEP: f32 = 1.6;
+/// How much more a type is worth than the next lower priority of its class. Strict priority would forgo most mixes.
+const PRIORITY_STEP: f32 = 1.5;
 /// Priorities beyond this many count as the highest, so that no class reaches the next.
 const PRIORITY_STEPS: usize = 7;
 
 /// Bytes this far beyond a listener's first hole are halfway between full worth and [`FAR_WORTH`].
 const NEAR_BYTES: f32 = 400_000.0;
-const FAR_WORTH: f32 = 0.4;
+const FAR_WORTH: f32 = 0.5;
 /// The worth of a run whose listener still lacks part of an earlier run of the stream.
 const UNROOTED_WORTH: f32 = 0.27;
 
@@ -44,7 +44,7 @@ pub fn weights(schema: &Schema) -> Vec<f32> {
             Class::MissionCritical => 1e4,
             Class::Key => 1.0,
         };
-        base * (knob("STEP", PRIORITY_STEP.into()) as f32).powi(lower.len().min(PRIORITY_STEPS) as i32)
+        base * PRIORITY_STEP.powi(lower.len().min(PRIORITY_STEPS) as i32)
     };
     schema.ids().map(weight).collect()
 }
@@ -52,11 +52,10 @@ pub fn weights(schema: &Schema) -> Vec<f32> {
 /// What the bytes at `offset` count for to a listener, which can use them only once it has all that precede them.
 pub fn nearness(listener: &NodeView, offset: u64) -> f32 {
     if !listener.rooted && listener.told_at != Time::ZERO {
-        return knob("UNROOT", UNROOTED_WORTH.into()) as f32;
+        return UNROOTED_WORTH;
     }
     let ahead = offset.saturating_sub(listener.prefix) as f32;
-    let far = knob("FAR", FAR_WORTH.into()) as f32;
-    far + (1.0 - far) / (1.0 + ahead / NEAR_BYTES)
+    FAR_WORTH + (1.0 - FAR_WORTH) / (1.0 + ahead / NEAR_BYTES)
 }
 
 /// How much more a hole counts for because of the `held` bytes that the listener has right behind it.
@@ -77,5 +76,5 @@ pub fn reach(cx: &Context, listener: NodeId) -> f32 {
 /// Worth orders one node's offers. Between nodes it would hand the air to whoever has a coarse tile for one listener,
 /// and that tile would have found a place in a mix soon enough.
 pub fn bid(weight: f32, gain: f32, listeners: NodeSet) -> f32 {
-    (weight.min(knob("CAP", MOST_BID_WEIGHT.into()) as f32) * gain * listeners.len() as f32).sqrt()
+    (weight.min(MOST_BID_WEIGHT) * gain * listeners.len() as f32).sqrt()
 }
