@@ -6,7 +6,7 @@
 //!
 //! Durations here are in seconds.
 
-use crate::tempo::{Tempo, knob};
+use crate::tempo::Tempo;
 
 /// The unit of waiting is a full frame, but no less than this, which is above the jitter of a busy computer.
 const LEAST_UNIT: f64 = 0.006;
@@ -16,7 +16,7 @@ const LONGEST_TARGET_UNIT: f64 = 0.014;
 /// The mean wait that is aimed at, in units. Where turns do not order all senders the queue is less even, so its
 /// mean must be shorter for the same worst case.
 const TARGET_IN_EARSHOT: f64 = 2.4;
-const TARGET_WITH_HIDDEN: f64 = 1.5;
+const TARGET_WITH_HIDDEN: f64 = 1.4;
 const TARGET_UNICAST: f64 = 1.9;
 
 /// The mean wait covers about this many frames, and the usual wait this many seconds.
@@ -135,9 +135,8 @@ impl Congestion {
     }
 
     fn target(&self) -> f64 {
-        let (earshot, hidden) = (knob("TARGET", TARGET_IN_EARSHOT), knob("TH", TARGET_WITH_HIDDEN));
         let units = match self.broadcast {
-            true => earshot + (hidden - earshot) * self.hidden,
+            true => TARGET_IN_EARSHOT + (TARGET_WITH_HIDDEN - TARGET_IN_EARSHOT) * self.hidden,
             false => TARGET_UNICAST,
         };
         units * self.unit.min(LONGEST_TARGET_UNIT)

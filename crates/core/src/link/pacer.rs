@@ -14,7 +14,7 @@ use super::Links;
 use super::congestion::{Congestion, Surroundings};
 use super::turns::Turns;
 use crate::bucket::Bucket;
-use crate::tempo::{Tempo, knob};
+use crate::tempo::Tempo;
 use crate::wire::Bid;
 
 /// A turn's frame goes to the radio this many units before the channel should be free.
@@ -204,7 +204,7 @@ impl Pacer {
 
     /// Whether a frame that leaves anyway may carry bulk.
     pub fn may_ride(&self, now: Time) -> bool {
-        let (now, early) = (seconds(now), knob("RIDE", EARLY) * self.slot() * self.turns.round());
+        let (now, early) = (seconds(now), EARLY * self.slot() * self.turns.round());
         now >= self.halted_until && self.turn_at() <= now + early
     }
 
@@ -266,10 +266,10 @@ impl Pacer {
     }
 
     fn fair_turn_at(&self) -> f64 {
-        let in_order = self.free_at + self.turns.ahead() * self.slot() - self.units(knob("LEAD", LEAD));
+        let in_order = self.free_at + self.turns.ahead() * self.slot() - self.units(LEAD);
         // A jammed channel brings no frames to measure, so silence must hold a sender back too. The window is
         // wide while the wait is short, or a sender with quiet listeners could never fill the channel.
-        let window = self.units(knob("BLIND", WINDOW)) * self.congestion.calm().powi(3);
+        let window = self.units(WINDOW) * self.congestion.calm().powi(3);
         match self.broadcast && self.unconfirmed > window {
             true => in_order.max(self.last_turn + self.units(WINDOW_PROBE)),
             false => in_order,

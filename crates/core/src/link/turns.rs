@@ -6,7 +6,6 @@
 
 use rille_types::{NodeId, NodeSet};
 
-use crate::tempo::knob;
 use crate::wire::Bid;
 
 /// The step of the node with the best offer.
@@ -79,7 +78,7 @@ impl Turns {
 
     /// Notes what a byte of this node's last frame was worth.
     pub fn note_value(&mut self, value: f32) {
-        self.value += (value.max(0.01).log2() - self.value) * knob("VEW", VALUE_GAIN.into()) as f32;
+        self.value += (value.max(0.01).log2() - self.value) * VALUE_GAIN;
         let worth = self.value * WORTH_PER_DOUBLING + WORTH_OF_ONE;
         self.places[self.me.index()].worth = worth.clamp(1.0, 255.0) as u8;
         self.weigh();
@@ -145,12 +144,10 @@ impl Turns {
     fn weigh(&mut self) {
         let nodes = self.rivals | NodeSet::of(self.me);
         let best = nodes.iter().map(|node| self.places[node.index()].worth).max().unwrap_or(0);
-        let (preference, rarest) =
-            (knob("GAMMA", PREFERENCE.into()) as f32, knob("MOST", RAREST.into()) as f32);
         self.crowd = 0.0;
         for node in nodes.iter() {
             let place = &mut self.places[node.index()];
-            let rarity = (f32::from(best - place.worth) * preference / WORTH_PER_DOUBLING).exp2().min(rarest);
+            let rarity = (f32::from(best - place.worth) * PREFERENCE / WORTH_PER_DOUBLING).exp2().min(RAREST);
             place.step = (f32::from(STEP) * rarity) as u16;
             self.crowd += f64::from(1.0 / rarity);
         }

@@ -20,6 +20,8 @@ pub struct Outlet {
     patience: f32,
     /// Whether this node has claim messages of its own that have not been sent here.
     pub has_claims: bool,
+    /// Whether its last frame was so full of time-sensitive parts that more may be waiting.
+    pub has_more_urgent: bool,
     /// Until then there is too little bulk for a frame of its own, unless more comes.
     pub quiet_until: Time,
 }
@@ -35,6 +37,7 @@ impl Outlet {
             promised: Time::ZERO,
             patience: 1.0,
             has_claims: false,
+            has_more_urgent: false,
             quiet_until: Time::ZERO,
         };
         let teammates = team.everyone() - NodeSet::of(me);

@@ -11,15 +11,17 @@ use super::outlet::Outlet;
 use super::transmit::Cargo;
 use super::{Node, Transmit};
 use crate::bulk::Offers;
-use crate::tempo::{knob, ms};
+use crate::tempo::ms;
 
 /// How far stamps may run ahead of the clock to stay unique.
 const STAMP_LEAD: Duration = ms(2);
 
 /// How long a new time-sensitive value, a beacon and a claim message may be held for a turn, less the queue's delay.
-const HOLD_VALUE: Duration = ms(100);
+const HOLD_VALUE: Duration = ms(80);
 const HOLD_BEACON: Duration = ms(70);
 const HOLD_CLAIMS: Duration = ms(50);
+/// However long the queue is, a node may send a pressing frame this long after its last.
+const LONGEST_SPACING: Duration = ms(45);
 
 /// While a node's writes come closer together than this, it gathers them: it takes a turn only when it has this
 /// many frames to send, or after this long. That fills its frames, and gives it several repairs to mix.
@@ -81,12 +83,14 @@ impl Node {
             let latest = due + hold.saturating_sub(self.pacer.delay());
             if turn <= latest { latest } else { due }
         };
-        let holds = [
-            (beacon, ms(knob("BHOLD", HOLD_BEACON.as_millis() as f64) as u64)),
-            (urgent.soon, ms(knob("HOLD", HOLD_VALUE.as_millis() as f64) as u64)),
-            (claims, HOLD_CLAIMS),
-        ];
-        holds.into_iter().map(|(due, hold)| held(due, hold)).fold(urgent.at_once.min(greeting), Time::min)
+        let holds = [(beacon, HOLD_BEACON), (urgent.soon, HOLD_VALUE), (claims, HOLD_CLAIMS)];
+        let due = holds
+            .into_iter()
+            .map(|(due, hold)| held(due, hold))
+            .fold(urgent.at_once.min(greeting), Time::min);
+        // The radio sends one frame of each node at a time, so a second would only wait behind the first.
+        let spacing = (self.pacer.delay() * 3 / 2).min(LONGEST_SPACING);
+        if outlet.has_more_urgent { due } else { due.max(outlet.after(spacing)) }
     }
 
     /// The longest that an outlet may stay silent.
@@ -177,8 +181,7 @@ impl Node {
     /// All that could be sent. Tells the pacer whether that is enough to ask for turns.
     fn look_for_bulk(&mut self, now: Time, index: usize) -> Offers {
         let offers = self.offers(now, index, false);
-        let frames =
-            if now < self.wrote_at + WRITE_GAP { knob("HUNGRY", GATHER_FRAMES as f64) as u64 } else { 1 };
+        let frames = if now < self.wrote_at + WRITE_GAP { GATHER_FRAMES } else { 1 };
         self.pacer.set_hungry(offers.size() >= frames * self.tempo.frame_bytes as u64);
         offers
     }

@@ -49,6 +49,7 @@ impl Node {
         self.charge(now, frame.len(), bytes, (bytes.total() - essential) as usize, takes_turn);
         let outlet = &mut self.outlets[index];
         outlet.sent(now, &frame, pace);
+        outlet.has_more_urgent = bytes.urgent as usize > self.tempo.frame_bytes * 2 / 3;
         if takes_turn {
             outlet.last_turn = now;
         }

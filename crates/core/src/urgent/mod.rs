@@ -82,11 +82,7 @@ impl Urgent {
             highest: vec![(0, store.boot); size],
             lost_version: 0,
             confirmations: Confirmations::default(),
-            repeats: Bucket::new(
-                0.3 / size as f64,
-                crate::tempo::knob("BURST", 0.1).max(tempo.full_frame.as_secs_f64() * 4.0),
-                now,
-            ),
+            repeats: Bucket::new(0.3 / size as f64, 0.1f64.max(tempo.full_frame.as_secs_f64() * 4.0), now),
             relays: Bucket::new(0.3 / size as f64, tempo.full_frame.as_secs_f64() * 2.0, now),
             repeat_count: 0,
             latency: Duration::ZERO,

@@ -8,10 +8,10 @@ use super::Urgent;
 use super::feed::{Feed, Held};
 use super::send::{LAST_CALL, Pick, Reason, is_denied, lacking};
 use crate::link::{Links, Session};
-use crate::tempo::{knob, ms};
+use crate::tempo::ms;
 
 /// Those out of the origin's range get one version of a busy key in this time.
-const VERSION_GAP: Duration = ms(170);
+const VERSION_GAP: Duration = ms(300);
 /// A neighbour of the origin is helped once it still lacks a part this long after, when it has missed a second chance.
 const HELP_AFTER: Duration = ms(130);
 /// Helpers leave this gap after any copy that they hear, so that few of them answer the same need.
@@ -41,13 +41,11 @@ impl Urgent {
                     let Some(kind) = part.kind else { continue };
                     let aired = part.aired[node.index()];
                     let at = match self.schema[kind].policy {
+                        // A frontier denies only the first part. Those after it have probably arrived.
                         Policy::All if direct && place > 0 => continue,
-                        _ if direct => aired + ms(knob("HGAP", HELP_GAP.as_millis() as f64) as u64),
+                        _ if direct => aired + HELP_GAP,
                         _ if !is_denied(part, node, session) => continue,
-                        Policy::Latest if aired == Time::ZERO => {
-                            feed.relayed[node.index()]
-                                + ms(knob("RELAY", VERSION_GAP.as_millis() as f64) as u64)
-                        }
+                        Policy::Latest if aired == Time::ZERO => feed.relayed[node.index()] + VERSION_GAP,
                         _ => aired,
                     };
                     pick(Pick { reason: Reason::Relay, feed: feed_index, part: index, at, prompt: false });
@@ -59,8 +57,7 @@ impl Urgent {
     /// Whether a neighbour of the feed's origin is falling behind. Only with broadcast can others see that.
     fn needs_help(&self, now: Time, feed: &Feed, node: NodeId, session: &Session) -> bool {
         let is_overdue = |(_, part): (usize, &Held)| {
-            session.spoke_at >= part.arrived + ms(knob("OVER", HELP_AFTER.as_millis() as f64) as u64)
-                && now < part.born_at() + LAST_CALL
+            session.spoke_at >= part.arrived + HELP_AFTER && now < part.born_at() + LAST_CALL
         };
         self.schema.team.radio.broadcast && lacking(feed, node).any(is_overdue)
     }

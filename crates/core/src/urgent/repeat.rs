@@ -12,12 +12,16 @@ use super::feed::Feed;
 use super::send::{LAST_CALL, Pick, Reason, is_denied, lacking};
 use super::{DEADLINE, Urgent};
 use crate::link::{Links, Session};
-use crate::tempo::{knob, ms};
+use crate::tempo::ms;
 
 /// No number of repeats gets through a link that loses more than this, and they would slow the others.
 const HOPELESS_LOSS: f64 = 0.6;
 /// While this much time is left, or less, repeats come at their least gap. Before, the gap is longer in proportion.
 const FINAL_SPURT: Duration = ms(70);
+
+/// A neighbour that has fewer neighbours in common with the origin gets few tries from others, so its ages shrink.
+const ENOUGH_HELPERS: usize = 2;
+const UNHELPED_SCALE: f64 = 0.6;
 
 /// The ages at which an origin starts repeating, and how fast.
 struct Alarms {
@@ -33,7 +37,7 @@ struct Alarms {
 
 impl Alarms {
     /// The ages shrink as `loss` grows, so that the chance of failure stays the same.
-    fn new(loss: f64, broadcast: bool) -> Self {
+    fn new(loss: f64, broadcast: bool, helpers: usize) -> Self {
         if !broadcast && loss < 0.03 {
             // The radio retries each frame, so two tries are as good as nine.
             return Self {
@@ -45,12 +49,13 @@ impl Alarms {
             };
         }
         let scale = if loss < 0.14 { 1.0 } else { -(loss.min(HOPELESS_LOSS) - 0.04).log10() };
+        let scale = if helpers < ENOUGH_HELPERS { scale * UNHELPED_SCALE } else { scale };
         let scaled = |millis: f64| Duration::from_micros((millis * scale * 1000.0) as u64);
         Self {
             denied: scaled(120.0),
-            silent: scaled(knob("SIL", 250.0)),
-            denied_versions: scaled(knob("DENV", 240.0)),
-            silent_versions: scaled(knob("SILV", 330.0)),
+            silent: scaled(250.0),
+            denied_versions: scaled(240.0),
+            silent_versions: scaled(330.0),
             least_gap: scaled(25.0),
         }
     }
@@ -85,7 +90,7 @@ impl Lag {
             };
         }
         if denials >= 2 {
-            lag.alarm = lag.alarm.min(lag.since + alarms.denied_versions.mul_f64(knob("TWOA", 1.0)));
+            lag.alarm = lag.alarm.min(lag.since + alarms.denied_versions);
         }
         (lag.since != Time::NEVER).then_some(lag)
     }
@@ -95,26 +100,22 @@ impl Urgent {
     /// Finds the parts of this node's that `node` should be sent again.
     pub(super) fn pick_repeats(&self, now: Time, links: &Links, node: NodeId, pick: &mut impl FnMut(Pick)) {
         let (own, session, loss) = (&self.feeds[0], links.session(node), links.peer(node).loss);
-        let alarms = Alarms::new(loss, self.schema.team.radio.broadcast);
+        let helpers = (session.hears & links.neighbours).len();
+        let alarms = Alarms::new(loss, self.schema.team.radio.broadcast, helpers);
         let lag = Lag::of(now, own, node, session, &alarms).filter(|_| loss <= HOPELESS_LOSS);
         let lag = lag.map(|lag| (self.repeat_gap(now, &lag, session, &alarms), lag));
         let solvent = self.repeats.solvent_at();
-        for (place, (index, part)) in lacking(own, node).filter(|(_, part)| part.is_live(now)).enumerate() {
-            // A frontier denies only the first part. Most of those after it have probably arrived.
-            let earliest = match place == 0 || self.is_latest(part) {
-                true => solvent,
-                false => solvent.max(part.born_at() + alarms.silent.mul_f64(knob("REST", 1.0))),
-            };
+        for (index, part) in lacking(own, node).filter(|(_, part)| part.is_live(now)) {
             let reason = if now < part.born_at() + DEADLINE { Reason::Repeat } else { Reason::Backlog };
             let mut pick =
-                |at: Time, prompt| pick(Pick { reason, feed: 0, part: index, at: at.max(earliest), prompt });
+                |at: Time, prompt| pick(Pick { reason, feed: 0, part: index, at: at.max(solvent), prompt });
             if is_denied(part, node, session) {
                 pick(part.born_at() + alarms.denied, false);
             }
             let Some((gap, lag)) = &lag else { continue };
             let sent = part.aired[node.index()] - self.latency;
             let again = (sent + *gap).max(lag.alarm);
-            if again.max(earliest).max(now) < lag.last_call {
+            if again.max(solvent).max(now) < lag.last_call {
                 pick(again, reason == Reason::Repeat);
             }
             // A place in a frame that leaves anyway costs far less, so it is taken sooner and more often.
@@ -126,8 +127,7 @@ impl Urgent {
 
     fn repeat_gap(&self, now: Time, lag: &Lag, session: &Session, alarms: &Alarms) -> Duration {
         let left = (lag.since + LAST_CALL - now).saturating_sub(self.latency);
-        let leisure =
-            left.div_duration_f64(ms(knob("SPURT", FINAL_SPURT.as_millis() as f64) as u64)).max(1.0);
+        let leisure = left.div_duration_f64(FINAL_SPURT).max(1.0);
         // Each frame of the neighbour's that fails to come makes it likelier that the link is down.
         let missed = (now - session.expected_by).div_duration_f64(self.tempo.brisk_beacon);
         let gap = alarms.least_gap.mul_f64(if self.schema.team.radio.broadcast { leisure } else { 1.0 });
