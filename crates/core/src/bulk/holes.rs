@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{NodeSet, Time};
+use rille_types::{NodeId, NodeSet, Time};
 
 use super::{Bulk, Context};
 use crate::wire::{Ancestry, Draft, Item};
@@ -116,6 +116,19 @@ impl Bulk {
         let origin = cx.store[no].name.origin;
         let holders = self.views[no as usize].spread.at(offset).done & cx.sharing(no);
         holders.is_empty() && (origin == cx.store.me || cx.store.retired.contains(origin))
+    }
+
+    /// Starts afresh with the inquiries into the runs of a node that has restarted. It may have a backup now.
+    pub(super) fn forget_inquiries(&mut self, cx: &Context, origin: NodeId) {
+        self.holes.inquiries.retain(|(no, _), _| cx.store[*no].name.origin != origin);
+    }
+
+    /// Whether to believe `from` that the origin has signed. An origin that is in range can say so itself.
+    pub(super) fn trusts_lack(&self, cx: &Context, from: NodeId, no: RunNo, start: u64) -> bool {
+        let origin = cx.store[no].name.origin;
+        from == origin
+            || !(cx.links.neighbours - cx.store.retired).contains(origin)
+            || self.holes.inquiries.contains_key(&(no, start))
     }
 
     pub(super) fn take_lack(&mut self, cx: &mut Context, no: RunNo, mut range: Range<u64>, signed: NodeSet) {

@@ -29,7 +29,9 @@ impl Bulk {
                 }
             }
             Item::Lack { run, range, signed } => {
-                if let Some(no) = self.resolve(cx, from, run) {
+                if let Some(no) = self.resolve(cx, from, run)
+                    && self.trusts_lack(cx, from, no, range.start)
+                {
                     self.take_lack(cx, no, range.clone(), *signed);
                 }
             }
@@ -85,6 +87,7 @@ impl Bulk {
         self.add_views(cx);
         self.names.forget(node);
         self.level.forget(node);
+        self.forget_inquiries(cx, node);
         self.neighbours.remove(node);
         for (no, _) in cx.store.bulk_runs() {
             let view = &mut self.views[no as usize];
