@@ -217,7 +217,9 @@ impl RunCursor {
         let mut stream = store.runs().filter(|(_, run)| (run.name.kind, run.name.origin) == (kind, origin));
         stream.all(|(other, run)| {
             let is_read = run.durable() >= run.end && !self.open.contains(&other);
-            is_read || store.is_current(other) || store.root_ancestry(other) == Ancestry::Lost
+            let root = store.ancestors(other).last().map_or(other, |(root, _)| root);
+            let waits_too = store[root].ancestry == Ancestry::Lost && !self.passed.contains_key(&root);
+            is_read || store.is_current(other) || waits_too
         })
     }
 

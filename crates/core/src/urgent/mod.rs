@@ -46,6 +46,8 @@ pub struct Urgent {
     pub board: Board,
     /// For each origin, the highest version seen, and the boot that gave it.
     highest: Vec<(u64, BootId)>,
+    /// For each origin, the highest version of an earlier boot that a later boot has fallen below.
+    outranked: Vec<u64>,
     /// The highest version that a lost past of this node is known to have used.
     lost_version: u64,
     confirmations: Confirmations,
@@ -80,6 +82,7 @@ impl Urgent {
             youngest,
             board: Board::default(),
             highest: vec![(0, store.boot); size],
+            outranked: vec![0; size],
             lost_version: 0,
             confirmations: Confirmations::default(),
             repeats: Bucket::new(0.3 / size as f64, 0.1f64.max(tempo.full_frame.as_secs_f64() * 4.0), now),
@@ -263,7 +266,12 @@ impl Urgent {
     fn accept(&mut self, now: Time, store: &mut Store, feed: usize, record: Record, part: &Part) {
         let kind = record.id.kind;
         store.clock = store.clock.max(record.version);
-        self.note_version(record.id.origin, record.id.boot, record.version);
+        let (origin, boot) = (record.id.origin, record.id.boot);
+        let past = self.past_version(origin, boot);
+        if record.version <= past {
+            self.outranked[origin.index()] = past;
+        }
+        self.note_version(origin, boot, record.version);
         if self.schema[kind].policy == Policy::All {
             let (waiting, last) = (&mut self.feeds[feed].waiting, part.seq - part.index + part.count - 1);
             waiting.insert(waiting.partition_point(|(seq, _)| *seq < last), (last, record));
@@ -287,7 +295,11 @@ impl Urgent {
             let id = record.id;
             let before = self.board.newest.get(&(id.kind, id.origin));
             if last < frontier
-                || before.is_some_and(|(before, _)| *before == RecordId { seq: id.seq - 1, ..id })
+                || before.is_some_and(|&(before, version)| {
+                    // A record that a lost past outranks will come again.
+                    before == RecordId { seq: id.seq - 1, ..id }
+                        && version > self.outranked[id.origin.index()]
+                })
             {
                 self.post(now, record);
             } else if record.expires > Some(now) {
