@@ -154,7 +154,12 @@ impl Order {
         let cursors = &self.readers[node.index()][index].cursors;
         let unread = (0..stream.runs.len()).filter(move |_| is_owed).flat_map(move |run| {
             let next = cursors.get(run).map_or(0, |cursor| cursor.next);
-            between(stream, run, next, u64::MAX).iter().map(move |write| stream.entry(run, write))
+            // A gap that ends inside a record stands for it. If that is the stream's last, nothing more is told.
+            let last_passed = between(stream, run, 0, next).last().map_or(0, |write| write.seq);
+            let is_cut = facts.setup.team.disk_budget.is_some() && next > last_passed + 1;
+            let unread = between(stream, run, next, u64::MAX);
+            let unread = if is_cut && unread.len() == 1 && cursors[run].had_gap { &[] } else { unread };
+            unread.iter().map(move |write| stream.entry(run, write))
         });
         unread.filter(|entry| !may_be_lost(facts, entry))
     }
