@@ -80,6 +80,8 @@ struct View {
     survey: Survey,
     /// From when to when it has last grown here without a pause.
     growing: Range<Time>,
+    /// Where the last segment that this node did not need began, and how often in a row that has come.
+    repeated: (u64, u8),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -137,6 +139,7 @@ impl Bulk {
                 kind,
                 survey,
                 growing: Time::ZERO..Time::ZERO,
+                repeated: (0, 0),
             });
             if cx.store.get(no).is_some_and(|run| cx.store.schema.is_bulk(run.name.kind)) {
                 for node in team.everyone().iter() {

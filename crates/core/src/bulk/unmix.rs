@@ -9,6 +9,9 @@ use super::{Bulk, Context};
 use crate::Counters;
 use crate::wire::{Ancestry, Mix};
 
+/// More than it usually takes to reach every listener.
+const REPEATS: u8 = 6;
+
 impl Bulk {
     pub(super) fn take_void(&mut self, cx: &mut Context, from: NodeId, no: RunNo, range: &Range<u64>) {
         self.overhear(cx, from, no, range);
@@ -40,6 +43,9 @@ impl Bulk {
             };
             self.overhear(cx, from, no, &segment.range);
             let needed: Vec<_> = cx.store[no].done.gaps(&segment.range).collect();
+            if needed.is_empty() {
+                self.count_repeat(cx, no, &segment.range);
+            }
             for range in needed {
                 let at = segment.at + (range.start - segment.range.start) as usize;
                 let place = at..at + (range.end - range.start) as usize;
@@ -63,6 +69,15 @@ impl Bulk {
         counters.bulk_useful += useful as u64;
         counters.bulk_undecodable += blocked as u64;
         counters.bulk_duplicate += (mix.body.len() - useful - blocked) as u64;
+    }
+
+    /// Tells again of bytes that keep coming. If this node's summary was lost, nothing else may ever stop them.
+    fn count_repeat(&mut self, cx: &Context, no: RunNo, range: &Range<u64>) {
+        let repeated = &mut self.views[no as usize].repeated;
+        *repeated = (range.start, if repeated.0 == range.start { (repeated.1 + 1) % REPEATS } else { 1 });
+        if repeated.1 == 0 {
+            self.tell(cx, no, range.clone());
+        }
     }
 
     /// Tells again of bytes that this node holds, if no other listener can have needed them.
