@@ -50,6 +50,8 @@ pub struct Lottery<'a> {
     unsent: u64,
     /// How long a listener waits for a stripe's owner before the others step in.
     patience: Duration,
+    /// The nodes that have pruned some of the run, and so cannot send all that they do not need.
+    pruners: NodeSet,
     /// The last stripe that was drawn, and the nodes that beat this one there.
     drawn: (u64, NodeSet),
 }
@@ -59,7 +61,8 @@ impl<'a> Lottery<'a> {
         let run = &cx.store[no];
         let seed = run.name.boot.to_u64() ^ u64::from(run.name.kind.0) << 56;
         let unsent = if cx.store.is_current(no) { run.sent } else { u64::MAX };
-        Self { cx, view, seed, unsent, patience, drawn: (u64::MAX, NodeSet::EMPTY) }
+        let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
+        Self { cx, view, seed, unsent, patience, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
     }
 
     /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
@@ -70,6 +73,8 @@ impl<'a> Lottery<'a> {
         let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.links);
         // Those that the bytes are on their way to will most likely have them.
         let holders = links.heard & (span.done | ((span.flying & links.neighbours) - want));
+        let pruned = self.pruners.iter().filter(|node| self.view.nodes[node.index()].pruned > offset);
+        let holders = holders - pruned.collect() - self.cx.store.retired;
         let mut duties = Duties::default();
         for node in want.iter() {
             let rivals = winners & links.session(node).hears;

@@ -92,11 +92,11 @@ impl Bulk {
     /// could stand for ever: a node beyond the neighbours may still hold them, and no neighbour would pass them on.
     fn skip_pruned(&mut self, cx: &mut Context, no: RunNo) -> bool {
         let (view, run) = (&self.views[no as usize], &cx.store[no]);
-        let holders = view.spread.at(run.prefix()).done & cx.sharing(no);
+        let holders = view.spread.at(run.prefix()).done & cx.suppliers(no);
         let pruned = holders.iter().map(|node| view.nodes[node.index()].pruned).min().unwrap_or(0);
         let gone = run.prefix()..pruned;
         let skips =
-            !gone.is_empty() && view.known.covers(cx.sharing(no)) && run.ancestry != Ancestry::Unknown;
+            !gone.is_empty() && view.known.covers(cx.suppliers(no)) && run.ancestry != Ancestry::Unknown;
         if skips {
             self.give_up(cx, no, gone, "the neighbours have pruned these bytes");
         }
@@ -114,7 +114,7 @@ impl Bulk {
 
     fn may_be_lost(&self, cx: &Context, no: RunNo, offset: u64) -> bool {
         let origin = cx.store[no].name.origin;
-        let holders = self.views[no as usize].spread.at(offset).done & cx.sharing(no);
+        let holders = self.views[no as usize].spread.at(offset).done & cx.suppliers(no);
         holders.is_empty() && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
 

@@ -232,6 +232,11 @@ impl Context<'_> {
         Class::of(&self.store.schema, self.store[no].name.kind)
     }
 
+    /// The neighbours that can be relied on for a run. A retired one is not told what this node lacks.
+    fn suppliers(&self, no: RunNo) -> NodeSet {
+        self.sharing(no) - self.store.retired
+    }
+
     /// The neighbours that may be sent a run.
     fn sharing(&self, no: RunNo) -> NodeSet {
         self.links.sharing(self.store[no].name.kind)
