@@ -1,13 +1,19 @@
 //! The frame format, as `docs/wire-format.md` describes it. The protocol sees only parsed values.
 
+mod fields;
 mod item;
+mod runs;
 mod seal;
+mod urgent;
 
 use rille_types::NodeSet;
 
-pub use item::*;
+pub use item::Item;
+pub use runs::*;
 pub use seal::{Envelope, SEAL_BYTES, Sealer, TICK_MICROS};
+pub use urgent::*;
 
+use self::fields::take_nodes;
 use crate::FrameBytes;
 use crate::codec::{Put, Take};
 

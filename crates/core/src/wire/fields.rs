@@ -1,0 +1,53 @@
+//! The tags and fields that several items share.
+
+use std::ops::Range;
+
+use rille_types::{MAX_NODES, NodeId, NodeSet};
+
+use crate::codec::{Put, Take};
+
+pub mod tag {
+    pub const ECHO: u8 = 0;
+    pub const TYPE: u8 = 1;
+    pub const WAIT: u8 = 2;
+    pub const PART: u8 = 3;
+    pub const FRONTIERS: u8 = 4;
+    pub const SAVE: u8 = 5;
+    pub const SAVED: u8 = 6;
+    pub const SUMMARY: u8 = 7;
+    pub const MIX: u8 = 8;
+    pub const VOID: u8 = 9;
+    pub const UNKNOWN: u8 = 10;
+    pub const HEARSAY: u8 = 11;
+    pub const LACK: u8 = 12;
+    pub const ASK_LEVEL: u8 = 13;
+    pub const LEVEL: u8 = 14;
+    pub const FULL: u8 = 15;
+}
+
+pub fn tagged(tag: u8, flags: &[bool]) -> u8 {
+    flags.iter().enumerate().fold(tag, |byte, (bit, &set)| byte | u8::from(set) << (4 + bit))
+}
+
+pub fn put_range(out: &mut Vec<u8>, after: u64, range: &Range<u64>) {
+    out.put_varint(range.start - after);
+    out.put_varint(range.end - range.start);
+}
+
+/// Never empty.
+pub fn take_range(input: &mut Take, after: u64) -> Option<Range<u64>> {
+    let start = after + take_offset(input)?;
+    Some(start..start + take_offset(input).filter(|len| *len > 0)?)
+}
+
+pub fn take_offset(input: &mut Take) -> Option<u64> {
+    input.varint().filter(|offset| offset >> 46 == 0)
+}
+
+pub fn take_node(input: &mut Take) -> Option<NodeId> {
+    input.byte().filter(|node| usize::from(*node) < MAX_NODES).map(NodeId)
+}
+
+pub fn take_nodes(input: &mut Take) -> Option<NodeSet> {
+    input.varint()?.try_into().ok().map(NodeSet)
+}
