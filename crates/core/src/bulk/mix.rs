@@ -196,3 +196,33 @@ fn cut(offers: &[Offer], tracks: &[Track], room: usize) -> Vec<Piece> {
     });
     pieces
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bytes that only node `wanting` lacks.
+    fn offer(wanting: u32, len: u64, weight: f32) -> Offer {
+        let want = NodeSet(1 << wanting);
+        let (have, gains) = (NodeSet(0b11) - want, [1000; _]);
+        Offer { run: 0, range: 0..len, class: Class::Key, want, have, leads: true, weight, gains }
+    }
+
+    fn places(offers: &[Offer]) -> Vec<(usize, Range<usize>)> {
+        let tracks = lay_tracks(offers, &clique::choose(offers), 1400);
+        let mut pieces = cut(offers, &tracks, 1400);
+        pieces.sort_by_key(|piece| piece.offer);
+        pieces.into_iter().map(|piece| (piece.offer, piece.place)).collect()
+    }
+
+    #[test]
+    fn a_short_lane_goes_on_with_another_loss_of_its_listener() {
+        let offers = [offer(0, 5000, 1.0), offer(1, 600, 1.01), offer(1, 5000, 1.0)];
+        assert_eq!(places(&offers), [(0, 0..1400), (1, 0..600), (2, 600..1400)]);
+    }
+
+    #[test]
+    fn a_mix_ends_where_a_lane_runs_out() {
+        assert_eq!(places(&[offer(0, 5000, 1.0), offer(1, 600, 1.0)]), [(0, 0..600), (1, 0..600)]);
+    }
+}

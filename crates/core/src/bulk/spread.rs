@@ -134,6 +134,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_hole_holds_up_the_bytes_as_far_as_the_next_hole() {
+        let (mut spread, node, other) = (Spread::default(), NodeId(0), NodeId(1));
+        for range in [0..10, 30..100, 110..120] {
+            spread.mark_done(range, NodeSet::of(node));
+        }
+        spread.mark_done(20..50, NodeSet::of(other));
+        assert_eq!(spread.hole_at(10, node), Some((20, 70)));
+        assert_eq!(spread.hole_at(120, node), None);
+    }
+
+    #[test]
     fn agrees_with_a_state_for_each_byte() {
         let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
         let (mut spread, mut bytes) = (Spread::default(), [(NodeSet::EMPTY, NodeSet::EMPTY); 64]);
