@@ -1,0 +1,81 @@
+# What each frame carries
+
+## The problem
+
+A shift has about as much air as tiles, and each tile is owed to seven nodes, of which one or two are asleep. Plain
+repair gave 0.72 / 0.41 (`picture_share` / `delivered_share`) on `kestrel-short`. Most wanted first, without coding,
+gave 0.55 / 0.12, because disks filled with bytes that could not be delivered in order. XOR gave 0.74 / 0.51, and XOR
+with bids for the air 0.79 / 0.645.
+
+The rest came from following the airtime account, with temporary counters for who was meant to be served and for how
+long a listener had held each duplicate. Tuning used seeds 11 to 14, which are harder than 1 to 5. The pacer changed
+meanwhile, so compare figures only within a row. Differences under 0.01 in `delivered_share` are noise.
+
+## XOR against block coding
+
+**Block coding was not built in the core.** Both were built in a slot-level model of the three eight-hour shifts:
+`bench/coding-model/coding_model.rs` in commit `d5e5478`, removed in `ae67836`. Feedback is free and one second late, the
+node with the best offer sends, and a fifth of the air is set aside. Block coding is ideal there: systematic, recoded by
+relays, every coded piece innovative, no coefficients on the wire. Means of two seeds:
+
+| | `kestrel` | `patchy` | `tube` |
+| --- | --- | --- | --- |
+| XOR | 0.88 / 0.73 | 0.96 / 0.97 | 0.79 / 0.46 |
+| blocks of 8 pieces | 0.80 / 0.41 | 0.85 / 0.57 | 0.73 / 0.29 |
+| blocks of 32 | 0.80 / 0.42 | 0.85 / 0.57 | 0.72 / 0.29 |
+| blocks of 128 | 0.79 / 0.39 | 0.85 / 0.57 | 0.71 / 0.29 |
+
+A block repairs the random losses of those who were listening. The large losses here are sleeps and outages, after which
+each listener needs *different* blocks, and a coded piece of one block serves one of them. XOR mixes across streams and
+across hours. Blocks of one stream are all that was modelled; a hybrid that XORs coded pieces was not. What a count
+could save is the summaries, and all feedback together takes 2% of a long shift's air.
+
+## What helped
+
+| change | before | after |
+| --- | --- | --- |
+| Count a node as a holder in the lottery while the bytes are on their way to it. Two holders used to answer one summary, since neither had heard yet that the other held the bytes. | 2-minute `chatter`: amplification 2.23 | 1.95 |
+| Let lost bytes wait 1.5 summary delays before they lead a frame, so that all listeners have reported. | the same: 1.95 | 1.70 |
+| Summarise a steady flow of mission-critical records at the beat of key records. | the same: 1.69, picture 0.991 | 1.65, picture 0.984 |
+| Weigh a hole by the bytes that it holds up. | 30-minute kestrel: 0.842 / 0.820, worst node 0.66 | 0.853 / 0.845, 0.73 |
+| | a light `backlog`: 3.9 Mbps | 4.5 Mbps |
+| Flatten the bids, so that they count listeners more than worth. | `patchy-short`: 0.833 / 0.659 | 0.839 / 0.708 |
+| Count a listener for 4% more for each node that it hears and the sender does not. 10% was worse. | 45-minute patchy: 0.907 / 0.853 | 0.915 / 0.878 |
+| A smaller step between map levels: see `map-levels.md`. | | |
+
+The weight for holes came from a puzzle. In `backlog` 68% of the air was useful and yet a lander had half of what the
+rovers had. It lacked only 40 KB of each megabyte. The likely cause: the landers send most mixes, so a frame that both
+have lost must come from a rover, whose own new tiles are always worth more.
+
+## What did not help
+
+- **Surveying each listener's holes, by itself.** The first scan stopped after 32 offers. Seeing further made
+  `patchy-short` worse, from 0.709 delivered to 0.656, with more bytes arriving out of order. It paid only
+  together with the weights above.
+- **No lottery.** With every holder's offer at full worth, `kestrel-short` fell from 0.562 to 0.541, and duplicates rose
+  from 9% of the air to 13%.
+- **A weight for lagging listeners.** The square root of the lag cost 1.6 points of a three-hour kestrel and did not raise
+  the worst node. **A weight for age** cost 1.2 points for 0.02 on the worst pair.
+- **Discounting a neighbour that has just arrived, telling it twice, or holding back fresh bytes that a hidden node may
+  also send.** All within noise.
+- **Putting off the summaries of a busy run at the receiver alone.** Senders timed out and sent again: amplification
+  1.69 became 1.98. Both ends must agree on the beat.
+- **A wider search:** twice the first offers, runs and places gave 0.768 against 0.772.
+- **A random search over 22 constants at once.** Five minutes of it found the smaller step and the flatter bids. The rest was
+  mostly noise, and reading counters found more.
+
+## Speed
+
+A survey of a run is kept until the run, the flights or the links change. It looks at no more than 12 places for each
+listener, and each listener is offered at most 8 runs of a type. Finding offers and choosing mixes took 17% of a
+30-minute kestrel's CPU, before those limits were halved, and 35% with 32 nodes and about a thousand runs. Reading
+stored bytes took 23% of that kestrel.
+
+## What is left
+
+- `patchy` is short of its targets. When last counted, a frame had 3.1 listeners, 16% of them were not served, and 8% of
+  the bytes meant for a listener were duplicates. Two fifths of those came from hidden nodes within a second, and two
+  fifths from knowledge more than three seconds old. The model, which always picks the best sender, reaches 0.97.
+- Every neighbour tells a new boot about each run that it cannot cover with a later one. With 32 overloaded nodes at
+  2 Mbps, each rebooting every 30 seconds, feedback took half of the air.
+- Superseded `latest` bytes and the trickle of claims history were not studied.

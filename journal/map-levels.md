@@ -1,0 +1,48 @@
+# Map levels: strict priority or weights
+
+## The problem
+
+Within a class, `priority` says that coarse tiles lead. That can mean "never a fine byte while a coarse one is
+wanted", or "a coarse byte counts for more". `picture_share` averages the types equally, and the coarse and medium
+tiles are a quarter of the bytes, so strict priority looked like the way to the best picture.
+
+## What was built
+
+One planner does both. Each priority is worth `PRIORITY_STEP` times the next lower one, and a frame is filled for the
+largest sum over its listeners. A step of 64 is strict in a team of eight, because one listener of the higher level
+outweighs all seven of the lower. Lower levels may still ride in free lanes. Commit `ae67836` reads the step from the
+environment: `K_STEP=64 K_CAP=4096 rille sim kestrel-short` is the strict version, between nodes as well as within one.
+`6d7cdd8` removed it.
+
+`picture_share` / `delivered_share` at `ae67836`. The short shifts are means of seeds 11 to 13. The others are seed 11 of
+a 30-minute shift in which each rover sleeps 4 minutes in 18.
+
+| step | `kestrel-short` | `patchy-short` | `tube-short` | kestrel, 30 min | patchy, 30 min | tube, 30 min |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 (no priority) | 0.757 / 0.680 | 0.855 / 0.819 | 0.624 / 0.456 | 0.845 / 0.857 | 0.903 / 0.883 | 0.699 / 0.536 |
+| 1.35 | 0.777 / 0.677 | 0.865 / 0.785 | 0.686 / 0.433 | | | |
+| 1.6 | 0.778 / 0.679 | 0.863 / 0.775 | 0.691 / 0.433 | 0.852 / 0.842 | 0.905 / 0.858 | 0.752 / 0.523 |
+| 2 | 0.780 / 0.674 | 0.858 / 0.753 | 0.695 / 0.422 | 0.852 / 0.831 | 0.900 / 0.841 | 0.751 / 0.505 |
+| 4 | 0.776 / 0.641 | 0.845 / 0.705 | 0.694 / 0.403 | 0.847 / 0.802 | 0.890 / 0.813 | 0.750 / 0.485 |
+| strict | 0.763 / 0.581 | 0.823 / 0.618 | 0.682 / 0.361 | 0.834 / 0.739 | 0.860 / 0.698 | 0.742 / 0.448 |
+
+## The choice
+
+Weights, with a step of 1.5. Strict priority loses on both figures in all six columns. It spends a whole frame on a
+medium tile that one listener lost, which a moment later would have been one lane of a mix. Bytes that listeners
+already had rose from 8% of the air to 15% in the 30-minute kestrel. The higher levels arrive almost whole either way,
+so what strictness buys them is seconds, and what it costs the fine level is capacity.
+
+No priority at all delivers the most bytes, but in the tube a relay's own fine tiles, which five nodes hear, then crowd
+out the medium tiles that it should pass on to two.
+
+## What did not help
+
+A weight that starts near 1 and grows with the listener's backlog in that stream. It did no better than a smaller fixed
+step: 0.915 / 0.878 against 0.914 / 0.880 in a 45-minute patchy, and 0.756 / 0.498 against 0.755 / 0.507 in the tube.
+
+## Classes
+
+Within a node, classes are strict, except that key records get one frame in ten. Between nodes they act only through
+the bids for turns. With a mission-critical backlog on one node and key backlogs on seven, the mission-critical
+records got 78% of the bytes delivered.
