@@ -176,7 +176,12 @@ impl Latest {
                 sight.rank > entry.rank
                     || sight.version >= version && (sight.rank == entry.rank || !can_restamp)
             };
-            let lacks = move |node: &NodeId| !values.seen[node.index()].delivered.is_some_and(is_enough);
+            // A client that has had the receipt of a newer value, which is now lost, must not be given this one.
+            let bars = move |sight: Sight| sight.rank > entry.rank && sight.version > version;
+            let lacks = move |node: &NodeId| {
+                let seen = values.seen[node.index()];
+                !seen.delivered.is_some_and(is_enough) && !seen.highest.is_some_and(bars)
+            };
             facts.audience(entry.origin, entry.kind).iter().filter(lacks).map(move |node| (node, entry))
         })
     }
