@@ -44,10 +44,11 @@ pub struct Urgent {
     /// For each origin, the index of its youngest feed, which alone is acknowledged and relayed.
     youngest: Vec<Option<usize>>,
     pub board: Board,
-    /// For each origin, the highest version seen, and the boot that gave it.
-    highest: Vec<(u64, BootId)>,
-    /// For each origin, the highest version of an earlier boot that a later boot has fallen below.
-    outranked: Vec<u64>,
+    /// For each origin, the highest versions seen of the two boots with the highest, in falling order.
+    highest: Vec<[(u64, BootId); 2]>,
+    /// For each origin, the highest version of an earlier boot that a later boot has fallen below, and until when
+    /// a neighbour that is told so has records to send again.
+    outranked: Vec<(u64, Time)>,
     /// The highest version that a lost past of this node is known to have used.
     lost_version: u64,
     confirmations: Confirmations,
@@ -81,8 +82,8 @@ impl Urgent {
             feeds: vec![own],
             youngest,
             board: Board::default(),
-            highest: vec![(0, store.boot); size],
-            outranked: vec![0; size],
+            highest: vec![[(0, store.boot); 2]; size],
+            outranked: vec![(0, Time::ZERO); size],
             lost_version: 0,
             confirmations: Confirmations::default(),
             repeats: Bucket::new(0.3 / size as f64, 0.1f64.max(tempo.full_frame.as_secs_f64() * 4.0), now),
@@ -269,7 +270,9 @@ impl Urgent {
         let (origin, boot) = (record.id.origin, record.id.boot);
         let past = self.past_version(origin, boot);
         if record.version <= past {
-            self.outranked[origin.index()] = past;
+            let resent_until = record.expires.filter(|_| part.relayed.is_none()).unwrap_or(Time::ZERO);
+            let outranked = &mut self.outranked[origin.index()];
+            *outranked = (past, resent_until.max(outranked.1));
         }
         self.note_version(origin, boot, record.version);
         if self.schema[kind].policy == Policy::All {
@@ -293,15 +296,18 @@ impl Urgent {
         let frontier = self.feeds[feed].frontier();
         for (last, record) in std::mem::take(&mut self.feeds[feed].waiting) {
             let id = record.id;
-            let before = self.board.newest.get(&(id.kind, id.origin));
+            let before =
+                self.board.newest.get(&(id.kind, id.origin)).filter(|(before, _)| before.boot == id.boot);
+            let (past, resent_until) = self.outranked[id.origin.index()];
             if last < frontier
-                || before.is_some_and(|&(before, version)| {
-                    // A record that a lost past outranks will come again.
-                    before == RecordId { seq: id.seq - 1, ..id }
-                        && version > self.outranked[id.origin.index()]
-                })
+                || before.is_some_and(|&(before, version)| before.seq + 1 == id.seq && version > past)
             {
-                self.post(now, record);
+                // Its origin is about to send it again, behind the outranked records that it must not overtake.
+                let overtakes =
+                    before.is_some_and(|&(before, version)| before.seq < id.seq && version <= past);
+                if !(overtakes && record.version > past && now < resent_until) {
+                    self.post(now, record);
+                }
             } else if record.expires > Some(now) {
                 self.feeds[feed].waiting.push((last, record));
             }
@@ -322,13 +328,15 @@ impl Urgent {
     /// Notes a version of `origin` that came in a record or from a client.
     pub fn note_version(&mut self, origin: NodeId, boot: BootId, version: u64) {
         let highest = &mut self.highest[origin.index()];
-        *highest = (version, boot).max(*highest);
+        let entry = &mut highest[usize::from(highest[0].1 != boot)];
+        *entry = (version, boot).max(*entry);
+        highest.sort_unstable_by(|a, b| b.cmp(a));
     }
 
-    /// The highest version of `origin`, if another boot than this gave it.
+    /// The highest version that another boot of `origin` than this gave.
     pub fn past_version(&self, origin: NodeId, boot: BootId) -> u64 {
-        let (version, given_by) = self.highest[origin.index()];
-        if given_by == boot { 0 } else { version }
+        let highest = self.highest[origin.index()];
+        highest[usize::from(highest[0].1 == boot)].0
     }
 
     /// Learns of a version that an earlier boot of this node gave. If the disk had lost it, living records that
