@@ -41,7 +41,7 @@ impl Vouch {
         if end > durable || self.answers.len() >= MOST_ANSWERS {
             return;
         }
-        let whole = cx.store.is_whole(no, end);
+        let Some(whole) = cx.store.is_whole(no, end) else { return };
         let next_void = cx.store.log.voids(no).overlapping(end - 1..durable).next();
         let until = match next_void {
             Some(void) if whole => void.start,

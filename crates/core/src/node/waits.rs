@@ -88,7 +88,8 @@ impl Node {
     fn judge(&mut self, no: RunNo, end: u64, key: &str) -> Verdict {
         let store = &mut self.store;
         let RunName { kind, origin, .. } = store[no].name;
-        if store.is_whole(no, end) {
+        let Some(is_whole) = store.is_whole(no, end) else { return Verdict::Unvouched };
+        if is_whole {
             return match needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end)) {
                 None | Some(Some(true)) => Verdict::Replicated,
                 Some(Some(false)) => Verdict::Lost,
@@ -123,7 +124,7 @@ enum Verdict {
     Superseded(Current),
     /// A value from a lost past has overtaken it, so it is about to be written again.
     Overtaken,
-    /// No neighbour has said yet whether it holds the bytes.
+    /// No neighbour has said yet whether it holds the bytes, or has returned those that are damaged here.
     Unvouched,
 }
 

@@ -46,16 +46,18 @@ impl Store {
         SEARCH_BACK_BYTES.into_iter().find_map(search_back).unwrap_or(durable)
     }
 
-    /// Whether no part of the durable record that ends at `end` is void.
-    pub fn is_whole(&mut self, no: RunNo, end: u64) -> bool {
-        let Some(void) = self.log.voids(no).overlapping(0..end).next_back().cloned() else { return true };
+    /// Whether no part of the durable record that ends at `end` is void. `None` if damage hides that.
+    pub fn is_whole(&mut self, no: RunNo, end: u64) -> Option<bool> {
+        let Some(void) = self.log.voids(no).overlapping(0..end).next_back().cloned() else {
+            return Some(true);
+        };
         if void.end >= end || void.end < self[no].pruned {
-            return void.end < end;
+            return Some(void.end < end);
         }
         match Reader::default().next(self, no, void.end) {
-            Step::Record { .. } => true,
-            Step::Gap { end: next_start } => next_start < end,
-            Step::Wait { .. } => false,
+            Step::Record { .. } => Some(true),
+            Step::Gap { end: next_start } => Some(next_start < end),
+            Step::Wait { .. } => (!self.damaged.contains(&no)).then_some(false),
         }
     }
 }
