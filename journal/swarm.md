@@ -13,6 +13,7 @@ They no longer take the same path, so `crates/core/tests/calls` scripts several 
 | 730 | Damage at 3 ms lost records written 8 s later. | The first commit held the type numbers. Without them every run was nameless. | A type's number is a hash of its name. An own run's entry is repeated in each commit that adds to it. Nameless bytes are freed. |
 | 585, 792 | No room for over 5 s after a full disk was freed. | Each commit's end put back the free space that it had started with. | A look during a commit is repeated after it. |
 | 588, 36, 934 | "Replicated" for a record that became a gap. | A peer's prefix passes holes. The origin checked only the record's last byte, and a restored disk forgets the holes that it signed for. | The origin checks the whole record. For an earlier boot's record it asks a neighbour (`bulk/vouch.rs`). |
+| 7535 | "Expired" for a sound record. | That check of the whole record took a damaged read for a hole. | It waits for the repair. |
 | 496 | "Expired" for a record that everybody had pruned. | That new question was put to a wiped peer. | A pruned record needs no answer. |
 | 813 | Later records overtook earlier ones. | A wholly lost run was taken for the first of its stream. | `Ancestry::Lost`, which is read after the other chains. |
 | 300, 1157 | The team never got a `latest` value that its origin had. | Peers had been told to skip it for a successor that was then lost. One rollback is enough. | A disk that learns that it is old sends its unconfirmed values again, under their own versions. A higher version would have beaten a successor that survived. |
@@ -20,6 +21,8 @@ They no longer take the same path, so `crates/core/tests/calls` scripts several 
 | 1005, 1474 | A read gave nothing, despite the client's floor. | The table still listed a value that damage had taken. | Such a value is left out, so the floor refuses the read. |
 | 83 | A time-sensitive value regressed after a wipe. | A write in flight was stamped above the write after it. | Those after it are stamped too. |
 | 979, 1451 | The same, in version only. | The board forgets a key soon after it expires. | A subscription keeps the highest version of a stream's other boots. |
+| 5289, 5681 | A gap in place of a living record after a wipe. | A record overtook those before it, which were outranked and about to be sent again. | It waits for its own second copy. |
+| 4910 | A gap for a record that another node then got. | An inquiry outlived the boot that had signed it, and a backup brought the bytes back. | A restart cancels the origin's signature at its neighbours. A hole that has been given up stays a gap. |
 | 463, 1152, 76 | A gap 0.2 s after the write. | A delayed greeting left a loose anchor, so fresh parts looked expired and were acknowledged. | Such a part is ignored, and comes again. |
 | 1328, 1787, 2373 | Nothing moved after a partition, under a budget. | Each node was full of its own records, and could take no other's. | Writes leave transit room, in which the team moves in step (`store/room.rs`). |
 | 381, 539, 562, 251 | 13 to 28 nodes on a slow radio never settled. | Beacons alone put the next turn off for ever, and loose anchors filled frames with echoes. | The wait for a turn has a limit, and echoes back off. |
@@ -38,7 +41,15 @@ Each has a commit whose subject starts with "Correct the swarm".
 | 88 | A named cursor may repeat an unacknowledged gap as its record. The first correction skipped too much (1814, 1862), and was narrowed. |
 | 333 | A retired node's disk counted as lost only once the caller had its answer. |
 | 813 | A gap in one life of a disk was forgotten when a record of another came. |
+| 5338 | A gap that ended inside a run's last record did not count for it. |
+| 6064, 6158, 6369 | A client was owed a value below a lost one whose receipt it had. |
 | 2078 | A value that came again under its own version was taken for another write. |
+
+## Still failing
+
+- Seed 414 (14 nodes, MTU 250, 45% of frames lost or late) does not settle. Its runs shatter into holes of 1 to 20
+  bytes, and labels take over half of each mix. Telling again of bytes that keep coming did not cure it.
+- Seed 6320 (31 nodes, 73 kbps) does not settle: 71% of the bytes sent are control. Seeds 251 and 921 barely do.
 
 ## Considered and left
 
