@@ -81,7 +81,8 @@ impl Tempo {
         tempo
     }
 
-    fn bytes_time(&self, bytes: usize) -> Duration {
+    /// How long `bytes` more make a frame.
+    pub fn bytes_time(&self, bytes: usize) -> Duration {
         Duration::from_micros(bytes as u64 * 8_000_000 / self.rate_bps)
     }
 

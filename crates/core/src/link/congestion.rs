@@ -19,6 +19,10 @@ const TARGET_IN_EARSHOT: f64 = 2.4;
 const TARGET_WITH_HIDDEN: f64 = 1.4;
 const TARGET_UNICAST: f64 = 1.9;
 
+/// As time-sensitive records grow from the first share of the air to the second, the target falls to a half. Their
+/// writers then need many frames, and the radio gives each node one at a time.
+const URGENT_SHARES: [f64; 2] = [0.1, 0.2];
+
 /// The mean wait covers about this many frames, and the usual wait this many seconds.
 const MEAN_FRAMES: f64 = 6.0;
 const USUAL_SECONDS: f64 = 4.0;
@@ -62,6 +66,8 @@ pub struct Congestion {
     usual_wait: f64,
     /// The share of the recent past with hidden nodes about.
     hidden: f64,
+    /// The share of the air that time-sensitive records have lately taken.
+    urgent: f64,
     /// How much air is left for each unheard teammate, and once more for a low rate, for each second that is used.
     slack: f64,
     /// The weight of the next bid, while this boot has little experience of its own.
@@ -82,6 +88,7 @@ impl Congestion {
             wait: 0.0,
             usual_wait: full_frame,
             hidden: 0.0,
+            urgent: 0.0,
             slack,
             trust: 1.0,
             guess: 1.0,
@@ -97,6 +104,10 @@ impl Congestion {
     /// Notes that a listener saw a frame of this node's wait. Its queue may be longer than any that it can see.
     pub fn note_own_wait(&mut self, wait: f64) {
         self.wait = self.wait.max(wait.min(1.0) / 2.0);
+    }
+
+    pub fn note_urgent(&mut self, airtime: f64) {
+        self.urgent = (self.urgent + airtime / USUAL_SECONDS).min(1.0);
     }
 
     /// How many times shorter than a unit the wait has been of late, or one.
@@ -118,6 +129,7 @@ impl Congestion {
     /// Updates the stretch, `elapsed` after the last call.
     pub fn steer(&mut self, elapsed: f64, around: &Surroundings) {
         self.usual_wait += (self.wait - self.usual_wait) * elapsed / USUAL_SECONDS;
+        self.urgent -= self.urgent * elapsed / USUAL_SECONDS;
         self.hidden += match around.has_hidden {
             true => (1.0 - self.hidden) * elapsed / HIDDEN_SECONDS[0],
             false => -self.hidden * elapsed / HIDDEN_SECONDS[1],
@@ -139,6 +151,8 @@ impl Congestion {
             true => TARGET_IN_EARSHOT + (TARGET_WITH_HIDDEN - TARGET_IN_EARSHOT) * self.hidden,
             false => TARGET_UNICAST,
         };
-        units * self.unit.min(LONGEST_TARGET_UNIT)
+        let [light, heavy] = URGENT_SHARES;
+        let pressure = ((self.urgent - light) / (heavy - light)).clamp(0.0, 1.0);
+        units * (1.0 - pressure / 2.0) * self.unit.min(LONGEST_TARGET_UNIT)
     }
 }

@@ -40,6 +40,8 @@ const COMPLAIN_AT: f64 = 5.0;
 const HALT_AT_OWN: f64 = 4.0;
 const HALT_AT_SEEN: f64 = 6.0;
 const HALT_AT_OVERHEARD: f64 = 8.0;
+/// A longer wait than this, in seconds, puts the deadline at risk, and stops bulk for three times the excess.
+const DANGEROUS_WAIT: f64 = 0.1;
 const LONGEST_HALT: f64 = 0.5;
 
 /// The share of the air that the whole team may use for claims and summaries out of turn, and one node's burst.
@@ -145,6 +147,7 @@ impl Pacer {
             self.complaint = Some((sender, wait));
         }
         self.halt(now, (waited - self.units(HALT_AT_SEEN)) / 2.0);
+        self.halt(now, (waited - DANGEROUS_WAIT) * 3.0);
         if let Some(bid) = bid {
             self.congestion.hear_slack(bid.slack);
         }
@@ -154,6 +157,11 @@ impl Pacer {
             self.turns.hear(sender, bid, ((start - self.free_at) / self.slot()).round() as u32);
             self.book(now, start, if bid.is_some() { airtime } else { airtime * LOSS_ALLOWANCE });
         }
+    }
+
+    /// Notes the airtime of a time-sensitive part that was heard.
+    pub fn note_urgent(&mut self, airtime: Duration) {
+        self.congestion.note_urgent(airtime.as_secs_f64());
     }
 
     /// Notes that a listener saw a frame of `node` wait.

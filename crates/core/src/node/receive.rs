@@ -97,6 +97,7 @@ impl Node {
                 self.pacer.complained(now, node, node == me, Duration::from_millis(millis))
             }
             Item::Part(part) => {
+                self.pacer.note_urgent(self.tempo.bytes_time(part.bytes.len()));
                 if self.urgent.receive(now, &mut self.store, &self.links, envelope, &part) {
                     self.links.greet(now, from);
                 }

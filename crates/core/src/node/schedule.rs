@@ -90,7 +90,7 @@ impl Node {
             .fold(urgent.at_once.min(greeting), Time::min);
         // The radio sends one frame of each node at a time, so a second would only wait behind the first.
         let spacing = (self.pacer.delay() * 3 / 2).min(LONGEST_SPACING);
-        if outlet.has_more_urgent { due } else { due.max(outlet.after(spacing)) }
+        if outlet.has_more_urgent && urgent.has_new { due } else { due.max(outlet.after(spacing)) }
     }
 
     /// The longest that an outlet may stay silent.

@@ -43,19 +43,24 @@ pub struct Due {
     /// For a new `latest` value or a confirmation, which can be held a little.
     pub soon: Time,
     pub at_once: Time,
+    /// Whether a part has never been sent.
+    pub has_new: bool,
 }
 
 impl Urgent {
     /// When a part is worth a frame for `audience`.
     pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Due {
         let soon = self.confirmations_due(!(audience & links.neighbours).is_empty());
-        let mut due = Due { soon, at_once: Time::NEVER };
-        self.pick_own(now, links, audience, &mut |pick| match pick.reason {
-            Reason::Fresh if self.is_latest(&self.feeds[0].parts[pick.part]) => {
-                due.soon = due.soon.min(pick.at)
+        let mut due = Due { soon, at_once: Time::NEVER, has_new: false };
+        self.pick_own(now, links, audience, &mut |pick| {
+            due.has_new |= pick.reason == Reason::Fresh;
+            match pick.reason {
+                Reason::Fresh if self.is_latest(&self.feeds[0].parts[pick.part]) => {
+                    due.soon = due.soon.min(pick.at)
+                }
+                _ if pick.prompt => due.at_once = due.at_once.min(pick.at),
+                _ => {}
             }
-            _ if pick.prompt => due.at_once = due.at_once.min(pick.at),
-            _ => {}
         });
         due
     }
