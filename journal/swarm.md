@@ -47,9 +47,9 @@ Each has a commit whose subject starts with "Correct the swarm".
 
 ## Still failing
 
-- Seed 414 (14 nodes, MTU 250, 45% of frames lost or late) does not settle. Its runs shatter into holes of 1 to 20
+- Seed 414 (14 nodes, MTU 250, 45% of frames lost or late) barely settles, or not at all. Its runs shatter into holes of 1 to 20
   bytes, and labels take over half of each mix. Telling again of bytes that keep coming did not cure it.
-- Seed 6320 (31 nodes, 73 kbps) does not settle: 71% of the bytes sent are control. Seeds 251 and 921 barely do.
+- Seeds 6320 and 7376 (about 30 nodes, under 100 kbps) do not settle: in the first, 71% of the bytes are control. Seeds 251 and 921 barely do.
 
 ## Considered and left
 
