@@ -104,4 +104,4 @@ With 32 nodes that load is too much: half of it had arrived at the end, and thre
 | `narrow` | 0.509 | 0.753 | `alarms` | 0.390 (20) | 0.769 (2) |
 | `slow` | 0.966 (4) | 0.938 (1) | | | |
 
-`slow` delivers less than the baseline: more of its air goes to repeats.
+`slow` delivers less than the baseline: more of its air goes to repeats. Later changes took it to 0.915 (seeds 11 to 28).

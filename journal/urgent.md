@@ -36,6 +36,9 @@ Before this change two full `patchy` shifts had five deliveries over 430 ms, the
 - That only the first part a frontier denies should be repeated early. For the origin that was worse (6 late against 1,
   p99 309 against 253 ms): each further hole costs a round trip. Helpers do keep to the first part.
 - That long waits should weigh more in the mean wait. Late deliveries in `alarms` went from 98 to 232 in 18 seeds.
+- That a wait over 100 ms should stop bulk for three times the excess. It helped `alarms`, so it was landed without a
+  run of `fading`, where it made 20 deliveries late in nine seeds. The stops drained the queue, the mean wait looked
+  short, and bulk came back too fast. It is gone. The target wait now falls as the stretch grows: none late in 27 seeds.
 
 ## Relays
 
@@ -51,6 +54,6 @@ Those out of the origin's range get one version of a busy key in a fixed time. `
 
 | case | late deliveries |
 | --- | --- |
-| `alarms`: records of two frames, and 30% of the air time-sensitive | 9 in 18 seeds, the worst at 651 ms |
-| `slow`: 50 kbps, where a frame takes 40 ms | 8 in 18 seeds, the worst at 567 ms |
+| `alarms`: records of two frames, and 30% of the air time-sensitive | 12 in 18 seeds, the worst at 593 ms |
+| `slow`: 50 kbps, where a frame takes 40 ms | 7 in 18 seeds, the worst at 612 ms |
 | 32 nodes that all meet for the first time | 5 in 18 seeds, the worst at 623 ms |

@@ -34,7 +34,7 @@ const SLACK_OFFSET: f64 = 0.3;
 const SLACK_GAIN: f64 = 0.5;
 const MOST_SLACK: f64 = 8.0;
 /// Those with more slack put up with a longer wait, so groups that never hear each other end up sharing evenly.
-const FAIRNESS: f64 = 0.2;
+const FAIRNESS: f64 = 0.1;
 /// The share of an excess wait that stretches frames at once. A stronger answer costs more air than it saves delay.
 const DAMPING: f64 = 0.2;
 
@@ -147,8 +147,10 @@ impl Congestion {
     }
 
     fn target(&self) -> f64 {
+        // Much slack without hidden nodes means another group, or a low rate. Turns cannot even those out either.
+        let uneven = self.hidden.max(self.slack.min(1.0));
         let units = match self.broadcast {
-            true => TARGET_IN_EARSHOT + (TARGET_WITH_HIDDEN - TARGET_IN_EARSHOT) * self.hidden,
+            true => TARGET_IN_EARSHOT + (TARGET_WITH_HIDDEN - TARGET_IN_EARSHOT) * uneven,
             false => TARGET_UNICAST,
         };
         let [light, heavy] = URGENT_SHARES;

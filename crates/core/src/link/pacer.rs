@@ -40,8 +40,6 @@ const COMPLAIN_AT: f64 = 5.0;
 const HALT_AT_OWN: f64 = 4.0;
 const HALT_AT_SEEN: f64 = 6.0;
 const HALT_AT_OVERHEARD: f64 = 8.0;
-/// A longer wait than this, in seconds, puts the deadline at risk, and stops bulk for three times the excess.
-const DANGEROUS_WAIT: f64 = 0.1;
 const LONGEST_HALT: f64 = 0.5;
 
 /// The share of the air that the whole team may use for claims and summaries out of turn, and one node's burst.
@@ -147,7 +145,6 @@ impl Pacer {
             self.complaint = Some((sender, wait));
         }
         self.halt(now, (waited - self.units(HALT_AT_SEEN)) / 2.0);
-        self.halt(now, (waited - DANGEROUS_WAIT) * 3.0);
         if let Some(bid) = bid {
             self.congestion.hear_slack(bid.slack);
         }
