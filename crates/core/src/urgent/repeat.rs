@@ -106,9 +106,18 @@ impl Urgent {
         let lag = lag.map(|lag| (self.repeat_gap(now, &lag, session, &alarms), lag));
         let solvent = self.repeats.solvent_at();
         for (index, part) in lacking(own, node).filter(|(_, part)| part.is_live(now)) {
-            let reason = if now < part.born_at() + DEADLINE { Reason::Repeat } else { Reason::Backlog };
-            let mut pick =
-                |at: Time, prompt| pick(Pick { reason, feed: 0, part: index, at: at.max(solvent), prompt });
+            if now >= part.born_at() + DEADLINE {
+                // New records of an `all` type wait behind this one, so it is worth a frame while they are on time.
+                if links.neighbours.contains(node) && is_denied(part, node, session) {
+                    let (at, prompt) = (self.backlog.solvent_at(), lag.is_some());
+                    pick(Pick { reason: Reason::Backlog, feed: 0, part: index, at, prompt });
+                }
+                continue;
+            }
+
+            let mut pick = |at: Time, prompt| {
+                pick(Pick { reason: Reason::Repeat, feed: 0, part: index, at: at.max(solvent), prompt })
+            };
             if is_denied(part, node, session) {
                 pick(part.born_at() + alarms.denied, false);
             }
@@ -116,12 +125,10 @@ impl Urgent {
             let sent = part.aired[node.index()] - self.latency;
             let again = (sent + *gap).max(lag.alarm);
             if again.max(solvent).max(now) < lag.last_call {
-                pick(again, reason == Reason::Repeat);
+                pick(again, true);
             }
             // A place in a frame that leaves anyway costs far less, so it is taken sooner and more often.
-            if reason == Reason::Repeat {
-                pick((sent + *gap / 2).max(lag.alarm.min(lag.since + alarms.silent_versions * 4 / 5)), false);
-            }
+            pick((sent + *gap / 2).max(lag.alarm.min(lag.since + alarms.silent_versions * 4 / 5)), false);
         }
     }
 

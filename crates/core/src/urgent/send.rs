@@ -165,7 +165,11 @@ impl Urgent {
         match reason {
             Reason::Fresh => _ = self.repeats.spend(now, -REPEATS_EARNED * airtime),
             Reason::Relay => _ = self.relays.spend(now, marginal),
-            Reason::Repeat | Reason::Backlog => {
+            Reason::Backlog => {
+                let share_of_frame = bytes as f64 / self.tempo.frame_bytes as f64;
+                self.backlog.spend(now, share_of_frame * self.tempo.full_frame.as_secs_f64());
+            }
+            Reason::Repeat => {
                 self.repeats.spend(now, marginal.midpoint(airtime));
                 self.repeat_count += 1;
             }
