@@ -105,3 +105,19 @@ fn a_rover_carries_data_between_two_that_never_meet() {
     let report = play(&scenario("abm", &body));
     assert_eq!(report.delivered_share, 1.0, "{report}");
 }
+
+#[test]
+fn new_warnings_are_on_time_behind_those_that_outlived_a_one_way_cut() {
+    let body = r#"
+        duration = "40s"
+        load = [
+          { type = "warning", nodes = ["a", "b", "c", "d"], every = "100ms", bytes = [50, 200] },
+          { type = "pose", nodes = ["a", "b", "c", "d"], every = "100ms", bytes = 56 },
+        ]
+        topology = [
+          { at = "0s" },
+          { at = "20s", block = [{ from = "a", to = "c" }, { from = "a", to = "d" }, { from = "b", to = "c" }, { from = "b", to = "d" }] },
+          { at = "28s" },
+        ]"#;
+    assert!(play(&scenario("abcd", body)).urgent.count > 5000);
+}

@@ -104,7 +104,7 @@ impl Urgent {
         let alarms = Alarms::new(loss, self.schema.team.radio.broadcast, helpers);
         let lag = Lag::of(now, own, node, session, &alarms).filter(|_| loss <= HOPELESS_LOSS);
         let lag = lag.map(|lag| (self.repeat_gap(now, &lag, session, &alarms), lag));
-        let solvent = self.repeats.solvent_at();
+        let (solvent, mut has_backlog) = (self.repeats.solvent_at(), false);
         for (index, part) in lacking(own, node).filter(|(_, part)| part.is_live(now)) {
             if now >= part.born_at() + DEADLINE {
                 // New records of an `all` type wait behind this one, so it is worth a frame while they are on time.
@@ -112,6 +112,11 @@ impl Urgent {
                     let (at, prompt) = (self.backlog.solvent_at(), lag.is_some());
                     pick(Pick { reason: Reason::Backlog, feed: 0, part: index, at, prompt });
                 }
+                has_backlog = true;
+                continue;
+            }
+            // The frontier cannot say whether this one has arrived, and it is of no use before those ahead of it.
+            if has_backlog && !self.is_latest(part) {
                 continue;
             }
 

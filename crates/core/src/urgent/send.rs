@@ -167,7 +167,9 @@ impl Urgent {
             Reason::Relay => _ = self.relays.spend(now, marginal),
             Reason::Backlog => {
                 let share_of_frame = bytes as f64 / self.tempo.frame_bytes as f64;
-                self.backlog.spend(now, share_of_frame * self.tempo.full_frame.as_secs_f64());
+                // Every origin has a backlog when a link returns, so it costs more as the queue grows.
+                let crowding = latency.div_duration_f64(self.tempo.full_frame * 2 + ms(10)).max(1.0);
+                self.backlog.spend(now, share_of_frame * crowding * self.tempo.full_frame.as_secs_f64());
             }
             Reason::Repeat => {
                 self.repeats.spend(now, marginal.midpoint(airtime));
