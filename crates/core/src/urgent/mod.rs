@@ -54,7 +54,7 @@ pub struct Urgent {
     confirmations: Confirmations,
     /// Airtime for sending own parts again, and for relaying.
     repeats: Bucket,
-    /// Airtime for own parts that outlived an outage.
+    /// The whole team's airtime for parts that outlived an outage. Each origin pays as if all sent as much.
     backlog: Bucket,
     relays: Bucket,
     pub repeat_count: u64,
@@ -88,7 +88,7 @@ impl Urgent {
             outranked: vec![(0, Time::ZERO); size],
             lost_version: 0,
             confirmations: Confirmations::default(),
-            backlog: Bucket::new(0.8 / size as f64, 0.25 / size as f64, now),
+            backlog: Bucket::new(0.8, 0.25, now),
             repeats: Bucket::new(0.3 / size as f64, 0.1f64.max(tempo.full_frame.as_secs_f64() * 4.0), now),
             relays: Bucket::new(0.3 / size as f64, tempo.full_frame.as_secs_f64() * 2.0, now),
             repeat_count: 0,

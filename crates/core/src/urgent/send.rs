@@ -169,6 +169,7 @@ impl Urgent {
                 let share_of_frame = bytes as f64 / self.tempo.frame_bytes as f64;
                 // Every origin has a backlog when a link returns, so it costs more as the queue grows.
                 let crowding = latency.div_duration_f64(self.tempo.full_frame * 2 + ms(10)).max(1.0);
+                let crowding = crowding * self.youngest.iter().flatten().count() as f64;
                 self.backlog.spend(now, share_of_frame * crowding * self.tempo.full_frame.as_secs_f64());
             }
             Reason::Repeat => {
