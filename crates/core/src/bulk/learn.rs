@@ -160,11 +160,7 @@ impl Bulk {
         for range in &summary.ranges {
             view.spread.mark_done(range.clone(), sender);
         }
-        if !summary.ranges.is_empty()
-            || prefix.saturating_sub(node.prefix) > self.tempo.frame_bytes as u64 / 2
-        {
-            self.unconfirmed_frames = 0;
-        }
+        self.large_frames.note_summary(no, summary);
         if prefix != node.prefix || !view.known.contains(from) {
             node.moved_at = cx.now;
         }

@@ -136,6 +136,11 @@ impl Bulk {
 
     fn note_sent(&mut self, cx: &mut Context, no: RunNo, range: Range<u64>, to: NodeSet, flown: Time) {
         cx.store[no].sent = cx.store[no].sent.max(range.end);
+        if (self.tempo.frame_bytes * 2 / 3..self.tempo.frame_bytes)
+            .contains(&((range.end - range.start) as usize))
+        {
+            self.large_frames.note_sent(no, range.clone());
+        }
         let view = &mut self.views[no as usize];
         view.survey.expire();
         view.spread.mark_sent(range, NodeSet::EMPTY, to, flown);

@@ -8,6 +8,7 @@ mod clique;
 mod duty;
 mod hearsay;
 mod holes;
+mod large;
 mod learn;
 mod level;
 mod mix;
@@ -29,6 +30,7 @@ use rille_types::{NodeId, NodeSet, Time};
 
 use self::hearsay::Hearsay;
 use self::holes::Holes;
+use self::large::LargeFrames;
 pub use self::level::Level;
 use self::names::Names;
 pub use self::offer::Offers;
@@ -65,8 +67,7 @@ pub struct Bulk {
     news: bool,
     /// Frames filled since one carried key records that were waiting.
     key_starved: u32,
-    /// Large frames sent since a neighbour last showed that it had got one.
-    pub unconfirmed_frames: u32,
+    pub large_frames: LargeFrames,
 }
 
 #[derive(Clone)]
@@ -119,7 +120,7 @@ impl Bulk {
             vouch: Vouch::default(),
             news: false,
             key_starved: 0,
-            unconfirmed_frames: 0,
+            large_frames: LargeFrames::default(),
             tempo,
         }
     }

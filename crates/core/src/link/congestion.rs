@@ -23,6 +23,9 @@ const TARGET_UNICAST: f64 = 1.9;
 /// writers then need many frames, and the radio gives each node one at a time.
 const URGENT_SHARES: [f64; 2] = [0.1, 0.2];
 
+/// A share of the recent past that is too small to matter.
+const RARE: f64 = 0.01;
+
 /// The mean wait covers about this many frames, and the usual wait this many seconds.
 const MEAN_FRAMES: f64 = 6.0;
 const USUAL_SECONDS: f64 = 4.0;
@@ -113,6 +116,12 @@ impl Congestion {
     /// How many times shorter than a unit the wait has been of late, or one.
     pub fn calm(&self) -> f64 {
         (self.unit / self.usual_wait.max(self.wait).max(1e-5)).max(1.0)
+    }
+
+    /// Whether silence may mean a jam that matters. With no hidden nodes and no time-sensitive traffic, it only
+    /// means that the listeners have little to say.
+    pub fn may_jam(&self) -> bool {
+        self.hidden > RARE || self.urgent > RARE * RARE
     }
 
     pub fn slack_for_bid(&self) -> u8 {

@@ -275,7 +275,7 @@ impl Pacer {
         // A jammed channel brings no frames to measure, so silence must hold a sender back too. The window is
         // wide while the wait is short, or a sender with quiet listeners could never fill the channel.
         let window = self.units(WINDOW) * self.congestion.calm().powi(3);
-        match self.broadcast && self.unconfirmed > window {
+        match self.broadcast && self.congestion.may_jam() && self.unconfirmed > window {
             true => in_order.max(self.last_turn + self.units(WINDOW_PROBE)),
             false => in_order,
         }

@@ -11,8 +11,6 @@ use crate::{Counters, Link, PeerStatus, Status};
 
 /// How long after a boot silence is worth a word.
 const SILENCE: Duration = Duration::from_secs(5);
-/// So many large frames without a sign of receipt are not chance.
-const UNCONFIRMED_FRAMES: u32 = 200;
 
 impl Node {
     /// A snapshot of links, debts and problems.
@@ -116,7 +114,7 @@ impl Node {
                     .into(),
                 false => "No teammate has been heard since this boot. If one is in range, check its address.".into(),
             }),
-            (self.bulk.unconfirmed_frames > UNCONFIRMED_FRAMES && !self.links.neighbours.is_empty()).then(|| {
+            (self.bulk.large_frames.are_lost() && !self.links.neighbours.is_empty()).then(|| {
                 format!(
                     "Small frames reach the neighbours, but large ones do not. `mtu` ({}) is probably too high \
                      for the radio.",

@@ -55,7 +55,7 @@ impl Node {
         }
         let (to, neighbours, delay) = (outlet.to, self.links.neighbours, self.pacer.delay());
         tracing::trace!(?to, ?bytes, ?neighbours, share = self.pacer.share(), ?delay, takes_turn, "frame");
-        self.bulk.unconfirmed_frames += u32::from(bytes.bulk as usize > self.tempo.frame_bytes * 2 / 3);
+
         self.counters.frames_sent += 1;
         self.counters.sent += bytes;
         Transmit { to, frame, bytes }
