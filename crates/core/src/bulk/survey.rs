@@ -19,6 +19,8 @@ use crate::tempo::Class;
 /// The search for a listener ends after this many places, or with this many bytes that this node should send it.
 const MOST_STEPS: u32 = 12;
 const ENOUGH_BYTES: u64 = 1000;
+/// With few listeners each needs more, or the offers would not add up to a reason to ask for turns.
+const ENOUGH_ALONE: u64 = 6000;
 /// What each offer counts for beside its bytes, or a survey would fill up with slivers.
 const OFFER_BYTES: u64 = 200;
 /// An offer shorter than this takes in the start of the next stripe, so that it fills a frame.
@@ -67,6 +69,8 @@ struct Surveyor<'a> {
     lacking: NodeSet,
     /// The listeners for which the search goes on.
     open: NodeSet,
+    /// The bytes after which the search for a listener ends.
+    enough: u64,
     searches: [Search; MAX_NODES],
     survey: Survey,
 }
@@ -96,6 +100,8 @@ impl Bulk {
             gather_time: if gathers { summary_delay * 3 / 2 } else { Duration::ZERO },
             lacking,
             open: lacking,
+            enough: ENOUGH_BYTES
+                .max(ENOUGH_ALONE / (cx.links.neighbours.len() * lacking.len()).max(1) as u64),
             searches: [Search::default(); MAX_NODES],
             // A listener may stall without any event to show it.
             survey: Survey { offers, served: NodeSet::EMPTY, setting, expires: cx.now + flight_time / 4 },
@@ -178,7 +184,7 @@ impl Surveyor<'_> {
         for node in (nodes & self.open).iter() {
             let search = &mut self.searches[node.index()];
             search.steps += 1;
-            if search.steps >= MOST_STEPS || search.mine >= ENOUGH_BYTES {
+            if search.steps >= MOST_STEPS || search.mine >= self.enough {
                 self.open.remove(node);
             }
         }
@@ -198,7 +204,7 @@ impl Surveyor<'_> {
         for node in (want & self.open).iter() {
             let search = &mut self.searches[node.index()];
             let offered = if duties.mine.contains(node) { &mut search.mine } else { &mut search.others };
-            is_needed |= *offered < ENOUGH_BYTES;
+            is_needed |= *offered < self.enough;
             *offered += bytes;
         }
         if is_needed {
