@@ -35,3 +35,32 @@ power. The audit was written from the documents and the Python client, without r
 - In the first run on separate machines, 94 deliveries to the slowest host were late. Each empty `latest` record had
   added a key, and the application stored thousands of floors twice a second. That and a yield after every event were
   removed. The second run had none, and the third had 409 during a refill, so that was not the whole cause.
+
+## Earlier results, on 75a2756
+
+The separate machines were seven virtual hosts with one AMD EPYC core each, on unicast at MTU 1500. In 290 s they had 28
+power cuts, 21 of them in three cuts of the whole team, and two partitions, two pauses, a rollback, a wipe, a replaced
+host and a retirement. The other runs had six nodes on one 32-core virtual machine, with a load average of 20 to 40
+from other work.
+
+| | separate machines | `--seconds 110`, seeds 3 and 4 | 16 MiB records |
+| --- | --- | --- | --- |
+| Saved writes | 80,651 | 49,495 | 21,284 |
+| Disks read after a stop | 34 | 84 | 43 |
+| Times that a saved write was looked for on one (P1) | 46,878 | 56,135 | 24,988 |
+| Replicated writes looked for on every peer's disk (P2) | 3,095 | 2,695 | 1,159 |
+| Deliveries checked for order (P3) | 374,383 | 195,719 | 82,596 |
+| Reads (P4) | 34,519 | 20,303 | 8,061 |
+| Time-sensitive records checked for age (P5) | 334,082 | 167,709 | 69,201 |
+| Violations of any promise but P6 | 0 | 0 | 0 |
+| Deliveries later than 500 ms (P6) | 440 of 125,462 | 9 of 40,279 | not checked |
+| Their delay, median and p99 | 6 and 93 ms | 14 and 141 ms; 11 and 151 ms | |
+
+The last column is `--seed 8 --seconds 100 --budget 128 --rate 20000000 --bytes-a-second 250000`.
+
+P6 did not hold throughout. On separate machines, 31 deliveries took up to 1.3 s in the two seconds after a one-way
+partition healed. The other 409 went to the slowest host, whose one core also ran the application, in the five seconds
+in which a wiped node was refilled. The nine on one machine took up to 0.9 s, and their cause is not known.
+
+With `fsync` replaced by a function that does nothing, one power cut of the whole team lost 477 of the 1,167 saved writes
+that the audit looked for, and it reported each.
