@@ -105,3 +105,10 @@ With 32 nodes that load is too much: half of it had arrived at the end, and thre
 | `slow` | 0.966 (4) | 0.938 (1) | | | |
 
 `slow` delivers less than the baseline: more of its air goes to repeats. Later changes took it to 0.915 (seeds 11 to 28).
+
+## Two stalls that only the tests showed
+
+A lone sender with one quiet listener used a fifth of an 8 Mbps channel: the window waited for frames that the listener
+sent twice a second. The window now applies only with hidden nodes or time-sensitive traffic about. And a lone listener's
+small holes never added up to a frame's worth of offers, so the sender never asked for turns. The eight-hour shifts, the
+peers' table and the real runs in `docs/performance.md` were measured at `ff26829`, just before these two changes.

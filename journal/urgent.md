@@ -57,3 +57,22 @@ Those out of the origin's range get one version of a busy key in a fixed time. `
 | `alarms`: records of two frames, and 30% of the air time-sensitive | 12 in 18 seeds, the worst at 593 ms |
 | `slow`: 50 kbps, where a frame takes 40 ms | 7 in 18 seeds, the worst at 612 ms |
 | 32 nodes that all meet for the first time | 5 in 18 seeds, the worst at 623 ms |
+
+## Warnings that outlive an outage
+
+The audit saw warnings take 1.3 s just after a one-way cut healed. New records of an `all` type wait in order behind
+the living ones from the outage, and those trickled out of the budget for repeats. Seven nodes with ten warnings a
+second each, on 1 Mbps, cut one way for 8 s:
+
+| | late deliveries |
+| --- | --- |
+| As found | 624 in 3 seeds |
+| A budget of its own for the backlog, and frames of its own | 1 in 3 seeds |
+| The same, only for neighbours that hear the origin | 408 in 3 seeds |
+| The same, dearer as the queue grows | 700 in 6 seeds |
+| The same, and no repeats of warnings that wait behind a backlog | 81 in 6 seeds |
+| The same, shared among the origins that there are, not the whole team (chosen) | 184 in 6 seeds |
+
+The good second row was luck: the system sits at the edge of a collapse. One frontier cannot acknowledge what lies
+beyond a hole, so each origin repeated everything. The last row is worse here, and was chosen because it took the
+swarm's seeds 1 to 200 from 419 late deliveries to 183. Selective acknowledgement is the next thing to try.
