@@ -64,3 +64,10 @@ in which a wiped node was refilled. The nine on one machine took up to 0.9 s, an
 
 With `fsync` replaced by a function that does nothing, one power cut of the whole team lost 477 of the 1,167 saved writes
 that the audit looked for, and it reported each.
+
+## The run on ff26829
+
+Hosts could be had only at the third request of this round, so the run was cut to the first 106 s of the 176 s plan of faults, before
+its outcome was known. That left out the third cut of the whole team, the retirement and the replaced host. Both the
+build and the cores a host changed, so the run does not show which of them ended the late deliveries. A run of 1,000 teams
+was not made: 32 hosts of 8 cores could not be had.
