@@ -3,7 +3,6 @@
 //! All who hold a byte see the same summary, and would answer it together. So for each listener, each stripe of a
 //! run falls to one of the holders that it hears, by a lottery that every node can work out alone.
 
-use std::cmp::Ordering;
 use std::time::Duration;
 
 use rille_log::RunNo;
@@ -57,10 +56,6 @@ pub struct Lottery<'a> {
     patience: Duration,
     /// The nodes that have pruned some of the run, and so cannot send all that they do not need.
     pruners: NodeSet,
-    /// The nodes in range that reach more listeners than this one, and fewer. They win or lose without a draw,
-    /// because turns go to those who reach the most.
-    better: NodeSet,
-    worse: NodeSet,
     /// The last stripe that was drawn, and the nodes that beat this one there.
     drawn: (u64, NodeSet),
 }
@@ -71,13 +66,7 @@ impl<'a> Lottery<'a> {
         let seed = run.name.boot.to_u64() ^ u64::from(run.name.kind.0) << 56;
         let unsent = if cx.store.is_current(no) { run.sent } else { u64::MAX };
         let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
-        let reaching = |order| {
-            let compares =
-                |node: &NodeId| cx.links.session(*node).hears.len().cmp(&cx.links.heard.len()) == order;
-            cx.links.heard.iter().filter(compares).collect()
-        };
-        let (better, worse) = (reaching(Ordering::Greater), reaching(Ordering::Less));
-        Self { cx, view, seed, unsent, patience, pruners, better, worse, drawn: (u64::MAX, NodeSet::EMPTY) }
+        Self { cx, view, seed, unsent, patience, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
     }
 
     /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
@@ -90,9 +79,11 @@ impl<'a> Lottery<'a> {
         let holders = links.heard & (span.done | ((span.flying & links.neighbours) - want));
         let pruned = self.pruners.iter().filter(|node| self.view.nodes[node.index()].pruned > offset);
         let holders = holders - pruned.collect() - self.cx.store.retired;
+        // Turns go to those who reach the most, so only nodes that are placed alike draw lots.
+        let winners = (winners | links.layout.better_placed) - links.layout.worse_placed;
         let mut duties = Duties::default();
         for node in want.iter() {
-            let rivals = ((winners | self.better) - self.worse) & links.session(node).hears;
+            let rivals = winners & links.session(node).hears;
             if !(rivals & holders).is_empty() {
                 if !self.is_stalled(node, span, offset) {
                     duties.theirs.insert(node);

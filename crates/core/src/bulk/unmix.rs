@@ -72,6 +72,7 @@ impl Bulk {
                 let blocked = freed.blocked.min(shelved.blocked - useful);
                 counters.bulk_useful += useful as u64;
                 counters.bulk_duplicate += (shelved.blocked - useful - blocked) as u64;
+                freed.recovered.iter().for_each(|(no, _)| self.wake(*no));
                 recovered.extend(freed.recovered);
                 if blocked > 0 {
                     self.shelve(Shelved { blocked, ..shelved }, counters);
@@ -98,7 +99,6 @@ impl Bulk {
                     Some(bytes) if cx.store.has_room_for(no, range.start) => {
                         cx.store.put(no, range.start, &bytes);
                         self.tell(cx, no, range.clone());
-                        self.wake(no);
                         result.useful += bytes.len();
                         result.recovered.push((no, range));
                     }

@@ -7,6 +7,7 @@ pub mod clock;
 mod congestion;
 mod greet;
 mod kinds;
+mod layout;
 mod loss;
 pub mod pacer;
 mod rumours;
@@ -22,6 +23,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 use self::greet::{GREETINGS, PRESSED_TIME};
 pub use self::kinds::Kinds;
+use self::layout::Layout;
 use self::loss::Losses;
 pub use self::session::Session;
 use self::stragglers::{Passage, Stragglers};
@@ -44,6 +46,7 @@ pub struct Links {
     pub heard: NodeSet,
     /// Those of them that hear this node.
     pub neighbours: NodeSet,
+    pub layout: Layout,
     /// When a node last came into range.
     pub met_at: Time,
     pub losses: Losses,
@@ -104,6 +107,7 @@ impl Links {
             born,
             heard: NodeSet::EMPTY,
             neighbours: NodeSet::EMPTY,
+            layout: Layout::default(),
             met_at: Time::ZERO,
             unanswered: NodeSet::EMPTY,
             types_to_send: 0..0,
@@ -134,18 +138,6 @@ impl Links {
             return NodeSet::EMPTY;
         }
         self.neighbours.iter().filter(|&node| self.session(node).hears.contains(sender)).collect()
-    }
-
-    /// The nodes that every neighbour hears, or is.
-    pub fn heard_by_all(&self) -> NodeSet {
-        let circles = self.neighbours.iter().map(|node| self.session(node).hears | NodeSet::of(node));
-        circles.fold(self.schema.team.everyone(), |common, circle| common & circle)
-    }
-
-    /// Whether a neighbour hears a node that this one does not, or is deaf to one that this one hears.
-    pub fn has_hidden(&self) -> bool {
-        let circle = self.heard | NodeSet::of(self.me);
-        self.neighbours.iter().any(|node| self.session(node).hears | NodeSet::of(node) != circle)
     }
 
     pub fn receive(
@@ -234,6 +226,7 @@ impl Links {
         // A link is down once a silence is too long to be chance: about one in 10^5.
         let least_loss = if self.schema.team.radio.broadcast { 0.05 } else { 0.005 };
         let frames = (-5.0 / self.losses.share(from).clamp(least_loss, 0.8).log10()).min(30.0);
+        let has_moved = !was_heard || session.hears != preamble.hears;
         let wait = session.note_frame(now, envelope, preamble, airtime, frames);
         if !was_heard {
             self.met_at = now;
@@ -254,6 +247,9 @@ impl Links {
         }
         if renew {
             self.unanswered.insert(from);
+        }
+        if has_moved {
+            self.layout = Layout::of(self);
         }
         wait
     }
@@ -286,7 +282,10 @@ impl Links {
 
     /// Drops the nodes that have been silent for too long.
     pub fn expire(&mut self, now: Time) {
-        self.heard = self.heard.iter().filter(|&node| self.session(node).heard_until > now).collect();
-        self.neighbours &= self.heard;
+        let heard = self.heard.iter().filter(|&node| self.session(node).heard_until > now).collect();
+        if heard != self.heard {
+            (self.heard, self.neighbours) = (heard, self.neighbours & heard);
+            self.layout = Layout::of(self);
+        }
     }
 }

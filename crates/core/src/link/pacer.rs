@@ -149,7 +149,7 @@ impl Pacer {
         self.hungry.then(|| {
             let rumour = self
                 .broadcast
-                .then(|| self.rumours.tell(now, self.teammates - links.heard_by_all()))
+                .then(|| self.rumours.tell(now, self.teammates & links.layout.unheard))
                 .flatten();
             self.turns.bid(self.congestion.slack_for_bid(), rumour)
         })
@@ -237,7 +237,7 @@ impl Pacer {
             self.near = self.turns.crowd() / (self.turns.crowd() + distant);
             let around = Surroundings {
                 has_demand: self.hungry || is_waiting || self.turns.has_rivals(),
-                has_hidden: links.has_hidden(),
+                has_hidden: links.layout.has_hidden,
                 distant: distant / self.turns.crowd(),
                 unknown: unknown / (self.turns.crowd() + distant),
             };

@@ -1,0 +1,38 @@
+//! What follows from who hears whom. It is asked for with every frame, and changes only with the links.
+
+use std::cmp::Ordering;
+
+use rille_types::{NodeId, NodeSet};
+
+use super::Links;
+
+#[derive(Default)]
+pub struct Layout {
+    /// The nodes in range that hear more nodes than this one does, and those that hear fewer.
+    pub better_placed: NodeSet,
+    pub worse_placed: NodeSet,
+    /// The nodes that some neighbour does not hear, other than that neighbour itself.
+    pub unheard: NodeSet,
+    /// Whether a neighbour hears a node that this one does not, or is deaf to one that this one hears.
+    pub has_hidden: bool,
+}
+
+impl Layout {
+    pub(super) fn of(links: &Links) -> Self {
+        let placed = |order| {
+            let compares = |node: &NodeId| links.session(*node).hears.len().cmp(&links.heard.len()) == order;
+            links.heard.iter().filter(compares).collect()
+        };
+        let mut layout = Self {
+            better_placed: placed(Ordering::Greater),
+            worse_placed: placed(Ordering::Less),
+            ..Self::default()
+        };
+        for node in links.neighbours.iter() {
+            let circle = links.session(node).hears | NodeSet::of(node);
+            layout.unheard |= links.schema.team.everyone() - circle;
+            layout.has_hidden |= circle != links.heard | NodeSet::of(links.me);
+        }
+        layout
+    }
+}
