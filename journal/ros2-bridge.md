@@ -8,8 +8,43 @@ Bridges publish only under the nodes' namespaces, so refusing such topics in the
 runs. The price is that a robot cannot bridge topics that already start with its own name, unless `[namespaces]` gives
 it another.
 
-**A reliable topic lost messages.** The first test delivered 275 of 300, though both nodes had all 300 records. I
-suspected RustDDS's history limits. Cyclone's trace, of a run that lost none, showed the writer's one early heartbeat
-arriving before Cyclone knew the writer, and the next one only after the whole burst. My reading is that a volatile
-reader then does not ask for what it missed. The bridge now waits for a writer's first message to be acknowledged; the
-five runs since have lost nothing, which supports that reading without proving it.
+## When a message counts as delivered
+
+The bridge used to publish a backlog three seconds after its start, and move its cursor whether or not DDS had matched
+a subscriber. Now a teammate's topic waits for a match, and the cursor moves after the acknowledgements. What is hard is
+the topic that nobody subscribes to, which is most of them on most robots:
+
+| Option | Why not |
+| --- | --- |
+| Publish to nobody at once | Loses the backlog at each boot, when the node catches up while the robot's programs start. |
+| Wait for ever | The cursor keeps the node from pruning, until a disk budget refuses writes. A first `ros2 topic echo` gets weeks of old messages. |
+| Keep the last 1,000 | A longer backlog is read in less time than discovery takes, so the race is back. |
+| Remember which topics had a subscriber | Forgetting when one leaves loses the backlog after a clean shutdown. Not forgetting is waiting for ever. |
+| **Wait, and give up after ten minutes** | Chosen. Only time tells a subscriber that is coming from one that is not. Ten minutes is a guess at the slowest start of a robot. |
+
+A cursor moves only in the streams that a token names, so one cursor serves all teammates, and 0.2.0's stays valid.
+Each teammate has a subscription of its own, which reads the whole type: simple, and cheap at a radio's rates.
+
+**An acknowledgement is no proof.** My reading of Cyclone's behaviour is that a volatile reader skips, and acknowledges,
+whatever precedes the first heartbeat that it sees. The first test delivered 275 of 300 for that reason. Waiting for the
+first message's acknowledgement still risked that message: one run below lacked exactly it. So the first thing written
+is addressed to no reader, which uses up a sequence number that every reader has to acknowledge.
+
+## Runs that stuck in the test's first step
+
+Two of 40 simultaneous runs had stuck there. 80 more did not, so I dropped 10% of the namespace's UDP and ran 40 on one
+busy core. 27 failed, 16 of them in the first step, with all 300 records on both nodes and the tail missing at the
+subscriber. I suspected RustDDS's repairs. But the counts clustered near 85, 187 and 260, which points to a period, and
+Cyclone announces itself every 8 s with a lease of 10 s. One announcement that is lost or 2 s late makes RustDDS 0.15.1
+drop the program. It discards the later ones as duplicates, since they have the same sequence number, so the program is
+gone for good, in both directions. Taking the loopback down for 13 s reproduces it, and is now in the test.
+
+- Making a spare reader and writer when the program is rediscovered did nothing, as it never is.
+- Joining anew at each expiry would cut every topic whenever any program is killed.
+- So a scout, which is a bare participant, looks for the expired programs, and the bridge joins anew only if it finds one.
+
+A second cause showed on the same busy disk: the bridge wrote one message for each fsync, and saved only about 130 of the
+300 in 20 s. Waiting messages now share a commit.
+
+With all of this, 40 of 40 simultaneous runs passed on three cores, and 40 of 40 with the loss. The two original
+runs left no trace, so that they had one of these causes is an inference.

@@ -1,13 +1,17 @@
 //! `rille-ros2`: carries a robot's ROS 2 topics to its teammates through Rille, and theirs to it.
 
-mod episode;
+mod backlog;
+mod drops;
 mod inbound;
+mod leases;
 mod opaque;
 mod outbound;
 mod ros;
 mod routes;
+mod topic;
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -16,7 +20,7 @@ use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use rille_client::Client;
 use rille_program::{interruption, logging};
-use rille_types::{NodeDir, read_text_file};
+use rille_types::{DurationText, NodeDir, read_text_file};
 use tracing_subscriber::filter::Targets;
 
 use crate::ros::Ros;
@@ -38,7 +42,10 @@ struct Args {
     /// This robot's ROS domain
     #[arg(long, env = "ROS_DOMAIN_ID", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=MAX_DOMAIN))]
     domain: u16,
-    /// What to log on standard error: a level, or a list such as `info,rustdds=debug`
+    /// How long the messages of a bulk `all` topic wait for a subscriber to appear, or to acknowledge them
+    #[arg(long, value_name = "TIME", default_value = "10m")]
+    patience: DurationText,
+    /// What to log on standard error: a level such as `warn` or `debug`
     #[arg(long, env = "RILLE_LOG", value_name = "FILTER", default_value = "info", value_parser = logging::filter)]
     log: Targets,
 }
@@ -63,16 +70,22 @@ async fn run(args: Args) -> Result<()> {
     let status = client.status().await?;
     let routes = routes::parse(&text, &status).with_context(|| args.file.display().to_string())?;
 
-    let ros = Ros::join(args.domain).context("cannot join the ROS domain")?;
-    let mut flows = Vec::new();
-    for route in &routes {
-        flows.push(outbound::carry(&ros, &client, route).boxed_local());
-        flows.push(inbound::carry(&ros, &client, route).boxed_local());
-    }
     tracing::info!("bridging {} topics of {} in ROS domain {}", routes.len(), status.node, args.domain);
-    let interruption = interruption()?;
-    tokio::select! {
-        failure = try_join_all(flows) => failure.map(drop),
-        () = interruption => Ok(()),
+    let mut interruption = pin!(interruption()?);
+    loop {
+        let ros = Ros::join(args.domain).context("cannot join the ROS domain")?;
+        let mut flows = Vec::new();
+        for route in &routes {
+            flows.push(outbound::carry(&ros, &client, route).boxed_local());
+            flows.push(inbound::carry(&ros, &client, route, &status.node, args.patience.0).boxed_local());
+        }
+        tokio::select! {
+            failure = try_join_all(flows) => return failure.map(drop),
+            () = &mut interruption => return Ok(()),
+            found = leases::wrongly_expired(&ros.participant) => found?,
+        }
+        tracing::warn!(
+            "a ROS program was silent for longer than its lease, so the bridge joins the domain anew"
+        );
     }
 }

@@ -16,6 +16,10 @@ const HEADER: [u8; 4] = [0, 1, 0, 0];
 pub struct Message(Bytes);
 
 impl Message {
+    pub fn empty() -> Self {
+        Self(Bytes::from_static(&HEADER))
+    }
+
     pub fn from_payload(payload: Bytes) -> Result<Self, &'static str> {
         // The last two bytes of a header are options, such as the length of the padding.
         let is_cdr = payload.len() >= HEADER.len() && payload[..2] == HEADER[..2];

@@ -4,7 +4,7 @@ use anyhow::Result;
 use rille_client::Policy;
 use ros2_client::dds::rustdds::no_key::{DataReader, DataWriter};
 use ros2_client::dds::rustdds::policy::{Durability, History, Reliability};
-use ros2_client::dds::rustdds::{Duration, Publisher, QosPolicies, Subscriber, Topic};
+use ros2_client::dds::rustdds::{DomainParticipant, Duration, Publisher, QosPolicies, Subscriber, Topic};
 use ros2_client::{Context, ContextOptions, Name, Node, NodeName, NodeOptions, QosProfile};
 
 use crate::opaque::{Message, Opaque};
@@ -14,10 +14,11 @@ use crate::routes::{Qos, Route};
 const RELIABLE: Reliability = Reliability::Reliable { max_blocking_time: Duration::from_secs(5) };
 /// Messages of an `all` type that may wait for the node. Few if they are time-sensitive, as they only get older.
 const URGENT_DEPTH: i32 = 10;
-const BULK_DEPTH: i32 = 1000;
+pub const BULK_DEPTH: i32 = 1000;
 
 pub struct Ros {
     node: Node,
+    pub participant: DomainParticipant,
     publisher: Publisher,
     subscriber: Subscriber,
 }
@@ -33,20 +34,16 @@ impl Ros {
             node,
             publisher: participant.create_publisher(&qos)?,
             subscriber: participant.create_subscriber(&qos)?,
+            participant,
         })
     }
 
     /// Subscribes to the robot's own topic.
     pub fn reader(&self, route: &Route) -> Result<DataReader<Message, Opaque>> {
-        let depth = match (route.policy, route.is_urgent) {
-            (Policy::Latest, _) => 1,
-            (_, true) => URGENT_DEPTH,
-            (_, false) => BULK_DEPTH,
-        };
         let qos = QosPolicies::builder()
             .reliability(if route.qos == Qos::BestEffort { Reliability::BestEffort } else { RELIABLE })
             .durability(durability(route.qos == Qos::TransientLocal))
-            .history(History::KeepLast { depth });
+            .history(history(route));
         Ok(self.subscriber.create_datareader_no_key(&self.topic(&route.topic, route)?, Some(qos.build()))?)
     }
 
@@ -55,14 +52,10 @@ impl Ros {
         // A late subscriber gets a bulk type's last message, and never a time-sensitive one that has expired.
         let latched =
             !route.is_urgent && (route.policy == Policy::Latest || route.qos == Qos::TransientLocal);
-        let history = match (route.policy, route.is_urgent) {
-            (Policy::Latest, _) => History::KeepLast { depth: 1 },
-            (_, true) => History::KeepLast { depth: URGENT_DEPTH },
-            (_, false) if latched => History::KeepLast { depth: BULK_DEPTH },
-            (_, false) => History::KeepAll,
-        };
-        let qos =
-            QosPolicies::builder().reliability(RELIABLE).durability(durability(latched)).history(history);
+        let qos = QosPolicies::builder()
+            .reliability(RELIABLE)
+            .durability(durability(latched))
+            .history(history(route));
         Ok(self.publisher.create_datawriter_no_key(&self.topic(name, route)?, Some(qos.build()))?)
     }
 
@@ -73,6 +66,16 @@ impl Ros {
             &QosProfile::publisher_default(),
         )?)
     }
+}
+
+/// A writer keeps more than this while a reliable subscriber has yet to acknowledge it.
+fn history(route: &Route) -> History {
+    let depth = match (route.policy, route.is_urgent) {
+        (Policy::Latest, _) => 1,
+        (_, true) => URGENT_DEPTH,
+        (_, false) => BULK_DEPTH,
+    };
+    History::KeepLast { depth }
 }
 
 fn durability(latched: bool) -> Durability {
