@@ -27,6 +27,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let parse = || anyhow::Ok(Report::from_json(&read_text_file(path, MAX_FILE_BYTES)?)?);
         parse().with_context(|| format!("cannot read {}", path.display()))
     };
-    let reports = args.reports.iter().map(read).collect::<Result<_>>()?;
+    let mut reports = Vec::<Report>::new();
+    for path in &args.reports {
+        let report = read(path)?;
+        for (earlier, earlier_path) in reports.iter().zip(&args.reports) {
+            let refusal = || format!("cannot merge {} and {}", earlier_path.display(), path.display());
+            earlier.check_complements(&report).with_context(refusal)?;
+        }
+        reports.push(report);
+    }
     args.output.give(|| Report::merge(reports).context("there is no report to merge"))
 }

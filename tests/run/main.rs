@@ -118,6 +118,11 @@ fn teams_of_mixed_sizes_from_two_hosts_make_one_report() {
     let report = rille_check::Report::from_json(&merged).unwrap();
     assert_eq!(report.each_team().iter().map(|team| team.seed).collect::<Vec<_>>(), [1, 2, 3]);
     assert!(fs::read_to_string(sandbox.0.path().join("page.html")).unwrap().contains("faults"));
+
+    fs::write(sandbox.0.path().join("all.json"), merged).unwrap();
+    let Output { status, stderr, .. } = sandbox.run(&["merge", "all.json", "b.json"]);
+    let stderr = String::from_utf8(stderr).unwrap();
+    assert!(!status.success() && stderr.contains("all.json and b.json: both hold team 2"), "{stderr}");
 }
 
 #[test]

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use rille_check::Report;
+use rille_check::{Report, RunIdentity};
 use rille_program::interruption;
 use rille_scenario::Scenario;
 use tokio::sync::{Barrier, watch};
 
-use crate::disk::Workspace;
 use crate::progress::{self, Progress};
+use crate::workspace::Workspace;
 use crate::{limits, resize, runtime, team};
 
 /// The gap between two teams' starts. Without it, every team's rovers would boot at the same instants.
@@ -88,7 +88,11 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
         report.inspect(|report| eprintln!("\nSo far:\n{report}"));
         bail!("the run was interrupted");
     }
-    report.context("there are no teams to run")
+    let mut report = report.context("there are no teams to run")?;
+    let settings = format!("{:?}", Scenario { seed: 0, ..scenario.clone() });
+    report.run =
+        Some(RunIdentity { seed: scenario.seed, scenario_checksum: crc32fast::hash(settings.as_bytes()) });
+    Ok(report)
 }
 
 /// What makes the teams start together, and stop together if one cannot go on.

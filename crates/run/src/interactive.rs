@@ -11,11 +11,11 @@ use rille_scenario::{Change, Scenario};
 use rille_types::{NodeDir, NodeId, NodeSet, Time};
 
 use crate::clock::Clock;
-use crate::disk::{self, Workspace};
 use crate::recorder::Recorder;
 use crate::shim::{Shim, set_link};
 use crate::team::Team;
-use crate::{limits, runtime};
+use crate::workspace::Workspace;
+use crate::{disk, limits, runtime};
 
 /// Runs the scenario's team without its traffic until Ctrl-C or SIGTERM, and calls `ready` once it serves.
 ///

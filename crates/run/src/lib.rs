@@ -24,9 +24,11 @@ mod progress;
 mod recorder;
 mod resize;
 mod shim;
+mod snapshot;
 mod stock;
 mod team;
 mod tether;
+mod workspace;
 
 pub use fleet::{Fleet, run};
 pub use interactive::{radio, up};

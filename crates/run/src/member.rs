@@ -15,10 +15,11 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use crate::application::Application;
-use crate::disk::{self, Snapshot};
+use crate::disk;
 use crate::meter::Meter;
 use crate::process::{NodeProcess, serving};
 use crate::recorder::Recorder;
+use crate::snapshot::Snapshot;
 
 /// Does to one node what the timeline says.
 pub(crate) struct Member<'a> {

@@ -2,12 +2,14 @@
 
 mod figures;
 mod html;
+mod merge;
 mod text;
 mod timeline;
 
 use std::collections::BTreeMap;
 
 pub use figures::*;
+pub use merge::{Mismatch, RunIdentity};
 use serde::{Deserialize, Serialize};
 pub(crate) use timeline::Timeline;
 
@@ -23,6 +25,9 @@ pub struct Report {
     format: u32,
     /// The scenario's name.
     pub scenario: String,
+    /// Which `rille run` it is a part of.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub run: Option<RunIdentity>,
     /// How many teams the figures cover.
     pub teams: usize,
     /// Each team's first violations of each promise.
@@ -93,6 +98,7 @@ impl Report {
         Self {
             format: FORMAT,
             scenario,
+            run: None,
             teams: tally.teams.len(),
             violations,
             violation_count: violations_by_promise.values().sum(),
@@ -118,29 +124,6 @@ impl Report {
     /// Each team's own figures.
     pub fn each_team(&self) -> &[TeamFigures] {
         &self.tally.teams
-    }
-
-    /// The report over many teams. `None` if there are none.
-    pub fn merge(reports: Vec<Report>) -> Option<Report> {
-        let mut scenarios = Vec::new();
-        let mut all = Self::default();
-        for report in reports {
-            if !scenarios.contains(&report.scenario) {
-                scenarios.push(report.scenario);
-            }
-            all.violations.extend(report.violations);
-            for (promise, count) in report.violations_by_promise {
-                *all.violations_by_promise.entry(promise).or_default() += count;
-            }
-            for (name, figure) in report.driver {
-                all.driver.entry(name).and_modify(|most| *most = most.max(figure)).or_insert(figure);
-            }
-            all.tally.merge(report.tally);
-            all.timeline = all.timeline.or(report.timeline);
-        }
-        let Self { violations, violations_by_promise, driver, tally, timeline, .. } = all;
-        let merged = Self::new(scenarios.join(", "), violations, violations_by_promise, tally, timeline);
-        (!scenarios.is_empty()).then_some(Self { driver, ..merged })
     }
 
     /// One line of JSON.

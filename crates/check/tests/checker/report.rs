@@ -1,4 +1,4 @@
-use rille_check::{Observation, ParseError, Phase, Report, Setup};
+use rille_check::{Mismatch, Observation, ParseError, Phase, Report, RunIdentity, Setup};
 
 use crate::story::*;
 
@@ -33,6 +33,27 @@ fn merging_through_json_loses_nothing() {
         Report::merge(outputs.iter().map(|output| Report::from_json(output).unwrap()).collect()).unwrap();
     assert_eq!(merged.to_json(), host(&teams()));
     assert_eq!(merged.median_picture_share, 0.75);
+}
+
+#[test]
+fn only_different_teams_of_one_run_complement_each_other() {
+    let host = |seed, scenario_checksum, numbers: [u64; 2]| {
+        let mut report = Report::merge(numbers.map(|number| team(seed + number, 100, 2)).into()).unwrap();
+        report.run = Some(RunIdentity { seed, scenario_checksum });
+        Report::from_json(&Report::merge(vec![report]).unwrap().to_json()).unwrap()
+    };
+    let (first, simulated) = (host(10, 7, [0, 1]), team(1, 100, 2));
+    assert_eq!(first.check_complements(&host(10, 7, [2, 3])), Ok(()));
+    assert_eq!(first.check_complements(&host(10, 7, [1, 2])), Err(Mismatch::Team(1)));
+    assert_eq!(first.check_complements(&host(20, 7, [2, 3])), Err(Mismatch::Seed(10, 20)));
+    assert!(matches!(first.check_complements(&host(10, 8, [2, 3])), Err(Mismatch::Settings(_))));
+    assert_eq!(first.check_complements(&simulated), Err(Mismatch::Driver));
+
+    let mut second = team(2, 100, 2);
+    assert_eq!(simulated.check_complements(&second), Ok(()));
+    assert_eq!(simulated.check_complements(&simulated), Err(Mismatch::TeamSeed(1)));
+    second.scenario = "another".into();
+    assert!(matches!(simulated.check_complements(&second), Err(Mismatch::Scenario(..))));
 }
 
 #[test]
