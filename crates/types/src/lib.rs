@@ -3,6 +3,7 @@
 mod ids;
 mod node_dir;
 mod team;
+mod team_checks;
 mod team_file;
 mod text_file;
 mod text_values;
@@ -16,6 +17,7 @@ pub use node_dir::NodeDir;
 pub use team::{
     DEADLINE, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey, TypeDef, Urgency, UrgentLimits,
 };
+pub use team_checks::{MAX_NAME_BYTES, check_nodes, check_radio, default_disk_faults};
 pub use team_file::{
     DEFAULT_GROUP, DEFAULT_PORT, Deployment, NodeTable, RadioTable, TEAM_FILE_FORMAT, TeamFile,
     TransportKind, TransportTable,
@@ -25,6 +27,4 @@ pub use text_values::{DurationText, OffsetText, any_case};
 pub use time::Time;
 pub use toml_text::{FileError, Mistake, parse_toml};
 pub use transport::Transport;
-pub use type_table::{
-    MAX_NAME_BYTES, MAX_TYPES, TypeTable, check_nodes, check_radio, check_types, default_disk_faults,
-};
+pub use type_table::{MAX_TYPES, TypeTable, check_types};

@@ -58,24 +58,38 @@ pub fn parse_toml<Form: DeserializeOwned, Value>(
 ) -> Result<Value, FileError> {
     let refusal = |error: toml::de::Error, fix: &str| FileError {
         line: error.span().filter(|span| span.end > 0).map(|span| line_at(text, span.start)),
-        cause: error.message().to_owned(),
+        cause: error.message().replace(char::is_control, ""),
         fix: fix.to_owned(),
     };
     let table = DeTable::parse(text).map_err(|error| {
         refusal(error, "write valid TOML: each key once, as `key = value`, with text in straight \"quotes\"")
     })?;
     let form = Form::deserialize(toml::de::Deserializer::from(table.clone())).map_err(|error| {
-        let fix = match error.message() {
-            message if message.starts_with("unknown field") => "correct the key's spelling, or remove it",
-            message if message.starts_with("missing field") => "add that key",
-            _ => "give a value of the expected kind",
-        };
+        let fix = fix_for(error.message());
         refusal(error, fix)
     })?;
     check(form).map_err(|Mistake { key, cause, fix }| {
         let span = locate(&DeValue::Table(table.into_inner()), &key);
         FileError { line: span.map(|span| line_at(text, span.start)), cause, fix }
     })
+}
+
+/// What to do about one of serde's complaints, which speak of Rust's types.
+fn fix_for(message: &str) -> &'static str {
+    if message.starts_with("unknown field") {
+        return "correct the key's spelling or remove it; a key belongs to the last [table] above it";
+    } else if message.starts_with("missing field") {
+        return "add that key";
+    } else if message.starts_with("unknown variant") {
+        return "give one of those values";
+    }
+    match message.rsplit_once("expected ").map(|(_, expected)| expected) {
+        Some("u32" | "u64" | "usize") => "give a whole number from 0 up, without quotes or a unit",
+        Some("i32") => "give a whole number of up to nine digits, without quotes",
+        Some("f64") => "give a number, without quotes or a unit",
+        Some("a nonzero u16") => "give a whole number from 1 to 65535",
+        _ => "give a value of the expected kind",
+    }
 }
 
 /// The place of the deepest value along the dotted path `key`.

@@ -1,18 +1,18 @@
-//! The parts that team files and scenario files share, and their checks.
+//! The `[[type]]` tables of team files and scenario files, and their checks.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::team_checks::check_names;
 use crate::{
-    DurationText, MAX_NODES, MAX_RECORD_BYTES, Mistake, Policy, Radio, TypeDef, Urgency, UrgentLimits,
-    any_case,
+    DurationText, MAX_RECORD_BYTES, Mistake, Policy, Radio, TypeDef, Urgency, UrgentLimits, any_case,
 };
 
 /// The most types that a team can declare.
 pub const MAX_TYPES: usize = 100;
-/// The longest name of a node or a type.
-pub const MAX_NAME_BYTES: usize = 64;
+/// Long enough to mean "never", and short enough for no sum of times to overflow.
+const LONGEST_EXPIRY: Duration = Duration::from_hours(1000 * 366 * 24);
 
 /// One `[[type]]` table, as written.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +81,10 @@ impl TypeTable {
             let cause = format!("records of {name:?} would expire as they are written");
             return Err(Mistake::new("expiry", cause, "give a longer expiry, such as \"2s\""));
         }
+        if expiry > LONGEST_EXPIRY {
+            let cause = format!("the expiry of {name:?} is over a thousand years");
+            return Err(Mistake::new("expiry", cause, "give a shorter one, or another urgency"));
+        }
         if self.max_bytes.is_some_and(|bytes| bytes > MAX_RECORD_BYTES) {
             let fix = format!("give at most {MAX_RECORD_BYTES}");
             return Err(Mistake::new("max_bytes", "`max_bytes` is above the largest record", fix));
@@ -122,62 +126,4 @@ pub fn check_types(tables: &[TypeTable], radio: &Radio) -> Result<Vec<TypeDef>, 
         table.check(radio).map_err(|mistake| mistake.within(format_args!("type.{index}")))
     };
     tables.iter().enumerate().map(check).collect()
-}
-
-/// Checks the names of a file's `[[node]]` tables.
-pub fn check_nodes(names: &[String]) -> Result<(), Mistake> {
-    if !(2..=MAX_NODES).contains(&names.len()) {
-        let cause = format!("a team has 2 to {MAX_NODES} nodes, and this one has {}", names.len());
-        let fix = "give each node one [[node]] table, and split a larger team";
-        return Err(Mistake::new(format!("node.{MAX_NODES}"), cause, fix));
-    }
-    check_names("node", names.iter().map(String::as_str))?;
-    // A node's name also names its directory.
-    match names.iter().position(|name| name.contains('/') || name == "." || name == "..") {
-        Some(index) => {
-            let cause = format!("{:?} cannot be the name of a directory", names[index]);
-            Err(Mistake::new(format!("node.{index}.name"), cause, "choose a name without `/`"))
-        }
-        None => Ok(()),
-    }
-}
-
-fn check_names<'a>(table: &str, names: impl Iterator<Item = &'a str>) -> Result<(), Mistake> {
-    let mut seen = Vec::new();
-    for (index, name) in names.enumerate() {
-        let cause = if name.trim().is_empty() {
-            format!("a {table}'s name is empty")
-        } else if name.len() > MAX_NAME_BYTES {
-            format!("a {table}'s name has {} bytes", name.len())
-        } else if name.contains(char::is_control) {
-            format!("the name {name:?} has a control character")
-        } else if seen.contains(&name) {
-            format!("two {table}s are named {name:?}")
-        } else {
-            seen.push(name);
-            continue;
-        };
-        let fix = format!("give each {table} a name of its own, of 1 to {MAX_NAME_BYTES} bytes on one line");
-        return Err(Mistake::new(format!("{table}.{index}.name"), cause, fix));
-    }
-    Ok(())
-}
-
-/// Checks the figures of a file's `[radio]` table.
-pub fn check_radio(radio: &Radio) -> Result<(), Mistake> {
-    if !(250..=1500).contains(&radio.mtu) {
-        let cause = format!("an MTU of {} is not supported", radio.mtu);
-        return Err(Mistake::new("radio.mtu", cause, "give the largest IP packet, from 250 to 1500 bytes"));
-    }
-    if !(10_000..=10_000_000_000).contains(&radio.rate_bps) {
-        let cause = format!("a rate of {} bits a second is not supported", radio.rate_bps);
-        let fix = "give bits a second, from 10_000 to 10_000_000_000: 1 Mbps is 1_000_000";
-        return Err(Mistake::new("radio.rate_bps", cause, fix));
-    }
-    Ok(())
-}
-
-/// The `disk_faults` of a team of `size` that does not state it: two, or as many as it can survive.
-pub fn default_disk_faults(size: usize) -> usize {
-    2.min(size / 2)
 }
