@@ -103,3 +103,4 @@ def test_mistakes_are_named(alone: Node) -> None:
     assert lines(alone) == []
     assert 'unknown type "poses"' in export(alone, "--type", "poses").stderr
     assert "inside the log" in export(alone, "-o", alone.directory / "log/checkpoint-a").stderr
+    assert "needs that file" in export(alone, "-o", alone.directory / "team.key").stderr

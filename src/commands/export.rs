@@ -84,6 +84,9 @@ fn kinds(team: &Team, names: &[String]) -> Result<Vec<TypeId>> {
 fn create(path: &Path, dir: &NodeDir) -> Result<File> {
     let parent = std::path::absolute(path)?.parent().map(fs::canonicalize).transpose()?;
     ensure!(parent != Some(fs::canonicalize(dir.log())?), "that is inside the log; choose another directory");
+    let own_files = [dir.team_file(), dir.key_file(), dir.name_file()].map(fs::canonicalize);
+    let is_own = fs::canonicalize(path).is_ok_and(|path| own_files.iter().flatten().any(|own| *own == path));
+    ensure!(!is_own, "the node needs that file; choose another name");
     Ok(File::create(path)?)
 }
 

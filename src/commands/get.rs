@@ -36,6 +36,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let Value { record, in_step } = client.get(&args.kind, &args.key).await?;
             Values { records: record.into_iter().collect(), in_step }
         };
+        // JSON tells of it in each value.
+        if !args.output.json || records.is_empty() {
+            note_if_out_of_step(in_step);
+        }
         if records.is_empty() {
             eprintln!("{}", text::safe(format_args!("{} has no current value for {}", args.kind, args.key)));
             return Ok(NO.into());
@@ -46,9 +50,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             } else {
                 args.output.print(&Current { record, in_step })?;
             }
-        }
-        if !args.output.json {
-            note_if_out_of_step(&records, in_step);
         }
         Ok(ExitCode::SUCCESS)
     })

@@ -1,12 +1,14 @@
 //! `rille sub`
 
+use std::future::pending;
 use std::io::{self, BufWriter, Write};
+use std::pin::Pin;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
 use rille_client::{Client, Start, Subscription};
-use tokio::signal::unix::{SignalKind, signal};
+use rille_program::interruption;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::client::{Output, Target};
@@ -75,8 +77,9 @@ async fn follow(client: &Client, mut subscription: Subscription, args: &Args) ->
     let mut acknowledged = subscription.token().clone();
     let mut ticks = interval(ACKNOWLEDGE_EVERY);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    // Only a cursor has anything to finish on Ctrl-C.
-    let mut interrupts = args.cursor.is_some().then(|| signal(SignalKind::interrupt())).transpose()?;
+    // Only a cursor has anything to finish on Ctrl-C or SIGTERM.
+    let mut interrupted: Pin<Box<dyn Future<Output = ()>>> =
+        if args.cursor.is_some() { Box::pin(interruption()?) } else { Box::pin(pending()) };
     while left > 0 {
         tokio::select! {
             event = subscription.next() => {
@@ -99,7 +102,7 @@ async fn follow(client: &Client, mut subscription: Subscription, args: &Args) ->
                     acknowledged = subscription.token().clone();
                 }
             }
-            Some(()) = async { interrupts.as_mut()?.recv().await } => break,
+            () = &mut interrupted => break,
         }
     }
     if let Some(cursor) = &args.cursor {

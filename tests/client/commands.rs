@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::team::{self, Node};
@@ -62,6 +63,24 @@ fn users_text_cannot_drive_the_terminal() {
     printed += &finish(&mut node.command(&["get", hostile, "k"]), 1).1;
     assert!(printed.contains('é') && !printed.contains(['\x1b', '\u{9b}', '\r']), "{printed:?}");
     assert_eq!(objects(&node, &["get", "map.coarse", hostile], 0)[0]["text"], hostile);
+}
+
+#[test]
+fn a_lone_node_says_that_a_missing_value_may_exist_elsewhere() {
+    let (_team, node) = team::alone();
+    let (_, errors) = finish(&mut node.command(&["get", "map.coarse", "3/4"]), 3);
+    assert!(errors.contains("not been level with a peer"), "{errors}");
+}
+
+#[test]
+fn sigterm_leaves_a_cursor_after_what_was_printed() {
+    let (_team, node) = team::alone();
+    text(&node, &["put", "finding", "a", "basalt"], 0);
+    let mut sub = node.command(&["sub", "--cursor", "log"]).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(sub.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    kill_process(Pid::from_child(&sub), Signal::TERM).unwrap();
+    assert!(sub.wait().unwrap().success());
+    assert_eq!(text(&node, &["sub", "--cursor", "log", "--no-follow"], 0), "");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use rille_client::{Client, Error};
-use rille_types::NodeDir;
+use rille_types::{DurationText, NodeDir};
 use serde_json::Value;
 
 /// The exit status when the answer is no: no such value, a refused claim, an expired record.
@@ -28,7 +28,7 @@ pub struct Target {
     node: PathBuf,
     /// How long to wait for a node that is not running
     #[arg(long, value_name = "TIME", default_value = "0s", display_order = 901)]
-    patience: humantime::Duration,
+    patience: DurationText,
 }
 
 impl Target {
@@ -37,7 +37,7 @@ impl Target {
         let socket = if self.node.is_dir() { NodeDir::new(&self.node).socket() } else { self.node.clone() };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result =
-            runtime.block_on(async { work(Client::new(socket).with_patience(*self.patience)).await });
+            runtime.block_on(async { work(Client::new(socket).with_patience(self.patience.0)).await });
         result.or_else(|error| match (error.downcast_ref::<io::Error>(), error.downcast_ref::<Error>()) {
             // Whoever reads the output, such as `head`, has seen enough.
             (Some(error), _) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
@@ -101,12 +101,12 @@ pub trait Printable {
 pub struct Timeout {
     /// Stop waiting for teammates after this long, such as `30s`, and exit with status 4
     #[arg(long, value_name = "TIME")]
-    timeout: Option<humantime::Duration>,
+    timeout: Option<DurationText>,
 }
 
 impl Timeout {
     /// Gives `None` if the time runs out.
     pub async fn wait<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<Option<T>, Error> {
-        tokio::time::timeout(self.timeout.map_or(Duration::MAX, Into::into), call).await.ok().transpose()
+        tokio::time::timeout(self.timeout.map_or(Duration::MAX, |limit| limit.0), call).await.ok().transpose()
     }
 }

@@ -103,8 +103,8 @@ impl Printable for Current<'_> {
 }
 
 /// Warns a person that teammates may hold newer values.
-pub fn note_if_out_of_step(values: &[Record], in_step: bool) {
-    if !in_step && values.iter().any(|record| record.policy == rille_client::Policy::Latest) {
+pub fn note_if_out_of_step(in_step: bool) {
+    if !in_step {
         eprintln!("note: this node has not been level with a peer since it started; newer values may exist");
     }
 }
