@@ -9,7 +9,8 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::{Bulk, Context};
+use super::holes::PATIENCE;
+use super::{Bulk, Context, NodeView, View};
 use crate::bucket::Bucket;
 
 /// The share of the air that the whole team's follow-ups and their answers may take.
@@ -79,6 +80,13 @@ impl Bulk {
         };
         let quiet: NodeSet = cx.links.neighbours.iter().filter(is_quiet).collect();
         for (no, run) in cx.store.bulk_runs() {
+            // Nothing is sent again for bytes that have arrived, so only a question shows that they are fsynced by now.
+            let View { known, nodes, .. } = &mut self.views[no as usize];
+            let is_unconfirmed = |node: &NodeId| {
+                let NodeView { prefix, told_at, .. } = nodes[node.index()];
+                run.acked[node.index()] < prefix.min(run.end) && told_at + PATIENCE < cx.now
+            };
+            *known -= (*known & quiet).iter().filter(is_unconfirmed).collect();
             // A run that is known only by name still stands for its ancestors.
             if (run.end > 0 || run.parent.is_some()) && !self.to_ask(cx, no, quiet).is_empty() {
                 self.follow_ups.add(no, false);

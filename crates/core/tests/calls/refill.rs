@@ -1,5 +1,6 @@
 //! Filling nodes whose disks have gone back in time.
 
+use rille_core::Notice;
 use rille_log::SimDisk;
 
 use crate::team::*;
@@ -51,5 +52,20 @@ fn a_fast_transfer_is_not_taken_for_a_loss_of_large_frames() {
     for _ in 0..2500 {
         team.step();
         assert_eq!(team.nodes[0].status(team.now).problems, [""; 0]);
+    }
+}
+
+#[test]
+fn a_wait_ends_whichever_summaries_a_short_outage_takes() {
+    for steps_before in (0..300).step_by(5) {
+        let mut team = Script::new(2, None);
+        team.run(5);
+        let receipt = team.write(0, ALL, "", b"record");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        for (in_range, steps) in [(true, steps_before), (false, 150), (true, 5000)] {
+            team.in_range[1] = in_range;
+            (0..steps).for_each(|_| team.step());
+        }
+        assert_eq!(team.notices[0], [Notice::Replicated(call)], "after {steps_before} steps");
     }
 }
