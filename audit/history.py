@@ -69,7 +69,10 @@ class History:
             raise ValueError("the record shows no application")
         self.nodes: list[str] = self.all["start"][0]["team"]
         self.last_source = {event["node"]: event["source"] for event in self.all["start"]}
-        self.retirements = {call["dead"]: call for call in reversed(self.all["retire"])}
+        unrefused = [call for call in self.all["retire"] if "error" not in call.get("answer", {})]
+        self.retirements = {call["dead"]: call for call in reversed(unrefused)}
+        """For each node, the first call that may have retired it."""
+        self._retired = {call["dead"] for call in unrefused if "answer" in call}
         self.survivors = [node for node in self.nodes if node not in self.retirements]
         self.writes: dict[str, Write] = {}
         self._gather_writes()
@@ -92,6 +95,10 @@ class History:
 
     def lost_disk(self, node: str, since: float = 0.0, until: float = math.inf) -> bool:
         return any(event["node"] == node and since <= event["t"] <= until for event in self.all["disk"])
+
+    def is_retired(self, node: str, t: float) -> bool:
+        """Whether a retirement that succeeded had been asked for by then. It acts before its answer."""
+        return node in self._retired and self.retirements[node]["t"] < t + self.clock_error
 
     @cached_property
     def streams(self) -> list[list[Write]]:

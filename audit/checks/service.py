@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from .. import team
-from ..history import Finding, History, Write
+from ..history import Finding, History, Write, answered
 from ..record import Event
 
 _UNKNOWN = "OutcomeUnknown"
@@ -38,7 +38,7 @@ def _records(history: History) -> Iterator[Finding]:
             if write is None:
                 yield Finding("integrity", f"{where} {record['id']}, whose content nobody wrote")
                 continue
-            if write.call.get("answer", {}).get("error", _UNKNOWN) != _UNKNOWN:
+            if _is_refused(write):
                 yield Finding("refusal", f"{where} {write}, which was refused")
             if team.policy(write.kind) == "none" and event["node"] != write.origin:
                 yield Finding("none", f"{where} {write}")
@@ -53,8 +53,9 @@ def _refusals(history: History) -> Iterator[Finding]:
         call, error = answer["answers"], answer.get("error")
         if error:
             history.counts[f"{call['what']} ending in {error}"] += 1
-        allowed = _allowed_errors(history, call)
-        if error not in allowed and not (error == "Retired" and call["node"] in history.retirements):
+        if error not in _allowed_errors(history, call) and not (
+            error == "Retired" and _may_say_retired(history, call)
+        ):
             what = f"{call['what']} {call.get('kind', '')} on {call['node']} at {call['t']:.3f}"
             yield Finding("refusal", f"{what} ended in {error}: {answer.get('text', 'it was past a limit')}")
 
@@ -74,6 +75,29 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
         case "task" if call["request"] != "claim":
             return {None, _UNKNOWN}
     return {None}
+
+
+def _may_say_retired(history: History, call: Event) -> bool:
+    if not history.is_retired(call["node"], answered(call)):
+        return False
+    if call["what"] != "wait":
+        return call["what"] in ("write", "task", "mine", "retire")
+    write = history.writes[call["name"]]
+    return _is_bulk_all(write) and any(
+        (each.kind, each.origin) == (write.kind, write.origin)
+        and each.called <= write.called
+        and not _is_refused(each)
+        and history.may_be_lost(each)
+        for each in history.writes.values()
+    )
+
+
+def _is_bulk_all(write: Write) -> bool:
+    return team.policy(write.kind) == "all" and not team.is_urgent(write.kind)
+
+
+def _is_refused(write: Write) -> bool:
+    return bool(write.call.get("answer", {}).get("error", _UNKNOWN) != _UNKNOWN)
 
 
 def _expired_waits(history: History) -> Iterator[Finding]:
@@ -97,11 +121,10 @@ def _expired_waits(history: History) -> Iterator[Finding]:
 
 
 def _given_up(history: History, write: Write, t: float) -> bool:
-    """A retired node is not asked about holes, so a record that only it has can become a gap."""
-    retirement = history.retirements.get(write.origin)
+    """A retired node is not asked about holes, so an `all` record that only it has can become a gap."""
     return (
-        retirement is not None
-        and retirement["t"] < t
+        history.is_retired(write.origin, t)
+        and _is_bulk_all(write)
         and write.name not in history.replicated
         and write.handed_to.keys() <= {write.origin}
     )

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from ..record import Recorder, read
+from ..record import Event, Recorder, read
 from .story import ALL, LATEST, NODES, NONE, POSE, WARNING, Story
 
 
@@ -325,6 +325,38 @@ def test_retirement_expires_only_a_wait_for_what_was_given_up(story: Story, case
     elif case == "taken":
         story.deliver("b", record)
     assert story.broken() == (set() if case == "given up" else {"P2"})
+
+
+@pytest.mark.parametrize(
+    ("kind", "answer"), [(LATEST, {}), (WARNING, {}), (ALL, None), (ALL, {"error": "Unavailable"})]
+)
+def test_only_a_retirement_that_succeeds_expires_a_wait_and_only_for_bulk_all(
+    story: Story, kind: str, answer: Event | None
+) -> None:
+    record = story.write("a", kind)
+    story.call("b", "retire", answer, dead="a")
+    story.call("a", "wait", {"replicated": False}, name=record["name"])
+    assert "P2" in story.broken()
+
+
+@pytest.mark.parametrize("case", ["gap", "no gap", "later gap", "latest", "retired later", "pending"])
+def test_a_wait_fails_with_retired_only_after_a_gap(story: Story, case: str) -> None:
+    first, second, third = (story.write("a", LATEST if case == "latest" else ALL) for _ in range(3))
+    taken = {"no gap": [first, second, third], "later gap": [first, second]}.get(case, [])
+    story.deliver("b", *taken)
+    if case != "retired later":
+        story.call("b", "retire", None if case == "pending" else {}, dead="a")
+    story.call("a", "wait", {"error": "Retired"}, name=second["name"])
+    if case == "retired later":
+        story.call("b", "retire", {}, dead="a")
+    assert story.broken() == (set() if case == "gap" else {"refusal"})
+
+
+@pytest.mark.parametrize(("what", "sound"), [("mine", True), ("read", False)])
+def test_a_retired_node_still_answers_reads(story: Story, what: str, sound: bool) -> None:
+    story.call("b", "retire", {}, dead="a")
+    story.call("a", what, {"error": "Retired"}, kind=LATEST, key="key", floors=False, each_origin=True)
+    assert story.broken() == (set() if sound else {"refusal"})
 
 
 @pytest.mark.parametrize(
