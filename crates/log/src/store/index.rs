@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::RunNo;
@@ -53,11 +52,11 @@ impl Page {
         self.label().eq(label.iter().copied()).then_some(rows)
     }
 
-    fn encode(&self, salt: Salt, extents: &[(&Range<u64>, &Extent)]) -> Vec<u8> {
+    fn encode(&self, salt: Salt, extents: &[&Extent]) -> Vec<u8> {
         let mut frame = FrameWriter::new(salt, self.position, Vec::new());
         let body = frame.buffer();
         body.extend(self.label());
-        for (range, Extent { frames, .. }) in extents {
+        for Extent { range, frames } in extents {
             body.extend(((range.start - self.range.start) as u32).to_le_bytes());
             body.extend(frames.start.to_le_bytes());
             body.extend(((range.end - range.start) as u16).to_le_bytes());
@@ -95,13 +94,52 @@ impl Rows {
 
 #[derive(Default)]
 struct RunIndex {
-    /// The map joins neighbours of equal value. An extent's range as it was added keeps apart those that share
-    /// frames without lying there in order.
-    extents: RangeMap<u64, Extent>,
+    /// By their starts. No two overlap.
+    extents: BTreeMap<u64, Extent>,
     /// The end of the frame that was added last.
     newest: u32,
     /// Extents that start before this may not grow: their frames would take in replaced or damaged data.
     barrier: u32,
+}
+
+impl RunIndex {
+    fn overlapping(&self, range: &Range<u64>) -> impl Iterator<Item = &Extent> {
+        let earlier = self.extents.range(..range.end).rev().map(|(_, extent)| extent);
+        earlier.take_while(|extent| extent.range.end > range.start)
+    }
+
+    fn insert(&mut self, range: Range<u64>, frames: Span) {
+        if !range.is_empty() {
+            self.extents.insert(range.start, Extent { range, frames });
+        }
+    }
+
+    fn add(&mut self, range: Range<u64>, frame: Span) {
+        match self.extents.range_mut(..range.end).next_back() {
+            Some((_, before)) if before.range.end > range.start => {
+                self.remove(&range);
+                return self.add(range, frame);
+            }
+            Some((_, before))
+                if before.range.end == range.start
+                    && before.frames.start >= self.barrier
+                    && (before.frames.start..frame.end).len() <= FRAME_BYTES =>
+            {
+                (before.range.end, before.frames.end) = (range.end, frame.end);
+            }
+            _ => self.insert(range, frame.clone()),
+        }
+        self.newest = frame.end;
+    }
+
+    fn remove(&mut self, range: &Range<u64>) {
+        for old in self.overlapping(range).cloned().collect::<Vec<_>>() {
+            self.extents.remove(&old.range.start);
+            self.insert(old.range.start..range.start, old.frames.clone());
+            self.insert(range.end..old.range.end, old.frames);
+            self.barrier = self.newest;
+        }
+    }
 }
 
 /// The index of a segment that is being written or scanned.
@@ -114,25 +152,12 @@ impl OpenIndex {
     /// Records data in `frame`. Small neighbouring writes share an extent, which keeps the index small and lets
     /// one read fetch them all.
     pub fn add(&mut self, run: RunNo, range: Range<u64>, frame: Span) {
-        self.remove(run, &range);
-        let index = self.runs.entry(run).or_default();
-        let before = range.start.checked_sub(1).and_then(|offset| index.extents.get_key_value(&offset));
-        let (range, frames) = match before {
-            Some((before, Extent { frames, .. }))
-                if frames.start >= index.barrier && (frames.start..frame.end).len() <= FRAME_BYTES =>
-            {
-                (before.start..range.end, frames.start..frame.end)
-            }
-            _ => (range, frame.clone()),
-        };
-        index.extents.insert(range.clone(), Extent { range, frames });
-        index.newest = frame.end;
+        self.runs.entry(run).or_default().add(range, frame);
     }
 
     pub fn remove(&mut self, run: RunNo, range: &Range<u64>) {
-        if let Some(index) = self.runs.get_mut(&run).filter(|index| index.extents.overlaps(range)) {
-            index.extents.remove(range.clone());
-            index.barrier = index.newest;
+        if let Some(index) = self.runs.get_mut(&run) {
+            index.remove(range);
         }
     }
 
@@ -141,19 +166,15 @@ impl OpenIndex {
         self.runs.values_mut().for_each(|index| index.barrier = index.newest);
     }
 
-    pub fn overlapping(&self, run: RunNo, range: &Range<u64>) -> impl Iterator<Item = Extent> {
-        let extents =
-            self.runs.get(&run).into_iter().flat_map(|index| index.extents.overlapping(range.clone()));
-        extents.map(|(range, added)| Extent { range: range.clone(), frames: added.frames.clone() })
+    /// The extents that have any of `range`, last first.
+    pub fn overlapping(&self, run: RunNo, range: &Range<u64>) -> impl Iterator<Item = &Extent> {
+        self.runs.get(&run).into_iter().flat_map(|index| index.overlapping(range))
     }
 
     /// The number of bytes that it locates.
     pub fn bytes(&self) -> u64 {
-        self.runs
-            .values()
-            .flat_map(|index| index.extents.iter())
-            .map(|(range, _)| range.end - range.start)
-            .sum()
+        let extents = self.runs.values().flat_map(|index| index.extents.values());
+        extents.map(|extent| extent.range.end - extent.range.start).sum()
     }
 
     /// The pages, ordered by run and offset, and the contents of the index file.
@@ -161,10 +182,10 @@ impl OpenIndex {
         let narrow = self.widest_gap_within_a_page();
         let (mut pages, mut file) = (Vec::new(), format::header());
         for (&run, index) in &self.runs {
-            let extents: Vec<_> = index.extents.iter().collect();
-            let clusters = extents.chunk_by(|(left, _), (right, _)| right.start - left.end <= narrow);
+            let extents: Vec<_> = index.extents.values().collect();
+            let clusters = extents.chunk_by(|left, right| right.range.start - left.range.end <= narrow);
             for extents in clusters.flat_map(|cluster| cluster.chunks(EXTENTS_IN_PAGE)) {
-                let range = extents[0].0.start..extents[extents.len() - 1].0.end;
+                let range = extents[0].range.start..extents[extents.len() - 1].range.end;
                 let page = Page { run, range, position: file.len() as u32, extents: extents.len() as u16 };
                 file.extend(page.encode(salt, extents));
                 pages.push(page);
@@ -175,8 +196,8 @@ impl OpenIndex {
 
     fn widest_gap_within_a_page(&self) -> u64 {
         let neighbours =
-            self.runs.values().flat_map(|index| index.extents.iter().zip(index.extents.iter().skip(1)));
-        let mut gaps: Vec<_> = neighbours.map(|((left, _), (right, _))| right.start - left.end).collect();
+            self.runs.values().flat_map(|index| index.extents.values().zip(index.extents.values().skip(1)));
+        let mut gaps: Vec<_> = neighbours.map(|(left, right)| right.range.start - left.range.end).collect();
         gaps.sort_unstable();
         // Narrow gaps hide too little to be worth a page. Wide ones would not fit a row's offset.
         gaps.iter().rev().nth(CUTS_AT_GAPS).map_or(0, |&gap| gap).clamp(64 << 10, 8 << 20)

@@ -150,7 +150,7 @@ impl Store {
             }
             missing.remove(extent.range.clone());
         };
-        self.tail.index.overlapping(run, &hull).for_each(|extent| take(missing, self.tail.name, &extent));
+        self.tail.index.overlapping(run, &hull).for_each(|extent| take(missing, self.tail.name, extent));
         loop {
             let mut unreadable = None;
             'segments: for segment in self.catalog.holding(run, &hull, search) {
