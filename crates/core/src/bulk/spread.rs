@@ -7,6 +7,8 @@ use rille_types::{NodeId, NodeSet, Time};
 /// How far [`Spread::hole_at`] looks for the end of a hole, and for the next one.
 const HOLE_SPANS: usize = 4;
 const HELD_SPANS: usize = 256;
+/// A block with more spans is cut up.
+const BLOCK_SPANS: usize = 32;
 
 /// The state of the bytes from `start` up to the next span's start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,28 +23,46 @@ pub struct Span {
 }
 
 /// Spans in order, from byte zero on without end. Neighbouring spans differ.
+///
+/// A run may have thousands and each frame changes a few, so they are kept in small blocks.
 #[derive(Clone, Debug)]
-pub struct Spread(Vec<Span>);
+pub struct Spread(Vec<Block>);
+
+/// The spans, at least one, from `start` up to the next block.
+#[derive(Clone, Debug)]
+struct Block {
+    start: u64,
+    spans: Vec<Span>,
+}
 
 impl Default for Spread {
     fn default() -> Self {
-        Self(vec![Span::default()])
+        Self(vec![Block { start: 0, spans: vec![Span::default()] }])
     }
 }
 
 impl Spread {
-    fn index_of(&self, offset: u64) -> usize {
-        self.0.partition_point(|span| span.start <= offset) - 1
+    fn block_of(&self, offset: u64) -> usize {
+        self.0.partition_point(|block| block.start <= offset) - 1
     }
 
     pub fn at(&self, offset: u64) -> &Span {
-        &self.0[self.index_of(offset)]
+        let block = &self.0[self.block_of(offset)];
+        &block.spans[block.index_of(offset)]
     }
 
     /// The spans from the one that holds `offset` on, each with its end.
     pub fn from(&self, offset: u64) -> impl Iterator<Item = (&Span, u64)> {
-        let spans = &self.0[self.index_of(offset)..];
-        spans.iter().zip(spans[1..].iter().map(|span| span.start).chain([u64::MAX]))
+        let blocks = &self.0[self.block_of(offset)..];
+        let (mut spans, mut later) = (blocks[0].spans[blocks[0].index_of(offset)..].iter(), &blocks[1..]);
+        std::iter::from_fn(move || {
+            if spans.len() == 0 {
+                spans = later.split_off_first()?.spans.iter();
+            }
+            let span = spans.next()?;
+            let end = spans.as_slice().first().map(|next| next.start);
+            Some((span, end.or(later.first().map(|block| block.start)).unwrap_or(u64::MAX)))
+        })
     }
 
     /// Those of them that start before `range` ends.
@@ -106,35 +126,51 @@ impl Spread {
         if range.is_empty() {
             return;
         }
-        // The new spans are worked out aside. They are often as many as the old, and then the thousands behind them
-        // need not move.
-        let first = self.index_of(range.start.saturating_sub(1));
-        let count = self.0[first..].iter().take_while(|span| span.start <= range.end).count();
-        let mut spans = Vec::<Span>::with_capacity(count + 2);
-        let mut push = |span: Span| {
-            if spans.last().is_none_or(|last| (Span { start: last.start, ..span }) != *last) {
-                spans.push(span);
-            }
-        };
-        for (index, &old) in self.0.iter().enumerate().skip(first).take(count) {
-            let end = self.0.get(index + 1).map_or(u64::MAX, |next| next.start);
-            if old.start < range.start {
-                push(old);
-            }
-            if old.start < range.end && range.start < end {
-                let mut span = Span { start: old.start.max(range.start), ..old };
-                change(&mut span);
-                span.flying -= span.done;
-                if span.flying.is_empty() {
-                    span.flown = Time::ZERO;
-                }
-                push(span);
-            }
-            if range.end < end {
-                push(Span { start: range.end, ..old });
+        // The spans on either side may merge with the changed ones, so all go into one block.
+        let first = self.block_of(range.start.saturating_sub(1));
+        let joined = self.0[first + 1..].iter().take_while(|block| block.start <= range.end).count();
+        let later: Vec<_> = self.0.drain(first + 1..first + 1 + joined).collect();
+        let block = &mut self.0[first];
+        later.into_iter().for_each(|later| block.spans.extend(later.spans));
+        block.update(range, change);
+        if block.spans.len() > BLOCK_SPANS {
+            let spans = std::mem::take(&mut block.spans);
+            let parts = spans.chunks(BLOCK_SPANS / 2 + 1);
+            self.0.splice(
+                first..=first,
+                parts.map(|spans| Block { start: spans[0].start, spans: spans.to_vec() }),
+            );
+        }
+    }
+}
+
+impl Block {
+    /// Counting reads all the spans at once, where a binary search would wait for memory at each step.
+    fn index_of(&self, offset: u64) -> usize {
+        self.spans.iter().filter(|span| span.start <= offset).count() - 1
+    }
+
+    /// Has a span start at `offset`, and returns its index.
+    fn cut(&mut self, offset: u64) -> usize {
+        let index = self.index_of(offset);
+        if self.spans[index].start == offset {
+            return index;
+        }
+        self.spans.insert(index + 1, Span { start: offset, ..self.spans[index] });
+        index + 1
+    }
+
+    fn update(&mut self, range: Range<u64>, change: impl Fn(&mut Span)) {
+        let first = self.cut(range.start);
+        let end = if range.end == u64::MAX { self.spans.len() } else { self.cut(range.end) };
+        for span in &mut self.spans[first..end] {
+            change(span);
+            span.flying -= span.done;
+            if span.flying.is_empty() {
+                span.flown = Time::ZERO;
             }
         }
-        self.0.splice(first..first + count, spans);
+        self.spans.dedup_by(|next, span| Span { start: span.start, ..*next } == *span);
     }
 }
 
@@ -158,17 +194,19 @@ mod tests {
     #[test]
     fn agrees_with_a_state_for_each_byte() {
         let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
-        let (mut spread, mut bytes) = (Spread::default(), [(NodeSet::EMPTY, NodeSet::EMPTY); 64]);
+        let (mut spread, mut bytes) = (Spread::default(), [(NodeSet::EMPTY, NodeSet::EMPTY); 400]);
+        let mut most_blocks = 0;
         for _ in 0..5000 {
-            let (start, nodes) = (rng.random_range(0..60), NodeSet(1 << rng.random_range(0..3)));
-            let range = start..start + rng.random_range(0..5);
+            let (start, nodes) = (rng.random_range(0..300), NodeSet(1 << rng.random_range(0..3)));
+            let longest = if rng.random_bool(0.02) { 100 } else { 5 };
+            let range = start..start + rng.random_range(0..longest);
             let slice = start as usize..range.end as usize;
-            match rng.random_range(0..20) {
+            match rng.random_range(0..200) {
                 0 => {
                     spread.forget(nodes);
                     bytes.iter_mut().for_each(|byte| *byte = (byte.0 - nodes, byte.1 - nodes));
                 }
-                1..10 => {
+                1..100 => {
                     spread.mark_done(range, nodes);
                     bytes[slice].iter_mut().for_each(|byte| *byte = (byte.0 | nodes, byte.1 - nodes));
                 }
@@ -180,7 +218,11 @@ mod tests {
             for (offset, byte) in (0..).zip(bytes) {
                 assert_eq!((spread.at(offset).done, spread.at(offset).flying), byte);
             }
-            assert!(spread.0.windows(2).all(|pair| Span { start: pair[0].start, ..pair[1] } != pair[0]));
+            for ((span, end), (next, _)) in spread.from(0).zip(spread.from(0).skip(1)) {
+                assert!(end == next.start && Span { start: span.start, ..*next } != *span);
+            }
+            most_blocks = spread.0.len().max(most_blocks);
         }
+        assert!(most_blocks > 4);
     }
 }
