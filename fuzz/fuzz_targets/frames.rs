@@ -16,24 +16,57 @@ enum Change {
     Set(u16, u8),
     Insert(u16, Vec<u8>),
     Append(Vec<u8>),
+    /// Adds one item of any kind, also those that two healthy nodes never send.
+    Item(u8, [Field; 16]),
 }
 
-fuzz_target!(|changes: Vec<Change>| {
-    let (mut pair, mut changes) = (Pair::new(1), changes.into_iter());
+/// A byte of an item. Nodes, types, aliases and counts mean something only when they are small.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+enum Field {
+    Zero,
+    Small(u8),
+    Any(u8),
+}
+
+impl Field {
+    fn byte(self) -> u8 {
+        match self {
+            Self::Zero => 0,
+            Self::Small(byte) => byte % 8,
+            Self::Any(byte) => byte,
+        }
+    }
+}
+
+impl Change {
+    /// The frames that arrive in place of `frame`.
+    fn apply(&self, frame: &[u8]) -> Vec<Vec<u8>> {
+        let append = |bytes: &[u8]| rewrite(frame, KEY, |body| body.extend(bytes));
+        match *self {
+            Self::Keep => vec![frame.to_vec()],
+            Self::Lose => Vec::new(),
+            Self::Set(at, byte) => vec![rewrite(frame, KEY, |body| {
+                let at = usize::from(at) % body.len();
+                body[at] = byte;
+            })],
+            Self::Insert(at, ref bytes) => vec![rewrite(frame, KEY, |body| {
+                let at = usize::from(at) % body.len();
+                body.splice(at..at, bytes.iter().copied());
+            })],
+            Self::Append(ref bytes) => vec![append(bytes)],
+            // Every length is tried, and the peer takes the first that is well formed. So this needs no grammar.
+            Self::Item(tag, fields) => {
+                let item: Vec<u8> = [tag].into_iter().chain(fields.map(Field::byte)).collect();
+                (1..=item.len()).map(|length| append(&item[..length])).collect()
+            }
+        }
+    }
+}
+
+fuzz_target!(|changes: [Change; 128]| {
+    let (mut pair, mut changes) = (Pair::new(1), changes.iter());
     for size in [10, 700, 55] {
         pair.work(size);
-        pair.run(400, |frame| {
-            let change = changes.next().unwrap_or(Change::Keep);
-            let change = |body: &mut Vec<u8>| match (change, body.len()) {
-                (Change::Keep, _) => {}
-                (Change::Lose, _) => body.clear(),
-                (Change::Set(at, byte), len) => body[usize::from(at) % len] = byte,
-                (Change::Insert(at, bytes), len) => {
-                    _ = body.splice(usize::from(at) % len..usize::from(at) % len, bytes)
-                }
-                (Change::Append(bytes), _) => body.extend(bytes),
-            };
-            vec![rewrite(&frame, KEY, change)]
-        });
+        pair.run(400, |frame| changes.next().unwrap_or(&Change::Keep).apply(&frame));
     }
 });
