@@ -82,5 +82,5 @@ would answer reads at once from an empty disk. So it formats only when it also m
 
 ## aarch64
 
-No aarch64 standard library for Rust 1.95 was at hand, so the check used Rust 1.94 from conda-forge with
-`--ignore-rust-version`, Debian's cross compiler and qemu-user.
+The commands in `docs/deployment.md` were run on Debian 12 with Rust 1.95, `ring` included. Under qemu-user, the packaged
+binary exchanged records and a claim with an x86-64 node. It has not run on aarch64 hardware.

@@ -46,5 +46,5 @@ gone for good, in both directions. Taking the loopback down for 13 s reproduces 
 A second cause showed on the same busy disk: the bridge wrote one message for each fsync, and saved only about 130 of the
 300 in 20 s. Waiting messages now share a commit.
 
-With all of this, 40 of 40 simultaneous runs passed on three cores, and 40 of 40 with the loss. The two original
-runs left no trace, so that they had one of these causes is an inference.
+With all of this, 40 of 40 simultaneous runs passed on three cores, and 40 of 40 with the loss, where the old
+bridge passed 35. The two original runs were not traced, so that they had one of these causes is an inference.
