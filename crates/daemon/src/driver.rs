@@ -11,6 +11,7 @@ use rille_types::Time;
 use crate::boot::Boot;
 use crate::clock::Alarm;
 use crate::commits::Commits;
+use crate::heap;
 use crate::link::Link;
 use crate::shared::Shared;
 
@@ -26,6 +27,7 @@ pub struct Driver {
     link: Link,
     alarm: Alarm,
     commits: Commits,
+    trim_at: Time,
 }
 
 /// How a boot came to its end.
@@ -36,7 +38,8 @@ enum End {
 
 impl Driver {
     pub fn new(shared: Arc<Shared>, link: Link) -> io::Result<Self> {
-        Ok(Self { alarm: Alarm::new(shared.clock)?, shared, link, commits: Commits::new()? })
+        let (alarm, commits) = (Alarm::new(shared.clock)?, Commits::new()?);
+        Ok(Self { shared, link, alarm, commits, trim_at: Time::ZERO })
     }
 
     /// Drives one boot after another, until `stop`.
@@ -96,6 +99,10 @@ impl Driver {
         let next = shared.with_boot(turn).expect("only the driver ends a boot");
         if let Some(problems) = link.changed_problems() {
             shared.set_link_problems(problems);
+        }
+        if self.trim_at <= clock.now() {
+            heap::trim();
+            self.trim_at = clock.now() + heap::TRIM_PERIOD;
         }
         next
     }

@@ -11,6 +11,7 @@ mod commits;
 mod directory;
 mod driver;
 mod episodes;
+mod heap;
 mod link;
 mod metrics;
 mod shared;
@@ -50,6 +51,7 @@ pub struct Options {
 
 /// Runs the node of `dir` until SIGTERM or SIGINT.
 pub fn run(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
+    heap::keep_freed_memory();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(dir, options))
 }
 

@@ -64,7 +64,7 @@ impl Log {
         if size == 0 && compaction.removed.is_empty() && !wants_seal {
             return (Vec::new(), false);
         }
-        let mut commit = Encoder::new(&mut self.store.tail, self.spare.take(size + size / 64 + 64));
+        let mut commit = Encoder::new(&mut self.store.tail, Vec::with_capacity(size + size / 64 + 64));
         self.staged.encode(wall_ms, &mut commit);
         for &Moved { run, offset, ref bytes, wall_ms } in &compaction.moved {
             commit.data(run, Chunk { offset, bytes, wall_ms });
@@ -101,11 +101,10 @@ impl Log {
             self.store.files.unwritten.remove(&name);
         }
         self.store.files.in_flight = None;
-        let (mut writer, plan) = *commit;
+        let (mut writer, _) = *commit;
         if std::mem::take(&mut self.usage.free_is_stale) {
             writer.refresh_free();
         }
-        self.spare.keep(Arc::into_inner(plan.bytes).unwrap_or_default());
         self.take_back(writer);
         Ok(())
     }

@@ -80,8 +80,6 @@ pub struct Log {
     runs: runs::Runs,
     table: table::Table,
     staged: staged::Staged,
-    /// For encoding commits.
-    spare: staged::Spare,
     store: store::Store,
     /// Away while a commit runs, and for good once one has failed.
     writer: Option<write::Writer>,

@@ -10,7 +10,7 @@ use crate::format::{
 };
 use crate::room::{Limits, Usage};
 use crate::runs::Runs;
-use crate::staged::{Spare, Staged};
+use crate::staged::Staged;
 use crate::store::{Catalog, Store, Tail};
 use crate::write::{Checkpoint, CheckpointCopy, Reserve, TailFile, Writer};
 use crate::{Disk, Log, OpenError};
@@ -124,7 +124,6 @@ impl Log {
             runs,
             table,
             staged: Staged::default(),
-            spare: Spare::default(),
             store: Store::new(disk.clone(), catalog, tail),
             writer: None,
             limits,

@@ -10,29 +10,6 @@ use crate::{RunNo, intersect};
 /// What an entry usually adds to its data.
 const ENTRY_BYTES: usize = 8;
 
-/// A buffer that is used again, because faulting in fresh pages takes as long as a fast disk takes to write them.
-#[derive(Default)]
-pub struct Spare(Vec<u8>);
-
-impl Spare {
-    /// Larger buffers are let go, so that one burst does not hold memory for good. A write stream's commits fit.
-    const LARGEST: usize = 5 << 20;
-
-    pub fn keep(&mut self, mut buffer: Vec<u8>) {
-        if (self.0.capacity()..=Self::LARGEST).contains(&buffer.capacity()) {
-            buffer.clear();
-            self.0 = buffer;
-        }
-    }
-
-    /// An empty buffer for so many bytes. Small uses leave the spare to large ones.
-    pub fn take(&mut self, size: usize) -> Vec<u8> {
-        let mut buffer = if size >= FRAME_BYTES { std::mem::take(&mut self.0) } else { Vec::new() };
-        buffer.reserve_exact(size);
-        buffer
-    }
-}
-
 #[derive(Default)]
 pub struct Staged {
     /// Discards and voids. They are written first: whatever they would take from `data` is already gone.
@@ -40,7 +17,6 @@ pub struct Staged {
     /// By run and offset. No two overlap.
     data: BTreeMap<(RunNo, u64), Vec<u8>>,
     data_bytes: usize,
-    spare: Spare,
 }
 
 impl Staged {
@@ -52,7 +28,7 @@ impl Staged {
         self.data_bytes += bytes.len();
         match self.data.range_mut((run, 0)..(run, offset)).next_back() {
             Some((&(_, start), before)) if start + before.len() as u64 == offset => before.extend(bytes),
-            _ => self.data.entry((run, offset)).or_insert(self.spare.take(bytes.len())).extend(bytes),
+            _ => self.data.entry((run, offset)).or_default().extend(bytes),
         }
     }
 
@@ -92,7 +68,6 @@ impl Staged {
         std::mem::take(&mut self.discards).iter().for_each(|entry| commit.push(entry));
         for ((run, offset), bytes) in std::mem::take(&mut self.data) {
             commit.data(run, Chunk { offset, bytes: &bytes, wall_ms });
-            self.spare.keep(bytes);
         }
         self.data_bytes = 0;
     }
