@@ -1,6 +1,7 @@
 """Writing and reading."""
 
 import os
+import random
 import sys
 import threading
 import time
@@ -45,6 +46,19 @@ def test_a_batch_of_several_types_gets_its_receipts_in_order(alone: Node) -> Non
         event for event in alone.client.subscribe(set(kinds), follow=False) if isinstance(event, rille.Record)
     ]
     assert receipts == [record[:3] for record in sorted(stored, key=lambda record: record.key)]
+
+
+def test_a_batch_keeps_each_payload_and_key_whatever_its_size(alone: Node) -> None:
+    sizes = [0, 1, 127, 128, 16_383, 16_384, 3 << 20]
+    records = [("finding", "é" * (size % 3), random.Random(size).randbytes(size)) for size in sizes]
+    assert alone.client.write_batch([]) == []
+    alone.client.write_batch(records)
+    for record in records:
+        alone.client.write(*record)
+    stored = [
+        event for event in alone.client.subscribe("finding", follow=False) if isinstance(event, rille.Record)
+    ]
+    assert [("finding", record.key, record.payload) for record in stored] == 2 * records
 
 
 def test_the_largest_record_passes_and_a_larger_one_is_refused(alone: Node) -> None:

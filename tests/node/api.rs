@@ -4,10 +4,12 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use rille_client::proto::node_client::NodeClient;
+use rille_client::proto::{self, RecordGroup, WriteRequest};
 use rille_client::{Error, NewRecord, Receipt, Record, Start};
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES};
 
-use crate::harness::{Team, in_time, next_record, random_bytes};
+use crate::harness::{Team, eventually, in_time, next_record, random_bytes};
 
 #[tokio::test]
 async fn the_largest_record_passes_and_one_byte_more_is_refused() {
@@ -51,6 +53,50 @@ async fn the_largest_batch_gets_its_receipts_and_a_larger_one_saves_nothing() {
     assert!(matches!(a.client.write_batch(batch("n", 32_769)).await, Err(Error::TooLarge(_))));
     assert_eq!(a.client.write_batch(batch("y", 32_768)).await.unwrap().len(), 32_768);
     assert!(next_record(&mut a.follow("finding").await).await.key.starts_with('y'));
+}
+
+#[tokio::test]
+async fn a_raw_client_gets_the_form_of_receipts_that_it_asks_for() {
+    let team = Team::pair();
+    let a = team.start("a").await;
+    let mut node = NodeClient::connect(format!("unix://{}", a.socket.display())).await.unwrap();
+    let record = proto::NewRecord { kind: "finding".into(), key: "k".into(), payload: "x".into(), after: 0 };
+    let mut request = WriteRequest { records: vec![record; 2], ..Default::default() };
+    let reply = node.write(request.clone()).await.unwrap().into_inner();
+    assert!(reply.groups.is_empty() && reply.receipts.iter().map(|receipt| &receipt.key).eq(["k", "k"]));
+    request.group_receipts = true;
+    let reply = node.write(request.clone()).await.unwrap().into_inner();
+    assert!(reply.receipts.is_empty() && reply.groups[0].keys == ["k", "k"]);
+
+    let (kind, payloads) = ("finding".into(), "abc".into());
+    let group = RecordGroup { kind, payloads, sizes: vec![1, 0, 2], ..Default::default() };
+    for wrong in [
+        RecordGroup { sizes: vec![1, 1], ..group.clone() },
+        RecordGroup { sizes: vec![u32::MAX, 4], ..group.clone() },
+        RecordGroup { keys: vec!["k".into()], ..group.clone() },
+        RecordGroup { afters: vec![0; 4], ..group.clone() },
+    ] {
+        let refusal = node.write(WriteRequest { groups: vec![wrong], ..request.clone() }).await.unwrap_err();
+        assert!(refusal.message().contains("columns do not match"), "{refusal}");
+    }
+    let reply = node.write(WriteRequest { groups: vec![group], ..request }).await.unwrap().into_inner();
+    assert_eq!((reply.groups[0].seqs.len(), reply.groups[0].keys.len()), (5, 0));
+    let mut findings = a.follow("finding").await;
+    for payload in ["x", "x", "x", "x", "x", "x", "a", "", "bc"] {
+        assert_eq!(next_record(&mut findings).await.payload, payload);
+    }
+}
+
+#[tokio::test]
+async fn memory_goes_back_after_a_burst_of_the_largest_records() {
+    let team = Team::pair();
+    let a = team.start("a").await;
+    let near_idle = a.resident_bytes() + MAX_RECORD_BYTES / 2;
+    for _ in 0..4 {
+        a.client.write("diagnostics", "giant", random_bytes(MAX_RECORD_BYTES)).await.unwrap();
+    }
+    let look = async || Some(a.resident_bytes()).filter(|bytes| *bytes > near_idle).map_or(Ok(()), Err);
+    eventually("the memory to go back", look).await;
 }
 
 #[tokio::test]

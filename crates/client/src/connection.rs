@@ -15,7 +15,7 @@ use tonic::Streaming;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::proto::node_client::NodeClient;
-use crate::{Error, MAX_MESSAGE_BYTES, Result, Socket};
+use crate::{Error, FRAME_BYTES, MAX_MESSAGE_BYTES, Result, Socket};
 
 /// The pause between tries. A try costs one failed `connect`, and urgent records are due a second after a boot.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -72,7 +72,9 @@ impl Connection {
             let target = Arc::clone(&target);
             async move { connect(&target).await.and_then(Socket::new).map(TokioIo::new) }
         });
-        let channel = Endpoint::from_static("http://localhost").connect_with_connector_lazy(connector);
+        let channel = Endpoint::from_static("http://localhost")
+            .max_frame_size(FRAME_BYTES)
+            .connect_with_connector_lazy(connector);
         let node = NodeClient::new(channel).max_decoding_message_size(usize::MAX);
         Self { socket, node, patience }
     }

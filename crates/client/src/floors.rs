@@ -46,6 +46,10 @@ impl Floors {
         true
     }
 
+    pub fn has_any(&self, kind: &str) -> bool {
+        self.kinds.contains_key(kind)
+    }
+
     /// The highest version of a key from any origin, or zero.
     pub fn highest(&self, kind: &str, key: &str) -> u64 {
         self.versions(kind, key).iter().map(|seen| seen.version).max().unwrap_or(0)

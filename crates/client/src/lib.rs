@@ -58,3 +58,6 @@ pub use write::{Receipts, Replication, Writer};
 
 /// The largest gRPC message, each way: a record of 16 MiB with room to spare.
 pub const MAX_MESSAGE_BYTES: usize = 17 << 20;
+/// The largest HTTP/2 frame, each way. Each costs a system call and a wake-up, and the default is 16 KiB.
+#[doc(hidden)]
+pub const FRAME_BYTES: u32 = 256 << 10;

@@ -1,16 +1,24 @@
 //! Saving records, and waiting for their replication.
 
+use std::mem::take;
+
 use bytes::Bytes;
 use tokio::sync::mpsc;
+use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 
 use crate::connection::{Failure, Repeat, check_size};
-use crate::proto::{self, ReceiptGroup, WriteReply, WriteRequest, WriteStreamReply};
+use crate::proto::{self, ReceiptGroup, RecordGroup, WriteRequest, WriteStreamReply};
 use crate::{Client, Error, NewRecord, Policy, Receipt, RecordId, Result};
 
 /// Batches that a [`Writer`] holds before it makes its caller wait. The connection buffers more.
 const QUEUED_BATCHES: usize = 8;
+/// A larger payload gets a group to itself, which costs less than copying it.
+const JOINED_BYTES: usize = 4 << 10;
+
+/// The records of a request, without their payloads. Their receipts take over their types and keys.
+type Sent = Vec<NewRecord>;
 
 /// How a wait for replication ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,26 +38,32 @@ impl Client {
 
     /// Saves records together. The node accepts all of them or none.
     pub async fn write_batch(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<Vec<Receipt>> {
-        let request = &self.write_request(records)?;
+        let (request, sent) = self.write_request(records)?;
+        let request = &request;
         let write =
             self.connection.call(Repeat::Never, |mut node| async move { node.write(request.clone()).await });
-        self.take_receipts(write.await?)
+        self.take_receipts(write.await?.groups, sent)
     }
 
     /// Opens a stream, for writing without waiting for each fsync. Read the [`Receipts`] while sending.
     ///
     /// The stream ends with its node. Batches that have no answer by then may or may not be saved.
     pub async fn write_stream(&self) -> Result<(Writer, Receipts)> {
-        let mut batches = None;
+        let mut ends = None;
         let connection = self.connection.separate();
         let open = connection.call(Repeat::Safe, |mut node| {
-            let (sender, receiver) = mpsc::channel(QUEUED_BATCHES);
-            batches = Some(sender);
-            async move { node.write_stream(ReceiverStream::new(receiver)).await }
+            let (batches, queued) = mpsc::channel(QUEUED_BATCHES);
+            let (awaiting, unanswered) = mpsc::unbounded_channel();
+            ends = Some((batches, unanswered));
+            let requests = ReceiverStream::new(queued).map(move |(request, sent)| {
+                let _ = awaiting.send(sent);
+                request
+            });
+            async move { node.write_stream(requests).await }
         });
         let replies = open.await?;
-        let batches = batches.expect("a call that succeeded has been tried");
-        Ok((Writer { client: self.clone(), batches }, Receipts { client: self.clone(), replies }))
+        let (batches, unanswered) = ends.expect("a call that succeeded has been tried");
+        Ok((Writer { client: self.clone(), batches }, Receipts { client: self.clone(), replies, unanswered }))
     }
 
     /// Waits until another node has fsynced the record, across restarts of this one.
@@ -62,35 +76,69 @@ impl Client {
         Ok(if wait.await?.expired { Replication::Expired } else { Replication::Replicated })
     }
 
-    fn write_request(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<WriteRequest> {
+    fn write_request(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<(WriteRequest, Sent)> {
         let called_us = Some(crate::clock::now().as_micros() as u64);
-        let message = |NewRecord { kind, key, payload }| proto::NewRecord { kind, key, payload, after: 0 };
-        let mut records: Vec<_> = records.into_iter().map(message).collect();
-        let floors = self.floors();
-        records.iter_mut().for_each(|record| record.after = floors.highest(&record.kind, &record.key));
-        drop(floors);
-        let request = WriteRequest { group_receipts: records.len() > 1, records, called_us };
+        let mut records: Vec<_> = records.into_iter().collect();
+        let mut request = WriteRequest { called_us, group_receipts: true, ..Default::default() };
+        if let [NewRecord { kind, key, payload }] = &mut records[..] {
+            let after = self.floors().highest(kind, key);
+            request.records.push(proto::NewRecord {
+                kind: kind.clone(),
+                key: key.clone(),
+                payload: take(payload),
+                after,
+            });
+        } else {
+            let is_small = |record: &NewRecord| record.payload.len() <= JOINED_BYTES;
+            let alike = records
+                .chunk_by_mut(|left, right| left.kind == right.kind && is_small(left) && is_small(right));
+            request.groups = alike.map(|alike| self.group(alike)).collect();
+        }
         check_size(&request)?;
-        Ok(request)
+        Ok((request, records))
     }
 
-    fn take_receipts(&self, reply: WriteReply) -> Result<Vec<Receipt>> {
-        let (mut floors, mut receipts) = (self.floors(), Vec::new());
-        let mut take = |policy, receipt: Receipt| {
-            if policy == i32::from(Policy::Latest) {
-                floors.raise(&receipt.id.kind, &receipt.key, &receipt.id.origin, receipt.version);
-            }
-            receipt
+    /// Takes the payloads out of some records of one type.
+    fn group(&self, records: &mut [NewRecord]) -> RecordGroup {
+        let kind = records[0].kind.clone();
+        let keys = records.iter().map(|record| record.key.as_str());
+        let floors = self.floors();
+        let afters = if floors.has_any(&kind) {
+            keys.clone().map(|key| floors.highest(&kind, key)).collect()
+        } else {
+            Vec::new()
         };
-        for proto::Receipt { id, key, version, policy } in reply.receipts {
-            let id = id.ok_or(Error::BadAnswer("record identity"))?;
-            receipts.push(take(policy, Receipt { id, key, version }));
+        drop(floors);
+        let has_keys = keys.clone().any(|key| !key.is_empty());
+        let keys = if has_keys { keys.map(str::to_owned).collect() } else { Vec::new() };
+        // A payload too large for this is too large for `check_size`.
+        let sizes = records.iter().map(|record| record.payload.len() as u32).collect();
+        let payloads = match records {
+            [only] => take(&mut only.payload),
+            _ => {
+                let mut joined = Vec::with_capacity(records.iter().map(|record| record.payload.len()).sum());
+                records.iter_mut().for_each(|record| joined.extend_from_slice(&take(&mut record.payload)));
+                joined.into()
+            }
+        };
+        RecordGroup { kind, payloads, sizes, keys, afters }
+    }
+
+    fn take_receipts(&self, groups: Vec<ReceiptGroup>, sent: Sent) -> Result<Vec<Receipt>> {
+        if groups.is_empty() && !sent.is_empty() {
+            return Err(Error::Invalid("the node is older than this client; upgrade it".into()));
         }
-        for ReceiptGroup { kind, origin, boot, policy, seqs, keys, versions } in reply.groups {
-            receipts.extend(seqs.into_iter().zip(keys).zip(versions).map(|((seq, key), version)| {
-                let id = RecordId { kind: kind.clone(), origin: origin.clone(), boot, seq };
-                take(policy, Receipt { id, key, version })
-            }));
+        let (mut receipts, mut sent) = (Vec::with_capacity(sent.len()), sent.into_iter());
+        let mut floors = self.floors();
+        for ReceiptGroup { origin, boot, policy, seqs, versions, .. } in groups {
+            for ((seq, version), NewRecord { kind, key, .. }) in seqs.into_iter().zip(versions).zip(&mut sent)
+            {
+                if policy == i32::from(Policy::Latest) {
+                    floors.raise(&kind, &key, &origin, version);
+                }
+                let id = RecordId { kind, origin: origin.clone(), boot, seq };
+                receipts.push(Receipt { id, key, version });
+            }
         }
         Ok(receipts)
     }
@@ -100,7 +148,7 @@ impl Client {
 #[derive(Debug)]
 pub struct Writer {
     client: Client,
-    batches: mpsc::Sender<WriteRequest>,
+    batches: mpsc::Sender<(WriteRequest, Sent)>,
 }
 
 impl Writer {
@@ -119,16 +167,17 @@ impl Writer {
 pub struct Receipts {
     client: Client,
     replies: Streaming<WriteStreamReply>,
+    unanswered: mpsc::UnboundedReceiver<Sent>,
 }
 
 impl Receipts {
     /// The answer to the next batch, or `None` once the [`Writer`] is dropped and every batch is answered.
     /// The stream goes on after a refusal, and ends after [`Error::OutcomeUnknown`].
     pub async fn next(&mut self) -> Option<Result<Vec<Receipt>>> {
-        Some(match self.replies.message().await.transpose()?.map_err(Failure::from) {
-            Ok(WriteStreamReply { refusal: None, receipts, groups }) => {
-                self.client.take_receipts(WriteReply { receipts, groups })
-            }
+        let reply = self.replies.message().await.transpose()?;
+        let sent = self.unanswered.try_recv().unwrap_or_default();
+        Some(match reply.map_err(Failure::from) {
+            Ok(WriteStreamReply { refusal: None, groups, .. }) => self.client.take_receipts(groups, sent),
             Ok(WriteStreamReply { refusal: Some(proto::Refusal { code, message }), .. }) => {
                 Err(Error::refusal(code.into(), &message).unwrap_or(Error::OutcomeUnknown(message)))
             }

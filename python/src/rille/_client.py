@@ -1,7 +1,6 @@
 """The calls of the API."""
 
 import os
-import time
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 from typing import ClassVar, TypeVar
@@ -11,15 +10,14 @@ from . import rille_pb2 as proto
 from ._connection import Connection
 from ._errors import Invalid
 from ._progress import Floors, token_from_bytes
-from ._records import Receipt, Record, Value, Values, id_from, receipts_from, record_from
+from ._records import Receipt, Record, Value, Values, record_from
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, Task, outcome_from, tasks_from
 from ._transport import AsyncioTransport, Transport
+from ._writes import Payload, Write
 
 _SOCKET = "rille.sock"
-_BUFFERS = (bytes, bytearray, memoryview)
 
-Payload = bytes | bytearray | memoryview
 S = TypeVar("S", AsyncSubscription, AsyncClaimWatch)
 
 
@@ -46,25 +44,10 @@ class AsyncClient:
 
     async def write_batch(self, records: Iterable[tuple[str, str, Payload]]) -> list[Receipt]:
         """Saves records (type, key, payload) together. The node accepts all of them or none."""
-        request = proto.WriteRequest(called_us=time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000)
-        for kind, key, payload in records:
-            # Protobuf would take None for an empty value, and save it.
-            if not (isinstance(key, str) and isinstance(payload, _BUFFERS)):
-                given = f"{type(key).__name__} and {type(payload).__name__}"
-                raise TypeError(f"a key is a str, and a payload is bytes such as text.encode(), not {given}")
-            after = self._floors.highest(kind, key)
-            request.records.add(kind=kind, key=key, payload=bytes(payload), after=after)
-        request.group_receipts = len(request.records) > 1
-        reply = await self._connection.call("Write", request, proto.WriteReply, once=True)
-        self._lift_floors(reply.receipts)
-        receipts = [Receipt(id_from(receipt.id), receipt.key, receipt.version) for receipt in reply.receipts]
-        for group in reply.groups:
-            saved = receipts_from(group)
-            if group.policy == proto.POLICY_LATEST:
-                for (kind, origin, _, _), key, version in saved:
-                    self._floors.lift(kind, key, origin, version)
-            receipts += saved
-        return receipts
+        write = Write(records, self._floors)
+        return write.receipts(
+            await self._connection.call("Write", write.request(), proto.WriteReply, once=True)
+        )
 
     async def wait_replicated(self, receipt: Receipt, *, timeout: float | None = None) -> bool:
         """Waits until another node has fsynced the record. Returns False if it expired first."""
@@ -200,7 +183,7 @@ class AsyncClient:
         fresh = [record for record in map(record_from, values.records) if not record.is_expired()]
         return Values(fresh, values.in_step)
 
-    def _lift_floors(self, seen: Iterable[proto.Record | proto.Receipt]) -> None:
+    def _lift_floors(self, seen: Iterable[proto.Record]) -> None:
         for value in seen:
             if value.policy == proto.POLICY_LATEST:
                 self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)

@@ -71,14 +71,15 @@ class Connection:
     async def call(
         self,
         method: str,
-        request: Message,
+        request: Message | bytes,
         reply: type[M],
         *,
         timeout: float | None = None,
         once: bool = False,
     ) -> M:
         """Makes a call. With `once`, it is not repeated if the node may have acted on it."""
-        deadline, sent = Deadline(timeout), request.SerializeToString()
+        deadline = Deadline(timeout)
+        sent = request if isinstance(request, bytes) else request.SerializeToString()
         # Refused before it is sent, while its outcome is still known.
         if len(sent) > _MAX_REQUEST_BYTES:
             raise TooLarge(f"the request has {len(sent)} bytes; a record may have 16 MiB, and a batch 17 MiB")

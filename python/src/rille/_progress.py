@@ -78,19 +78,25 @@ class Floors:
         self._versions: defaultdict[str, defaultdict[str, dict[str, int]]] = defaultdict(
             lambda: defaultdict(dict)
         )
-        self._keys: defaultdict[str, SortedList[str]] = defaultdict(SortedList)
+        self._sorted: defaultdict[str, SortedList[str]] = defaultdict(SortedList)
+        # Keys that `_sorted` may lack. Sorting costs more than all the rest, and a writer never needs it.
+        self._unsorted: defaultdict[str, list[str]] = defaultdict(list)
 
     def lift(self, kind: str, key: str, origin: str, version: int) -> bool:
         """Notes a version. Returns False if it is below the floor."""
         with self._lock:
             versions = self._versions[kind][origin]
             floor = versions.get(key)
-            if floor is None and key not in self._keys[kind]:
-                self._keys[kind].add(key)
-            if floor is not None and version < floor:
+            if floor is None:
+                self._unsorted[kind].append(key)
+            elif version < floor:
                 return False
             versions[key] = version
             return True
+
+    def has_any(self, kind: str) -> bool:
+        with self._lock:
+            return bool(self._versions[kind])
 
     def highest(self, kind: str, key: str) -> int:
         """The highest version of a key from any origin, or zero."""
@@ -114,22 +120,27 @@ class Floors:
     def forget(self, kind: str, prefix: str) -> None:
         with self._lock:
             for key in list(self._with_prefix(kind, prefix, "")):
-                self._keys[kind].remove(key)
+                self._sorted[kind].remove(key)
                 for versions in self._versions[kind].values():
                     versions.pop(key, None)
 
     def to_bytes(self) -> bytes:
         with self._lock:
-            floors = [floor for kind, keys in self._keys.items() for floor in self._messages(kind, keys)]
+            floors = [floor for kind in self._versions for floor in self._messages(kind, self._keys(kind))]
         return _FLOORS_TAG + proto.Floors(floors=floors).SerializeToString()
 
     def restore(self, saved: bytes) -> None:
         for floor in _decode(saved, _FLOORS_TAG, proto.Floors, "a set of floors").floors:
             self.lift(floor.kind, floor.key, floor.origin, floor.version)
 
+    def _keys(self, kind: str) -> "SortedList[str]":
+        keys = self._sorted[kind]
+        keys.update({key for key in self._unsorted.pop(kind, ()) if key not in keys})
+        return keys
+
     def _with_prefix(self, kind: str, prefix: str, start: str) -> Iterable[str]:
         # Python orders strings by code point, which is the order of their UTF-8 bytes that the node uses.
-        return takewhile(lambda key: key.startswith(prefix), self._keys[kind].irange(max(prefix, start)))
+        return takewhile(lambda key: key.startswith(prefix), self._keys(kind).irange(max(prefix, start)))
 
     def _messages(self, kind: str, keys: Iterable[str]) -> list[proto.Floor]:
         return [

@@ -70,26 +70,18 @@ class Values(NamedTuple):
 
 
 # A named tuple's own constructor is a Python function that calls this, and takes twice as long.
-_new = tuple.__new__
+new_tuple = tuple.__new__
 
 
 def id_from(message: proto.RecordId) -> RecordId:
-    return _new(RecordId, (message.kind, message.origin, message.boot, message.seq))
+    return new_tuple(RecordId, (message.kind, message.origin, message.boot, message.seq))
 
 
 def record_from(message: proto.Record) -> Record:
     expires = message.expires_us / 1e6 if message.HasField("expires_us") else None
-    return _new(Record, (id_from(message.id), message.key, message.version, message.payload, expires))
+    return new_tuple(Record, (id_from(message.id), message.key, message.version, message.payload, expires))
 
 
 def bulk_record_from(place: RecordId, message: proto.Record) -> Record:
     """The same at half the cost, for a bulk `all` record: its identity is its place, and it never expires."""
-    return _new(Record, (place, message.key, 0, message.payload, None))
-
-
-def receipts_from(group: proto.ReceiptGroup) -> list[Receipt]:
-    kind, origin, boot = group.kind, group.origin, group.boot
-    return [
-        _new(Receipt, (_new(RecordId, (kind, origin, boot, seq)), key, version))
-        for seq, key, version in zip(group.seqs, group.keys, group.versions, strict=True)
-    ]
+    return new_tuple(Record, (place, message.key, 0, message.payload, None))

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_client::proto::node_server::NodeServer;
-use rille_client::{MAX_MESSAGE_BYTES, Socket};
+use rille_client::{FRAME_BYTES, MAX_MESSAGE_BYTES, Socket};
 use tokio::net::UnixListener;
 use tokio::sync::oneshot;
 
@@ -21,11 +21,9 @@ pub use self::listener::listen;
 use crate::shared::Shared;
 
 /// What a client may send ahead on one call.
-const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// Several calls' worth, so that a write which waits for the disk does not stall a pose on the same connection.
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// A large write costs a system call and a wake-up for each frame, and the default is 16 KiB.
-const FRAME_BYTES: u32 = 256 << 10;
 /// Calls that time out during a stall are read together with their cancellations. HTTP/2 libraries take a few of those
 /// for an attack and end the connection, which would cut off the client's writes too.
 const CANCELLED_CALLS: usize = 100_000;

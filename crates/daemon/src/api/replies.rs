@@ -56,19 +56,34 @@ fn receipt(team: &Team, Receipt { id, key, version }: Receipt) -> proto::Receipt
     proto::Receipt { id: Some(record_id(team, id)), key, version, policy: policy(team, id.kind) }
 }
 
-pub fn saved(team: &Team, mut receipts: Vec<Receipt>, grouped: bool) -> proto::WriteReply {
+/// How a write is answered.
+#[derive(Clone, Copy)]
+pub enum Form {
+    Receipts,
+    Groups { with_keys: bool },
+}
+
+impl Form {
+    pub fn asked_by(request: &proto::WriteRequest) -> Self {
+        let with_keys = request.groups.is_empty();
+        if with_keys && !request.group_receipts { Self::Receipts } else { Self::Groups { with_keys } }
+    }
+}
+
+pub fn saved(team: &Team, mut receipts: Vec<Receipt>, form: Form) -> proto::WriteReply {
     let mut reply = proto::WriteReply::default();
-    if grouped {
-        let alike = receipts.chunk_by_mut(|left, right| left.id.kind == right.id.kind);
-        reply.groups = alike.map(|receipts| receipt_group(team, receipts)).collect();
-    } else {
-        reply.receipts = receipts.into_iter().map(|each| receipt(team, each)).collect();
+    match form {
+        Form::Receipts => reply.receipts = receipts.into_iter().map(|each| receipt(team, each)).collect(),
+        Form::Groups { with_keys } => {
+            let alike = receipts.chunk_by_mut(|left, right| left.id.kind == right.id.kind);
+            reply.groups = alike.map(|receipts| receipt_group(team, receipts, with_keys)).collect();
+        }
     }
     reply
 }
 
 /// Takes the keys out of some receipts of one write and one type.
-fn receipt_group(team: &Team, receipts: &mut [Receipt]) -> proto::ReceiptGroup {
+fn receipt_group(team: &Team, receipts: &mut [Receipt], with_keys: bool) -> proto::ReceiptGroup {
     let first = receipts[0].id;
     let proto::RecordId { kind, origin, boot, .. } = record_id(team, first);
     proto::ReceiptGroup {
@@ -78,7 +93,11 @@ fn receipt_group(team: &Team, receipts: &mut [Receipt]) -> proto::ReceiptGroup {
         policy: policy(team, first.kind),
         seqs: receipts.iter().map(|receipt| receipt.id.seq).collect(),
         versions: receipts.iter().map(|receipt| receipt.version).collect(),
-        keys: receipts.iter_mut().map(|receipt| std::mem::take(&mut receipt.key)).collect(),
+        keys: receipts
+            .iter_mut()
+            .take_while(|_| with_keys)
+            .map(|receipt| std::mem::take(&mut receipt.key))
+            .collect(),
     }
 }
 

@@ -24,11 +24,41 @@ pub fn node(team: &Team, name: &str) -> Result<NodeId> {
     team.node_id(name).ok_or_else(|| unknown("node", name, team.nodes.iter()))
 }
 
+pub fn record_count(request: &proto::WriteRequest) -> usize {
+    request.records.len() + request.groups.iter().map(|group| group.sizes.len()).sum::<usize>()
+}
+
 pub fn writes(team: &Team, request: proto::WriteRequest) -> Result<Vec<Write>> {
-    let write = |proto::NewRecord { kind: name, key, payload, after }| {
-        Ok(Write { kind: kind(team, &name)?, key, payload, after })
-    };
-    request.records.into_iter().map(write).collect()
+    let mut writes = Vec::with_capacity(record_count(&request));
+    for proto::NewRecord { kind: name, key, payload, after } in request.records {
+        writes.push(Write { kind: kind(team, &name)?, key, payload, after });
+    }
+    for group in request.groups {
+        check_columns(&group)?;
+        let proto::RecordGroup { kind: name, mut payloads, sizes, keys, afters } = group;
+        let (kind, mut keys, mut afters) = (kind(team, &name)?, keys.into_iter(), afters.into_iter());
+        writes.extend(sizes.into_iter().map(|size| Write {
+            kind,
+            key: keys.next().unwrap_or_default(),
+            payload: payloads.split_to(size as usize),
+            after: afters.next().unwrap_or_default(),
+        }));
+    }
+    Ok(writes)
+}
+
+fn check_columns(
+    proto::RecordGroup { payloads, sizes, keys, afters, .. }: &proto::RecordGroup,
+) -> Result<()> {
+    let (count, sum) = (sizes.len(), sizes.iter().map(|&size| u64::from(size)).sum::<u64>());
+    let (bytes, keys, afters) = (payloads.len() as u64, keys.len(), afters.len());
+    if sum == bytes && [0, count].contains(&keys) && [0, count].contains(&afters) {
+        return Ok(());
+    }
+    Err(Status::invalid_argument(format!(
+        "a group's columns do not match: {count} `sizes` that add up to {sum}, {bytes} bytes of `payloads`, \
+         {keys} `keys` and {afters} `afters`"
+    )))
 }
 
 pub fn receipt(team: &Team, receipt: proto::Receipt) -> Result<Receipt> {

@@ -11,6 +11,7 @@ use tokio_stream::Stream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Result, Status, Streaming};
 
+use super::replies::Form;
 use super::{packing, replies, requests};
 use crate::shared::Shared;
 
@@ -33,7 +34,7 @@ pub struct Writer {
 /// A write that the node has accepted.
 struct Accepted {
     answer: oneshot::Receiver<Notice>,
-    group_receipts: bool,
+    form: Form,
 }
 
 /// Or the reason why it has not.
@@ -76,20 +77,21 @@ impl Writer {
     ) -> Result<()> {
         let unanswered = Arc::new(Semaphore::new(UNANSWERED_RECORDS));
         while let Some(request) = requests.message().await? {
-            let place = take(&unanswered, request.records.len().clamp(1, UNANSWERED_RECORDS)).await;
+            let place =
+                take(&unanswered, requests::record_count(&request).clamp(1, UNANSWERED_RECORDS)).await;
             let _ = queue.send((self.submit(boot, request).await, place));
         }
         Ok(())
     }
 
     async fn submit(&self, boot: BootId, request: WriteRequest) -> Submitted {
-        if request.records.len() > MAX_BATCH_RECORDS {
-            let count = request.records.len();
+        let count = requests::record_count(&request);
+        if count > MAX_BATCH_RECORDS {
             return Err(Status::out_of_range(format!(
                 "a batch has {count} records, and may have {MAX_BATCH_RECORDS}"
             )));
         }
-        let WriteRequest { group_receipts, called_us, .. } = request;
+        let (form, called_us) = (Form::asked_by(&request), request.called_us);
         let records = requests::writes(self.shared.team(), request)?;
         let mut batch = packing::compress(Batch::new(self.shared.team(), records)).await?;
         let room = take(&self.room, self.bulk_bytes(batch.records()).min(UNSAVED_BYTES)).await;
@@ -100,7 +102,7 @@ impl Writer {
             });
             let call =
                 boot.node.write_batch(now, self.shared.clock.wall_ms(), batch).map_err(replies::refusal)?;
-            Ok(Accepted { answer: boot.answer_to(call, room), group_receipts })
+            Ok(Accepted { answer: boot.answer_to(call, room), form })
         })?
     }
 
@@ -113,9 +115,9 @@ impl Writer {
     }
 
     async fn saved(&self, submitted: Submitted) -> Result<WriteReply> {
-        let Accepted { answer, group_receipts } = submitted?;
+        let Accepted { answer, form } = submitted?;
         match answer.await.map_err(|_| self.shared.why_ended())? {
-            Notice::Saved(_, receipts) => Ok(replies::saved(self.shared.team(), receipts, group_receipts)),
+            Notice::Saved(_, receipts) => Ok(replies::saved(self.shared.team(), receipts, form)),
             other => Err(replies::mismatch(other)),
         }
     }
