@@ -100,6 +100,7 @@ impl Driver {
         if let Some(problems) = link.changed_problems() {
             shared.set_link_problems(problems);
         }
+        shared.end_turn();
         if self.trim_at <= clock.now() {
             heap::trim();
             self.trim_at = clock.now() + heap::TRIM_PERIOD;

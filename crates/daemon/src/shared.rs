@@ -23,6 +23,7 @@ pub struct Shared {
     boot: Mutex<Result<Boot, Down>>,
     link_problems: Mutex<Vec<String>>,
     input: Notify,
+    turn_ended: Notify,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -32,7 +33,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Shared {
     pub fn new(identity: Identity, dir: NodeDir, clock: Clock) -> Self {
         let boot = Mutex::new(Err(Down("the node is starting".to_owned())));
-        Self { identity, clock, dir, boot, link_problems: Mutex::default(), input: Notify::new() }
+        let (link_problems, input, turn_ended) = Default::default();
+        Self { identity, clock, dir, boot, link_problems, input, turn_ended }
     }
 
     pub fn team(&self) -> &Team {
@@ -77,6 +79,7 @@ impl Shared {
     /// Fails every open call. Until the next boot, calls are told `reason`.
     pub fn end_boot(&self, reason: String) {
         *lock(&self.boot) = Err(Down(reason));
+        self.end_turn();
     }
 
     /// Uses the node without waking the driver: for the driver itself, and for calls that only look.
@@ -113,6 +116,21 @@ impl Shared {
     /// Returns after [`wake_driver`](Self::wake_driver).
     pub async fn input_given(&self) {
         self.input.notified().await;
+    }
+
+    /// Returns once the driver has had a turn, or the boot has ended. Tokio looks at its sockets before that turn.
+    ///
+    /// Merely yielding is not enough, because a stream's connection wakes it again at once.
+    pub async fn give_way(&self) {
+        let turn_ended = self.turn_ended.notified();
+        if self.give_input(|_, _| ()).is_ok() {
+            turn_ended.await;
+        }
+    }
+
+    /// Lets those go on who have [given way](Self::give_way).
+    pub fn end_turn(&self) {
+        self.turn_ended.notify_waiters();
     }
 
     /// What to tell a caller whose boot has ended.

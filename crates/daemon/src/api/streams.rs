@@ -76,7 +76,7 @@ pub fn subscribe(
             }
             if !dry {
                 // A long replay takes turns with the radio and the other clients.
-                tokio::task::yield_now().await;
+                subscription.shared.give_way().await;
             } else if until_caught_up {
                 break;
             } else {
