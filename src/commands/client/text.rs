@@ -1,6 +1,6 @@
 //! Text for terminals.
 
-use std::fmt::{Display, Write};
+use std::fmt::Display;
 use std::time::Duration;
 
 use serde_json::Value;
@@ -13,23 +13,23 @@ fn is_command(character: char) -> bool {
 
 /// Users' text on one line, with whatever could drive a terminal spelled out.
 pub fn safe(text: impl Display) -> String {
-    let mut safe = String::new();
-    for character in text.to_string().chars() {
-        if is_command(character) {
-            safe.extend(character.escape_default());
-        } else {
-            safe.push(character);
-        }
-    }
-    safe
+    spell_out(text.to_string(), |command| command.escape_default().to_string())
 }
 
 /// JSON on one line. JSON itself asks only for the ASCII controls to be escaped.
 pub fn safe_json(value: &Value) -> String {
-    let mut safe = String::new();
-    for character in value.to_string().chars() {
+    spell_out(value.to_string(), |command| format!("\\u{:04x}", command as u32))
+}
+
+fn spell_out(text: String, spell: fn(char) -> String) -> String {
+    // Megabytes of base64 come this way. Without an early exit, the compiler tests many bytes at once.
+    if text.bytes().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~')) {
+        return text;
+    }
+    let mut safe = String::with_capacity(text.len());
+    for character in text.chars() {
         if is_command(character) {
-            write!(safe, "\\u{:04x}", character as u32).expect("a string takes any text");
+            safe.push_str(&spell(character));
         } else {
             safe.push(character);
         }
