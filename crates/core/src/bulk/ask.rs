@@ -10,7 +10,7 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::holes::PATIENCE;
-use super::{Bulk, Context, NodeView, View};
+use super::{Bulk, Context, View};
 use crate::bucket::Bucket;
 
 /// The share of the air that the whole team's follow-ups and their answers may take.
@@ -81,10 +81,10 @@ impl Bulk {
         let quiet: NodeSet = cx.links.neighbours.iter().filter(is_quiet).collect();
         for (no, run) in cx.store.bulk_runs() {
             // Nothing is sent again for bytes that have arrived, so only a question shows that they are fsynced by now.
-            let View { known, nodes, .. } = &mut self.views[no as usize];
+            let View { known, nodes, spread, .. } = &mut self.views[no as usize];
             let is_unconfirmed = |node: &NodeId| {
-                let NodeView { prefix, told_at, .. } = nodes[node.index()];
-                run.acked[node.index()] < prefix.min(run.end) && told_at + PATIENCE < cx.now
+                let (acked, told_at) = (run.acked[node.index()], nodes[node.index()].told_at);
+                acked < run.end && told_at + PATIENCE < cx.now && spread.at(acked).done.contains(*node)
             };
             *known -= (*known & quiet).iter().filter(is_unconfirmed).collect();
             // A run that is known only by name still stands for its ancestors.
