@@ -80,11 +80,12 @@ impl Bulk {
         };
         let quiet: NodeSet = cx.links.neighbours.iter().filter(is_quiet).collect();
         for (no, run) in cx.store.bulk_runs() {
-            // Nothing is sent again for bytes that have arrived, so only a question shows that they are fsynced by now.
+            // Bytes that have arrived or are pruned are not sent again, so only a question shows that a node is past them.
             let View { known, nodes, spread, .. } = &mut self.views[no as usize];
             let is_unconfirmed = |node: &NodeId| {
                 let (acked, told_at) = (run.acked[node.index()], nodes[node.index()].told_at);
-                acked < run.end && told_at + PATIENCE < cx.now && spread.at(acked).done.contains(*node)
+                let is_unsent = || acked < run.pruned || spread.at(acked).done.contains(*node);
+                acked < run.end && told_at + PATIENCE < cx.now && is_unsent()
             };
             *known -= (*known & quiet).iter().filter(is_unconfirmed).collect();
             // A run that is known only by name still stands for its ancestors.
