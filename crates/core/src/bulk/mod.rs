@@ -5,6 +5,7 @@
 //! Every message only adds to what is known, so one that is lost, repeated or late costs air and never an answer.
 
 mod ask;
+mod block;
 mod clique;
 mod dropped;
 mod duty;
@@ -34,6 +35,7 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
 use self::ask::FollowUps;
+use self::block::Blocks;
 use self::dropped::{Dropped, Report};
 use self::hearsay::Hearsay;
 use self::holes::Holes;
@@ -84,8 +86,8 @@ pub struct Bulk {
     pub large_frames: LargeFrames,
 }
 
-#[derive(Clone)]
 struct View {
+    blocks: Blocks,
     spread: Spread,
     dropped: Dropped,
     /// The nodes whose present boot has said what it holds.
@@ -158,6 +160,7 @@ impl Bulk {
             let kind = cx.store.get(no).map_or(0, |run| run.name.kind.index());
             let (spread, survey) = (Spread::default(), Survey::default());
             self.views.push(View {
+                blocks: Blocks::default(),
                 spread,
                 dropped: Dropped::default(),
                 known: NodeSet::EMPTY,
