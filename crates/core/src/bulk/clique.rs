@@ -25,21 +25,13 @@ pub struct Lane {
 /// The best lanes that a greedy search finds, from a few different first offers.
 pub fn choose(offers: &[Offer]) -> Vec<Lane> {
     let mut candidates = Vec::with_capacity(offers.len());
-    let mut tries: Vec<_> = seeds(offers, false).into_iter().map(|seed| (seed, false)).collect();
-    // Coded offers look best alone, and would crowd out the better mixes of uncoded ones.
-    if offers.iter().any(|offer| offer.code.is_some()) {
-        let mut firsts = [seeds(offers, false), seeds(offers, true)].concat();
-        firsts.sort_unstable();
-        firsts.dedup();
-        tries.extend(firsts.into_iter().map(|seed| (seed, true)));
-    }
-    let grown = tries.into_iter().map(|(seed, coded)| grow(offers, seed, coded, &mut candidates));
+    let grown = seeds(offers).into_iter().map(|seed| grow(offers, seed, &mut candidates));
     grown.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, lanes)| lanes).unwrap_or_default()
 }
 
 /// The offer that is best alone, and for each listener its best of those that others could be mixed with.
-fn seeds(offers: &[Offer], coded: bool) -> Vec<usize> {
-    let leaders = || offers.iter().enumerate().filter(|(_, offer)| offer.leads && offer.is_usable(coded));
+fn seeds(offers: &[Offer]) -> Vec<usize> {
+    let leaders = || offers.iter().enumerate().filter(|(_, offer)| offer.leads && !offer.range.is_empty());
     let wanting = leaders().fold(NodeSet::EMPTY, |nodes, (_, offer)| nodes | offer.want);
     let (mut alone, mut mixable) = ((0.0, 0), [(0.0, 0); MAX_NODES]);
     for (index, offer) in leaders() {
@@ -65,12 +57,12 @@ fn seeds(offers: &[Offer], coded: bool) -> Vec<usize> {
 }
 
 /// Adds the offer that gains most, until none gains.
-fn grow(offers: &[Offer], seed: usize, coded: bool, candidates: &mut Vec<usize>) -> (f32, Vec<Lane>) {
+fn grow(offers: &[Offer], seed: usize, candidates: &mut Vec<usize>) -> (f32, Vec<Lane>) {
     let first = &offers[seed];
     let mut lanes = vec![Lane { offer: seed, served: first.want }];
     let (mut value, mut have_all) = (first.worth(first.want), first.have);
     candidates.clear();
-    candidates.extend((0..offers.len()).filter(|index| offers[*index].is_usable(coded)));
+    candidates.extend((0..offers.len()).filter(|index| !offers[*index].range.is_empty()));
     let wanting = offers.iter().fold(NodeSet::EMPTY, |nodes, offer| nodes | offer.want);
     while lanes.len() < MAX_LANES {
         let served = lanes.iter().fold(NodeSet::EMPTY, |nodes, lane| nodes | lane.served);
@@ -109,7 +101,6 @@ mod tests {
         let (want, have) = (NodeSet(want), NodeSet(have));
         Offer {
             run: 0,
-            code: None,
             range: 0..100,
             class: Class::Key,
             want,

@@ -9,7 +9,6 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
-use super::block::block_at;
 use super::spread::Span;
 use super::{Context, View};
 
@@ -52,7 +51,6 @@ pub struct Lottery<'a> {
     cx: &'a Context<'a>,
     view: &'a View,
     seed: u64,
-    is_coded: bool,
     /// Nobody else can have the bytes from here on.
     unsent: u64,
     /// How long a listener waits for a stripe's owner before the others step in.
@@ -79,18 +77,7 @@ impl<'a> Lottery<'a> {
             cx.links.heard.iter().filter(compares).collect()
         };
         let (better, worse) = (reaching(Ordering::Greater), reaching(Ordering::Less));
-        Self {
-            cx,
-            view,
-            seed,
-            is_coded: cx.is_coded(no),
-            unsent,
-            patience,
-            pruners,
-            better,
-            worse,
-            drawn: (u64::MAX, NodeSet::EMPTY),
-        }
+        Self { cx, view, seed, unsent, patience, pruners, better, worse, drawn: (u64::MAX, NodeSet::EMPTY) }
     }
 
     /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
@@ -135,8 +122,7 @@ impl<'a> Lottery<'a> {
     fn is_stalled(&self, node: NodeId, span: &Span, offset: u64) -> bool {
         let (since, node) = (self.cx.links.session(node).since, &self.view.nodes[node.index()]);
         let waited = self.cx.now - node.moved_at.max(since);
-        (node.prefix / STRIPE_BYTES == offset / STRIPE_BYTES
-            || self.is_coded && block_at(node.prefix).start == offset)
+        node.prefix / STRIPE_BYTES == offset / STRIPE_BYTES
             && (waited.min(self.cx.now - span.flown) > self.patience
                 || waited > self.patience * VAIN_PATIENCE)
     }

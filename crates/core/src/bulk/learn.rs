@@ -97,7 +97,6 @@ impl Bulk {
             let view = &mut self.views[no as usize];
             view.spread.forget(NodeSet::of(node));
             view.dropped.forget(node);
-            view.blocks.forget(node);
             view.known.remove(node);
             view.nodes[node.index()] = NodeView { moved_at: cx.now, ..NodeView::default() };
             self.presume(cx, no, node);
@@ -167,7 +166,6 @@ impl Bulk {
             }
             view.spread.mark_done(range, sender);
         }
-        view.blocks.take_counts(from, &summary.counts);
         self.large_frames.note_summary(from, no, summary);
         if prefix != node.prefix || !view.known.contains(from) {
             node.moved_at = cx.now;

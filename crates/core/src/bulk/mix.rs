@@ -6,7 +6,6 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeSet, Time};
 
-use super::block::TRIAL;
 use super::clique::{self, Lane};
 use super::offer::{Offer, Offers};
 use super::{Bulk, Context, worth};
@@ -91,7 +90,6 @@ impl Bulk {
             let label = |index: &usize| {
                 let offer = &offers[*index];
                 Segment::cost(&self.names.label(cx.store, offer.run, frame.listeners), offer.range.start)
-                    + offer.code.as_ref().map_or(0, |code| Segment::code_cost(&code.over))
             };
             let labels = 1 + tracks.iter().flat_map(|track| &track.offers).map(label).sum::<usize>();
             let room = frame.draft.room().saturating_sub(labels);
@@ -117,10 +115,9 @@ impl Bulk {
             let offer = &offers[piece.offer];
             let range = offer.range.start..offer.range.start + piece.place.len() as u64;
             self.views[offer.run as usize].survey.expire();
-            xor(&mut body[piece.place.clone()], &cx.read(offer.run, offer.code.as_ref(), range.clone())?);
+            xor(&mut body[piece.place.clone()], &cx.store.read(offer.run, range.clone())?);
             let run = self.names.label(cx.store, offer.run, frame.listeners);
-            let over = offer.code.as_ref().map(|code| code.over.clone());
-            segments.push(Segment { run, over, range, at: piece.place.start });
+            segments.push(Segment { run, range, at: piece.place.start });
         }
         segments.iter().for_each(|segment| self.names.told(&segment.run, frame.listeners));
         assert!(frame.draft.push(&Item::Mix(Mix { segments, body: &body })), "the labels were counted");
@@ -131,17 +128,11 @@ impl Bulk {
             let sent = offer.range.start..offer.range.start + len as u64;
             offer.range.start = sent.end;
             let to = if pieces.len() == 1 { frame.listeners } else { piece.served };
-            if let Some(code) = &offer.code {
-                let blocks = &mut self.views[offer.run as usize].blocks;
-                blocks.note_flight(code, frame.flown, to, len as u64).sent = sent.end;
-            } else {
-                self.note_sent(cx, offer.run, sent, to, frame.flown);
-            }
+            self.note_sent(cx, offer.run, sent, to, frame.flown);
             if offer.class == Class::Key {
                 self.key_starved = 0;
             }
-            let gain = offer.gain(piece.served) / if offer.code.is_some() { TRIAL.worth } else { 1.0 };
-            value += worth::bid(offer.weight, gain, piece.served) * len as f32;
+            value += worth::bid(offer.weight, offer.gain(piece.served), piece.served) * len as f32;
         }
         Some(value)
     }
@@ -217,8 +208,7 @@ fn cut(offers: &[Offer], tracks: &[Track], room: usize) -> Vec<Piece> {
     pieces.retain_mut(|piece| {
         let range = &offers[piece.offer].range;
         let mut end = range.start + len.saturating_sub(piece.place.start) as u64;
-        let grid = if offers[piece.offer].code.is_some() { TRIAL.symbol_bytes } else { GRID_BYTES };
-        end = if end < range.end { end - end % grid } else { range.end };
+        end = if end < range.end { end - end % GRID_BYTES } else { range.end };
         piece.place.end = piece.place.start + end.saturating_sub(range.start) as usize;
         !piece.place.is_empty()
     });
@@ -233,7 +223,7 @@ mod tests {
     fn offer(wanting: u32, len: u64, weight: f32) -> Offer {
         let want = NodeSet(1 << wanting);
         let (have, gains) = (NodeSet(0b11) - want, [1000; _]);
-        Offer { run: 0, code: None, range: 0..len, class: Class::Key, want, have, leads: true, weight, gains }
+        Offer { run: 0, range: 0..len, class: Class::Key, want, have, leads: true, weight, gains }
     }
 
     fn places(offers: &[Offer]) -> Vec<(usize, Range<usize>)> {

@@ -5,7 +5,6 @@
 //! Every message only adds to what is known, so one that is lost, repeated or late costs air and never an answer.
 
 mod ask;
-mod block;
 mod clique;
 mod dropped;
 mod duty;
@@ -35,7 +34,6 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
 use self::ask::FollowUps;
-use self::block::Blocks;
 use self::dropped::{Dropped, Report};
 use self::hearsay::Hearsay;
 use self::holes::Holes;
@@ -86,8 +84,8 @@ pub struct Bulk {
     pub large_frames: LargeFrames,
 }
 
+#[derive(Clone)]
 struct View {
-    blocks: Blocks,
     spread: Spread,
     dropped: Dropped,
     /// The nodes whose present boot has said what it holds.
@@ -160,7 +158,6 @@ impl Bulk {
             let kind = cx.store.get(no).map_or(0, |run| run.name.kind.index());
             let (spread, survey) = (Spread::default(), Survey::default());
             self.views.push(View {
-                blocks: Blocks::default(),
                 spread,
                 dropped: Dropped::default(),
                 known: NodeSet::EMPTY,

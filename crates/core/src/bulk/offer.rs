@@ -6,7 +6,6 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_types::{MAX_NODES, NodeSet};
 
-use super::block::Code;
 use super::duty::scramble;
 use super::{Bulk, Context};
 use crate::tempo::Class;
@@ -20,8 +19,6 @@ const VOID_BYTES: u64 = 16;
 #[derive(Clone, Debug)]
 pub struct Offer {
     pub run: RunNo,
-    /// What `range` is a part of, if not of the run itself.
-    pub code: Option<Code>,
     pub range: Range<u64>,
     pub class: Class,
     pub want: NodeSet,
@@ -39,11 +36,6 @@ impl Offer {
 
     pub fn len(&self) -> usize {
         usize::try_from(self.range.end - self.range.start).unwrap_or(usize::MAX)
-    }
-
-    /// Whether any of it is left for a mix that may, or may not, have `coded` lanes.
-    pub fn is_usable(&self, coded: bool) -> bool {
-        !self.range.is_empty() && (coded || self.code.is_none())
     }
 
     /// For how many ordinary listeners `nodes` count.

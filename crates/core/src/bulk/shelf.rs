@@ -9,8 +9,6 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_types::NodeId;
 
-use super::block::Code;
-
 /// About 200 KB at the largest MTU.
 const MOST_MIXES: usize = 128;
 
@@ -19,19 +17,12 @@ const MOST_MIXES: usize = 128;
 pub struct Term {
     /// `None` if the label means nothing here.
     pub run: Option<RunNo>,
-    /// What `range` is a part of, if not of the run itself.
-    pub code: Option<Code>,
     pub range: Range<u64>,
     /// Where in the body it starts.
     pub at: usize,
 }
 
 impl Term {
-    /// The bytes of the run that it is made of.
-    pub fn source(&self) -> &Range<u64> {
-        self.code.as_ref().map_or(&self.range, |code| &code.over)
-    }
-
     /// Where some of its bytes lie in the body.
     pub fn place_of(&self, range: &Range<u64>) -> Range<usize> {
         let start = self.at + (range.start - self.range.start) as usize;
@@ -49,7 +40,7 @@ impl Term {
 
 /// The run and range of each term whose label is known here.
 pub fn resolved(terms: &[Term]) -> impl Iterator<Item = (RunNo, &Range<u64>)> {
-    terms.iter().filter_map(|term| Some((term.run?, term.source())))
+    terms.iter().filter_map(|term| Some((term.run?, &term.range)))
 }
 
 pub struct Shelved {
@@ -73,7 +64,7 @@ impl Shelf {
     /// Takes out the mixes that have any of `range` in them.
     pub fn take(&mut self, no: RunNo, range: &Range<u64>) -> Vec<Shelved> {
         let overlaps = |term: &Term| {
-            term.run == Some(no) && term.source().start < range.end && range.start < term.source().end
+            term.run == Some(no) && term.range.start < range.end && range.start < term.range.end
         };
         let mut taken = Vec::new();
         while let Some(index) = self.0.iter().position(|mix| mix.terms.iter().any(overlaps)) {
@@ -88,8 +79,7 @@ mod tests {
     use super::*;
 
     fn mix(start: u64) -> Shelved {
-        let terms =
-            [1, 2].map(|no| Term { run: Some(no), code: None, range: start..start + 10, at: 0 }).into();
+        let terms = [1, 2].map(|no| Term { run: Some(no), range: start..start + 10, at: 0 }).into();
         Shelved { from: NodeId(0), terms, body: vec![0; 10], blocked: 10 }
     }
 

@@ -3,8 +3,6 @@
 //! A run may have thousands of holes, and a frame has room for a few. So a survey takes only the first few of each
 //! listener, which are the ones that hold up its records, and is kept until something changes.
 
-mod blocks;
-
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,8 +10,6 @@ use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 
-use self::blocks::Tally;
-use super::block::TRIAL;
 use super::duty::{self, Duties, Lottery};
 use super::offer::{Offer, Offers};
 use super::spread::Span;
@@ -77,7 +73,6 @@ struct Surveyor<'a> {
     /// The bytes after which the search for a listener ends.
     enough: u64,
     searches: [Search; MAX_NODES],
-    tallies: Vec<Tally>,
     survey: Survey,
 }
 
@@ -109,13 +104,11 @@ impl Bulk {
             enough: ENOUGH_BYTES
                 .max(ENOUGH_ALONE / (cx.links.neighbours.len() * lacking.len()).max(1) as u64),
             searches: [Search::default(); MAX_NODES],
-            tallies: Vec::new(),
             // A listener may stall without any event to show it.
             survey: Survey { offers, served: NodeSet::EMPTY, setting, expires: cx.now + flight_time / 4 },
         };
         let reached = surveyor.walk(top);
         surveyor.offer_newest(reached, top);
-        surveyor.offer_coded();
         self.views[no as usize].survey = surveyor.survey;
     }
 }
@@ -131,7 +124,7 @@ impl Surveyor<'_> {
             let spans = view.spread.from(from).take_while(|(span, _)| span.start < top);
             let mut wanted = (spans.filter(|(span, _)| !span.done.covers(open)))
                 .map(|(span, end)| (span, end, self.want(span)));
-            let Some((span, end, mut want)) = wanted.find(|(.., want)| !(*want & open).is_empty()) else {
+            let Some((span, end, want)) = wanted.find(|(.., want)| !(*want & open).is_empty()) else {
                 return top;
             };
             let (start, end) = (span.start.max(from), end.min(top));
@@ -145,13 +138,9 @@ impl Surveyor<'_> {
                 at = void.end.min(end);
                 self.offer_void(span, want, void.start..at);
             } else {
-                let (spared, covered, until) = self.spared(bytes.start, top);
-                let range = bytes.start..bytes.end.min(end).min(until);
+                let range = bytes.start..bytes.end.min(end);
                 at = range.end.min(duty::stripe_end(range.start));
-                if !(want - spared).is_empty() {
-                    self.offer_bytes(span, want - spared, range, at);
-                }
-                want -= covered;
+                self.offer_bytes(span, want, range, at);
             }
             self.count_step(want);
         }
@@ -165,11 +154,8 @@ impl Surveyor<'_> {
         let span = self.view.spread.at(end.saturating_sub(1));
         let (start, want) = (span.start.max(held.start), self.want(span));
         if reached <= start && start < end && !want.is_empty() {
-            let (spared, _, until) = self.spared(start, top);
-            if !(want - spared).is_empty() {
-                let duties = self.lottery.draw(span, want - spared, start);
-                self.push(span, want - spared, start..end.min(until), duties);
-            }
+            let duties = self.lottery.draw(span, want, start);
+            self.push(span, want, start..end, duties);
         }
     }
 
@@ -246,20 +232,16 @@ impl Surveyor<'_> {
         }
         let mut gains = [0; MAX_NODES];
         for node in want.iter() {
-            gains[node.index()] = (duties.share(node)
-                * self.needed_share(node, &range)
-                * self.gain(node, range.start)
-                * Offer::FULL_GAIN) as u16;
+            gains[node.index()] =
+                (duties.share(node) * self.gain(node, range.start) * Offer::FULL_GAIN) as u16;
         }
         let is_lost = span.flying.covers(want);
-        let leads = duties.theirs != want
-            && !(is_lost && (self.leaves_to_code(range.start) || self.awaits(span.flown + self.gather_time)));
+        let leads = duties.theirs != want && !(is_lost && self.awaits(span.flown + self.gather_time));
         if leads {
             self.survey.served |= want - duties.theirs;
         }
         let mut listeners = want.iter().map(|node| &self.view.nodes[node.index()]);
         let have = match listeners.any(|listener| listener.tries.are_vain(listener.prefix, &range)) {
-            _ if !TRIAL.mixes() => NodeSet::EMPTY,
             true => NodeSet::EMPTY,
             // Most of those that it is on its way to will have it, and the rest can shelve the mix.
             false => span.done | ((span.flying & self.lacking) - want),
@@ -267,17 +249,7 @@ impl Surveyor<'_> {
         // No more than this of it goes into the next frame.
         let have = have - self.view.dropped.by(&(range.start..range.end.min(range.start + SHORT_BYTES)));
         let (run, class, weight) = (self.no, self.class, self.weight);
-        self.survey.offers.bytes.push(Offer {
-            run,
-            code: None,
-            range,
-            class,
-            want,
-            have,
-            leads,
-            weight,
-            gains,
-        });
+        self.survey.offers.bytes.push(Offer { run, range, class, want, have, leads, weight, gains });
     }
 }
 

@@ -11,7 +11,6 @@ use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::block::{self, Coding, TRIAL};
 use super::{Bulk, Context};
 use crate::bucket::Bucket;
 use crate::tempo::{Class, ms};
@@ -217,33 +216,18 @@ impl Bulk {
         draft: &mut Draft,
     ) -> bool {
         let (run, telling) = (&cx.store[no], &self.teller.outlets[outlet].pending[&no]);
+        let (prefix, most) = (run.prefix(), ((draft.room() - SUMMARY_BYTES) / RANGE_BYTES).min(200));
         let news: RangeSet<u64> = telling.news.iter().chain(telling.again.iter()).cloned().collect();
-        let counts = self.counts(cx, no, news.iter(), 100);
-        let Some(room) = (draft.room() - SUMMARY_BYTES).checked_sub(counts.len() * RANGE_BYTES) else {
-            return false;
-        };
-        let (prefix, most) = (run.prefix(), (room / RANGE_BYTES).min(200));
-        let only_counts = TRIAL.coding == Coding::Count && cx.is_coded(no);
-        let parts = |range: &Range<u64>| match only_counts {
-            true => block::without_counted(range, run.top()),
-            false => vec![range.clone()],
-        };
         let repeated = repeated_ranges(cx, listeners).min(most / 2);
-        let mut ranges: Vec<_> =
-            run.done.overlapping(prefix + 1..u64::MAX).flat_map(parts).take(repeated).collect();
+        let mut ranges: Vec<_> = run.done.overlapping(prefix + 1..u64::MAX).take(repeated).cloned().collect();
         let mut untold_from = None;
-        for range in news
-            .iter()
-            .flat_map(|news| run.done.overlapping(news))
-            .filter(|range| range.start > prefix)
-            .flat_map(parts)
-        {
-            if ranges.last().is_none_or(|last| last.start < range.start) {
+        for range in news.iter().flat_map(|news| run.done.overlapping(news)) {
+            if range.start > prefix && ranges.last().is_none_or(|last| last.start < range.start) {
                 if ranges.len() == most {
                     untold_from = Some(range.start);
                     break;
                 }
-                ranges.push(range);
+                ranges.push(range.clone());
             }
         }
         if untold_from.is_some() && ranges.len() < 4 {
@@ -261,8 +245,7 @@ impl Bulk {
         let (durable, rooted) = (run.durable(), run.rooted);
         // The answer to another node's question may have come meanwhile.
         let ask = (telling.ask & listeners) - self.views[no as usize].known;
-        let summary =
-            |run| Item::Summary(Summary { run, prefix, durable, rooted, ask, extent, ranges, counts });
+        let summary = |run| Item::Summary(Summary { run, prefix, durable, rooted, ask, extent, ranges });
         if !self.names.push(cx.store, no, listeners, draft, summary) {
             return false;
         }

@@ -5,7 +5,6 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
-use super::block::Code;
 use super::shelf::{Shelved, Term, resolved};
 use super::{Bulk, Context};
 use crate::Counters;
@@ -45,23 +44,14 @@ impl Bulk {
 
     /// Recovers what it can of a mix that has just arrived, and whatever that frees on the shelf.
     pub(super) fn take_mix(&mut self, cx: &mut Context, from: NodeId, mix: &Mix, counters: &mut Counters) {
-        let term = |Segment { run, over, range, at }: &Segment| Term {
+        let term = |Segment { run, range, at }: &Segment| Term {
             run: self.resolve(cx, from, run),
-            code: over.clone().map(|over| Code::new(over, cx.links.session(from).boot)),
             range: range.clone(),
             at: *at,
         };
         let terms: Vec<_> = mix.segments.iter().map(term).collect();
-        for term in &terms {
-            let (Some(no), range) = (term.run, term.source()) else { continue };
-            if let Some(code) = &term.code {
-                let (view, len) = (&mut self.views[no as usize], term.range.end - term.range.start);
-                view.spread.mark_done(range.clone(), NodeSet::of(from));
-                view.blocks.note_flight(code, cx.now, cx.links.earshot(from), len);
-                self.wake(no);
-            } else {
-                self.overhear(cx, from, no, range);
-            }
+        for (no, range) in resolved(&terms) {
+            self.overhear(cx, from, no, range);
             if cx.store[no].done.gaps(range).next().is_none() {
                 self.count_repeat(cx, no, range);
             }
@@ -76,7 +66,6 @@ impl Bulk {
             self.shelve(Shelved { from, terms, body: mix.body.to_vec(), blocked }, counters);
         }
         while let Some((no, range)) = recovered.pop() {
-            recovered.extend(self.solve(cx, from, no, &range));
             for shelved in self.shelf.take(no, &range) {
                 let freed = self.recover(cx, shelved.from, &shelved.terms, &shelved.body);
                 let useful = freed.useful.min(shelved.blocked);
@@ -103,20 +92,6 @@ impl Bulk {
                 result.blocked += term.place_of(&term.range).len();
                 continue;
             };
-            if let Some(code) = &term.code {
-                let place = term.place_of(&term.range);
-                if cx.store[no].done.gaps(&code.over).next().is_none() {
-                    continue;
-                }
-                match unmix(cx, terms, body, index, &place) {
-                    Some(coded) => {
-                        result.useful += self.take_coded(cx, no, code, term.range.start, &coded);
-                        result.recovered.extend(self.solve(cx, from, no, &code.over));
-                    }
-                    None => result.blocked += place.len(),
-                }
-                continue;
-            }
             for range in cx.store[no].done.gaps(&term.range).collect::<Vec<_>>() {
                 let place = term.place_of(&range);
                 match unmix(cx, terms, body, index, &place).filter(|_| may_fill(cx, from, no, &range)) {
@@ -148,12 +123,7 @@ impl Bulk {
     /// Tells again of bytes that this node holds, if no other listener can have needed them.
     fn correct(&mut self, cx: &Context, from: NodeId, terms: &[Term]) {
         for (no, range) in resolved(terms) {
-            let spans = self.views[no as usize].spread.from(range.start);
-            let end = if terms.iter().any(|term| term.code.is_some()) { range.end } else { range.start + 1 };
-            if spans
-                .take_while(|(span, _)| span.start < end)
-                .all(|(span, _)| span.done.covers(cx.links.earshot(from)))
-            {
+            if self.views[no as usize].spread.at(range.start).done.covers(cx.links.earshot(from)) {
                 self.tell(cx, no, range.clone());
             }
         }
@@ -161,7 +131,7 @@ impl Bulk {
 }
 
 /// Whether a peer may supply `range`. Of this boot's own run it can only return what damage has taken.
-pub(super) fn may_fill(cx: &Context, from: NodeId, no: RunNo, range: &Range<u64>) -> bool {
+fn may_fill(cx: &Context, from: NodeId, no: RunNo, range: &Range<u64>) -> bool {
     let run = &cx.store[no];
     run.ancestry != Ancestry::Unknown
         && (!cx.store.is_current(no) || range.end <= run.sent)
@@ -179,15 +149,13 @@ fn unmix(
     let mut overlaps = Vec::new();
     for (_, term) in terms.iter().enumerate().filter(|(other, _)| *other != index) {
         if let Some(range) = term.within(place) {
-            let no = term
-                .run
-                .filter(|no| cx.store.holds(*no, if term.code.is_some() { term.source() } else { &range }))?;
-            overlaps.push((no, term.code.as_ref(), term.place_of(&range).start - place.start, range));
+            let no = term.run.filter(|no| cx.store.holds(*no, &range))?;
+            overlaps.push((no, term.place_of(&range).start - place.start, range));
         }
     }
     let mut bytes = body[place.clone()].to_vec();
-    for (no, code, at, range) in overlaps {
-        super::mix::xor(&mut bytes[at..], &cx.read(no, code, range)?);
+    for (no, at, range) in overlaps {
+        super::mix::xor(&mut bytes[at..], &cx.store.read(no, range)?);
     }
     Some(bytes)
 }

@@ -2,7 +2,6 @@
 
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::block::TRIAL;
 use super::{Context, NodeView};
 use crate::schema::Schema;
 use crate::tempo::Class;
@@ -13,8 +12,8 @@ const PRIORITY_STEP: f32 = 1.5;
 const PRIORITY_STEPS: usize = 7;
 
 /// Bytes this far beyond a listener's first hole are halfway between full worth and [`FAR_WORTH`].
-pub const NEAR_BYTES: f32 = 400_000.0;
-pub const FAR_WORTH: f32 = 0.5;
+const NEAR_BYTES: f32 = 400_000.0;
+const FAR_WORTH: f32 = 0.5;
 /// The worth of a run whose listener still lacks part of an earlier run of the stream.
 const UNROOTED_WORTH: f32 = 0.27;
 
@@ -53,10 +52,10 @@ pub fn weights(schema: &Schema) -> Vec<f32> {
 /// What the bytes at `offset` count for to a listener, which can use them only once it has all that precede them.
 pub fn nearness(listener: &NodeView, offset: u64) -> f32 {
     if !listener.rooted && listener.told_at != Time::ZERO {
-        return UNROOTED_WORTH * TRIAL.far_worth / FAR_WORTH;
+        return UNROOTED_WORTH;
     }
     let ahead = offset.saturating_sub(listener.prefix) as f32;
-    TRIAL.far_worth + (1.0 - TRIAL.far_worth) / (1.0 + ahead / TRIAL.near_bytes)
+    FAR_WORTH + (1.0 - FAR_WORTH) / (1.0 + ahead / NEAR_BYTES)
 }
 
 /// How much more a hole counts for because of the `held` bytes that the listener has right behind it.

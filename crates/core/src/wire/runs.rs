@@ -13,14 +13,11 @@ use crate::codec::{Put, Take, varint_len};
 pub const MAX_SEGMENTS: usize = 16;
 /// Runs are mostly cut at multiples of this, which take fewer bytes to say.
 pub const GRID_BYTES: u64 = 32;
-/// Blocks start at multiples of this.
-const BLOCK_GRID_BYTES: u64 = 4096;
 
 /// The flags of what few summaries have.
 const LAGS: u8 = 1;
 const ASKS: u8 = 2;
 const PRUNED: u8 = 4;
-const COUNTS: u8 = 8;
 
 /// An offset or a length: its multiple of the grid, or else itself, with a lowest bit that tells which.
 fn to_word(bytes: u64) -> u64 {
@@ -52,29 +49,12 @@ pub struct Summary {
     pub extent: Option<Extent>,
     /// Some of the ranges beyond `prefix` that it does not need, in order.
     pub ranges: Vec<Range<u64>>,
-    /// Some of the blocks that it holds in part, in order.
-    pub counts: Vec<Count>,
-}
-
-/// How much the sender has of a block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Count {
-    pub block: u32,
-    /// Coded or not.
-    pub symbols: u16,
-    /// The summary's ranges do not say which of the block's first so many symbols it has.
-    pub reach: u16,
 }
 
 impl Summary {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
         let pruned = self.extent.map_or(0, |extent| extent.pruned);
-        let rare = [
-            (LAGS, self.prefix - self.durable),
-            (ASKS, self.ask.0.into()),
-            (PRUNED, pruned),
-            (COUNTS, self.counts.len() as u64),
-        ];
+        let rare = [(LAGS, self.prefix - self.durable), (ASKS, self.ask.0.into()), (PRUNED, pruned)];
         let rare = || rare.iter().filter(|(_, value)| *value > 0);
         let flags: u8 = rare().map(|(flag, _)| flag).sum();
         out.push(tagged(
@@ -99,15 +79,6 @@ impl Summary {
             out.put_varint(to_word(range.end - range.start));
             after = range.end;
         }
-        let mut before = 0;
-        for count in &self.counts {
-            out.put_varint(u64::from(count.block - before) << 1 | u64::from(count.reach > 0));
-            out.put_varint(count.symbols.into());
-            if count.reach > 0 {
-                out.put_varint(count.reach.into());
-            }
-            before = count.block;
-        }
     }
 
     pub(super) fn decode(
@@ -120,7 +91,6 @@ impl Summary {
         let mut rare = |flag| if flags & flag == 0 { Some(0) } else { take_offset(input) };
         let (durable, ask, pruned) =
             (prefix.checked_sub(rare(LAGS)?)?, NodeSet(rare(ASKS)?.try_into().ok()?), rare(PRUNED)?);
-        let count_count = rare(COUNTS)?;
         let extent =
             if has_extent { Some(Extent { end: prefix + take_offset(input)?, pruned }) } else { None };
         let (mut ranges, mut after) = (Vec::new(), prefix);
@@ -129,14 +99,7 @@ impl Summary {
             after = start + take_bytes(input).filter(|len| *len > 0)?;
             ranges.push(start..after);
         }
-        let (mut counts, mut block) = (Vec::new(), 0u32);
-        for _ in 0..count_count {
-            let (word, symbols) = (input.varint()?, input.varint()?.try_into().ok()?);
-            let reach = if word & 1 == 1 { input.varint()?.try_into().ok()? } else { 0 };
-            block = block.checked_add((word >> 1).try_into().ok()?)?;
-            counts.push(Count { block, symbols, reach });
-        }
-        Some(Self { run, prefix, durable, rooted, ask, extent, ranges, counts })
+        Some(Self { run, prefix, durable, rooted, ask, extent, ranges })
     }
 }
 
@@ -168,11 +131,6 @@ impl<'a> Mix<'a> {
         for segment in &self.segments {
             segment.run.encode(out, said);
             out.put_varint(to_word(segment.range.start) << 1 | u64::from(segment.at > 0));
-            if let Some(over) = &segment.over {
-                out.push(0);
-                out.put_varint(over.start / BLOCK_GRID_BYTES);
-                out.put_varint((over.end - over.start) / GRID_BYTES);
-            }
             out.put_varint(to_word(segment.len() as u64));
         }
         out.extend_from_slice(self.body);
@@ -182,17 +140,12 @@ impl<'a> Mix<'a> {
         let (mut segments, mut after, mut body_len) = (Vec::with_capacity(count), 0, 0);
         for _ in 0..count {
             let (run, word) = (Label::decode(input, said)?, input.varint()?);
-            let (start, mut len, mut over) = (from_word(word >> 1)?, take_bytes(input)?, None);
-            if len == 0 {
-                let start = u64::from(u32::try_from(input.varint()?).ok()?) * BLOCK_GRID_BYTES;
-                let grains = u16::try_from(input.varint()?).ok().filter(|grains| *grains > 0)?;
-                (over, len) = (Some(start..start + u64::from(grains) * GRID_BYTES), take_bytes(input)?);
-            }
-            let len = Some(len).filter(|len| (1..1 << 15).contains(len))?;
+            let (start, len) =
+                (from_word(word >> 1)?, take_bytes(input).filter(|len| (1..1 << 15).contains(len))?);
             let at = if word & 1 == 1 { after } else { 0 };
             after = at + len as usize;
             body_len = body_len.max(after);
-            segments.push(Segment { run, over, range: start..start + len, at });
+            segments.push(Segment { run, range: start..start + len, at });
         }
         Some(Self { segments, body: input.bytes(body_len)? })
     }
@@ -201,8 +154,6 @@ impl<'a> Mix<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Segment {
     pub run: Label,
-    /// If so, `range` is a part of the sender's code over these bytes.
-    pub over: Option<Range<u64>>,
     pub range: Range<u64>,
     /// Where in the body it starts.
     pub at: usize,
@@ -211,11 +162,6 @@ pub struct Segment {
 impl Segment {
     pub fn len(&self) -> usize {
         (self.range.end - self.range.start) as usize
-    }
-
-    /// What it takes to say that a segment is coded.
-    pub fn code_cost(over: &Range<u64>) -> usize {
-        1 + varint_len(over.start / BLOCK_GRID_BYTES) + varint_len((over.end - over.start) / GRID_BYTES)
     }
 
     /// The most that describing a segment at `offset` takes.
@@ -259,16 +205,7 @@ mod tests {
         }
         let extent = rng.random_bool(0.5).then(|| Extent { end: prefix + bytes(rng), pruned });
         let ask = NodeSet(if rng.random() { rng.random() } else { 0 });
-        Summary {
-            run: label(rng),
-            prefix,
-            durable,
-            rooted: rng.random(),
-            ask,
-            extent,
-            ranges,
-            counts: Vec::new(),
-        }
+        Summary { run: label(rng), prefix, durable, rooted: rng.random(), ask, extent, ranges }
     }
 
     #[test]
@@ -277,7 +214,7 @@ mod tests {
         for _ in 0..2000 {
             let segments = [(0, 64), (64, 7), (0, 33)].map(|(at, len)| {
                 let start = bytes(&mut rng);
-                Segment { run: label(&mut rng), over: None, range: start..start + len, at }
+                Segment { run: label(&mut rng), range: start..start + len, at }
             });
             let most: usize = segments.iter().map(|part| Segment::cost(&part.run, part.range.start)).sum();
             let mix = Item::Mix(Mix { segments: segments.into(), body: &[7; 71] });
