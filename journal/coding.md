@@ -13,22 +13,61 @@ meanwhile, so compare figures only within a row. Differences under 0.01 in `deli
 
 ## XOR against block coding
 
-**Block coding was not built in the core.** Both were built in a slot-level model of the three eight-hour shifts:
-`bench/coding-model/coding_model.rs` in commit `d5e5478`, removed in `ae67836`. Feedback is free and one second late, the
-node with the best offer sends, and a fifth of the air is set aside. Block coding is ideal there: systematic, recoded by
-relays, every coded piece innovative, no coefficients on the wire. Means of two seeds:
+**Both were built in the core, and XOR won.** Block coding is commit `629029b`, about 900 lines, and `d8acb95` took it out.
+It is systematic random linear coding over GF(256) on fixed blocks of a run. Symbols are 64 bytes, so that a coded piece
+fits whatever room a frame has, and coefficients come from a seed. A node codes any block that it holds from its start.
+`latest` runs, which have voids, are not coded. The variants:
 
-| | `kestrel` | `patchy` | `tube` |
-| --- | --- | --- | --- |
-| XOR | 0.88 / 0.73 | 0.96 / 0.97 | 0.79 / 0.46 |
-| blocks of 8 pieces | 0.80 / 0.41 | 0.85 / 0.57 | 0.73 / 0.29 |
-| blocks of 32 | 0.80 / 0.42 | 0.85 / 0.57 | 0.72 / 0.29 |
-| blocks of 128 | 0.79 / 0.39 | 0.85 / 0.57 | 0.71 / 0.29 |
+- **Counts:** no XOR. Of a block that it holds in part, a listener says only how many symbols it has, and how far they reach.
+- **Ranges:** no XOR, and summaries keep their ranges, so a holder may also repair without coding.
+- **Beside:** coded pieces and XOR mixes compete for each frame by worth.
+- **Split:** the same, but random losses are left to coded pieces, and sleeps and outages to XOR.
+- **Lanes:** a coded piece may be one lane of an XOR mix.
 
-A block repairs the random losses of those who were listening. The large losses here are sleeps and outages, after which
-each listener needs *different* blocks, and a coded piece of one block serves one of them. XOR mixes across streams and
-across hours. Blocks of one stream are all that was modelled; a hybrid that XORs coded pieces was not. What a count
-could save is the summaries, and all feedback together takes 2% of a long shift's air.
+Settings were chosen on seeds 1 to 3. These are means of seeds 11 to 16 in `rille sim`: `picture_share` /
+`delivered_share`, and Mbit/s of goodput for `backlog`. One run's noise is about 0.007. No run had a violation.
+
+| | block, KiB | `kestrel-short` | `patchy-short` | `tube-short` | `lossy` | `backlog` |
+| --- | --- | --- | --- | --- | --- | --- |
+| XOR (chosen) | | 0.794 / 0.691 | 0.886 / 0.861 | 0.707 / 0.470 | 0.916 / 0.932 | 4.56 |
+| no coding | | 0.697 / 0.409 | 0.806 / 0.567 | 0.630 / 0.307 | 0.652 / 0.468 | 2.19 |
+| counts, worth 3 | 12 | 0.644 / 0.369 | 0.770 / 0.569 | 0.549 / 0.270 | 0.835 / 0.811 | 3.85 |
+| counts, worth 3 | 48 | 0.648 / 0.358 | 0.769 / 0.579 | 0.534 / 0.263 | 0.887 / 0.890 | 4.18 |
+| counts, worth 3 | 192 | | | | 0.880 / 0.880 | 4.37 |
+| ranges | 24 | 0.705 / 0.415 | 0.806 / 0.561 | 0.630 / 0.298 | 0.742 / 0.592 | 2.30 |
+| ranges, worth 1.5 | 48 | 0.693 / 0.367 | 0.803 / 0.553 | 0.606 / 0.271 | 0.840 / 0.809 | 3.67 |
+| beside, worth 0.8 | 24 | 0.793 / 0.688 | 0.884 / 0.857 | 0.707 / 0.465 | 0.916 / 0.933 | 4.53 |
+| beside, worth 1.3 | 192 | | | | 0.917 / 0.932 | 4.56 |
+| split, worth 1.3 | 48 | 0.788 / 0.660 | 0.879 / 0.834 | 0.697 / 0.445 | 0.912 / 0.925 | 4.48 |
+| lanes | 24 | 0.789 / 0.668 | 0.880 / 0.837 | 0.703 / 0.449 | 0.913 / 0.926 | 4.51 |
+
+*Worth* is what the planner counts a coded byte for, 0.95 unless given. In that commit `RILLE_CODING`, `RILLE_BLOCK` and
+`RILLE_WORTH` choose a row, and split is `beside` with `RILLE_SPLIT=true RILLE_MOST=0.4`. With the weights that suit XOR,
+the rows without it put repairs off and deliver little in order. So they favour a listener's first holes more:
+`RILLE_FAR=0.05`, and except at 192 KiB `RILLE_NEAR=100000`.
+
+Why it lost:
+
+- **A block repairs the random losses of those who were listening.** The large losses here are sleeps and outages, after
+  which each listener needs *different* blocks. In the three shifts block coding gains at most 0.012 over no coding.
+- **The duplicates are mostly out of its reach.** The guess was that a hybrid would win back some of the 9% of the air
+  that they take in `kestrel-short`. Under XOR (seed 11), the listener lacked something of the same 24 KiB block for
+  only 24% of those bytes. For 56% it lacked other blocks, and for 20% nothing that the sender was known to hold.
+- **A coded piece is of no use until its block is solved.** Until then it cannot be delivered, relayed or counted on in
+  a mix. In an early build of lanes, a sixth of the new coded bytes never became stored ones (seed 1), even in `lossy`,
+  where no node sleeps. The likely cause is uncoded repairs that fill the same holes. Discounting those (`RILLE_TRIM`)
+  cost `kestrel-short` 0.02 more. As a coded byte's worth falls, the hybrids only come level with XOR.
+- **Random losses leave XOR little to lose.** In `backlog` its duplicates take 2.2% of the air. A block needs as many
+  repairs as its unluckiest listener, which wastes 9.3% at 12 KiB, 4.9% at 48 and 2.5% at 192. At 384 KiB it was 1.7%
+  (seed 1), and goodput still fell, with more bytes waiting in unsolved blocks at the end. With no duplicates and a
+  block's shorter labels, the same air would give about 4.76 Mbit/s, so no code alone passes hand-fitted NORM's 4.78.
+- **A count is no cheaper than ranges.** Feedback in `backlog` took 2.8% to 3.2% of the air with counts, and 2.5% with XOR.
+
+Not tried: keeping coded symbols on disk through a sleep, recoding a block that is not yet solved, and sliding windows.
+
+An earlier slot-level model of the eight-hour shifts (`bench/coding-model/` in `d5e5478`) had an ideal block code, with
+recoding and free feedback, and agrees. It delivered 0.42 / 0.57 / 0.29 of `kestrel` / `patchy` / `tube`, and XOR
+0.73 / 0.97 / 0.46.
 
 ## What helped
 
