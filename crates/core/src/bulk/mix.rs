@@ -45,19 +45,19 @@ struct Piece {
 }
 
 impl Bulk {
-    /// Adds what is on offer. `latency`: the time that a frame takes to reach the listeners.
+    /// Moves what fits from `offers` to the frame. `latency`: the time that a frame takes to reach the listeners.
     /// Returns what that counts for in the bid for turns, in bytes of the least type for one listener.
     pub fn fill(
         &mut self,
         cx: &mut Context,
-        offers: Offers,
+        offers: &mut Offers,
         listeners: NodeSet,
         latency: Duration,
         draft: &mut Draft,
     ) -> f32 {
-        let Offers { bytes: mut offers, voids } = offers;
+        let Offers { bytes: offers, voids } = offers;
         let mut frame = Frame { draft, listeners, flown: cx.now + latency };
-        for (no, range) in voids {
+        for (no, range) in voids.drain(..) {
             // If a rollback takes the successor, only this shows the origin that it must send the value again.
             let written = if cx.store.is_current(no) { cx.store[no].durable() } else { 0 };
             let void =
@@ -74,8 +74,8 @@ impl Bulk {
         }
         let mut value = 0.0;
         while frame.draft.room() >= LEAST_BYTES
-            && let Some(pieces) = self.plan_mix(cx, &offers, &frame)
-            && let Some(added) = self.add_mix(cx, &mut offers, &pieces, &mut frame)
+            && let Some(pieces) = self.plan_mix(cx, offers, &frame)
+            && let Some(added) = self.add_mix(cx, offers, &pieces, &mut frame)
         {
             value += added;
         }

@@ -55,7 +55,6 @@ const TRICKLE_BURST: f64 = 0.004;
 pub struct Pacer {
     full_frame: f64,
     broadcast: bool,
-    team_size: f64,
     /// How long bulk waits when links return, because everybody has greetings and warnings to send at once.
     welcome: f64,
     turns: Turns,
@@ -94,11 +93,10 @@ fn time(seconds: f64) -> Time {
 
 impl Pacer {
     pub fn new(tempo: &Tempo, team: &Team, me: NodeId, now: Time) -> Self {
-        let (team_size, start) = (team.nodes.len() as f64, seconds(now));
+        let start = seconds(now);
         Self {
             full_frame: tempo.full_frame.as_secs_f64(),
             broadcast: team.radio.broadcast,
-            team_size,
             welcome: tempo.greeting_gap.as_secs_f64(),
             turns: Turns::new(me),
             teammates: team.everyone() - NodeSet::of(me),
@@ -115,7 +113,7 @@ impl Pacer {
             near: 1.0,
             alone_until: start,
             hungry: false,
-            trickle: Bucket::new(TRICKLE_SHARE / team_size, TRICKLE_BURST, now),
+            trickle: Bucket::new(TRICKLE_SHARE / team.nodes.len() as f64, TRICKLE_BURST, now),
             complaint: None,
         }
     }
@@ -155,6 +153,11 @@ impl Pacer {
         })
     }
 
+    /// What this node bids now, which is nothing if it wants no turns.
+    pub fn worth(&self) -> u8 {
+        if self.hungry { self.turns.worth() } else { 0 }
+    }
+
     /// Notes what a byte of the last frame was worth.
     pub fn note_value(&mut self, value: f32) {
         self.turns.note_value(value);
@@ -189,7 +192,11 @@ impl Pacer {
         // Without broadcast a node hears too few frames to follow turns, and just paces its own.
         if self.broadcast {
             let start = now - airtime;
-            self.turns.hear(sender, bid, ((start - self.free_at) / self.slot()).round() as u32);
+            self.turns.hear(
+                sender,
+                bid.filter(|bid| bid.worth > 0),
+                ((start - self.free_at) / self.slot()).round() as u32,
+            );
             self.book(now, start, if bid.is_some() { airtime } else { airtime * LOSS_ALLOWANCE });
         }
     }
@@ -323,14 +330,15 @@ impl Pacer {
 
     /// Beacons alone can keep the channel busy enough to put a fair turn off for ever, so there is a limit.
     fn turn_at(&self) -> f64 {
-        self.fair_turn_at().min(self.waiting_since + self.units(MOST_ROUNDS * self.team_size))
+        self.fair_turn_at()
+            .min(self.waiting_since + self.units(MOST_ROUNDS * (self.teammates.len() + 1) as f64))
     }
 
     fn fair_turn_at(&self) -> f64 {
         let in_order = self.free_at + self.turns.ahead() * self.slot() - self.units(LEAD);
         // When links return, each sender seems to have the channel to itself until the others have bid.
         let caution = (1.0 - (self.last_turn - self.alone_until) / self.units(RAMP_UNITS)).clamp(0.0, 1.0);
-        let in_order = in_order.max(self.last_turn + self.full_frame * (self.team_size - 1.0) * caution);
+        let in_order = in_order.max(self.last_turn + self.full_frame * self.teammates.len() as f64 * caution);
         // A jammed channel brings no frames to measure, so silence must hold a sender back too. The window is
         // wide while the wait is short, or a sender with quiet listeners could never fill the channel.
         // It stays narrow for a sender that knows of others out of hearing.

@@ -74,7 +74,11 @@ impl Turns {
     }
 
     pub fn bid(&self, slack: u8, rumour: Option<Rumour>) -> Bid {
-        Bid { worth: self.mine().worth, ticket: self.mine().ticket, slack, rumour }
+        Bid { worth: self.worth(), ticket: self.mine().ticket, slack, rumour }
+    }
+
+    pub fn worth(&self) -> u8 {
+        self.mine().worth
     }
 
     /// The turns that a node out of hearing should get for each one of the best node here.

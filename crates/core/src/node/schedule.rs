@@ -12,6 +12,7 @@ use super::transmit::Cargo;
 use super::{Node, Transmit};
 use crate::bulk::Offers;
 use crate::tempo::ms;
+use crate::wire::Draft;
 
 /// How far stamps may run ahead of the clock to stay unique.
 const STAMP_LEAD: Duration = ms(2);
@@ -286,9 +287,24 @@ impl Node {
     /// All that could be sent. Tells the pacer whether that is enough to ask for turns.
     fn look_for_bulk(&mut self, now: Time, index: usize) -> Offers {
         let offers = self.offers(now, index, false);
-        let frames = if now < self.wrote_at + WRITE_GAP { GATHER_FRAMES } else { 1 };
-        self.pacer.set_hungry(offers.size() >= frames * self.tempo.frame_bytes as u64);
+        self.pacer.set_hungry(offers.size() >= self.least_to_bid(now));
         offers
+    }
+
+    /// The bytes that it takes to ask for turns.
+    fn least_to_bid(&self, now: Time) -> u64 {
+        let frames = if now < self.wrote_at + WRITE_GAP { GATHER_FRAMES } else { 1 };
+        frames * self.tempo.frame_bytes as u64
+    }
+
+    /// Makes a frame's bid speak of what is `left` after it. Rivals would otherwise wait for turns that this node has
+    /// nothing for, and a relay that sends as fast as it is fed would leave the channel idle half of the time.
+    pub(super) fn revise_bid(&mut self, now: Time, index: usize, left: &Offers, draft: &mut Draft) {
+        if self.outlets[index].to.is_none() && left.size() < self.least_to_bid(now) {
+            // A survey finds only the first few offers, so there may be more.
+            self.look_for_bulk(now, index);
+        }
+        draft.revise_bid(self.pacer.worth());
     }
 
     fn offers(&mut self, now: Time, index: usize, claims_only: bool) -> Offers {

@@ -97,7 +97,7 @@ impl Node {
         draft
     }
 
-    fn fill_bulk(&mut self, now: Time, index: usize, offers: Offers, draft: &mut Draft) {
+    fn fill_bulk(&mut self, now: Time, index: usize, mut offers: Offers, draft: &mut Draft) {
         let (listeners, latency) = (self.outlets[index].audience & self.links.neighbours, self.latency());
         if listeners.is_empty() {
             return;
@@ -106,10 +106,11 @@ impl Node {
         let (bulk, mut cx) = self.bulk(now);
         bulk.fill_control(&mut cx, index, listeners, draft);
         let room = draft.room() as f32;
-        let value = bulk.fill(&mut cx, offers, listeners, latency, draft);
+        let value = bulk.fill(&mut cx, &mut offers, listeners, latency, draft);
         if draft.bytes.bulk > TRICKLE_BYTES as u64 {
             // A frame that is not full is worth less for its air, but not by all of the room that it leaves.
             self.pacer.note_value(value / room.min(draft.bytes.bulk as f32 * 1.5));
+            self.revise_bid(now, index, &offers, draft);
         }
     }
 

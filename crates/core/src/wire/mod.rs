@@ -54,6 +54,11 @@ impl Draft {
         }
     }
 
+    /// Changes the worth of the frame's bid, if it has one.
+    pub fn revise_bid(&mut self, worth: u8) {
+        Preamble::revise_bid(&mut self.buffer[seal::HEADER_BYTES..], worth);
+    }
+
     pub fn room(&self) -> usize {
         self.limit - self.buffer.len()
     }

@@ -30,7 +30,7 @@ pub struct Preamble {
 /// A node's request for turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bid {
-    /// What its bulk frames have lately been worth, on a logarithmic scale. Never zero.
+    /// What its bulk frames have lately been worth, on a logarithmic scale. Zero if this frame is its last.
     pub worth: u8,
     /// Its place in the order of turns.
     pub ticket: u16,
@@ -74,13 +74,23 @@ impl Preamble {
         }
     }
 
+    pub(super) fn revise_bid(encoded: &mut [u8], worth: u8) {
+        if encoded[0] >> 7 == 1 {
+            encoded[2 + hears_bytes(encoded[1])] = worth;
+        }
+    }
+
     pub(super) fn decode(input: &mut Take) -> Option<Self> {
         let [first, second] = input.array()?;
-        let hears = input.bytes(usize::from(second >> 5 & 3) + 1)?;
+        let hears = input.bytes(hears_bytes(second))?;
         let hears = NodeSet(hears.iter().rfold(0, |nodes, byte| nodes << 8 | u32::from(*byte)));
         let bid = if first >> 7 == 1 { Some(Bid::decode(input, second >> 7 == 1)?) } else { None };
         Some(Self { count: first & COUNT_MASK, pace: PACES[usize::from(second & 31)], bid, hears })
     }
+}
+
+fn hears_bytes(second: u8) -> usize {
+    usize::from(second >> 5 & 3) + 1
 }
 
 impl Bid {
@@ -111,6 +121,9 @@ mod tests {
             assert_eq!((out.len(), Preamble { count: 129, pace, ..read }), (size, sent));
             assert!(pace <= read.pace && read.pace <= pace * 9 / 8);
             assert_eq!(read.frames_since(126), 2);
+            Preamble::revise_bid(&mut out, 0);
+            let revised = Preamble { bid: bid.map(|bid| Bid { worth: 0, ..bid }), ..read };
+            assert_eq!(Preamble::decode(&mut Take(&out)), Some(revised));
         }
     }
 }
