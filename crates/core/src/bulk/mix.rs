@@ -55,7 +55,7 @@ impl Bulk {
         latency: Duration,
         draft: &mut Draft,
     ) -> f32 {
-        let Offers { bytes: offers, voids } = offers;
+        let Offers { bytes: offers, voids, .. } = offers;
         let mut frame = Frame { draft, listeners, flown: cx.now + latency };
         for (no, range) in voids.drain(..) {
             // If a rollback takes the successor, only this shows the origin that it must send the value again.

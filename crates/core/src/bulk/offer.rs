@@ -56,6 +56,8 @@ pub struct Offers {
     pub(super) bytes: Vec<Offer>,
     /// Void ranges that some listeners still wait for.
     pub(super) voids: Vec<(RunNo, Range<u64>)>,
+    /// The bytes beyond where busy surveys stopped, which probably hold more offers.
+    pub unsurveyed: u64,
 }
 
 impl Offers {
@@ -72,7 +74,7 @@ impl Bulk {
     pub fn offers(&mut self, cx: &Context, listeners: NodeSet, claims_only: bool) -> Offers {
         self.add_views(cx);
         let mut offers =
-            Offers { bytes: Vec::with_capacity(if claims_only { 0 } else { 256 }), voids: Vec::new() };
+            Offers { bytes: Vec::with_capacity(if claims_only { 0 } else { 256 }), ..Offers::default() };
         let setting = setting(cx, listeners);
         for kind in cx.store.schema.ids().filter(|kind| !claims_only || *kind == cx.store.schema.claims) {
             let mut active = std::mem::take(&mut self.active[kind.index()]);
@@ -112,6 +114,7 @@ impl Bulk {
             offers
                 .bytes
                 .extend(survey.offers.bytes.iter().filter(|offer| !(offer.want & open).is_empty()).cloned());
+            offers.unsurveyed += survey.offers.unsurveyed;
             offers.voids.extend_from_slice(&survey.offers.voids);
             for node in (survey.served & open).iter() {
                 runs[node.index()] += 1;

@@ -108,6 +108,7 @@ impl Bulk {
             survey: Survey { offers, served: NodeSet::EMPTY, setting, expires: cx.now + flight_time / 4 },
         };
         let reached = surveyor.walk(top);
+        surveyor.survey.offers.unsurveyed = if surveyor.was_busy() { top.saturating_sub(reached) } else { 0 };
         surveyor.offer_newest(reached, top);
         self.views[no as usize].survey = surveyor.survey;
     }
@@ -147,13 +148,22 @@ impl Surveyor<'_> {
         at
     }
 
-    /// Offers the run's last span too. It is what most listeners lack, however many holes they have before it.
+    /// Whether a search has ended among offers of this node's. Those may be slivers, with much more behind them.
+    fn was_busy(&self) -> bool {
+        (self.survey.served - self.open)
+            .iter()
+            .any(|node| self.searches[node.index()].mine * 2 >= self.enough)
+    }
+
+    /// Offers the run's last span too, unless earlier bytes serve the same listeners. It is what most of them lack,
+    /// however many holes they have before it.
     fn offer_newest(&mut self, reached: u64, top: u64) {
         let Some(held) = self.cx.store.log.held(self.no).last().filter(|_| reached < top) else { return };
         let end = held.end.min(top);
         let span = self.view.spread.at(end.saturating_sub(1));
         let (start, want) = (span.start.max(held.start), self.want(span));
-        if reached <= start && start < end && !want.is_empty() {
+        let is_matched = self.survey.offers.bytes.iter().any(|offer| offer.leads && offer.want.covers(want));
+        if reached <= start && start < end && !want.is_empty() && !is_matched {
             let duties = self.lottery.draw(span, want, start);
             self.push(span, want, start..end, duties);
         }

@@ -9,8 +9,8 @@
 use super::slowdown::Slowdown;
 use crate::tempo::Tempo;
 
-/// The unit of waiting is a full frame, but no less than this, which is above the jitter of a busy computer.
-const LEAST_UNIT: f64 = 0.006;
+/// The unit of waiting is a full frame, but no less than this: P6's limit does not shrink with the frames.
+const LEAST_UNIT: f64 = 0.012;
 /// On a slow radio the targets count in this unit, because P6's limit does not grow with the frames.
 const LONGEST_TARGET_UNIT: f64 = 0.014;
 /// Or in this share of a round of beacons, if that is longer. The frames out of turn of a large team would exceed a
@@ -21,7 +21,7 @@ const ROUND_SHARE: f64 = 0.08;
 /// mean must be shorter for the same worst case.
 const TARGET_IN_EARSHOT: f64 = 2.4;
 const TARGET_WITH_HIDDEN: f64 = 1.4;
-const TARGET_UNICAST: f64 = 1.9;
+const TARGET_UNICAST: f64 = 1.6;
 
 /// As time-sensitive records grow from the first share of the air to the second, the target falls to a half. Their
 /// writers then need many frames, and the radio gives each node one at a time.
@@ -43,8 +43,12 @@ const MOST_SLACK: f64 = 8.0;
 /// Nodes out of hearing get this share of what their bids earn, even while there is no slack. Otherwise all the nodes
 /// around a hub would take the whole channel as soon as the hub had nothing to send.
 const DISTANT_SHARE: f64 = 0.6;
-/// Those with more slack put up with a longer wait, so groups that never hear each other end up sharing evenly.
-const FAIRNESS: f64 = 0.1;
+/// Groups that never hear each other share the air by their sizes. A group puts up with a wait of its target times
+/// this power of its due over its share, within these bounds.
+const FAIRNESS: f64 = 0.45;
+const DUE_BOUNDS: [f64; 2] = [0.5, 2.5];
+/// Its due is this much more than its share of the team, since the others may have nothing to send.
+const DUE_MARGIN: f64 = 1.3;
 /// The share of an excess wait that stretches frames at once. A stronger answer costs more air than it saves delay.
 const DAMPING: f64 = 0.1;
 
@@ -72,6 +76,8 @@ pub struct Surroundings {
     pub distant: f64,
     /// The teammates of whose bids nothing is known, for each node that is known to take turns.
     pub unknown: f64,
+    /// The share of the team that is heard here, or heard of.
+    pub known: f64,
 }
 
 pub struct Congestion {
@@ -161,9 +167,9 @@ impl Congestion {
             true => (1.0 - self.hidden) * elapsed / HIDDEN_SECONDS[0],
             false => -self.hidden * elapsed / HIDDEN_SECONDS[1],
         };
-        let load = self.wait / self.target();
+        let load = self.wait / self.target(around);
         if around.has_demand || load > 1.0 {
-            let excess = (load * (1.0 + self.slack).powf(-FAIRNESS)).min(4.0) - 1.0;
+            let excess = load.min(4.0) - 1.0;
             let slack = (self.slack + SLACK_OFFSET) * (elapsed * SLACK_GAIN * excess).exp() - SLACK_OFFSET;
             self.slack = slack.clamp(0.0, MOST_SLACK);
             let busy = (self.wait / (self.unit * IDLE_WAIT) - 1.0).min(2.0);
@@ -180,15 +186,27 @@ impl Congestion {
         }
     }
 
-    fn target(&self) -> f64 {
-        // Much slack without hidden nodes means another group, or a low rate. Turns cannot even those out either.
-        let uneven = self.hidden.max(self.slack.min(1.0));
+    fn target(&self, around: &Surroundings) -> f64 {
+        // Absent teammates may be another group, and much slack means a low rate. Turns cannot even those out either.
+        let uneven = if around.unknown > 0.0 { 1.0 } else { self.hidden.max(self.slack.min(1.0)) };
         let units = match self.broadcast {
             true => TARGET_IN_EARSHOT + (TARGET_WITH_HIDDEN - TARGET_IN_EARSHOT) * uneven,
             false => TARGET_UNICAST,
         };
         let [light, heavy] = URGENT_SHARES;
         let pressure = ((self.urgent - light) / (heavy - light)).clamp(0.0, 1.0);
-        units * (1.0 - pressure / 2.0) * self.unit.min(self.longest_target_unit)
+        units * self.tolerance(around) * (1.0 - pressure / 2.0) * self.unit.min(self.longest_target_unit)
+    }
+
+    /// How much longer a wait this group puts up with, because it has less than its due.
+    ///
+    /// A group that has the channel times its frames well, and sees a shorter wait than one that cuts in. With one
+    /// target for both, the first would end up with all of the air.
+    fn tolerance(&self, around: &Surroundings) -> f64 {
+        if around.unknown == 0.0 {
+            return 1.0;
+        }
+        let share = self.slowdown.factor().max(1.0) / (1.0 + self.slack * (1.0 + around.unknown));
+        (DUE_MARGIN * around.known / share).clamp(DUE_BOUNDS[0], DUE_BOUNDS[1]).powf(FAIRNESS)
     }
 }

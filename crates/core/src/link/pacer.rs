@@ -244,6 +244,7 @@ impl Pacer {
             self.near = self.turns.crowd() / (self.turns.crowd() + distant);
             let around = Surroundings {
                 has_demand: self.hungry || is_waiting || self.turns.has_rivals(),
+                known: 1.0 - unknown / (self.teammates.len() + 1) as f64,
                 has_hidden: links.layout.has_hidden,
                 distant: distant / self.turns.crowd(),
                 unknown: unknown / (self.turns.crowd() + distant),
@@ -261,7 +262,7 @@ impl Pacer {
             return (0.0, self.teammates.len() as f64);
         }
         let unheard = self.teammates - links.neighbours;
-        let shares = self.rumours.bids(now, unheard).map(|(_, worth)| self.turns.share_of(worth));
+        let shares = self.rumours.bids(now, unheard).map(|worth| self.turns.share_of(worth));
         shares.fold((0.0, unheard.len() as f64), |(distant, unknown), share| (distant + share, unknown - 1.0))
     }
 

@@ -9,12 +9,17 @@ use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 
 use crate::wire::Rumour;
 
+/// A withdrawal is passed on this often.
+const WITHDRAWALS: u8 = 2;
+
 #[derive(Clone, Copy, Default)]
 struct Entry {
     worth: u8,
     /// When the bid was made, and when this node last passed it on.
     made: Time,
     told: Time,
+    /// How often its withdrawal is still to be passed on.
+    withdrawals: u8,
 }
 
 pub struct Rumours {
@@ -37,19 +42,24 @@ impl Rumours {
     }
 
     /// The bids of `nodes` that are still believed.
-    pub fn bids(&self, now: Time, nodes: NodeSet) -> impl Iterator<Item = (NodeId, u8)> {
-        let is_fresh = move |entry: &Entry| now - entry.made < self.step * Rumour::OLDEST.into();
-        let entries = nodes.iter().map(|node| (node, &self.entries[node.index()]));
-        entries
-            .filter(move |(_, entry)| entry.worth > 0 && is_fresh(entry))
-            .map(|(node, entry)| (node, entry.worth))
+    pub fn bids(&self, now: Time, nodes: NodeSet) -> impl Iterator<Item = u8> {
+        self.fresh(now, nodes).map(|(_, entry)| entry.worth).filter(|worth| *worth > 0)
     }
 
-    /// The bid of one of `nodes` to pass on. They take turns.
+    fn fresh(&self, now: Time, nodes: NodeSet) -> impl Iterator<Item = (NodeId, &Entry)> {
+        let entries = nodes.iter().map(|node| (node, &self.entries[node.index()]));
+        entries.filter(move |(_, entry)| now - entry.made < self.step * Rumour::OLDEST.into())
+    }
+
+    /// The bid or withdrawal of one of `nodes` to pass on. They take turns.
+    ///
+    /// Without withdrawals, the node at the start of a chain would leave air for relays that are waiting for it.
     pub fn tell(&mut self, now: Time, nodes: NodeSet) -> Option<Rumour> {
-        let (node, worth) = self.bids(now, nodes).min_by_key(|(node, _)| self.entries[node.index()].told)?;
+        let news = self.fresh(now, nodes).filter(|(_, entry)| entry.worth > 0 || entry.withdrawals > 0);
+        let (node, &Entry { worth, .. }) = news.min_by_key(|(_, entry)| entry.told)?;
         let entry = &mut self.entries[node.index()];
         entry.told = now;
+        entry.withdrawals = if worth > 0 { WITHDRAWALS } else { entry.withdrawals - 1 };
         // Rounding up makes a rumour older at each hop, so that it cannot go round for ever.
         let age = (now - entry.made).as_micros() / self.step.as_micros() + 1;
         Some(Rumour { node, worth, age: age as u8 })
@@ -62,6 +72,16 @@ mod tests {
     use crate::tempo::ms;
 
     const FAR: NodeId = NodeId(3);
+
+    #[test]
+    fn a_withdrawal_follows_the_bid_and_is_then_forgotten() {
+        let (mut rumours, now) = (Rumours::new(ms(100)), Time::ZERO + ms(5000));
+        let mut tell_after = |worth| {
+            rumours.hear(now, Rumour { node: FAR, worth, age: 0 });
+            rumours.tell(now, NodeSet::of(FAR)).map(|rumour| rumour.worth)
+        };
+        assert_eq!([0, 150, 0, 0, 0].map(&mut tell_after), [None, Some(150), Some(0), Some(0), None]);
+    }
 
     #[test]
     fn a_rumour_that_two_nodes_keep_telling_each_other_dies() {

@@ -287,7 +287,7 @@ impl Node {
     /// All that could be sent. Tells the pacer whether that is enough to ask for turns.
     fn look_for_bulk(&mut self, now: Time, index: usize) -> Offers {
         let offers = self.offers(now, index, false);
-        self.pacer.set_hungry(offers.size() >= self.least_to_bid(now));
+        self.pacer.set_hungry(offers.size() + offers.unsurveyed >= self.least_to_bid(now));
         offers
     }
 

@@ -1,0 +1,60 @@
+//! While there is bulk to send, the channel is used, and by everybody.
+
+mod common;
+
+use common::*;
+use rille_types::NodeId;
+
+#[test]
+fn a_hub_that_runs_dry_hands_the_channel_to_the_node_that_feeds_it() {
+    let star = scenario(
+        "habcd",
+        r#"duration = "20s"
+        topology = [{ at = "0s", groups = [["h", "a"], ["h", "b"], ["h", "c"], ["h", "d"]] }]
+        load = [
+          { type = "pose", nodes = ["a", "b", "c"], every = "100ms", arrivals = "periodic", bytes = 56 },
+          { type = "tile", nodes = ["a"], backlog = 100, bytes = 30000 },
+        ]"#,
+    );
+    let report = play(&star);
+    assert!(report.air.busy_share > 0.85, "{report}");
+}
+
+#[test]
+fn groups_that_never_hear_each_other_both_get_air() {
+    let apart = scenario(
+        "abcdefgh",
+        r#"duration = "60s"
+        topology = [{ at = "0s", groups = [["a", "b", "c", "d"], ["e", "f", "g", "h"]] }]
+        load = [
+          { type = "pose", nodes = ["c", "d", "e", "f", "g", "h"], every = "100ms", arrivals = "periodic", bytes = 56 },
+          { type = "tile", nodes = ["c", "d", "e", "f", "g", "h"], backlog = 100, bytes = 30000 },
+        ]"#,
+    );
+    let mut simulation = start(&apart);
+    let mut received_by = |second| {
+        simulation.run_until(seconds(second));
+        [0, 7].map(|node| simulation.status(NodeId(node)).unwrap().counters.bulk_useful)
+    };
+    let (early, late) = (received_by(40), received_by(59));
+    let [first, second] = [0, 1].map(|group| late[group] - early[group]);
+    assert!(first * 3 > second && second * 3 > first, "{first} and {second} bytes");
+}
+
+#[test]
+fn small_values_between_superseded_ones_keep_the_channel_busy() {
+    let churn = scenario(
+        "abcdef",
+        r#"duration = "15s"
+        [[load]]
+        type = "overview"
+        nodes = ["a", "b", "c", "d"]
+        every = "5ms"
+        bytes = [40, 200]
+        keys = 5000
+        zipf = 0.9
+        backlog = 2000"#,
+    );
+    let report = play(&churn);
+    assert!(report.air.busy_share > 0.85 && report.delivered_share > 0.7, "{report}");
+}
