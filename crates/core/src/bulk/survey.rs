@@ -68,6 +68,7 @@ struct Surveyor<'a> {
     /// How long lost bytes wait for the other listeners' summaries, so that one frame can repair for them all.
     gather_time: Duration,
     lacking: NodeSet,
+    usual: NodeSet,
     /// The listeners for which the search goes on.
     open: NodeSet,
     /// The bytes after which the search for a listener ends.
@@ -100,6 +101,7 @@ impl Bulk {
             flight_time,
             gather_time: if gathers { summary_delay * 3 / 2 } else { Duration::ZERO },
             lacking,
+            usual: cx.links.usual(cx.now),
             open: lacking,
             enough: ENOUGH_BYTES
                 .max(ENOUGH_ALONE / (cx.links.neighbours.len() * lacking.len()).max(1) as u64),
@@ -229,7 +231,7 @@ impl Surveyor<'_> {
         let is_among_first = listener.rooted && self.open.contains(node);
         let hole = is_among_first.then(|| self.view.spread.hole_at(offset, node)).flatten();
         let release = hole.map_or(1.0, |(hole, held)| worth::release(hole, held));
-        worth::nearness(listener, offset) * release * worth::reach(self.cx, node)
+        worth::nearness(listener, offset) * release * worth::reach(self.cx, node, self.usual)
     }
 
     fn push(&mut self, span: &Span, want: NodeSet, range: Range<u64>, duties: Duties) {

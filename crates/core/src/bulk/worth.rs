@@ -26,6 +26,8 @@ const LEAST_HOLE_BYTES: u64 = 1400;
 /// What a listener gains in worth for each node that it hears and this one does not, up to [`MOST_BEHIND`].
 const RELAY_BONUS: f32 = 0.1;
 const MOST_BEHIND: usize = 3;
+/// What it gains besides for each of them that this node never meets.
+const GATEWAY_BONUS: f32 = 0.4;
 
 /// A bid takes no type to be worth more than this.
 const MOST_BID_WEIGHT: f32 = 16.0;
@@ -66,9 +68,10 @@ pub fn release(hole: u64, held: u64) -> f32 {
 }
 
 /// What a listener counts for. One that can pass bytes on to nodes out of range counts for more.
-pub fn reach(cx: &Context, listener: NodeId) -> f32 {
+/// `usual`: the teammates that this node meets.
+pub fn reach(cx: &Context, listener: NodeId, usual: NodeSet) -> f32 {
     let behind = cx.links.session(listener).hears - cx.links.heard - NodeSet::of(cx.store.me);
-    1.0 + RELAY_BONUS * behind.len().min(MOST_BEHIND) as f32
+    1.0 + RELAY_BONUS * behind.len().min(MOST_BEHIND) as f32 + GATEWAY_BONUS * (behind - usual).len() as f32
 }
 
 /// What a byte counts for in the bid for turns: the geometric mean of its worth and its number of listeners.

@@ -2,9 +2,14 @@
 
 use std::cmp::Ordering;
 
-use rille_types::{NodeId, NodeSet};
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Time};
 
 use super::Links;
+
+/// A teammate that has not been heard for this long is not expected back soon.
+const USUAL_ABSENCE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Layout {
@@ -34,5 +39,16 @@ impl Layout {
             layout.has_hidden |= circle != links.heard | NodeSet::of(links.me);
         }
         layout
+    }
+}
+
+impl Links {
+    /// The teammates that are in range now and then, as far as this boot can tell.
+    pub fn usual(&self, now: Time) -> NodeSet {
+        let teammates = self.schema.team.everyone() - NodeSet::of(self.me);
+        teammates
+            .iter()
+            .filter(|node| now < self.last_heard(*node).unwrap_or(self.born) + USUAL_ABSENCE)
+            .collect()
     }
 }

@@ -229,7 +229,7 @@ impl Pacer {
     /// Follows the links and the time.
     pub fn advance(&mut self, now: Time, links: &Links) {
         let (at, was_alone) = (seconds(now), self.is_alone);
-        self.turns.keep(links.neighbours);
+        self.turns.keep(links.neighbours, links.usual(now));
         self.is_alone = links.neighbours.is_empty();
         if was_alone {
             self.halt(at, self.welcome);

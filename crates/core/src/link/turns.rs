@@ -18,6 +18,9 @@ const PREFERENCE: f32 = 2.4;
 /// A node's value follows this power of its listeners. That number is known at once and lasts, while what a frame
 /// is worth to each of them is a noisy guess.
 const LISTENER_POWER: f32 = 2.0;
+/// A node that meets fewer teammates than this has no better moment to wait for, and its value is raised to match.
+/// Otherwise a hub's poorest repairs would go before the new records of the nodes around it.
+const EDGE_CIRCLE: f32 = 3.0;
 /// The poorest offer gets one turn for this many of the best. Only a turn shows a node what its offer is worth.
 const RAREST: f32 = 24.0;
 /// How much the newest frame counts in a node's value.
@@ -40,6 +43,8 @@ pub struct Turns {
     /// The binary logarithm of what a byte of this node's bulk has lately been worth to each of its listeners.
     value: f32,
     listeners: f32,
+    /// How many teammates it meets, up to [`EDGE_CIRCLE`].
+    circle: f32,
     /// The highest worth among the rivals and this node.
     best: u8,
     ahead: u32,
@@ -67,6 +72,7 @@ impl Turns {
             ahead: 0,
             crowd: 1.0,
             listeners: 1.0,
+            circle: EDGE_CIRCLE,
             best: 0,
         };
         turns.revalue();
@@ -112,7 +118,8 @@ impl Turns {
     }
 
     fn revalue(&mut self) {
-        let worth = (self.value + self.listeners.log2() * LISTENER_POWER) * WORTH_PER_DOUBLING + WORTH_OF_ONE;
+        let value = self.value + self.listeners.log2() * LISTENER_POWER + (EDGE_CIRCLE / self.circle).log2();
+        let worth = value * WORTH_PER_DOUBLING + WORTH_OF_ONE;
         self.places[self.me.index()].worth = worth.clamp(1.0, 255.0) as u8;
         self.weigh();
         self.count_ahead();
@@ -144,12 +151,13 @@ impl Turns {
         self.count_ahead();
     }
 
-    /// Follows the neighbours, which are both the listeners and the possible rivals.
-    pub fn keep(&mut self, neighbours: NodeSet) {
-        let listeners = neighbours.len().max(1) as f32;
-        if !neighbours.covers(self.rivals) || listeners != self.listeners {
+    /// Follows the neighbours, which are both the listeners and the possible rivals, and the `usual` ones.
+    pub fn keep(&mut self, neighbours: NodeSet, usual: NodeSet) {
+        let (listeners, circle) =
+            (neighbours.len().max(1) as f32, (usual.len() as f32).clamp(1.0, EDGE_CIRCLE));
+        if !neighbours.covers(self.rivals) || (listeners, circle) != (self.listeners, self.circle) {
             self.rivals &= neighbours;
-            self.listeners = listeners;
+            (self.listeners, self.circle) = (listeners, circle);
             self.revalue();
         }
     }
