@@ -32,6 +32,8 @@ const LOSS_ALLOWANCE: f64 = 1.1;
 /// A node stops when this many units of its bulk may still be in its radio, and then sends once in so many units.
 const WINDOW: f64 = 1.5;
 const WINDOW_PROBE: f64 = 8.0;
+/// The window shrinks to this share as more of the bids are made out of hearing.
+const LEAST_WINDOW: f64 = 0.2;
 /// The window of a node that has the channel to itself is this much wider, since it hears few frames.
 const WINDOW_ALONE: f64 = 2.0;
 /// A frame that has just come through shows that no more than this multiple of its wait can still be queued here.
@@ -143,14 +145,12 @@ impl Pacer {
         self.hungry = hungry;
     }
 
+    /// A node that wants no turns still passes on rumours, or those around it would each take the whole channel.
     pub fn bid(&mut self, now: Time, links: &Links) -> Option<Bid> {
-        self.hungry.then(|| {
-            let rumour = self
-                .broadcast
-                .then(|| self.rumours.tell(now, self.teammates & links.layout.unheard))
-                .flatten();
-            self.turns.bid(self.congestion.slack_for_bid(), rumour)
-        })
+        let unheard = if self.broadcast { self.teammates & links.layout.unheard } else { NodeSet::EMPTY };
+        let rumour = self.rumours.tell(now, unheard);
+        let bid = Bid { worth: self.worth(), ..self.turns.bid(self.congestion.slack_for_bid(), rumour) };
+        (self.hungry || rumour.is_some()).then_some(bid)
     }
 
     /// What this node bids now, which is nothing if it wants no turns.
@@ -344,7 +344,8 @@ impl Pacer {
         // wide while the wait is short, or a sender with quiet listeners could never fill the channel.
         // It stays narrow for a sender that knows of others out of hearing.
         let sure = self.near * self.near;
-        let window = self.units(WINDOW + WINDOW_ALONE * self.share().min(sure))
+        let window = self
+            .units(WINDOW * (self.near + LEAST_WINDOW).min(1.0) + WINDOW_ALONE * self.share().min(sure))
             * self.congestion.calm().powf(3.0 * sure);
         match self.broadcast && self.congestion.may_jam() && self.unconfirmed > window {
             true => in_order.max(self.last_turn + self.units(WINDOW_PROBE)),

@@ -21,7 +21,7 @@ pub struct Preamble {
     pub count: u8,
     /// The sender will send again within this time. It is rounded up on the wire.
     pub pace: Duration,
-    /// Present while the sender wants turns for its bulk.
+    /// Present while the sender wants turns for its bulk, or has a rumour to pass on.
     pub bid: Option<Bid>,
     /// The nodes that the sender has heard lately.
     pub hears: NodeSet,
@@ -30,7 +30,7 @@ pub struct Preamble {
 /// A node's request for turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bid {
-    /// What its bulk frames have lately been worth, on a logarithmic scale. Zero if this frame is its last.
+    /// What its bulk frames have lately been worth, on a logarithmic scale. Zero if it wants no more turns.
     pub worth: u8,
     /// Its place in the order of turns.
     pub ticket: u16,
