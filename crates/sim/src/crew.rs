@@ -1,8 +1,9 @@
 //! The machines, and the threads that run them side by side.
 //!
 //! A stint takes some microseconds, which is less than it takes to wake a sleeping thread. So workers spin, and each
-//! keeps to its own machines, which stay in its core's cache. On a busy host a worker may have no core for a while.
-//! The simulation's own thread then takes its stints, so the run slows down to about the pace of one thread.
+//! keeps to its own machines, which stay in its core's cache. With few workers the simulation's thread has some too.
+//! On a busy host a worker may have no core for a while. The simulation's thread then takes its stints, so the run
+//! slows down to about the pace of one thread.
 
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8};
@@ -16,7 +17,7 @@ use crate::air::Frame;
 use crate::machine::{Machine, Stint};
 use crate::recorder::Entry;
 
-/// How long a stint waits for its worker before the simulation's thread takes it.
+/// How long a stint waits for a worker that is not at work, before the simulation's thread takes it.
 const PATIENCE: Duration = Duration::from_micros(10);
 /// How long a worker spins before it offers its core to others. The simulation's thread is slower to do so.
 const WORKER_SPIN: Duration = Duration::from_micros(20);
@@ -50,6 +51,10 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Seat {
+    fn has_offer(&self) -> bool {
+        self.state.load(Relaxed) == OFFERED
+    }
+
     /// Runs the stint that is on offer. Returns whether there was one.
     fn serve(&self) -> bool {
         /// Ends the wait for a stint even if the machine panics.
@@ -60,7 +65,7 @@ impl Seat {
             }
         }
 
-        if self.state.load(Relaxed) != OFFERED {
+        if !self.has_offer() {
             return false;
         }
         let mut machine = match self.machine.try_lock() {
@@ -84,9 +89,27 @@ impl Seat {
     }
 }
 
+struct Worker {
+    thread: JoinHandle<()>,
+    at_work: Arc<Flag>,
+}
+
+impl Worker {
+    /// A machine's panic ends the thread in the middle of its work.
+    fn is_at_work(&self) -> bool {
+        self.at_work.0.load(Relaxed) && !self.thread.is_finished()
+    }
+}
+
+/// With a cache line to itself.
+#[derive(Default)]
+#[repr(align(128))]
+struct Flag(AtomicBool);
+
 pub struct Crew {
     seats: Arc<[Seat]>,
-    workers: Vec<JoinHandle<()>>,
+    /// The seats are dealt out in turn to these and to the simulation's thread.
+    workers: Vec<Worker>,
     dismissed: Arc<AtomicBool>,
     /// The machines whose stints have not been waited for.
     running: NodeSet,
@@ -117,15 +140,26 @@ impl Crew {
         let count = most.min(self.seats.len());
         for first in 0..count {
             let (seats, dismissed) = (self.seats.clone(), self.dismissed.clone());
-            let logs = tracing::dispatcher::get_default(Clone::clone);
-            self.workers.push(std::thread::spawn(move || {
+            let (at_work, logs) = (Arc::<Flag>::default(), tracing::dispatcher::get_default(Clone::clone));
+            let flag = at_work.clone();
+            let thread = std::thread::spawn(move || {
                 let _logs = tracing::dispatcher::set_default(&logs);
-                let own = || seats.iter().skip(first).step_by(count);
+                let own = || seats.iter().skip(first).step_by(count + 1);
                 while !dismissed.load(Relaxed) {
-                    spin(WORKER_SPIN, |_| own().any(Seat::serve) || dismissed.load(Relaxed));
+                    spin(WORKER_SPIN, |_| own().any(Seat::has_offer) || dismissed.load(Relaxed));
+                    flag.0.store(true, Relaxed);
+                    while own().any(Seat::serve) {}
+                    flag.0.store(false, Relaxed);
                 }
-            }));
+            });
+            self.workers.push(Worker { thread, at_work });
         }
+    }
+
+    /// Whether the simulation's thread should run a stint that has been on offer for so long.
+    fn is_left_to_me(&self, node: NodeId, waited: Duration) -> bool {
+        let worker = self.workers.get(node.index() % (self.workers.len() + 1));
+        worker.is_none_or(|worker| waited > PATIENCE && !worker.is_at_work())
     }
 
     pub fn has_workers(&self) -> bool {
@@ -170,7 +204,7 @@ impl Crew {
         spin(OWN_SPIN, |waited| {
             for node in self.running.iter() {
                 let seat = &self.seats[node.index()];
-                if seat.state.load(Acquire) == IDLE || waited > PATIENCE && seat.serve() {
+                if seat.state.load(Acquire) == IDLE || self.is_left_to_me(node, waited) && seat.serve() {
                     let mut tray = lock(&seat.tray);
                     self.dues[node.index()] = tray.due;
                     self.effects.append(&mut tray.effects);
@@ -192,7 +226,7 @@ impl Drop for Crew {
     fn drop(&mut self) {
         self.dismissed.store(true, Relaxed);
         // A worker's panic has been passed on by the lock that it held.
-        self.workers.drain(..).for_each(|worker| drop(worker.join()));
+        self.workers.drain(..).for_each(|worker| drop(worker.thread.join()));
     }
 }
 
