@@ -61,6 +61,10 @@ impl Urgent {
     /// Takes the feedback among a frame's items. `latency`: the time in which a frame reaches its listeners.
     pub fn take_feedback(&mut self, links: &Links, envelope: Envelope, items: &[Item], latency: Duration) {
         let (from, session) = (envelope.sender, links.session(envelope.sender));
+        self.budget.hear(session.heard_at, latency);
+        if links.neighbours.contains(from) || links.met_at == session.heard_at {
+            self.mutual_at[from.index()] = session.heard_at;
+        }
         let feedback = items.iter().filter_map(|item| match item {
             Item::Feedback(feedback) => Some(feedback),
             _ => None,

@@ -6,6 +6,7 @@
 //! records on the [`Board`], which applications read.
 
 mod board;
+mod budget;
 mod confirm;
 mod feed;
 mod feedback;
@@ -23,13 +24,13 @@ use bytes::Bytes;
 use rille_types::{BootId, DEADLINE, NodeId, NodeSet, Policy, Time, TypeId, UrgentLimits};
 
 pub use self::board::Board;
+use self::budget::Budget;
 use self::confirm::Confirmations;
 use self::feed::{Feed, Held};
 use self::feedback::Questions;
 pub use self::send::Reason;
 use self::versions::Versions;
 pub use self::versions::{save_last, seq_after};
-use crate::bucket::Bucket;
 use crate::codec::{Put, Take};
 use crate::link::Links;
 use crate::link::clock::DRIFT_DIVISOR;
@@ -43,8 +44,8 @@ use crate::{Record, RecordId};
 const LAST_CALL: Duration = ms(485);
 /// A `latest` type that lives longer than this has the version of each value fsynced before it is shown.
 const BRIEF: Duration = Duration::from_secs(10);
-/// The seconds of air that the whole team may spend at once on parts that P6 does not cover.
-const SPARE_BURST: f64 = 0.08;
+/// With this many neighbours in common, one of them sees what a listener lacks, and an origin need hardly guess.
+const CROWD: usize = 20;
 /// The room that a frame keeps for its preamble and acknowledgements beside one part.
 const FRAME_RESERVE_BYTES: usize = 24;
 
@@ -60,14 +61,9 @@ pub struct Urgent {
     versions: Versions,
     confirmations: Confirmations,
     questions: Questions,
-    /// The whole team's airtime for repeats that no listener has asked for. Each origin pays as if all sent as much.
-    guesses: Bucket,
-    /// The same over a moment, so that a link that fails does not have every origin fill the channel.
-    spurts: Bucket,
-    /// Airtime for parts that P6 does not cover: relayed ones, and old values.
-    spare: Bucket,
-    /// Until then such parts make way for a backlog.
-    quiet_until: Time,
+    budget: Budget,
+    /// For each node, when it last came into range or said that it hears this one.
+    mutual_at: Vec<Time>,
     pub repeat_count: u64,
     /// Records that are posted once the commit that is being staged is durable.
     staged: Vec<Record>,
@@ -91,10 +87,8 @@ impl Urgent {
             versions: Versions::new(size, store.boot),
             confirmations: Confirmations::default(),
             questions: Questions::default(),
-            guesses: Bucket::new(0.3, 1.0, now),
-            spurts: Bucket::new(2.0, 0.05, now),
-            spare: Bucket::new(0.3 / size as f64, SPARE_BURST / size as f64, now),
-            quiet_until: Time::ZERO,
+            budget: Budget::new(&schema.team, &tempo, now),
+            mutual_at: vec![now; size],
             repeat_count: 0,
             staged: Vec::new(),
             schema,

@@ -4,22 +4,28 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::Urgent;
-use super::feed::Feed;
+use super::feed::{Feed, Held};
 use super::send::{Pick, Reason};
+use super::{CROWD, Urgent};
 use crate::link::{Links, Session};
 use crate::tempo::ms;
 
 /// Those out of the origin's range get one version of a busy key in this time.
 const VERSION_GAP: Duration = ms(380);
-/// A neighbour of the origin is helped once it still lacks a part this long after, when it has missed a second chance.
-const HELP_AFTER: Duration = ms(130);
+/// A neighbour of the origin is helped once it still lacks a value this long after, when it has missed a second chance.
+const VALUE_HELP_AFTER: Duration = ms(130);
+/// In a crowd somebody has always missed two, and help comes at once, so it waits for a third.
+const CROWD_HELP_AFTER: Duration = ms(230);
+/// No later version stands in for a record of a stream.
+const STREAM_HELP_AFTER: Duration = ms(60);
 /// Helpers leave this gap after any copy that they hear, so that few of them answer the same need.
-const HELP_GAP: Duration = ms(40);
+const HELP_GAP: Duration = ms(25);
 /// Of the nodes that could pass a part on, this many do. Their frames cross, so more would only repeat each other.
 const MOST_RELAYS: usize = 4;
 /// Of each feed, this many parts are offered to one neighbour at a time.
 const WINDOW: usize = 48;
+/// The origin sends a backlog itself, so helpers offer only its first parts.
+const HELP_WINDOW: usize = 3;
 
 impl Urgent {
     pub(super) fn pick_relays(
@@ -40,8 +46,7 @@ impl Urgent {
                     continue;
                 }
                 let wanted = feed.lacking(node).filter(|(_, part)| part.is_live(now));
-                // The origin sends a backlog itself, and helpers would only repeat it.
-                let most = if direct && !feed.is_latest { 1 } else { WINDOW };
+                let most = if direct && !feed.is_latest { HELP_WINDOW } else { WINDOW };
                 for (index, part) in wanted.chain(feed.closing(now, node).filter(|_| !direct)).take(most) {
                     if self.relays_ahead(feed, part.seq, session.hears & links.neighbours) >= MOST_RELAYS {
                         continue;
@@ -53,7 +58,13 @@ impl Urgent {
                         () if feed.is_latest && sent == Time::ZERO => feed.sent[node.index()] + VERSION_GAP,
                         () => sent,
                     };
-                    pick(Pick::new(Reason::Spare, feed_index, index, at));
+                    let is_help = direct && (!feed.is_latest || part.is_young(now));
+                    pick(Pick::new(
+                        if is_help { Reason::Help } else { Reason::Spare },
+                        feed_index,
+                        index,
+                        at,
+                    ));
                 }
             }
         }
@@ -69,8 +80,17 @@ impl Urgent {
 
     /// Whether a neighbour of the feed's origin is falling behind. Only with broadcast can others see that.
     fn needs_help(&self, now: Time, feed: &Feed, node: NodeId, session: &Session) -> bool {
-        let mut young = feed.lacking(node).rev().take_while(|(_, part)| part.is_young(now));
-        self.schema.team.radio.broadcast
-            && young.any(|(_, part)| session.spoke_at >= part.arrived + HELP_AFTER)
+        if !self.schema.team.radio.broadcast {
+            return false;
+        }
+        let is_young = |part: &&Held| part.is_young(now);
+        if feed.is_latest {
+            let patience = if session.hears.len() > CROWD { CROWD_HELP_AFTER } else { VALUE_HELP_AFTER };
+            let mut lacking = feed.lacking(node).map(|(_, part)| part).rev().take_while(is_young);
+            return lacking.any(|part| session.spoke_at >= part.arrived + patience);
+        }
+        // A record of a stream that has arrived still waits for those before it.
+        let waiting = feed.parts.range(feed.position(feed.acks[node.index()].frontier)..);
+        waiting.rev().take_while(is_young).any(|part| session.spoke_at >= part.arrived + STREAM_HELP_AFTER)
     }
 }

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::budget::Budget;
 use super::feed::{Feed, Held};
 use super::send::{Pick, Reason};
-use super::{DEADLINE, LAST_CALL, Urgent};
+use super::{CROWD, DEADLINE, LAST_CALL, Urgent};
 use crate::link::{Links, Session};
 use crate::tempo::{Tempo, ms};
 
@@ -26,6 +27,19 @@ const UNHELPED_SCALE: f64 = 0.6;
 /// Ages shrink no further than this, or repeats would start before any acknowledgement could come.
 const LEAST_AGE_SCALE: f64 = 0.3;
 
+/// A record is in *danger* when it is this old, on a link that is this old. Both shrink on poor links, down to a half.
+const DANGER_AGE: Duration = ms(280);
+const DANGER_LINK_AGE: Duration = ms(100);
+const LEAST_DANGER_SCALE: f64 = 0.5;
+/// Its neighbour must have been heard within this share of a beacon, or longer where a silence says less.
+const DANGER_SILENCE: f64 = 0.5;
+/// Its repeats then come at this gap, as far as the radio allows.
+const DANGER_GAP: Duration = ms(5);
+/// Bulk makes way for it where a silence says less than this. On better links the pauses gain nothing.
+const WAY_SUSPICION: f64 = 0.8;
+/// On a good link, repeats are at least this share of the latency apart.
+const LATENCY_SHARE: f64 = 0.4;
+
 /// Repeats ask for an answer where a silence says less than this.
 const ASK_SUSPICION: f64 = 0.5;
 
@@ -35,7 +49,7 @@ const WINDOW: usize = 256;
 const FLIGHT_FRAMES: f64 = 6.0;
 /// A repeat to a silent neighbour waits for this many times the air that those before it take. The first asks for
 /// an answer, which usually spares the others.
-const SILENT_PATIENCE: u32 = 10;
+const SILENT_PATIENCE: u32 = 5;
 
 /// The ages at which an origin starts repeating, and how fast.
 struct Alarms {
@@ -73,7 +87,7 @@ impl Alarms {
             denied: age(120),
             silent: age(250),
             denied_versions: age(240),
-            silent_versions: age(330),
+            silent_versions: age(if helpers >= CROWD { 480 } else { 330 }),
             least_gap: ms(25).mul_f64(scale),
             suspicion,
         }
@@ -104,9 +118,11 @@ struct Need<'a> {
     has_hope: bool,
     /// Whether it is known to hear this node.
     is_neighbour: bool,
-    /// From when there is air for repeats that were not denied, and for old values.
-    guesses_at: Time,
-    spare_at: Time,
+    /// When it last came into range, or said that it hears this node.
+    mutual_at: Time,
+    budget: &'a Budget,
+    /// Whether the stream or key at hand is in danger of being late.
+    is_in_danger: bool,
     /// The bytes of the undenied parts so far.
     silent_bytes: usize,
 }
@@ -136,8 +152,9 @@ impl Urgent {
             alarms: Alarms::new(links.losses.risk(node), self.schema.team.radio.broadcast, helpers),
             has_hope: links.losses.share(node) <= HOPELESS_LOSS,
             is_neighbour: links.neighbours.contains(node),
-            guesses_at: self.guesses.solvent_at().max(self.spurts.solvent_at()),
-            spare_at: self.spare_at(),
+            mutual_at: self.mutual_at[node.index()],
+            budget: &self.budget,
+            is_in_danger: false,
             silent_bytes: 0,
         };
         match feed.is_latest {
@@ -157,6 +174,7 @@ impl Need<'_> {
             let since = part.born_at();
             Lag { since, alarm: if waiting < young { since } else { since + self.alarms.silent }, denials: 0 }
         });
+        self.is_in_danger = lag.is_some_and(|lag| self.endangers(lag));
         let living = feed.lacking(node).filter(|(_, part)| part.is_live(now));
         let wanted: Vec<_> = feed.closing(now, node).chain(living).take(WINDOW).collect();
         let on_the_way = wanted.iter().filter(|(_, part)| !self.is_denied(part));
@@ -177,11 +195,15 @@ impl Need<'_> {
                 self.offer(pick, reason, index, now, worth_at);
             } else if reason == Reason::Backlog && self.silent_bytes == 0 && self.is_answering() {
                 // The question or its answer may be lost, and the rest of the backlog waits for it.
-                self.silent_bytes = part.bytes.len();
                 let last =
                     feed.sent[node.index()] + self.tempo.answer_gap * 3 / 2 + self.tempo.full_frame * 2;
-                let at = last.max(self.guesses_at);
+                let at = last.max(self.budget.open_at(Reason::Guess));
                 self.offer(pick, Reason::Guess, index, at, at);
+                // Repeats of later parts keep putting that off, though they all wait for this one.
+                match lag {
+                    Some(lag) => self.offer_undenied(pick, index, lag),
+                    None => self.silent_bytes = part.bytes.len(),
+                }
             } else if let Some(lag) = lag.filter(|_| reason == Reason::Repeat || self.may_guess_backlog(part))
             {
                 self.offer_undenied(pick, index, lag);
@@ -202,6 +224,7 @@ impl Need<'_> {
             });
             let lag = self.add_version(lags[place].1, part);
             lags[place].1 = lag;
+            self.is_in_danger = self.endangers(lag);
             if part.is_live(now) && self.is_denied(part) {
                 let at = lag.alarm.min(part.born_at() + self.alarms.denied);
                 self.offer(pick, Reason::Repeat, index, at, at);
@@ -209,10 +232,11 @@ impl Need<'_> {
                 self.offer_undenied(pick, index, lag);
             }
         }
+        self.is_in_danger = false;
         let old = feed.lacking(node).take_while(|(_, part)| !part.is_young(now));
         let old = old.filter(|(_, part)| part.is_live(now)).chain(feed.closing(now, node));
         for (index, _) in old.take(WINDOW).filter(|(_, part)| self.is_denied(part)) {
-            self.offer(pick, Reason::Spare, index, self.spare_at, Time::NEVER);
+            self.offer(pick, Reason::Spare, index, self.budget.open_at(Reason::Spare), Time::NEVER);
         }
     }
 
@@ -229,6 +253,16 @@ impl Need<'_> {
         let denials = lag.denials + u32::from(denied && part.index == 0);
         let alarm = if denials >= 2 { lag.since + alarms.denied_versions } else { Time::NEVER };
         Lag { since: lag.since, alarm: alarm.min(lag.alarm).min(born + age), denials }
+    }
+
+    /// Whether the usual repeats have failed, though the link seems to be up and has had time for them.
+    fn endangers(&self, lag: Lag) -> bool {
+        let scale = self.alarms.suspicion.max(LEAST_DANGER_SCALE);
+        let unheard = (self.now - self.session.heard_at).div_duration_f64(self.tempo.brisk_beacon);
+        self.is_neighbour
+            && self.now >= lag.since + DANGER_AGE.mul_f64(scale)
+            && self.now >= self.session.since + DANGER_LINK_AGE.mul_f64(scale)
+            && unheard * self.alarms.suspicion < DANGER_SILENCE
     }
 
     fn is_answering(&self) -> bool {
@@ -259,7 +293,9 @@ impl Need<'_> {
         // A place in a frame that leaves anyway costs far less, so it is taken sooner and more often.
         let rides_at = (sent + gap / 2).max(lag.alarm.min(lag.since + self.alarms.silent_versions * 4 / 5));
         let worth_at = (sent + gap).max(lag.alarm);
-        self.offer(pick, Reason::Guess, index, rides_at.max(self.guesses_at), worth_at.max(self.guesses_at));
+        let open_at =
+            if self.is_in_danger { self.budget.spurt_at() } else { self.budget.open_at(Reason::Guess) };
+        self.offer(pick, Reason::Guess, index, rides_at.max(open_at), worth_at.max(open_at));
     }
 
     /// Offers a part to frames that leave from `at` on, and asks for a frame at `worth_at`.
@@ -273,6 +309,7 @@ impl Need<'_> {
         pick(Pick {
             worth_at: if self.has_hope { worth_at } else { Time::NEVER },
             asks: if is_dear || reason == Reason::Backlog { NodeSet::of(self.node) } else { NodeSet::EMPTY },
+            needs_way: self.is_in_danger && self.alarms.suspicion < WAY_SUSPICION,
             ..Pick::new(reason, self.feed_index, part, at)
         });
     }
@@ -281,8 +318,13 @@ impl Need<'_> {
         let left = (lag.since + LAST_CALL - self.now).saturating_sub(self.tempo.full_frame * 3);
         let leisure =
             if self.alarms.least_gap < FINAL_SPURT { left.div_duration_f64(FINAL_SPURT) } else { 1.0 };
-        // Each frame of the neighbour's that fails to come makes it likelier that the link is down.
-        let missed = (self.now - self.session.expected_by).div_duration_f64(self.tempo.brisk_beacon);
-        self.alarms.least_gap.mul_f64(leisure.max(1.0) * (1.0 + (missed * self.alarms.suspicion).powi(2)))
+        // Each frame of the neighbour's that fails to come, or to name this node, makes it likelier that the link is down.
+        let expected_by = self.mutual_at + (self.session.expected_by - self.session.heard_at);
+        let missed = (self.now - expected_by).div_duration_f64(self.tempo.brisk_beacon);
+        let least =
+            if self.is_in_danger { self.alarms.least_gap.min(DANGER_GAP) } else { self.alarms.least_gap };
+        let gap = least.mul_f64(leisure.max(1.0) * (1.0 + (missed * self.alarms.suspicion).powi(2)));
+        // More copies would only lengthen the queue that the last is in.
+        gap.max(self.budget.latency.mul_f64(self.alarms.suspicion * LATENCY_SHARE))
     }
 }

@@ -2,21 +2,23 @@
 //!
 //! A part goes once to everybody. For those who miss it there are `repeat` and `relay`.
 
+use std::time::Duration;
+
 use rille_types::{NodeSet, Time};
 
 use super::feed::Held;
 use super::{DEADLINE, Urgent};
 use crate::link::Links;
+use crate::tempo::ms;
 use crate::wire::{Draft, Feedback, Item, Part, Relayed};
 
-/// Each new part earns this multiple of its airtime for guesses, so that a busy origin can afford its share of them.
-const GUESSES_EARNED: f64 = 2.0;
-/// An origin shares the air for guesses as if there were at least this many.
-const LEAST_SHARERS: usize = 4;
 /// The room that parts leave for a question, and for saying that the acknowledgements did not fit.
 const ASK_BYTES: usize = 7;
 /// The room that they leave for acknowledgements.
 const FEEDBACK_BYTES: usize = 24;
+
+/// An old part that expires within this time goes last. If it has not arrived by then, nothing waits for it any more.
+const DYING: Duration = ms(350);
 
 /// Why a part is sent, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +30,8 @@ pub enum Reason {
     Backlog,
     /// A neighbour has not said whether it arrived.
     Guess,
+    /// It is another origin's, and a neighbour of both is falling behind.
+    Help,
     /// P6 does not cover it: it is relayed, or an old value.
     Spare,
 }
@@ -41,12 +45,14 @@ pub struct Pick {
     /// From when a repeat is worth a frame of its own, and who is then asked for an answer.
     pub worth_at: Time,
     pub asks: NodeSet,
+    /// Whether its neighbour is in such danger of getting it late that bulk should make way.
+    pub needs_way: bool,
 }
 
 impl Pick {
     /// One that asks for no frame as a repeat.
     pub fn new(reason: Reason, feed: usize, part: usize, at: Time) -> Self {
-        Self { reason, feed, part, at, worth_at: Time::NEVER, asks: NodeSet::EMPTY }
+        Self { reason, feed, part, at, worth_at: Time::NEVER, asks: NodeSet::EMPTY, needs_way: false }
     }
 }
 
@@ -92,12 +98,7 @@ impl Urgent {
 
     /// Keeps the parts that P6 does not cover out of frames for a while.
     pub fn make_way(&mut self, until: Time) {
-        self.quiet_until = until;
-    }
-
-    /// From when those parts may be sent.
-    pub(super) fn spare_at(&self) -> Time {
-        self.spare.solvent_at().max(self.quiet_until)
+        self.budget.make_way(until);
     }
 
     fn pick_own(&self, now: Time, links: &Links, audience: NodeSet, pick: &mut impl FnMut(Pick)) {
@@ -140,11 +141,13 @@ impl Urgent {
         let mut picks = Vec::new();
         let mut keep = |pick: Pick| picks.extend((pick.at <= now).then_some(pick));
         self.pick_own(now, links, audience, &mut keep);
-        if self.spare_at() <= now {
+        if self.budget.open_at(Reason::Help) <= now {
             self.pick_relays(now, links, audience, &mut keep);
         }
         picks.sort_by_key(|pick| {
-            (pick.reason, self.feeds[pick.feed].parts[pick.part].born, pick.feed, pick.part)
+            let part = &self.feeds[pick.feed].parts[pick.part];
+            let is_dying = !part.is_young(now) && part.expires < now + DYING;
+            (pick.reason, is_dying, part.born, pick.feed, pick.part)
         });
 
         // Feedback goes ahead of pressing parts only when it is asked for. Otherwise a little room is kept for it.
@@ -160,13 +163,14 @@ impl Urgent {
                 draft,
             );
         }
+        let needs_way = picks.iter().any(|pick| pick.needs_way);
         let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
         for Pick { reason, feed, part, worth_at, asks, .. } in picks {
             let pressed = worth_at <= now;
-            if let Some(holdings) = holdings.take_if(|_| reason == Reason::Spare && !sent.is_empty()) {
+            if let Some(holdings) = holdings.take_if(|_| reason >= Reason::Help && !sent.is_empty()) {
                 self.fill_feedback(audience, holdings, ASK_BYTES, draft);
             }
-            if reason == Reason::Spare && self.spare_at() > now {
+            if reason >= Reason::Help && self.budget.open_at(reason) > now {
                 break;
             }
             if !sent.contains(&(feed, part)) {
@@ -181,7 +185,8 @@ impl Urgent {
                     continue;
                 }
                 sent.push((feed, part));
-                self.pay(now, reason, room - draft.room(), sent.len() == 1);
+                self.budget.pay(now, reason, room - draft.room(), sent.len() == 1, self.origins());
+                self.repeat_count += u64::from(matches!(reason, Reason::Repeat | Reason::Guess));
                 let feed = &mut self.feeds[feed];
                 feed.note_sent(feed.parts[part].seq, reach, now);
                 tracing::trace!(
@@ -200,7 +205,7 @@ impl Urgent {
         if let Some(holdings) = holdings {
             self.fill_feedback(audience, holdings, ASK_BYTES, draft);
         }
-        if left == Some(Reason::Backlog) {
+        if left == Some(Reason::Backlog) || needs_way {
             draft.push(&Item::Feedback(Feedback::More));
         }
         if left != Some(Reason::Repeat) {
@@ -232,27 +237,5 @@ impl Urgent {
             superseded: part.superseded,
             bytes: &part.bytes,
         }
-    }
-
-    fn pay(&mut self, now: Time, reason: Reason, bytes: usize, is_first: bool) {
-        // Parts that share a frame do not each pay for its overhead.
-        let (airtime, marginal) =
-            (self.tempo.airtime(bytes).as_secs_f64(), self.tempo.bytes_time(bytes).as_secs_f64());
-        let sharers = self.origins().max(LEAST_SHARERS) as f64;
-        match reason {
-            Reason::Fresh => _ = self.guesses.spend(now, -GUESSES_EARNED * airtime * sharers),
-            Reason::Guess => {
-                self.guesses.spend(now, marginal.midpoint(airtime) * sharers);
-                // A radio repeats a frame whose one addressee has gone.
-                let tries = if self.schema.team.radio.broadcast { 1.0 } else { 2.0 };
-                self.spurts.spend(now, if is_first { airtime } else { marginal } * sharers * tries);
-            }
-            Reason::Spare => {
-                let share_of_frame = bytes as f64 / self.tempo.frame_bytes as f64;
-                self.spare.spend(now, share_of_frame * self.tempo.full_frame.as_secs_f64());
-            }
-            Reason::Repeat | Reason::Backlog => {}
-        }
-        self.repeat_count += u64::from(matches!(reason, Reason::Repeat | Reason::Guess));
     }
 }
