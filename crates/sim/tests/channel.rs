@@ -58,3 +58,16 @@ fn small_values_between_superseded_ones_keep_the_channel_busy() {
     let report = play(&churn);
     assert!(report.air.busy_share > 0.85 && report.delivered_share > 0.7, "{report}");
 }
+
+#[test]
+fn senders_do_not_fill_their_radios_during_an_outage() {
+    let everybody = r#"["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m", "n", "o", "p"]"#;
+    let body = format!(
+        r#"duration = "60s"
+        radio = {{ rate_bps = 500_000, mtu = 576 }}
+        outages = {{ up = 0.4, mean_up = "3s" }}
+        load = [{{ type = "tile", nodes = {everybody}, backlog = 20, bytes = 30000 }}]"#
+    );
+    let report = play(&scenario("abcdefghijklmnop", &body));
+    assert!(report.air.busy_share > 0.75 && report.air.queue_drops == 0, "{report}");
+}

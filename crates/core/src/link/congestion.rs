@@ -59,8 +59,10 @@ const FIRST_BIDS_DECAY: f64 = 0.8;
 const WIRE_OFFSET: f64 = 0.1;
 const WIRE_STEPS: f64 = 24.0;
 
-/// A mean wait below this many units, while there is bulk to send, means that the radio is faster than was guessed.
+/// A mean wait below this many frames, while there is bulk to send, means that the radio is faster than was guessed.
 const IDLE_WAIT: f64 = 0.5;
+/// The jitter of a busy computer is no sign of a queue.
+const LEAST_IDLE_WAIT: f64 = 0.003;
 const GUESS_GAIN: f64 = 0.3;
 
 /// Frames are stretched by at least a slowdown that is above this, and by this margin.
@@ -84,6 +86,7 @@ pub struct Congestion {
     broadcast: bool,
     pub unit: f64,
     longest_target_unit: f64,
+    idle_wait: f64,
     /// The wait of recent frames for the channel.
     pub wait: f64,
     usual_wait: f64,
@@ -111,6 +114,7 @@ impl Congestion {
             broadcast,
             unit: full_frame.max(LEAST_UNIT),
             longest_target_unit: LONGEST_TARGET_UNIT.max(round * ROUND_SHARE),
+            idle_wait: (full_frame * IDLE_WAIT).max(LEAST_IDLE_WAIT),
             wait: 0.0,
             usual_wait: full_frame,
             hidden: 0.0,
@@ -172,7 +176,7 @@ impl Congestion {
             let excess = load.min(4.0) - 1.0;
             let slack = (self.slack + SLACK_OFFSET) * (elapsed * SLACK_GAIN * excess).exp() - SLACK_OFFSET;
             self.slack = slack.clamp(0.0, MOST_SLACK);
-            let busy = (self.wait / (self.unit * IDLE_WAIT) - 1.0).min(2.0);
+            let busy = (self.wait / self.idle_wait - 1.0).min(2.0);
             self.guess = (self.guess + elapsed * GUESS_GAIN * busy).clamp(self.least_guess, 1.0);
         }
         let others = (1.0 + around.distant) * (1.0 + around.unknown);

@@ -337,6 +337,7 @@ impl Pacer {
 
     fn fair_turn_at(&self) -> f64 {
         let in_order = self.free_at + self.turns.ahead() * self.slot() - self.units(LEAD);
+        let in_order = in_order.max(self.last_turn + self.turns.least_gap() * self.slot());
         // When links return, each sender seems to have the channel to itself until the others have bid.
         let caution = (1.0 - (self.last_turn - self.alone_until) / self.units(RAMP_UNITS)).clamp(0.0, 1.0);
         let in_order = in_order.max(self.last_turn + self.full_frame * self.teammates.len() as f64 * caution);

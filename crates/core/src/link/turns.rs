@@ -101,6 +101,17 @@ impl Turns {
         self.ahead.into()
     }
 
+    /// The turns that must pass after this node's last, whatever the tickets say.
+    ///
+    /// In an outage nobody else is heard to take a turn, so the count of those ahead stops at its limit.
+    pub fn least_gap(&self) -> f64 {
+        if self.ahead == self.most_ahead() { self.round() } else { 0.0 }
+    }
+
+    fn most_ahead(&self) -> u32 {
+        (self.round() * MOST_ROUNDS) as u32
+    }
+
     /// The turns from one of the best node's to its next.
     pub fn crowd(&self) -> f64 {
         self.crowd
@@ -201,8 +212,7 @@ impl Turns {
             let lead = beyond(self.mine().ticket, place.ticket) + i32::from(rival < self.me);
             lead.max(0).unsigned_abs().div_ceil(place.step.into())
         };
-        self.ahead =
-            self.rivals.iter().map(turns_first).sum::<u32>().min((self.round() * MOST_ROUNDS) as u32);
+        self.ahead = self.rivals.iter().map(turns_first).sum::<u32>().min(self.most_ahead());
     }
 }
 
