@@ -71,3 +71,16 @@ fn senders_do_not_fill_their_radios_during_an_outage() {
     let report = play(&scenario("abcdefghijklmnop", &body));
     assert!(report.air.busy_share > 0.75 && report.air.queue_drops == 0, "{report}");
 }
+
+#[test]
+fn teammates_that_are_short_of_room_are_sent_only_what_they_can_take() {
+    let cramped = scenario(
+        "abc",
+        r#"duration = "60s"
+        disk_budget = "4 MiB"
+        topology = [{ at = "0s", groups = [] }, { at = "30s" }]
+        load = [{ type = "tile", nodes = ["a", "b", "c"], every = "50ms", bytes = 10000, until = "30s" }]"#,
+    );
+    let account = play(&cramped).air.account;
+    assert!(account.useful > 0.65, "{account:?}");
+}

@@ -174,6 +174,7 @@ impl Bulk {
             self.follow_ups.note_introduction(cx.now, from);
         }
         (node.prefix, node.rooted, node.told_at) = (prefix, summary.rooted, cx.links.session(from).spoke_at);
+        node.limit = summary.limit;
         view.known.insert(from);
         self.wake(no);
         self.acknowledge(cx, no, from, if prefix == u64::MAX { prefix } else { summary.durable });

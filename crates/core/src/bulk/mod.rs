@@ -107,6 +107,8 @@ struct NodeView {
     /// The first byte that it needs.
     prefix: u64,
     pruned: u64,
+    /// From where it has no room.
+    limit: Option<u64>,
     rooted: bool,
     /// When it made its last summary.
     told_at: Time,

@@ -68,6 +68,8 @@ struct Surveyor<'a> {
     /// How long lost bytes wait for the other listeners' summaries, so that one frame can repair for them all.
     gather_time: Duration,
     lacking: NodeSet,
+    /// Those of them that are short of room.
+    limited: NodeSet,
     usual: NodeSet,
     /// The listeners for which the search goes on.
     open: NodeSet,
@@ -101,6 +103,7 @@ impl Bulk {
             flight_time,
             gather_time: if gathers { summary_delay * 3 / 2 } else { Duration::ZERO },
             lacking,
+            limited: lacking.iter().filter(|node| view.nodes[node.index()].limit.is_some()).collect(),
             usual: cx.links.usual(cx.now),
             open: lacking,
             enough: ENOUGH_BYTES
@@ -171,9 +174,16 @@ impl Surveyor<'_> {
         }
     }
 
-    /// The listeners that need a span, and that it is not on its way to.
+    /// The listeners that need a span and have room for it, and that it is not on its way to.
     fn want(&mut self, span: &Span) -> NodeSet {
         let mut want = self.lacking - span.done;
+        for node in (self.limited & want).iter() {
+            // Its first hole is always tried, which is how this node learns that the limit has moved.
+            let listener = &self.view.nodes[node.index()];
+            if listener.limit.is_some_and(|limit| limit <= span.start) && listener.prefix < span.start {
+                want.remove(node);
+            }
+        }
         for node in (span.flying & want).iter() {
             // After an outage a node gets time to say what reached it before.
             let overdue_at = span.flown.max(self.cx.links.session(node).since) + self.flight_time;

@@ -242,10 +242,11 @@ impl Bulk {
         };
         let extent =
             (telling.extent || cx.store.is_current(no)).then_some(Extent { end, pruned: run.pruned });
-        let (durable, rooted) = (run.durable(), run.rooted);
+        let (durable, rooted, limit) = (run.durable(), run.rooted, cx.store.limit(no));
         // The answer to another node's question may have come meanwhile.
         let ask = (telling.ask & listeners) - self.views[no as usize].known;
-        let summary = |run| Item::Summary(Summary { run, prefix, durable, rooted, ask, extent, ranges });
+        let summary =
+            |run| Item::Summary(Summary { run, prefix, durable, rooted, ask, extent, limit, ranges });
         if !self.names.push(cx.store, no, listeners, draft, summary) {
             return false;
         }

@@ -96,13 +96,18 @@ impl Bulk {
             for range in cx.store[no].done.gaps(&term.range).collect::<Vec<_>>() {
                 let place = term.place_of(&range);
                 match unmix(cx, terms, body, index, &place).filter(|_| may_fill(cx, from, no, &range)) {
-                    Some(bytes) if cx.store.has_room_for(no, range.start) => {
+                    Some(_) if cx.store.limit(no).is_some_and(|limit| limit <= range.start) => {
+                        // The summary gives the limit.
+                        self.tell(cx, no, range);
+                        result.blocked += place.len();
+                    }
+                    Some(bytes) => {
                         cx.store.put(no, range.start, &bytes);
                         self.tell(cx, no, range.clone());
                         result.useful += bytes.len();
                         result.recovered.push((no, range));
                     }
-                    _ => result.blocked += place.len(),
+                    None => result.blocked += place.len(),
                 }
             }
         }

@@ -34,14 +34,16 @@ impl Store {
         self.log.room() <= self.floor(class)
     }
 
-    /// Whether received bytes at `offset` of a run may be stored.
-    pub fn has_room_for(&self, no: RunNo, offset: u64) -> bool {
+    /// The offset from which received bytes of a run are refused for want of room, if there is one.
+    pub fn limit(&self, no: RunNo) -> Option<u64> {
         let class = Class::of(&self.schema, self[no].name.kind);
-        let is_next = || {
-            let reached = self.acked_by_all(no).min(self[no].prefix());
-            class == Class::Claims || self[no].rooted && offset <= reached + self.transit_room() / WINDOWS
-        };
-        self.has_room(class) || !self.is_full(class) && is_next()
+        match () {
+            () if self.has_room(class) => None,
+            () if self.is_full(class) => Some(0),
+            () if class == Class::Claims => None,
+            () if !self[no].rooted => Some(0),
+            () => Some(self.acked_by_all(no).min(self[no].prefix()) + self.transit_room() / WINDOWS + 1),
+        }
     }
 
     fn floor(&self, class: Class) -> u64 {

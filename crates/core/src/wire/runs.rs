@@ -18,6 +18,7 @@ pub const GRID_BYTES: u64 = 32;
 const LAGS: u8 = 1;
 const ASKS: u8 = 2;
 const PRUNED: u8 = 4;
+const LIMITED: u8 = 8;
 
 /// An offset or a length: its multiple of the grid, or else itself, with a lowest bit that tells which.
 fn to_word(bytes: u64) -> u64 {
@@ -47,6 +48,8 @@ pub struct Summary {
     pub ask: NodeSet,
     /// The run is at least `end` long, and the sender has pruned what precedes `pruned`.
     pub extent: Option<Extent>,
+    /// Its disk is short of room, and takes nothing that starts here or later.
+    pub limit: Option<u64>,
     /// Some of the ranges beyond `prefix` that it does not need, in order.
     pub ranges: Vec<Range<u64>>,
 }
@@ -54,7 +57,12 @@ pub struct Summary {
 impl Summary {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
         let pruned = self.extent.map_or(0, |extent| extent.pruned);
-        let rare = [(LAGS, self.prefix - self.durable), (ASKS, self.ask.0.into()), (PRUNED, pruned)];
+        let rare = [
+            (LAGS, self.prefix - self.durable),
+            (ASKS, self.ask.0.into()),
+            (PRUNED, pruned),
+            (LIMITED, self.limit.map_or(0, |limit| limit + 1)),
+        ];
         let rare = || rare.iter().filter(|(_, value)| *value > 0);
         let flags: u8 = rare().map(|(flag, _)| flag).sum();
         out.push(tagged(
@@ -91,6 +99,7 @@ impl Summary {
         let mut rare = |flag| if flags & flag == 0 { Some(0) } else { take_offset(input) };
         let (durable, ask, pruned) =
             (prefix.checked_sub(rare(LAGS)?)?, NodeSet(rare(ASKS)?.try_into().ok()?), rare(PRUNED)?);
+        let limit = rare(LIMITED)?.checked_sub(1);
         let extent =
             if has_extent { Some(Extent { end: prefix + take_offset(input)?, pruned }) } else { None };
         let (mut ranges, mut after) = (Vec::new(), prefix);
@@ -99,7 +108,7 @@ impl Summary {
             after = start + take_bytes(input).filter(|len| *len > 0)?;
             ranges.push(start..after);
         }
-        Some(Self { run, prefix, durable, rooted, ask, extent, ranges })
+        Some(Self { run, prefix, durable, rooted, ask, extent, limit, ranges })
     }
 }
 
@@ -205,7 +214,16 @@ mod tests {
         }
         let extent = rng.random_bool(0.5).then(|| Extent { end: prefix + bytes(rng), pruned });
         let ask = NodeSet(if rng.random() { rng.random() } else { 0 });
-        Summary { run: label(rng), prefix, durable, rooted: rng.random(), ask, extent, ranges }
+        Summary {
+            run: label(rng),
+            prefix,
+            durable,
+            rooted: rng.random(),
+            ask,
+            extent,
+            limit: rng.random_bool(0.2).then(|| rng.random_range(0..1 << 30)),
+            ranges,
+        }
     }
 
     #[test]
