@@ -84,3 +84,20 @@ fn teammates_that_are_short_of_room_are_sent_only_what_they_can_take() {
     let account = play(&cramped).air.account;
     assert!(account.useful > 0.65, "{account:?}");
 }
+
+/// Poses are lost here all the time, and their repeats must not keep the map off the air.
+#[test]
+fn a_poor_radio_still_carries_bulk() {
+    for radio in ["loss = 0.3", "loss_burst = 3.0"] {
+        let body = format!(
+            r#"duration = "30s"
+            radio = {{ {radio} }}
+            load = [
+              {{ type = "pose", nodes = ["a", "b", "c", "d"], every = "100ms", arrivals = "periodic", bytes = 56 }},
+              {{ type = "tile", nodes = ["a", "b", "c", "d"], backlog = 100, bytes = 30000 }},
+            ]"#
+        );
+        let report = play(&scenario("abcdef", &body));
+        assert!(report.air.account.useful > 0.4, "{report}");
+    }
+}
