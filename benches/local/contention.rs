@@ -11,6 +11,7 @@ use crate::{BATCH, SMALL_BYTES, batch, calls, pair, percentiles};
 const POSES: usize = 200;
 const POSE_GAP: Duration = Duration::from_millis(23);
 const REPLAYED_BATCHES: usize = 500;
+const REST: Duration = Duration::from_secs(6);
 const KEYS: usize = 1_000_000;
 
 pub async fn run() {
@@ -34,6 +35,8 @@ pub async fn run() {
             .await;
     }
     measure("gets of that", &a, &b, async |client| drop(client.get("scan", "giant").await.unwrap())).await;
+    tokio::time::sleep(REST).await;
+    println!("{REST:?} later: {} MB", a.resident_bytes() / 1_000_000);
 }
 
 /// The same while a million keys are written twice over, which has the table's checkpoint rewritten.
