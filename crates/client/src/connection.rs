@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
+use rustix::net::sockopt::set_socket_send_buffer_size;
 use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep};
 use tonic::Streaming;
@@ -23,6 +24,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const WAS_CONNECTED: Duration = Duration::from_secs(1);
 /// The most that a socket's address holds. A deeper directory is reached through a handle.
 const ADDRESS_BYTES: usize = 107;
+/// A large write stops less often for the node to read. The kernel may grant less.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
 
 /// Whether a call may be sent again when the node might already have acted on it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -117,14 +120,16 @@ impl Connection {
 }
 
 async fn connect(socket: &Path) -> io::Result<UnixStream> {
-    match socket.parent().zip(socket.file_name()) {
+    let stream = match socket.parent().zip(socket.file_name()) {
         Some((directory, name)) if socket.as_os_str().len() > ADDRESS_BYTES => {
             let directory = File::open(directory)?;
             UnixStream::connect(Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd())).join(name))
                 .await
         }
         _ => UnixStream::connect(socket).await,
-    }
+    }?;
+    set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
+    Ok(stream)
 }
 
 /// The next message of a stream. Gives `None` if the stream has ended, and also empties `slot` if it broke.
