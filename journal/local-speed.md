@@ -68,6 +68,77 @@ its minimal stack, changed nothing that I could measure (426 to 447 µs against 
 only for its size. Replay lost a coroutine for each record and, later, the second reading of a bulk record's identity,
 which took it to 247,000–276,000 a second.
 
+## Awaited batches
+
+A trace of system calls on the idle machine, taken after the first two changes below, showed where an awaited batch
+goes. Times are in microseconds, and the trace itself adds a little.
+
+| | 1,000 small records | 16 tiles |
+| --- | --- | --- |
+| The client, from one answer to the next request | 350 | 140 |
+| The socket and HTTP/2 | 70 | 750 |
+| The node, up to the commit | 240 | 550–750 |
+| The write and its sync | 330 | 800–950 |
+| Waking the node, the receipts, waking the client | 140 | 100 |
+
+Twice SQLite's rate is about 550 for a batch. The bare file takes 400 to 450, and a call with one record adds 200 to its
+sync. So that goal is out of reach for a process of its own on this disk, even if records cost nothing.
+
+| Option | Result | |
+| --- | --- | --- |
+| Have glibc keep freed memory | Page faults were the largest part of the node's profile for tiles, and left it. | Kept. It replaces the log's spare buffers. |
+| Requests in columns, with `repeated bytes` | With the line above, 0.65–0.8 times SQLite became 0.85–1.0, and Python's rate doubled. | Replaced by the next. |
+| One field for all payloads, and no keys in the answer | 1.0–1.15 times SQLite | Kept |
+| Columns for every write | Python's own time for one write rose from 15 to 19 µs, and a batch of alternating types took 14 µs a record. | Single records, and Python's mixed batches, go as before. |
+| A stream window of 2 MiB | 16 tiles are just over 1 MiB, and waited for an update of the window. | Kept |
+| A larger send buffer in the Rust client | 42–50% of the disk's rate for tiles, against 42–50% without; about 2 points on average. | Kept |
+| `fallocate` before each large write | 41–45% | Dropped |
+| One pass in the glance that decides on compression | No gain: it waits for the cache. | Dropped |
+| Python's receipts by `map` and `zip` | No gain | Dropped |
+
+Ways to write and sync, as medians in microseconds over five runs on the idle machine:
+
+| | 68 KiB | 1 MiB | Bytes to the device, for 68 KiB |
+| --- | --- | --- | --- |
+| Append | 323–364 | 713–846 | 1.06 times |
+| After `fallocate` of the segment | 294–342 | 629–779 | 1.06 |
+| Over zeros | 195–225 | 424–545 | 2.0 |
+| `O_DIRECT` | 272–323 | 440–569 | 1.06 |
+| In four pieces, with `sync_file_range` | 616–678 | 822–910 | 1.25 |
+
+A sixth run, the machine's first, took 3.8 ms for each appended MiB. Zeros double the wear. `O_DIRECT` would meet the goal
+for tiles, but a node reads fresh bytes back at once for its table, its subscribers and the radio, on the thread that
+handles poses. Those reads would then wait for the flash.
+
+## Memory after a burst
+
+The extra 16 MiB was no buffer of ours. Once glibc has freed a large block it serves such blocks from its heap, and keeps
+up to twice that much free. Now it keeps everything, and the node calls `malloc_trim` every 5 s. I thought of trimming only
+when the node is quiet, but every test of quiet that I could think of depends on the machine. In one real run each of
+`kestrel-short` on the busy machine, the largest node had 19.1 MB before and 19.8 MB after, and CPU was 2.17 and 2.21%.
+
+## Poses beside a replay
+
+The p99 was about 61 messages of a replay, which is how many polls Tokio makes before it looks at its sockets. The replay
+did yield after each message, but its connection woke it again at once. Now it waits for a turn of the driver.
+
+Beside 16 MiB writes, I think that most of what is left is the table reading the whole record back to learn its key.
+
+## Python's asyncio
+
+Nearly all of a call is grpcio: four hand-overs between threads, and four turns of the event loop. On the busy machine, with
+the log in memory, a bare grpcio call took 494 µs, 505 as a registered method and 467 with the minimal stack. A write on
+a stream that is kept open took 281. I did not use that, because a write on a stream whose node has gone cannot be told
+from one that was sent, so a write during a restart would end in `OutcomeUnknown` where today it waits.
+
+## Other calls
+
+I timed about 35 calls through Python and the command line, on 200,000 keys, on JSON, on tiles and on 8 MiB records, once
+each on the busy machine. `rille sub --json` on tiles stood out, at six times the cost of `rille export`: it decoded
+each character of the base64 to look for terminal commands. For 64 MiB its user time went from 0.29–0.51 s to 0.07–0.11 s.
+Python's floors now sort their keys only when a scan or a subscription needs that. The slowest call that is left is a scan of
+keys that were written out of order, at 7 µs of the node's time for each, since each value costs the read of a whole frame.
+
 ## Surprises
 
 - Nearly every restart took 52 ms, at either size. That is the client's 50 ms pause after a first try that finds no
