@@ -51,6 +51,8 @@ impl Survey {
 #[derive(Clone, Copy, Default)]
 struct Search {
     steps: u64,
+    /// The steps that gave an offer that leads.
+    leads: u64,
     /// The bytes offered that are this node's duty, and those that are not.
     mine: u64,
     others: u64,
@@ -155,9 +157,13 @@ impl Surveyor<'_> {
 
     /// Whether a search has ended among offers of this node's. Those may be slivers, with much more behind them.
     fn was_busy(&self) -> bool {
-        (self.survey.served - self.open)
-            .iter()
-            .any(|node| self.searches[node.index()].mine * 2 >= self.enough)
+        let mut ended = (self.lacking - self.open).iter().map(|node| &self.searches[node.index()]);
+        ended.any(|search| search.leads * 2 >= search.steps)
+    }
+
+    /// Counts an offer that is worth air of its own to `nodes`.
+    fn count_lead(&mut self, nodes: NodeSet) {
+        (nodes & self.open).iter().for_each(|node| self.searches[node.index()].leads += 1);
     }
 
     /// Offers the run's last span too, unless earlier bytes serve the same listeners. It is what most of them lack,
@@ -214,7 +220,9 @@ impl Surveyor<'_> {
     }
 
     fn offer_void(&mut self, span: &Span, want: NodeSet, range: Range<u64>) {
-        if self.lottery.draw(span, want, range.start).theirs != want {
+        let theirs = self.lottery.draw(span, want, range.start).theirs;
+        if theirs != want {
+            self.count_lead(want - theirs);
             self.survey.offers.voids.push((self.no, range));
         }
     }
@@ -261,6 +269,7 @@ impl Surveyor<'_> {
         let leads = duties.theirs != want && !(is_lost && self.awaits(span.flown + self.gather_time));
         if leads {
             self.survey.served |= want - duties.theirs;
+            self.count_lead(want - duties.theirs);
         }
         let mut listeners = want.iter().map(|node| &self.view.nodes[node.index()]);
         let have = match listeners.any(|listener| listener.tries.are_vain(listener.prefix, &range)) {
