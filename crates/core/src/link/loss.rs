@@ -12,8 +12,6 @@ const SHARE_FRAMES: f64 = 100.0;
 const BURST_LOSSES: f64 = 1000.0;
 /// A burst is followed this far. A longer one may be an outage.
 const LONGEST_BURST: u8 = 4;
-/// It is taken for one if loss would make it this rarely.
-const OUTAGE_CHANCE: f64 = 0.001;
 
 /// As a guess at whether a burst goes on, the share of lost frames counts as this many losses.
 const SHARE_LOSSES: f64 = 2.0;
@@ -55,10 +53,6 @@ impl Losses {
 
     /// Notes a frame of `node` that came after `missed` lost ones.
     pub fn note(&mut self, node: NodeId, missed: u8) {
-        // Counting an outage as loss would bring more repeats into the next one, and so more loss.
-        if missed > LONGEST_BURST && self.risk(node).powi(missed.into()) < OUTAGE_CHANCE {
-            return;
-        }
         self.radio.note(missed, WARY_RADIO_FRAMES);
         self.links[node.index()].note(missed, WARY_LINK_FRAMES);
     }

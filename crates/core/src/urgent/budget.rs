@@ -15,7 +15,7 @@ const LEAST_SHARERS: usize = 4;
 /// A node that hears nothing cannot tell a jammed channel from a free one. The price of its guesses grows with each
 /// such time of silence, up to this multiple.
 const SILENCE: Duration = ms(20);
-const SILENT_PRICE: f64 = 3.0;
+const SILENT_PRICE: f64 = 4.0;
 
 /// The share of the air that the whole team may spend on other origins' parts and on old values, and the seconds of
 /// air that it may spend at once.
@@ -26,7 +26,7 @@ const HELP_CREDIT: Duration = ms(200);
 /// While frames take longer than this, nothing is spare.
 const JAMMED: Duration = ms(130);
 /// While parts have taken more than this share of the air over this time, origins need all of it themselves.
-const HEAVY_LOAD: f64 = 0.2;
+const HEAVY_LOAD: f64 = 0.15;
 const LOAD_TIME: Duration = ms(100);
 
 pub struct Budget {
@@ -78,7 +78,7 @@ impl Budget {
     }
 
     /// From when the load is not heavy.
-    fn light_at(&self) -> Time {
+    pub fn light_at(&self) -> Time {
         let (load, since) = self.load;
         since + LOAD_TIME.mul_f64((load / HEAVY_LOAD).max(1.0).ln())
     }

@@ -37,6 +37,8 @@ const DANGER_SILENCE: f64 = 0.5;
 const DANGER_GAP: Duration = ms(5);
 /// Bulk makes way for it where a silence says less than this. On better links the pauses gain nothing.
 const WAY_SUSPICION: f64 = 0.8;
+/// There, this many frames of the backlog before it are repeated without a denial.
+const BOLD_FRAMES: usize = 3;
 /// On a good link, repeats are at least this share of the latency apart.
 const LATENCY_SHARE: f64 = 0.4;
 
@@ -276,9 +278,16 @@ impl Need<'_> {
         (frames * self.tempo.frame_bytes as f64) as usize
     }
 
-    /// Guesses at a backlog would crowd out the parts that are known to be needed. One is enough to ask for an answer.
+    /// Guesses at a backlog would crowd out the parts that are known to be needed. One is enough to ask for an answer,
+    /// unless answers keep being lost while the channel has room.
     fn may_guess_backlog(&self, part: &Held) -> bool {
-        self.silent_bytes == 0 || self.silent_bytes + part.bytes.len() < self.tempo.frame_bytes / 8
+        let is_bold = self.needs_way() && self.budget.light_at() <= self.now;
+        let most = if is_bold { self.tempo.frame_bytes * BOLD_FRAMES } else { self.tempo.frame_bytes / 8 };
+        self.silent_bytes == 0 || self.silent_bytes + part.bytes.len() < most
+    }
+
+    fn needs_way(&self) -> bool {
+        self.is_in_danger && self.alarms.suspicion < WAY_SUSPICION
     }
 
     fn is_denied(&self, part: &Held) -> bool {
@@ -309,7 +318,7 @@ impl Need<'_> {
         pick(Pick {
             worth_at: if self.has_hope { worth_at } else { Time::NEVER },
             asks: if is_dear || reason == Reason::Backlog { NodeSet::of(self.node) } else { NodeSet::EMPTY },
-            needs_way: self.is_in_danger && self.alarms.suspicion < WAY_SUSPICION,
+            needs_way: self.needs_way(),
             ..Pick::new(reason, self.feed_index, part, at)
         });
     }

@@ -2,23 +2,17 @@
 //!
 //! A part goes once to everybody. For those who miss it there are `repeat` and `relay`.
 
-use std::time::Duration;
-
 use rille_types::{NodeSet, Time};
 
 use super::feed::Held;
 use super::{DEADLINE, Urgent};
 use crate::link::Links;
-use crate::tempo::ms;
 use crate::wire::{Draft, Feedback, Item, Part, Relayed};
 
 /// The room that parts leave for a question, and for saying that the acknowledgements did not fit.
 const ASK_BYTES: usize = 7;
 /// The room that they leave for acknowledgements.
 const FEEDBACK_BYTES: usize = 24;
-
-/// An old part that expires within this time goes last. If it has not arrived by then, nothing waits for it any more.
-const DYING: Duration = ms(350);
 
 /// Why a part is sent, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -145,9 +139,7 @@ impl Urgent {
             self.pick_relays(now, links, audience, &mut keep);
         }
         picks.sort_by_key(|pick| {
-            let part = &self.feeds[pick.feed].parts[pick.part];
-            let is_dying = !part.is_young(now) && part.expires < now + DYING;
-            (pick.reason, is_dying, part.born, pick.feed, pick.part)
+            (pick.reason, self.feeds[pick.feed].parts[pick.part].born, pick.feed, pick.part)
         });
 
         // Feedback goes ahead of pressing parts only when it is asked for. Otherwise a little room is kept for it.
