@@ -5,6 +5,7 @@
 //! needed, and they come faster as the deadline nears. A part that the neighbour has *denied*, by saying that it
 //! lacks it, is certain to be needed, so only the repeats to a silent neighbour are rationed.
 
+use std::iter::repeat;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
@@ -44,6 +45,9 @@ const LATENCY_SHARE: f64 = 0.4;
 
 /// Repeats ask for an answer where a silence says less than this.
 const ASK_SUSPICION: f64 = 0.5;
+
+/// A record is nearly whole when at most one in this many of its parts is missing.
+const NEARLY_WHOLE: u64 = 4;
 
 /// Of each feed, this many parts are offered to one neighbour at a time.
 const WINDOW: usize = 256;
@@ -219,7 +223,9 @@ impl Need<'_> {
         let young = feed.lacking(node).rev().take_while(|(_, part)| part.is_young(now)).take(WINDOW);
         let young: Vec<_> = young.collect();
         let mut lags = Vec::<(u64, Lag)>::new();
-        for &(index, part) in young.iter().rev() {
+        let records = young.chunk_by(|(_, a), (_, b)| a.seq - a.index == b.seq - b.index).rev();
+        for (&(index, part), lacking) in records.flat_map(|parts| parts.iter().rev().zip(repeat(parts.len())))
+        {
             let place = lags.iter().rposition(|(line, _)| *line == part.line).unwrap_or_else(|| {
                 lags.push((part.line, Lag { since: part.born_at(), alarm: Time::NEVER, denials: 0 }));
                 lags.len() - 1
@@ -227,10 +233,15 @@ impl Need<'_> {
             let lag = self.add_version(lags[place].1, part);
             lags[place].1 = lag;
             self.is_in_danger = self.endangers(lag);
-            if part.is_live(now) && self.is_denied(part) {
+            // A replaced version that is nearly whole is far quicker to finish than the new one.
+            let is_nearly_whole = lacking as u64 * NEARLY_WHOLE <= part.count && now < part.expires;
+            if !(part.is_live(now) || is_nearly_whole && now >= lag.since + self.alarms.denied_versions) {
+                continue;
+            }
+            if self.is_denied(part) {
                 let at = lag.alarm.min(part.born_at() + self.alarms.denied);
                 self.offer(pick, Reason::Repeat, index, at, at);
-            } else if part.is_live(now) {
+            } else {
                 self.offer_undenied(pick, index, lag);
             }
         }
