@@ -36,9 +36,11 @@ const LEAST_DANGER_SCALE: f64 = 0.5;
 const DANGER_SILENCE: f64 = 0.5;
 /// Its repeats then come at this gap, as far as the radio allows.
 const DANGER_GAP: Duration = ms(5);
-/// Bulk makes way for it where a silence says less than this. On better links the pauses gain nothing.
-const WAY_SUSPICION: f64 = 0.8;
-/// There, this many frames of the backlog before it are repeated without a denial.
+/// A link is poor where a silence says less than this.
+const POOR_SUSPICION: f64 = 0.8;
+/// There, bulk makes way for a part in danger that is this old. The versions of a busy key never are.
+const WAY_AGE: Duration = ms(250);
+/// And this many frames of the backlog before it are repeated without a denial.
 const BOLD_FRAMES: usize = 3;
 /// On a good link, repeats are at least this share of the latency apart.
 const LATENCY_SHARE: f64 = 0.4;
@@ -292,13 +294,14 @@ impl Need<'_> {
     /// Guesses at a backlog would crowd out the parts that are known to be needed. One is enough to ask for an answer,
     /// unless answers keep being lost while the channel has room.
     fn may_guess_backlog(&self, part: &Held) -> bool {
-        let is_bold = self.needs_way() && self.budget.light_at() <= self.now;
+        let is_bold = self.is_in_straits() && self.budget.light_at() <= self.now;
         let most = if is_bold { self.tempo.frame_bytes * BOLD_FRAMES } else { self.tempo.frame_bytes / 8 };
         self.silent_bytes == 0 || self.silent_bytes + part.bytes.len() < most
     }
 
-    fn needs_way(&self) -> bool {
-        self.is_in_danger && self.alarms.suspicion < WAY_SUSPICION
+    /// Whether a record is in danger on a poor link.
+    fn is_in_straits(&self) -> bool {
+        self.is_in_danger && self.alarms.suspicion < POOR_SUSPICION
     }
 
     fn is_denied(&self, part: &Held) -> bool {
@@ -329,7 +332,7 @@ impl Need<'_> {
         pick(Pick {
             worth_at: if self.has_hope { worth_at } else { Time::NEVER },
             asks: if is_dear || reason == Reason::Backlog { NodeSet::of(self.node) } else { NodeSet::EMPTY },
-            needs_way: self.needs_way(),
+            needs_way: self.is_in_straits() && self.now >= held.born_at() + WAY_AGE,
             ..Pick::new(reason, self.feed_index, part, at)
         });
     }
