@@ -11,6 +11,8 @@ use rille_types::NodeId;
 
 /// About 200 KB at the largest MTU.
 const MOST_MIXES: usize = 128;
+/// What one bit of a sketch stands for.
+const CELL_BYTES: u64 = 4096;
 
 /// A segment whose label has been resolved.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,14 +53,22 @@ pub struct Shelved {
     pub blocked: usize,
 }
 
+/// Each mix has the [`sketch`] of its terms beside it, so that a search passes over most without fetching them.
 #[derive(Default)]
-pub struct Shelf(VecDeque<Shelved>);
+pub struct Shelf(VecDeque<(u64, Shelved)>);
+
+/// Bits of which two ranges of a run have one in common if they overlap, and seldom otherwise.
+fn sketch(no: RunNo, range: &Range<u64>) -> u64 {
+    let cells = (range.start / CELL_BYTES..=range.end / CELL_BYTES).take(64);
+    cells.fold(0u64, |bits, cell| bits | 1 << (cell % 64)).rotate_left(no.wrapping_mul(23))
+}
 
 impl Shelf {
     /// Adds a mix. Returns the oldest, if that has to make room.
     pub fn put(&mut self, mix: Shelved) -> Option<Shelved> {
-        self.0.push_back(mix);
-        (self.0.len() > MOST_MIXES).then(|| self.0.pop_front()).flatten()
+        let bits = resolved(&mix.terms).fold(0, |bits, (no, range)| bits | sketch(no, range));
+        self.0.push_back((bits, mix));
+        (self.0.len() > MOST_MIXES).then(|| self.0.pop_front()).flatten().map(|(_, oldest)| oldest)
     }
 
     /// Takes out the mixes that have any of `range` in them.
@@ -66,9 +76,10 @@ impl Shelf {
         let overlaps = |term: &Term| {
             term.run == Some(no) && term.range.start < range.end && range.start < term.range.end
         };
-        let mut taken = Vec::new();
-        while let Some(index) = self.0.iter().position(|mix| mix.terms.iter().any(overlaps)) {
-            taken.extend(self.0.remove(index));
+        let (wanted, mut taken) = (sketch(no, range), Vec::new());
+        let has_any = |(bits, mix): &(u64, Shelved)| bits & wanted != 0 && mix.terms.iter().any(overlaps);
+        while let Some(index) = self.0.iter().position(has_any) {
+            taken.extend(self.0.remove(index).map(|(_, mix)| mix));
         }
         taken
     }
