@@ -79,7 +79,7 @@ fetched over three times as much as decoding and sending together.
 - `mimalloc`: 17.1 s (19.5 s with huge pages) against 18.1 s for the hour, and 24.5 s against 23.3 s for 60 swarm seeds.
   That is within the noise, and it took 66 MB more.
 - A small vector in place of a `RangeSet` in the log's search: `Log::read` went from 14.8% to 14.7%. It waits for memory.
-- A 128-bit sketch of each shelved mix saved 0.8%, for a second list to keep in step.
+- A 128-bit sketch of each shelved mix saved 0.8%, for a second list to keep in step. A simpler one was kept later.
 - Workers that spin for 500 µs before they yield, in place of 20 µs: 9.2 to 11.8 s against 8.4 to 10.0 s.
 - Fewer timers. Of a node's 60 wake-ups a second in `kestrel-short`, 2 do nothing. The core is a fifth of a real node's
   CPU; the kernel is half, and the rest is mostly gRPC.
@@ -107,7 +107,7 @@ In three hours there were 520,000 rounds of stints. Handing them out and merging
 each round took 36 s, of 78 s for all stints. So the limit is the work in a row, mostly the next sender's planning, and
 more cores would not help. A round lasts 70 µs, which is why the workers spin.
 
-Spinning must not hurt on a busy host, so the main thread takes any stint that has waited 10 µs. Nine threads on two
+Spinning must not hurt on a busy host, so the main thread takes a stint that has waited 10 µs. Nine threads on two
 cores took 30 s for the hour, and three such runs with four threads each on four cores took 32 to 34 s; one thread took
 about 26 s at that load. Short scenarios and the swarm keep to one thread, because they are played many at a time.
 
@@ -120,7 +120,7 @@ to 24.5 s against 13.6 to 22.7 s, and 176 s against 153 s for one shift each.
 Keeping effects costs one thread 0.7%: 50 swarm seeds, with the two builds sharing one core, three times.
 The next deadline is found by looking at every machine, as there are at most 32.
 
-### Where it stands
+### The first round's result
 
 The protocol changed meanwhile, so these rows differ by more than speed.
 
@@ -133,5 +133,58 @@ The protocol changed meanwhile, so these rows differ by more than speed.
 | The shift at 13f48c3 with fat LTO, load 22 to 29 | 96 s | 828 s | 2.7 GB | none |
 | The shift at 30f3ce5 with fat LTO, load 17 to 29 | 90.2 s | 754 s | 2.8 GB | none |
 
-No whole shift was timed on an idle machine. What would shorten it is less work for each frame's sender: the survey is
-an eighth of the profile, and reading the log a sixth.
+### A second attempt at one thread
+
+The aim was to bring one thread near 90 s. It was missed by a factor of three. These rows are 0.2.0, and 0.2.0 with only
+the first three changes below and the dealing of machines. The machine was otherwise idle, and all twelve reports were
+the same byte for byte.
+
+| `kestrel`, seed 1, fat LTO, median and range of three | 0.2.0 | with the changes |
+| --- | --- | --- |
+| Nine threads, in turn: wall time | 91.0 s (86.8 to 97.9) | 83.9 s (83.5 to 84.2) |
+| The same: processor time and memory | 816 s, 2.7 GB | 752 s, 2.7 GB |
+| One thread, all six runs at once | 281 s (280 to 281) | 272 s (269 to 278) |
+
+A busy machine had no instruction counters, so there two builds ran at once, where possible on one core. That repeats to
+about 1%. Each figure below is from one such pair.
+
+| change | on the busy machine |
+| --- | --- |
+| `Layout` holds what follows from the links | not measured alone |
+| A spread's spans lie in blocks of up to 32 | with the next: 123 to 111 s for a cut of 150 minutes, and nothing for 30 minutes or for swarm seeds 1 to 14 |
+| The tail's index is a plain tree, searched once for each extent | `add` went from 2.6% to 1.7% of the profile |
+| A 64-bit sketch lies beside each shelved mix | 138 to 136 s for 150 minutes |
+
+Wrong guess: that a busy machine's profile holds for an idle one. The spread was 17% of the whole shift there, and
+cutting it gave 10% on the 150 minutes; the idle machine gained 3% on the shift. Probably the busy one misses its shared
+cache far more often. An hour's cut also understates whatever grows: finding a span was 5.5% of the hour, and 11% of the
+shift.
+
+What is left is flat. On the 150 minutes, reading the log is 15%, `malloc` 11% with no caller above 0.6%, the survey
+10%, and asking when urgent parts are due 5%. The checker and the archive are 2% each. Opening frames is under 3%.
+
+Not taken:
+
+- A cache of verified bytes. A read fetches about 5 KB to give 1 KB, and the last 16, 64 and 256 places read would serve
+  about 37%, 54% and 62% of its pieces. But those are the reads that are warm already, and a cache would move the moment
+  at which damage is found. It was counted, and not built.
+- Huge pages and a larger thread cache in glibc: 10% on the busy machine. On the idle one, 40 minutes of `kestrel` took
+  16.3 s against 15.7 s, and 7.4 s against 7.7 s on nine threads.
+- `mimalloc` with huge pages: 14.7 s and 5.9 s in those runs. But once the machines were dealt out as below, one whole
+  shift on nine threads took 84.1 s with it, which is no gain, and 3.1 GB.
+- Running further ahead of the radio. The next sender is drawn from all who wait, so any node's frame can change it.
+
+### Dealing out the machines
+
+The main thread used to take any stint that had waited, also from a worker that was only busy. Now it has its own share
+of the machines when threads are few, and takes a worker's stint only while that worker is not at work. The trial stood
+in for that rule with a patience of 1 ms. These are 40 minutes of `kestrel` on the idle machine, with thin LTO, as
+medians of three. One thread took 15.7 s.
+
+| threads | 2 | 4 | 9 |
+| --- | --- | --- | --- |
+| as before | 14.4 s | 11.0 s | 7.7 s |
+| the main thread has a share | 12.7 s | 9.6 s | it has none |
+| and machines stay with their threads | 12.1 s | 9.1 s | 7.1 s |
+
+Nine threads on two cores of the busy machine took 10.5 to 14.6 s for 30 minutes, against 10.8 to 14.6 s before.
