@@ -117,7 +117,84 @@ more than the swarm: the first cause showed in 57 of 240 such runs, and in 2 of 
 A boot's first sequence number is a 27-bit hash of the version before it. After a rollback a missed record can still
 go untold if two hashes lie exactly that many apart, about once in 10^8 such events.
 
-## Still late
+## Loss, backlogs and jams on radios with broadcast
+
+The method: about 35 failing swarm cases, with no settling and three or four seeds each, and a trace of the frames around
+each late record. One run of that set varies by about four failures, which hides any single change. So the constants were
+tried together: each run drew every one at random from two values, had a twin with the opposite draw, and 500 to 700 such
+pairs gave each effect.
+
+| cause | cure |
+| --- | --- |
+| The part that blocks a stream was repeated only after a pause in the whole feed, and repeats of later parts kept ending that pause | It is repeated as often as they are |
+| Guesses at a neighbour that had left used up the budget, and one that was present and behind got none | A record in *danger* (280 ms old or less on poor links, and its listener still heard) needs no budget but the momentary one |
+| A node that hears nothing kept repeating into a faded or jammed channel, and its queue reached 500 ms | Silence raises the price of a guess, up to four times, and guesses are no closer than the measured wait |
+| Helpers ignored a young record that had arrived but waited behind a hole, and stopped when bulk did | Help is a class of its own, and starts after 60 ms for streams |
+| Relays and help took half the air during a backlog | Both stop while parts take over 15% of the air |
+| Bulk kept half the air on a poor link while a warning was 400 ms old | Bulk makes way for a part in danger that is 250 ms old |
+| A listener lacked one or two parts of each version of a large value, and each was dropped for the next | A nearly whole version is finished. In the test of 22 parts, 14 of 60 seeds had a late record and now none has, and 97% arrive in place of 84% |
+
+What failed:
+
+- **Trusting the chosen cases.** The first set of cures took them from 67 failures in 99 runs to about 38, but on fresh
+  seeds 11 of 561 cases failed, which was no better than before. Two of the cures did harm elsewhere and were taken out.
+  Leaving long bursts out of the loss estimate, as outages, hid links that really lose most frames. Sending nearly expired
+  parts last starved the oldest holes, which are the ones that a listener lists.
+- **Repeating at full speed near the deadline,** without the back-off. One case went from 7 late deliveries to 2,073.
+- **Pausing bulk whenever a key is behind.** At 30% loss one always is: `delivered_share` fell from 0.116 to 0.041.
+- **A model of the node's own queue,** which each heard frame pushed back, or which used the measured wait at the head
+  of the queue. Once the other cures were in, it changed the failure rate by 0.3 ± 2 points.
+- **Skipping a backlog's parts that expire within 200 ms,** and a shorter back-off for denied parts: no effect.
+
+Fresh seeds 920000 to 922430 have 915 cases with broadcast, time-sensitive types and a possible deadline. They were played without
+settling. *Spacing* is four changes in `node/schedule.rs` and `node/transmit.rs`: the gap between frames grows with the crowd, no
+frame without a new record leaves while the last is queued, the back-off is three waits and not two, and the estimate of the own
+queue no longer adds up the error in the guessed overhead, which held new records for 200 ms on a fast radio.
+
+| | cases that fail | cases with a delivery over 400 ms | late deliveries | mean `delivered_share` |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 16 | 42 | 607 | 0.706 |
+| the cures above | 17 | 38 | 361 | 0.706 |
+| with spacing | 13 | 32 | 290 | 0.710 |
+
+So the large failures shrank, and the share of cases that fail did not measurably change. Many cases fail in one seed of ten or
+a hundred, and any change only draws other ones. What is left: large or slow teams that meet, bursts of loss on radios with
+little overhead, where the guessed 0.8 ms makes tries too rare, backlogs on lossy links, and a rate that falls as links return.
+No case was shown to be impossible. The second and third rows also contain that day's changes to turns.
+
+### 32 nodes, of which 24 write poses
+
+With `chatter`'s load, poses in frames of their own take 45% of the air, their acknowledgements 9%, and summaries with their
+frames about 15%. The events need about 40%. So it does not fit, and what remained was to stop the collapse: a fixed 45 ms
+between a node's frames is more than the channel carries, so a jam never ended. In a crowd an origin now hardly guesses, and
+helpers wait for a third missed version. Poses that start after the team has met, 30 s:
+
+| two seeds | late deliveries | events delivered |
+| --- | --- | --- |
+| 0.2.0 | 236,861 | 0.006 |
+| the cures above | 1,158 | 0.149 |
+| with spacing | 6 | 0.171 |
+
+Holding poses so that two share a frame saved a quarter of the frames' overhead, but made 230 to 1,070 deliveries late in three seeds, against 9.
+Having a listener speak up when its neighbours' frames show that it is behind made no difference (9 against 6). Neither stayed.
+
+### Where the air goes
+
+Shares of the air in the first 100 s of `patchy-short`, at 0.2.0's encoding:
+
+| | parts | frames that leave for them |
+| --- | --- | --- |
+| new poses and warnings | 2.8% | 4.4% |
+| guesses | 0.8% | 0.8% |
+| denied repeats and help | 0.5% | 0.4% |
+| relays | 2.1% | none |
+| acknowledgements | 1.0% | part of the 2.2% that bare frames take |
+
+None of these savings was built, and the figures are estimates from that table: a short version in place of 6 bytes, 0.35%; a
+short boot in relayed parts, 0.15%; the XOR of two relayed poses, about 0.6%, since each keeps its 17 bytes of header. The
+frames of new poses cost more than all of them together.
+
+## Still late with 0.2.0
 
 Of the swarm's cases where 500 ms is possible, 10% had a late delivery with the first design (seeds 1 to 1500). On
 fresh seeds, 206001 to 209000, it is 29 of 1,300, and 361 of 1.8 million deliveries:

@@ -68,3 +68,13 @@ fn senders_that_hear_only_a_hub_do_not_all_take_the_channel() {
         assert!(play(&scenario("abcdefg", &body)).urgent.count > 4000);
     }
 }
+
+#[test]
+fn a_replaced_value_that_is_nearly_whole_is_finished() {
+    let body = r#"
+        duration = "10s"
+        radio = { rate_bps = 5_000_000, mtu = 250, loss = 0.2 }
+        load = [{ type = "pose", nodes = ["a", "b"], every = "110ms", arrivals = "periodic", bytes = 3000 }]"#;
+    let report = play(&scenario("abc", body));
+    assert!(report.urgent.received_share > 0.93, "{report}");
+}

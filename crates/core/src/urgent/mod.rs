@@ -2,8 +2,8 @@
 //! a record of unknown age is expired.
 //!
 //! A record is cut into *parts*, which a [`Feed`] numbers and holds. `send` puts them in frames, once for everybody
-//! and then as `repeat` and `relay` ask, going by the listeners' `feedback`. `receive` joins them again and puts the
-//! records on the [`Board`], which applications read.
+//! and then as `repeat` and `relay` ask, going by the listeners' `feedback` and within the `budget`. `receive` joins
+//! them again and puts the records on the [`Board`], which applications read.
 
 mod board;
 mod budget;

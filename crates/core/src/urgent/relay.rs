@@ -59,12 +59,8 @@ impl Urgent {
                         () => sent,
                     };
                     let is_help = direct && (!feed.is_latest || part.is_young(now));
-                    pick(Pick::new(
-                        if is_help { Reason::Help } else { Reason::Spare },
-                        feed_index,
-                        index,
-                        at,
-                    ));
+                    let reason = if is_help { Reason::Help } else { Reason::Spare };
+                    pick(Pick::new(reason, feed_index, index, at));
                 }
             }
         }

@@ -341,7 +341,7 @@ impl Need<'_> {
         let left = (lag.since + LAST_CALL - self.now).saturating_sub(self.tempo.full_frame * 3);
         let leisure =
             if self.alarms.least_gap < FINAL_SPURT { left.div_duration_f64(FINAL_SPURT) } else { 1.0 };
-        // Each frame of the neighbour's that fails to come, or to name this node, makes it likelier that the link is down.
+        // Each frame of the neighbour's that fails to come, or to name this node, speaks for a link that is down.
         let expected_by = self.mutual_at + (self.session.expected_by - self.session.heard_at);
         let missed = (self.now - expected_by).div_duration_f64(self.tempo.brisk_beacon);
         let least =

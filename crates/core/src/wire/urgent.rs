@@ -162,7 +162,7 @@ pub enum Feedback {
     Has { kind: TypeId, holdings: Vec<Holding> },
     /// Except that what this frame leaves out did not fit.
     Withheld,
-    /// The sender has more of a backlog than this frame holds, so all that can wait should make way.
+    /// All that can wait should make way: the sender has more of a backlog, or a part in danger of being late.
     More,
     /// These nodes are to say at once what they have.
     Ask(NodeSet),
