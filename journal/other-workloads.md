@@ -59,6 +59,23 @@ Twenty seeds:
 Counting the guess at a frame's overhead in the new 12 ms unit was a second mistake: a lone sender at 5 Mbps took its
 own queue for a fast radio (delivered 0.39, against 0.53 with the old threshold).
 
+## Rare bytes, or bytes in order
+
+Sending first what few nodes hold gives more nodes something to offer later, but fills disks with bytes that wait behind
+holes. Worth was multiplied by a power of the number of known holders. `delivered_share`, 2 to 12 seeds:
+
+| | `patchy-short` | `kestrel-short` | 12 nodes on changing links, overloaded |
+| --- | --- | --- | --- |
+| no such factor | 0.860 | 0.684 | 0.45 |
+| rare first, a power of −0.25 to −0.3 | 0.877 | 0.672 | 0.29 |
+| common first, 0.25 to 0.3 | 0.811 | 0.669 | 0.52 |
+| no factor, and bytes far beyond a listener's first hole worth 0.15, not 0.5 (chosen) | unchanged | unchanged | 0.46 |
+
+Rare first raised the useful air in every scenario, by up to three points, and would have taken `patchy-short` to its
+target of 0.88 delivered. It was left out because it ruins the same radio under more load. Applying it only where links
+change, and pairing it with a steeper discount for distance, moved along the same curve. What should decide is whether a
+listener will ever catch up, and I found no signal for that.
+
 ## What did not help
 
 - **Finishing one large record at a time.** Bytes near a record's end counted up to 16 times as much as those at its
@@ -66,6 +83,8 @@ own queue for a fast radio (delivered 0.39, against 0.53 with the old threshold)
   with a factor of two, and nodes would need to know where records begin.
 - **Bidding the planned worth of the next frame**, and not the mean of the last few. It gained 0.4 points of useful air in
   `patchy-short`, for twice the planning.
+- **Letting every pose take its node's turn**, in `backlog`. Frames fell by a tenth and idle air rose from 1% to 5%:
+  4.15 to 4.37 Mbit/s in a minute's cut, against 4.41.
 - **A frame that only withdraws a bid**, and **a shorter pause when the window is shut.** Within noise.
 - **Surveying again when a frame is not full**, and **not counting voids as steps.** Nothing, once the survey said that
   there was more.
