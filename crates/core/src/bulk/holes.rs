@@ -43,10 +43,7 @@ impl Bulk {
     pub(super) fn chase_holes(&mut self, cx: &mut Context) {
         self.tend_inquiries(cx);
         self.moor_runs(cx);
-        let open = cx
-            .store
-            .bulk_runs()
-            .filter(|(no, run)| run.prefix() < if cx.store.is_current(*no) { run.top() } else { run.end });
+        let open = cx.store.bulk_runs().filter(|(no, run)| run.prefix() < cx.store.known_end(*no));
         let before = std::mem::take(&mut self.holes.stuck);
         let stuck = |no, prefix| {
             let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now };
@@ -62,8 +59,7 @@ impl Bulk {
         for (_, no) in overdue.into_iter().take(2) {
             self.holes.stuck.entry(no).and_modify(|stuck| stuck.idle_since = cx.now);
             self.remind_of_hole(cx, no);
-            let end = if cx.store.is_current(no) { cx.store[no].top() } else { cx.store[no].end };
-            let holes: Vec<_> = cx.store[no].done.gaps(&(0..end)).take(AT_ONCE).collect();
+            let holes: Vec<_> = cx.store[no].done.gaps(&(0..cx.store.known_end(no))).take(AT_ONCE).collect();
             for hole in holes {
                 let name = cx.store[no].name;
                 if !self.may_be_lost(cx, no, hole.start) {

@@ -112,7 +112,7 @@ impl Bulk {
             }
             return;
         }
-        let is_unwritten = cx.store.is_current(no) && range.end > cx.store[no].top();
+        let is_unwritten = cx.store.is_current(no) && range.end > cx.store.known_end(no);
         if is_unwritten || !is_final && !is_valid(cx, no, terms) {
             return;
         }

@@ -105,6 +105,11 @@ impl Store {
         name.origin == self.me && name.boot == self.boot
     }
 
+    /// How much of a run is known to exist. That leaves out this boot's writes that are still on their way to the log.
+    pub fn known_end(&self, no: RunNo) -> u64 {
+        if self.is_current(no) { self[no].reached } else { self[no].end }
+    }
+
     /// Notes that a run is at least `end` long.
     pub fn learn_end(&mut self, no: RunNo, end: u64) {
         if end > self[no].end && !self.is_current(no) {
@@ -268,8 +273,7 @@ impl Store {
 
     /// Gives up what damage has taken from a run that no peer has.
     pub fn close_local_holes(&mut self, no: RunNo) {
-        // The end of this boot's run counts writes that are still on their way to the log.
-        let end = if self.is_current(no) { self[no].reached } else { self[no].end };
+        let end = self.known_end(no);
         if !self.schema.is_bulk(self[no].name.kind) && end > 0 {
             self.meet(self[no].name, Ancestry::Lost);
             self.put_void(no, &(0..end));

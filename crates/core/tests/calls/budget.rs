@@ -5,8 +5,6 @@ use rille_log::SimDisk;
 
 use crate::team::*;
 
-const BUDGET: Option<u64> = Some(4 << 20);
-
 /// Writes three budgets' worth, waiting for room when it must.
 fn write_plenty(team: &mut Script, node: usize, kind: rille_types::TypeId) {
     for _ in 0..250 {
@@ -102,9 +100,7 @@ fn a_wiped_node_waits_a_little_for_a_teammate_that_has_pruned_less() {
         assert_eq!(team.events(2, ALL, Start::Cursor("slow".into())), []);
         team.write(0, ALL, "", b"first");
         team.run(2);
-        // Too large to fit, so the node prunes all that it may.
-        assert!(team.call_write(0, ALL, &[("", &vec![1; 4 << 20])]).is_err());
-        team.run(2);
+        team.prune(0);
         assert_eq!(team.history(0, ALL), [None]);
         team.in_range[2] = false;
         team.replace_disk(1, SimDisk::new(9));

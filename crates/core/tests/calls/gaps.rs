@@ -187,3 +187,18 @@ fn a_relay_keeps_what_it_acknowledged_after_an_older_commit_was_damaged() {
         assert_eq!(team.history(1, ALL).pop(), Some(Some(b"later".to_vec())), "seed {seed}");
     }
 }
+
+#[test]
+fn damage_to_the_newest_record_is_a_gap_without_another_write() {
+    let mut team = Script::new(2, None);
+    team.in_range[1] = false;
+    team.write(0, ALL, "", b"kept");
+    let receipt = team.write(0, ALL, "", b"damaged");
+    team.damage_first(0, b"damaged");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    meet(&mut team, &[0, 1]);
+    assert_eq!(team.notices[0], [Notice::Expired(call)]);
+    for node in 0..2 {
+        assert_eq!(team.history(node, ALL), [Some(b"kept".into()), None]);
+    }
+}

@@ -13,6 +13,7 @@ use rille_types::{BootId, NodeId, Policy, Radio, Team, TeamKey, Time, TypeDef, T
 pub const ALL: TypeId = TypeId(0);
 pub const LATEST: TypeId = TypeId(1);
 pub const NONE: TypeId = TypeId(2);
+pub const BUDGET: Option<u64> = Some(4 << 20);
 const STEP: Duration = Duration::from_millis(2);
 
 pub struct Script {
@@ -183,6 +184,12 @@ impl Script {
                 Err(refusal) => panic!("{refusal}"),
             }
         }
+    }
+
+    /// Has a node prune all that it may of its [`BUDGET`], by a write that is too large ever to fit.
+    pub fn prune(&mut self, node: usize) {
+        assert!(self.call_write(node, ALL, &[("", &vec![1; 4 << 20])]).is_err());
+        self.run(2);
     }
 
     pub fn read(&mut self, node: usize, kind: TypeId, keys: Keys) -> Values {
