@@ -172,7 +172,7 @@ impl Bulk {
         }
     }
 
-    fn conclude(&mut self, cx: &mut Context, key @ (no, start, _): Key) {
+    fn conclude(&mut self, cx: &mut Context, key @ (no, start, terms): Key) {
         let inquiry = self.inquiries.0.get_mut(&key).expect("an open inquiry");
         inquiry.is_complete = true;
         inquiry.retell();
@@ -180,6 +180,7 @@ impl Bulk {
         self.inquiries.0.retain(|other, _| (other.0, other.1) != (no, start) || *other == key);
         // Whoever knew what precedes the run would have said so by now.
         cx.store.meet(cx.store[no].name, Ancestry::Lost);
+        cx.store.note_lost(no, lost.clone(), terms.excused.contains(cx.store[no].name.origin));
         self.give_up(cx, no, lost, "no teammate has these bytes");
     }
 

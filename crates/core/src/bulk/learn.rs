@@ -30,6 +30,11 @@ impl Bulk {
                     self.wake(no);
                 }
             }
+            Item::Loss { run, loss } => {
+                if let Some(no) = self.resolve(cx, from, run) {
+                    cx.store.learn_loss(no, loss);
+                }
+            }
             Item::Hearsay { run, node, acked } => {
                 if let Some(no) = self.resolve(cx, from, run) {
                     self.take_hearsay(cx, no, *node, *acked);

@@ -8,7 +8,7 @@ use rille_types::{NodeId, NodeSet};
 
 use crate::link::Session;
 use crate::store::Store;
-use crate::wire::{Ancestry, Draft, Item, Label, RunName};
+use crate::wire::{Ancestry, Draft, Item, Label, Loss, RunName};
 
 /// Bounds the memory that a peer's aliases take. A boot that speaks of more runs than this is not understood.
 const MAX_ALIASES: u32 = 1 << 20;
@@ -70,7 +70,7 @@ impl Names {
         }
     }
 
-    /// Adds an item about a run to `draft`, if it fits.
+    /// Adds an item about a run to `draft`, if it fits. What is lost of the run goes ahead of it.
     pub fn push<'a>(
         &mut self,
         store: &Store,
@@ -79,8 +79,14 @@ impl Names {
         draft: &mut Draft,
         item: impl FnOnce(Label) -> Item<'a>,
     ) -> bool {
-        let label = self.label(store, no, listeners);
-        let fits = draft.push(&item(label));
+        let (label, loss) = (self.label(store, no, listeners), store.loss(no));
+        let fits = match loss == Loss::default() {
+            true => draft.push(&item(label)),
+            false => {
+                draft.push(&Item::Loss { run: label, loss })
+                    && draft.push(&item(Label { meaning: None, ..label }))
+            }
+        };
         if fits {
             self.told(&label, listeners);
         }

@@ -1,7 +1,8 @@
 //! Asks neighbours whether they really hold a record of an earlier boot (P2).
 //!
 //! An acknowledgement also passes over a hole that was given up. The origin signed for that hole, but a disk that is
-//! restored later has forgotten so and holds the bytes again. Only the boot that writes a run can trust a bare prefix.
+//! restored later has forgotten so and holds the bytes again. Only the boot that writes a run can trust a bare prefix,
+//! and only as far as nothing has been given up without it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,19 +28,9 @@ pub struct Vouch {
 }
 
 impl Vouch {
-    /// Whether a neighbour holds the record that ends at `end`, if one has said.
+    /// Whether a neighbour holds the record that ends at `end` or has pruned it, if one has said.
     pub fn verdict(&self, no: RunNo, end: u64) -> Option<bool> {
         self.said.get(&no)?.get(&(end - 1)).copied()
-    }
-
-    /// Whether a neighbour has said that it lacks a record in `range`.
-    pub fn has_gap(&self, no: RunNo, range: &Range<u64>) -> bool {
-        self.said.get(&no).is_some_and(|said| said.overlapping(range).any(|(_, whole)| !whole))
-    }
-
-    /// The first byte of `range` that no neighbour has spoken of.
-    pub fn first_unvouched(&self, no: RunNo, range: &Range<u64>) -> Option<u64> {
-        self.said.get(&no).map_or(Some(range.start), |said| Some(said.gaps(range).next()?.start))
     }
 
     pub fn ask(&mut self, no: RunNo, end: u64, nodes: NodeSet) {
@@ -51,15 +42,19 @@ impl Vouch {
         if end > durable || self.answers.len() >= MOST_ANSWERS {
             return;
         }
-        let Some(whole) = cx.store.is_whole(no, end) else { return };
+        let (Some(is_whole), Some(is_kept)) = (cx.store.is_whole(no, end), cx.store.is_kept(no, end)) else {
+            return;
+        };
         let next_void = cx.store.log.voids(no).overlapping(end - 1..durable).next();
         let until = match next_void {
-            Some(void) if whole => void.start,
+            Some(void) if is_whole => void.start,
             Some(void) if void.start < end => void.end,
-            None if whole => durable,
+            None if is_whole => durable,
             _ => end,
         };
-        self.answers.insert(no, (end - 1..until, whole, NodeSet::of(origin)));
+        let lost = cx.store.loss(no).bytes;
+        let until = [lost.start, lost.end].into_iter().filter(|edge| *edge >= end).fold(until, u64::min);
+        self.answers.insert(no, (end - 1..until, is_kept, NodeSet::of(origin)));
     }
 }
 

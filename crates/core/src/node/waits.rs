@@ -1,7 +1,6 @@
 //! Waits for replication (P2).
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use rille_log::RunNo;
 use rille_types::{Policy, Time};
@@ -91,11 +90,12 @@ impl Node {
     fn judge(&mut self, now: Time, no: RunNo, end: u64, receipt: &Receipt) -> Verdict {
         let store = &mut self.store;
         let RunName { kind, origin, .. } = store[no].name;
-        let Some(is_whole) = store.is_whole(no, end) else { return Verdict::Unvouched };
+        let Some(is_kept) = store.is_kept(no, end) else { return Verdict::Unvouched };
         let is_latest = store.schema[kind].policy == Policy::Latest;
-        if is_whole {
+        if is_kept {
             match needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end)) {
-                None | Some(Some(true)) => return self.judge_stream(no, end),
+                Some(Some(true)) if !is_latest && store.loss(no).is_forfeit(end) => return Verdict::AfterGap,
+                None | Some(Some(true)) => return Verdict::Replicated,
                 Some(None) => return Verdict::Unvouched,
                 Some(Some(false)) => {}
             }
@@ -103,7 +103,7 @@ impl Node {
         let own = Current { version: receipt.version, run: no, start: end, end };
         match store.current(kind, &receipt.key, origin) {
             // The team has given this value up, or skipped it for a successor that may be lost.
-            Some(value) if is_whole && (value.run, value.end) == (no, end) => {
+            Some(value) if is_kept && (value.run, value.end) == (no, end) => {
                 self.repeat(now, value).map_or(Verdict::Unvouched, |(run, end)| Verdict::Moved(run, end))
             }
             Some(value) if replaces(store, value, own) => Verdict::Moved(value.run, value.end),
@@ -112,41 +112,18 @@ impl Node {
         }
     }
 
-    /// What has become of the stream up to a record that a peer holds.
-    fn judge_stream(&self, no: RunNo, end: u64) -> Verdict {
-        let vouch = &self.bulk.vouch;
-        let mut verdict = Verdict::Replicated;
-        for (run, range) in doubtful_past(&self.store, no, end) {
-            if vouch.has_gap(run, &range) {
-                return Verdict::AfterGap;
-            } else if vouch.first_unvouched(run, &range).is_some() {
-                verdict = Verdict::Unvouched;
-            }
-        }
-        verdict
-    }
-
     /// Asks neighbours about the first record of each run that waits only for their word.
     pub(super) fn ask_vouchers(&mut self) {
         let mut next = 0;
         while let Some((&(no, ..), _)) = self.waits.0.range((next, 0, CallId(0))..).next() {
             next = no + 1;
             let acknowledged = (no, 0, CallId(0))..=(no, replicated(&self.store, no), CallId(u64::MAX));
-            let mut ends = self.waits.0.range(acknowledged).map(|(&(_, end, _), _)| end).peekable();
-            let Some(&first) = ends.peek() else { continue };
+            let mut ends = self.waits.0.range(acknowledged).map(|(&(_, end, _), _)| end);
             let is_open = |end: &u64| {
                 needs_voucher(&self.store, no, *end) && self.bulk.vouch.verdict(no, *end).is_none()
             };
             if let Some(end) = ends.find(is_open) {
                 self.bulk.vouch.ask(no, end, self.links.neighbours);
-            }
-            // A run has one question at a time. The first wait holds up the others, so its question prevails.
-            if self.bulk.vouch.verdict(no, first).is_some() || !needs_voucher(&self.store, no, first) {
-                for (run, range) in doubtful_past(&self.store, no, first) {
-                    if let Some(byte) = self.bulk.vouch.first_unvouched(run, &range) {
-                        self.bulk.vouch.ask(run, byte + 1, self.links.neighbours);
-                    }
-                }
             }
         }
     }
@@ -166,25 +143,12 @@ enum Verdict {
 }
 
 fn needs_voucher(store: &Store, no: RunNo, end: u64) -> bool {
-    // The team gives up a retired node's bytes without asking it.
-    (!store.is_current(no) || store.retired.contains(store.me))
-        && store[no].pruned < end
-        && known_replicated(store, no) < end
+    store.loss(no).is_forfeit(end) || !store.is_current(no) && known_replicated(store, no) < end
 }
 
 /// The prefix of an own run that peers had acknowledged while a bare prefix could be trusted.
 fn known_replicated(store: &Store, no: RunNo) -> u64 {
     table::load(&store.log, &table::key(table::REPLICATED, &no.to_be_bytes())).unwrap_or(0)
-}
-
-/// The parts of an `all` stream up to `end` that the team may have given up because this node is retired.
-fn doubtful_past(store: &Store, no: RunNo, end: u64) -> impl Iterator<Item = (RunNo, Range<u64>)> {
-    let is_doubtful = store.retired.contains(store.me)
-        && store.schema[store[no].name.kind].policy == Policy::All
-        && known_replicated(store, no) < end;
-    let past = is_doubtful.then(|| std::iter::once((no, end)).chain(store.ancestors(no)));
-    let unknown = |(run, len)| (run, known_replicated(store, run)..len);
-    past.into_iter().flatten().map(unknown).filter(|(_, range)| !range.is_empty())
 }
 
 /// Whether the current `value` of its key can stand in for `own`.
@@ -197,7 +161,7 @@ fn replaces(store: &Store, value: Current, own: Current) -> bool {
 
 /// The longest prefix of an own run that a peer has fsynced, for `all` with everything before it in the stream.
 fn replicated(store: &Store, no: RunNo) -> u64 {
-    let in_order = store.schema[store[no].name.kind].policy == Policy::All;
+    let in_order = store.is_ordered(no);
     let has_ancestors = |node: usize| store.ancestors(no).all(|(run, len)| store[run].acked[node] >= len);
     let peers = store.teammates().iter().map(|node| node.index());
     peers

@@ -8,6 +8,7 @@ mod chain;
 mod current;
 mod doubt;
 pub mod hidden;
+mod loss;
 mod open;
 mod past;
 pub mod payload;
@@ -32,10 +33,11 @@ pub use open::format;
 pub use review::Review;
 pub use run::Run;
 
+use self::loss::Losses;
 use self::pledge::Pledges;
 use crate::schema::Schema;
 use crate::tempo::Class;
-use crate::wire::{Ancestry, RunName};
+use crate::wire::{Ancestry, Loss, RunName};
 
 /// In how many commits a teammate's run is named, so that one may be damaged.
 const NAMINGS: u8 = 2;
@@ -63,6 +65,7 @@ pub struct Store {
     /// The own runs that this boot has written a witness for.
     witnessed: BTreeSet<RunNo>,
     pledges: Pledges,
+    losses: Losses,
     /// The highest version given out or seen.
     pub clock: u64,
     /// Whether something has shown a past of this node that its disk does not have.
@@ -167,6 +170,10 @@ impl Store {
         }
         if !needed.is_empty() {
             self.reopen_doubt(no);
+            if self.is_ordered(no) {
+                // Without an entry, a restart would take these bytes for lost.
+                self.learn_loss(no, &Loss::default());
+            }
         }
         !needed.is_empty()
     }
@@ -298,10 +305,11 @@ impl Store {
         for no in std::mem::take(&mut self.unsaved_acks) {
             let acked = table::encode(&self[no].acked);
             self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &acked);
-            if self.is_current(no) && !self.retired.contains(self.me) {
+            if self.is_current(no) {
                 let prefix = self.teammates().iter().map(|node| self[no].acked[node.index()]).max();
+                let prefix = prefix.unwrap_or(0).min(self.loss(no).forfeit.unwrap_or(u64::MAX));
                 let key = table::key(table::REPLICATED, &no.to_be_bytes());
-                table::save(&mut self.log, &key, &prefix.unwrap_or(0));
+                table::save(&mut self.log, &key, &prefix);
             }
         }
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
+use super::loss::Losses;
 use super::pledge::Pledges;
 use super::table::{self, Identity, StoredRun, StoredType};
 use super::{Run, Store};
@@ -29,6 +30,7 @@ impl Store {
             type_numbers: number_types(&mut log, &schema)?,
             clock: table::load(&log, &[table::CLOCK]).unwrap_or(0),
             pledges: Pledges::load(&log),
+            losses: Losses::default(),
             log,
             schema,
             me,
@@ -80,6 +82,7 @@ impl Store {
             let run = &mut self[no];
             (run.settled, run.done) = (done.clone(), done);
             run.end = run.top().max(stored.applied);
+            self.load_loss(no);
             links.push((no, stored.ancestry));
         }
         for (no, ancestry) in links {

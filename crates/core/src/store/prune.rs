@@ -69,7 +69,10 @@ impl Store {
                     }
                     end
                 }
-                Step::Gap { end } if end <= limit => end,
+                Step::Gap { end } if end <= limit => {
+                    self.void_remnant(no, offset..end);
+                    end
+                }
                 _ => break,
             };
         }

@@ -36,6 +36,8 @@ pub const ACKED: u8 = b'A';
 pub const REPLICATED: u8 = b'P';
 /// Run number: before which offset this node takes no bytes from which retired nodes.
 pub const PLEDGE: u8 = b'G';
+/// Run number: what the team has given up of it, as a [`Loss`](crate::wire::Loss).
+pub const LOSS: u8 = b'Z';
 /// The first boot that inquired into a hole, since this disk last turned out to be behind.
 pub const INQUIRING: u8 = b'Y';
 /// Type number, key, a zero byte, origin: [`Current`].

@@ -9,7 +9,7 @@ use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
 use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_offset, take_range};
 use super::said::Said;
-use super::{Echo, Feedback, Label, Mix, Part, Summary};
+use super::{Echo, Feedback, Label, Loss, Mix, Part, Summary};
 use crate::codec::{Put, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +54,11 @@ pub enum Item<'a> {
     Dropped {
         run: Label,
         range: Range<u64>,
+    },
+    /// Goes ahead of each other item about a run of which something has been given up, except a mix.
+    Loss {
+        run: Label,
+        loss: Loss,
     },
     /// The sender does not know what `node` means by `alias`.
     Unknown {
@@ -140,6 +145,11 @@ impl<'a> Item<'a> {
                 run.encode(out, said);
                 put_range(out, 0, range);
             }
+            Self::Loss { run, loss } => {
+                out.push(tagged(tag::VOID, &[false, false, true]));
+                run.encode(out, said);
+                loss.encode(out);
+            }
             Self::Unknown { node, alias } => {
                 out.extend([tag::UNKNOWN, node.0]);
                 out.put_varint((*alias).into());
@@ -201,6 +211,9 @@ impl<'a> Item<'a> {
             tag::MIX => Self::Mix(Mix::decode(input, said, usize::from(first >> 4) + 1)?),
             tag::VOID if flags[1] => {
                 Self::Dropped { run: Label::decode(input, said)?, range: take_range(input, 0)? }
+            }
+            tag::VOID if flags[2] => {
+                Self::Loss { run: Label::decode(input, said)?, loss: Loss::decode(input)? }
             }
             tag::VOID => Self::Void {
                 run: Label::decode(input, said)?,

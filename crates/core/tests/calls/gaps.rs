@@ -202,3 +202,42 @@ fn damage_to_the_newest_record_is_a_gap_without_another_write() {
         assert_eq!(team.history(node, ALL), [Some(b"kept".into()), None]);
     }
 }
+
+#[test]
+fn a_record_of_which_a_part_was_given_up_is_not_replicated_once_the_rest_is_pruned() {
+    for pruner in 0..2 {
+        let mut team = Script::new(2, BUDGET);
+        team.in_range[1] = false;
+        let lost = team.write(0, ALL, "", &[&b"damaged"[..], &[1; 500_000]].concat());
+        let kept = team.write(0, ALL, "", b"kept");
+        let backup = team.disks[0].snapshot();
+        team.damage_first(0, b"damaged");
+        meet(&mut team, &[0, 1]);
+        team.replace_disk(0, backup);
+        team.run(5);
+        team.prune(pruner);
+        let [lost, kept] =
+            [lost, kept].map(|receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap());
+        team.run(5);
+        assert_eq!(team.notices[0], [Notice::Expired(lost), Notice::Replicated(kept)]);
+    }
+}
+
+#[test]
+fn a_record_that_an_empty_disk_has_skipped_as_pruned_is_still_replicated() {
+    for wiped in 0..2 {
+        let mut team = Script::new(3, BUDGET);
+        let receipt = team.write(0, ALL, "", b"delivered");
+        team.run(2);
+        team.in_range[0] = false;
+        team.restart(0);
+        (1..3).for_each(|node| team.prune(node));
+        team.replace_disk(wiped, SimDisk::new(9));
+        team.in_range[wiped] = true;
+        team.run(40);
+        assert_eq!(team.history(wiped, ALL), [None]);
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        meet(&mut team, &[0, 1]);
+        assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+    }
+}

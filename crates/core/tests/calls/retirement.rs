@@ -116,6 +116,55 @@ fn a_retired_node_is_not_told_that_a_record_after_a_gap_is_replicated() {
 }
 
 #[test]
+fn a_node_that_has_not_heard_of_its_retirement_is_not_told_that_a_gap_is_replicated() {
+    for prunes in [false, true] {
+        let mut team = Script::new(3, BUDGET);
+        team.run(2);
+        // The first record's only frame is lost, and the node leaves before it can know.
+        let [lost, late] = [(false, b"lost"), (true, b"late")].map(|(in_range, payload)| {
+            team.in_range[RETIRED] = in_range;
+            let receipt = team.write(RETIRED, ALL, "", payload);
+            let sent = team.nodes[RETIRED].counters().sent.bulk;
+            while team.nodes[RETIRED].counters().sent.bulk == sent {
+                team.step();
+            }
+            team.nodes[RETIRED].wait_replicated(team.now, receipt).unwrap()
+        });
+        team.in_range[RETIRED] = false;
+        team.nodes[0].claim(team.now, Request::Retire(NodeId(RETIRED as u8))).unwrap();
+        team.run(15);
+        assert_eq!(team.history(0, ALL), [None, Some(b"late".into())]);
+        if prunes {
+            (0..2).for_each(|node| team.prune(node));
+        }
+        team.in_range[RETIRED] = true;
+        team.run(10);
+        assert_eq!(team.notices[RETIRED], [Notice::Expired(lost), Notice::Retired(late)]);
+    }
+}
+
+#[test]
+fn what_an_empty_disk_has_skipped_as_pruned_is_no_gap_to_a_retired_node() {
+    let mut team = Script::new(3, BUDGET);
+    team.write(RETIRED, ALL, "", b"delivered");
+    team.run(2);
+    team.in_range[RETIRED] = false;
+    team.restart(RETIRED);
+    team.nodes[0].claim(team.now, Request::Retire(NodeId(RETIRED as u8))).unwrap();
+    team.run(5);
+    team.prune(0);
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(40);
+    assert_eq!(team.history(1, ALL), [None]);
+    let receipt = team.write(RETIRED, ALL, "", b"late");
+    team.in_range = vec![false, true, true];
+    team.run(10);
+    let call = team.nodes[RETIRED].wait_replicated(team.now, receipt).unwrap();
+    team.run(5);
+    assert_eq!(team.notices[RETIRED], [Notice::Replicated(call)]);
+}
+
+#[test]
 fn a_retired_node_is_told_that_a_stream_without_gaps_is_replicated() {
     let mut team = Script::new(3, None);
     team.run(2);
