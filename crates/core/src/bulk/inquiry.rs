@@ -9,8 +9,8 @@
 //! disk turns out to be an old one. They also name the retired nodes, which do not sign: with each signature goes a
 //! pledge not to take the bytes from them.
 //!
-//! A complete inquiry is told on until everybody is past the hole. Those who have not heard by the time that a backup
-//! returns would take records that are a gap to the rest.
+//! A complete inquiry is kept on disk and told on until everybody is past the hole, even by a restored backup that has
+//! the bytes. A node that has not heard by the time that it meets the backup would take records that are a gap to the rest.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,16 +21,16 @@ use rille_types::{NodeSet, Time};
 
 use super::holes::PATIENCE;
 use super::{Bulk, Context};
+use crate::store::Store;
 use crate::wire::{Ancestry, Draft, Item, Terms};
 
-/// How long a node carries an inquiry for others.
+/// How long a node carries an open inquiry for others.
 const LIFETIME: Duration = Duration::from_secs(6 * 3600);
 const RETELLINGS: u8 = 2;
 
 /// A run, the start of a hole in it, and the terms of an inquiry.
 type Key = (RunNo, u64, Terms);
 
-#[derive(Default)]
 pub struct Inquiries(BTreeMap<Key, Inquiry>);
 
 struct Inquiry {
@@ -46,14 +46,34 @@ struct Inquiry {
 }
 
 impl Inquiry {
+    fn new(now: Time, end: u64, signed: NodeSet) -> Self {
+        Self {
+            end,
+            signed,
+            is_complete: false,
+            started: now,
+            grown: now,
+            tellings: 0,
+            untold: NodeSet::EMPTY,
+        }
+    }
+
     fn retell(&mut self) {
         (self.tellings, self.untold) = (RETELLINGS, NodeSet(u32::MAX));
     }
 }
 
 impl Inquiries {
+    pub fn load(store: &Store) -> Self {
+        let complete = |(no, lost, excused): (RunNo, Range<u64>, NodeSet)| {
+            let inquiry = Inquiry::new(Time::ZERO, lost.end, store.schema.team.everyone());
+            ((no, lost.start, Terms { boot: None, excused }), Inquiry { is_complete: true, ..inquiry })
+        };
+        Self(store.outcomes().map(complete).collect())
+    }
+
     pub fn arrived(&mut self, now: Time) {
-        self.0.retain(|_, inquiry| now < inquiry.started + LIFETIME);
+        self.0.retain(|_, inquiry| inquiry.is_complete || now < inquiry.started + LIFETIME);
         self.0.values_mut().for_each(Inquiry::retell);
     }
 }
@@ -83,7 +103,11 @@ impl Bulk {
     /// Drops the inquiries that have had their day, and signs those that had to wait.
     pub(super) fn tend_inquiries(&mut self, cx: &mut Context) {
         self.inquiries.0.retain(|&(no, start, terms), inquiry| match inquiry.is_complete {
-            true => cx.store.acked_by_all(no) < inquiry.end || inquiry.tellings > 0,
+            true if cx.store.acked_by_all(no) < inquiry.end || inquiry.tellings > 0 => true,
+            true => {
+                cx.store.forget_outcome(no, start);
+                false
+            }
             false => is_valid(cx, no, terms) && !cx.store[no].done.contains(&start),
         });
         let is_unsigned = |inquiry: &Inquiry| !inquiry.is_complete && !inquiry.signed.contains(cx.store.me);
@@ -116,16 +140,7 @@ impl Bulk {
         if is_unwritten || !is_final && !is_valid(cx, no, terms) {
             return;
         }
-        let fresh = Inquiry {
-            end: range.end,
-            signed,
-            is_complete: false,
-            started: cx.now,
-            grown: cx.now,
-            tellings: 0,
-            untold: NodeSet::EMPTY,
-        };
-        let inquiry = self.inquiries.0.entry(key).or_insert(fresh);
+        let inquiry = self.inquiries.0.entry(key).or_insert(Inquiry::new(cx.now, range.end, signed));
         if inquiry.signed != signed || range.end < inquiry.end || inquiry.started == cx.now {
             inquiry.retell();
         }
@@ -133,7 +148,9 @@ impl Bulk {
         if !inquiry.signed.covers(signed) {
             (inquiry.signed, inquiry.grown) = (inquiry.signed | signed, cx.now);
         }
-        match is_final && cx.store[no].done.gaps(&range).next().is_some() {
+        let is_needed =
+            cx.store[no].done.gaps(&range).next().is_some() || cx.store.acked_by_all(no) < range.end;
+        match is_final && is_needed {
             true => self.conclude(cx, key),
             false => self.sign(cx, key),
         }
@@ -180,6 +197,7 @@ impl Bulk {
         self.inquiries.0.retain(|other, _| (other.0, other.1) != (no, start) || *other == key);
         // Whoever knew what precedes the run would have said so by now.
         cx.store.meet(cx.store[no].name, Ancestry::Lost);
+        cx.store.save_outcome(no, &lost, terms.excused);
         cx.store.note_lost(no, lost.clone(), terms.excused.contains(cx.store[no].name.origin));
         self.give_up(cx, no, lost, "no teammate has these bytes");
     }

@@ -139,7 +139,7 @@ impl Bulk {
             follow_ups: FollowUps::new(size),
             hearsay: Hearsay::default(),
             holes: Holes::default(),
-            inquiries: Inquiries::default(),
+            inquiries: Inquiries::load(store),
             shelf: Shelf::default(),
             reports: Vec::new(),
             level: Level::new(store),

@@ -1,9 +1,10 @@
-//! What inquiries into holes keep across restarts (P3): when they began, and promises about retired nodes.
+//! What inquiries into holes keep across restarts (P3): when they began, how they ended, and promises about retired nodes.
 //!
 //! The team gives up a hole without asking its retired nodes, but one of those may be running after all. If a node
 //! that had signed then took the bytes from it, it would deliver a record that is a gap to its teammates.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet};
@@ -58,6 +59,21 @@ impl Store {
         std::mem::take(&mut self.saw_lost_past)
     }
 
+    /// The holes that have been given up and that a teammate may not have heard of, each with the nodes that were not asked.
+    pub fn outcomes(&self) -> impl Iterator<Item = (RunNo, Range<u64>, NodeSet)> {
+        table::tagged(&self.log, table::OUTCOME).filter_map(|(_, value)| {
+            Some(table::decode::<(RunNo, _, _)>(value)).filter(|(no, ..)| self.get(*no).is_some())
+        })
+    }
+
+    pub fn save_outcome(&mut self, no: RunNo, lost: &Range<u64>, excused: NodeSet) {
+        table::save(&mut self.log, &outcome_key(no, lost.start), &(no, lost, excused));
+    }
+
+    pub fn forget_outcome(&mut self, no: RunNo, start: u64) {
+        self.log.delete(&outcome_key(no, start));
+    }
+
     /// Refuses what `nodes` send of a run before `end`. Returns whether a restart would keep that pledge.
     pub fn pledge(&mut self, no: RunNo, end: u64, nodes: NodeSet) -> bool {
         let pledges = &mut self.pledges;
@@ -76,4 +92,8 @@ impl Store {
     pub fn refuses(&self, no: RunNo, offset: u64, node: NodeId) -> bool {
         self.pledges.given.get(&no).is_some_and(|(end, nodes)| offset < *end && nodes.contains(node))
     }
+}
+
+fn outcome_key(no: RunNo, start: u64) -> Vec<u8> {
+    [&[table::OUTCOME][..], &no.to_be_bytes(), &start.to_be_bytes()].concat()
 }

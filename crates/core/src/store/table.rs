@@ -38,6 +38,8 @@ pub const REPLICATED: u8 = b'P';
 pub const PLEDGE: u8 = b'G';
 /// Run number: what the team has given up of it, as a [`Loss`](crate::wire::Loss).
 pub const LOSS: u8 = b'Z';
+/// Run number and start of a hole that has been given up, until every teammate is past it.
+pub const OUTCOME: u8 = b'M';
 /// The first boot that inquired into a hole, since this disk last turned out to be behind.
 pub const INQUIRING: u8 = b'Y';
 /// Type number, key, a zero byte, origin: [`Current`].

@@ -241,3 +241,25 @@ fn a_record_that_an_empty_disk_has_skipped_as_pruned_is_still_replicated() {
         assert_eq!(team.notices[0], [Notice::Replicated(call)]);
     }
 }
+
+#[test]
+fn a_backup_that_has_heard_of_a_gap_does_not_fill_it_for_a_node_that_has_not() {
+    for restarts in [false, true] {
+        let mut team = Script::new(3, None);
+        team.in_range.fill(false);
+        let receipt = team.write(0, ALL, "", b"lost");
+        let backup = team.disks[0].snapshot();
+        lose(&mut team, &receipt, 9);
+        for nodes in [[0, 1], [1, 2], [0, 1]] {
+            meet(&mut team, &nodes);
+        }
+        team.replace_disk(0, backup);
+        for (informed, nodes) in [(1, [0, 1]), (0, [0, 2])] {
+            if restarts {
+                team.restart(informed);
+            }
+            meet(&mut team, &nodes);
+        }
+        assert_eq!([1, 2].map(|node| team.history(node, ALL)), [[None], [None]]);
+    }
+}
