@@ -5,7 +5,7 @@ use rille_types::{NodeId, NodeSet};
 
 use super::{Bulk, Context, NodeView};
 use crate::Counters;
-use crate::wire::{Ancestry, Item, Label, Summary};
+use crate::wire::{Item, Label, Summary};
 
 impl Bulk {
     /// Takes one item of a frame of `from`. Items that are not about runs are ignored.
@@ -71,8 +71,7 @@ impl Bulk {
         if no as usize >= runs {
             self.introduce(cx, no);
         }
-        if matches!(label.meaning, Some((_, Ancestry::Unknown))) && cx.store[no].ancestry != Ancestry::Unknown
-        {
+        if label.meaning.is_some_and(|(_, theirs)| cx.store.is_better(no, cx.store[no].ancestry, theirs)) {
             self.names.retell_run(from, no);
             self.introduce(cx, no);
         }

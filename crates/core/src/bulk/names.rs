@@ -48,8 +48,9 @@ impl Names {
             self.told.push([NodeSet::EMPTY; 2]);
             self.told.len() as u32 - 1
         });
-        let spelled =
-            !self.told[alias as usize][1].covers(listeners) || store[no].ancestry == Ancestry::Unknown;
+        let spelled = !self.told[alias as usize][1].covers(listeners)
+            || store[no].ancestry == Ancestry::Unknown
+            || store.relinked.contains(&no);
         Label {
             alias,
             meaning: spelled.then(|| (store[no].name, store[no].ancestry)),

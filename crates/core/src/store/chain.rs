@@ -15,7 +15,11 @@ impl Store {
             self.save_run(no);
             no
         });
-        if self[no].ancestry == Ancestry::Unknown && ancestry != Ancestry::Unknown {
+        if self.is_better(no, ancestry, self[no].ancestry) {
+            if self[no].ancestry == Ancestry::Lost {
+                self.relinked.insert(no);
+                self.log.put(&table::key(table::RELINKED, &no.to_be_bytes()), &[]);
+            }
             self.link(no, ancestry);
             self.save_run(no);
             let is_shared = self.schema.is_bulk(name.kind) && name.kind != self.schema.claims;
@@ -38,6 +42,23 @@ impl Store {
             table::save(&mut self.log, &table::key(table::DEPTH, &no.to_be_bytes()), &depth);
         }
         no
+    }
+
+    /// Whether `ancestry` says more of a run than `other`. A restored backup can bring back a link that was lost, and
+    /// with it earlier records of an `all` stream.
+    pub fn is_better(&self, no: RunNo, ancestry: Ancestry, other: Ancestry) -> bool {
+        match other {
+            Ancestry::Unknown => ancestry != Ancestry::Unknown,
+            Ancestry::Lost => self.is_ordered(no) && matches!(ancestry, Ancestry::After { .. }),
+            _ => false,
+        }
+    }
+
+    /// Those of `no` and its ancestors that have regained their links.
+    pub fn relinked_up_to(&self, no: RunNo) -> Vec<RunNo> {
+        let leads_to_it =
+            |run: &RunNo| *run == no || self.ancestors(no).any(|(ancestor, _)| ancestor == *run);
+        self.relinked.iter().copied().filter(leads_to_it).collect()
     }
 
     /// Lets subscribers read a run of lost ancestry, once they have read the other chains that are known by now.

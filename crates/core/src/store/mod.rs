@@ -64,6 +64,8 @@ pub struct Store {
     unsaved_acks: BTreeSet<RunNo>,
     /// The own runs that this boot has written a witness for.
     witnessed: BTreeSet<RunNo>,
+    /// The runs whose links were lost and have come back. They may have been read before their ancestors.
+    pub relinked: BTreeSet<RunNo>,
     pledges: Pledges,
     losses: Losses,
     /// The highest version given out or seen.

@@ -42,6 +42,7 @@ impl Store {
             staged: Vec::new(),
             unsaved_acks: BTreeSet::new(),
             witnessed: BTreeSet::new(),
+            relinked: BTreeSet::new(),
             saw_lost_past: false,
             damaged: Vec::new(),
         };
@@ -83,6 +84,7 @@ impl Store {
             (run.settled, run.done) = (done.clone(), done);
             run.end = run.top().max(stored.applied);
             self.load_loss(no);
+            self.relinked.extend(self.log.get(&table::key(table::RELINKED, &no.to_be_bytes())).map(|_| no));
             links.push((no, stored.ancestry));
         }
         for (no, ancestry) in links {

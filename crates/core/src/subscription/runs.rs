@@ -1,7 +1,7 @@
 //! A subscriber's place in the runs of its types (P3).
 //!
 //! A run may be read once its parent has been read up to where it starts. A token need not list every run: a mark
-//! implies that the marked run's ancestors were read.
+//! implies that the marked run's ancestors were read, unless its link was lost for a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,7 +31,7 @@ pub struct RunCursor {
     rootless: Vec<RunNo>,
     /// The runs that may have something to read.
     open: BTreeSet<RunNo>,
-    /// Runs of lost ancestry, which wait for the other chains of their streams.
+    /// Runs whose ancestry is or was lost, which wait for the other chains of their streams.
     deferred: BTreeSet<RunNo>,
     /// The run being read, and for how many more steps before the others get a turn.
     turn: (RunNo, u32),
@@ -96,7 +96,7 @@ impl RunCursor {
         while let Some(no) = open.pop() {
             if store[no].ancestry == Ancestry::Unknown {
                 self.rootless.push(no);
-            } else if let Some((parent, len)) = store[no].parent {
+            } else if let Some((parent, len)) = store[no].parent.filter(|_| !store.relinked.contains(&no)) {
                 let name = store[parent].name;
                 self.resumed.entry(parent).and_modify(|resumed| *resumed = len.max(*resumed)).or_insert(len);
                 match self.passed.get_mut(&parent) {
@@ -141,7 +141,9 @@ impl RunCursor {
             self.turn = if no == self.turn.0 && self.turn.1 > 0 { (no, self.turn.1 - 1) } else { (no, 256) };
             let Some(offset) = self.place_in(store, no) else {
                 self.open.remove(&no);
-                self.deferred.extend((store[no].ancestry == Ancestry::Lost).then_some(no));
+                if store[no].ancestry == Ancestry::Lost || !store.relinked_up_to(no).is_empty() {
+                    self.deferred.insert(no);
+                }
                 continue;
             };
             let RunName { kind, origin, boot } = store[no].name;
@@ -199,6 +201,9 @@ impl RunCursor {
             && !self.marked.contains(&(kind, origin, no))
             && !store.is_current(no)
         {
+            return None;
+        }
+        if !store.relinked_up_to(no).into_iter().all(|run| self.may_start(store, run)) {
             return None;
         }
         self.passed.get(&no).copied().or_else(|| self.may_start(store, no).then_some(0))
@@ -270,9 +275,9 @@ impl RunCursor {
     }
 }
 
-/// Whether more disks know a run's ancestry than may be lost at once.
+/// Whether more disks know a run's ancestry than may be lost at once, and always have.
 fn is_widely_known(store: &Store, no: RunNo) -> bool {
     let (team, run) = (&store.schema.team, &store[no]);
     let holders = 1 + store.teammates().iter().filter(|node| run.acked[node.index()] > 0).count();
-    holders > team.disk_faults.max(2) || holders == team.nodes.len()
+    (holders > team.disk_faults.max(2) || holders == team.nodes.len()) && !store.relinked.contains(&no)
 }

@@ -263,3 +263,32 @@ fn a_backup_that_has_heard_of_a_gap_does_not_fill_it_for_a_node_that_has_not() {
         assert_eq!([1, 2].map(|node| team.history(node, ALL)), [[None], [None]]);
     }
 }
+
+#[test]
+fn a_backup_that_brings_back_a_lost_link_has_its_boots_read_in_order() {
+    let mut team = Script::new(2, None);
+    team.in_range[1] = false;
+    team.write(0, ALL, "", &[1; 100_000]);
+    team.restart(0);
+    let receipt = team.write(0, ALL, "", &[2]);
+    team.write(0, ALL, "", &[3]);
+    let backup = team.disks[0].snapshot();
+    lose(&mut team, &receipt, 9);
+    let (subscription, mut token) = team.subscribe(1, ALL, Start::Token(Token::default()));
+    meet(&mut team, &[0, 1]);
+    let events = team.drain(1, subscription);
+    assert!(matches!(&events[..], [gap] if gap.record.is_none()));
+    token.advance(&events[0]);
+
+    team.replace_disk(0, backup);
+    team.write(0, ALL, "", &[4]);
+    let mut read = Vec::new();
+    for _ in 0..10_000 {
+        team.step();
+        read.extend(team.drain(1, subscription).into_iter().map(|event| event.record.unwrap().payload[0]));
+    }
+    assert_eq!(read, [1, 3, 4]);
+    team.restart(1);
+    let resumed = team.events(1, ALL, Start::Token(token));
+    assert!(resumed.into_iter().map(|payload| payload.unwrap()[0]).eq(read));
+}
