@@ -4,6 +4,9 @@
 //! Otherwise a node could sign, then get the bytes from the origin, and so hold the only copy of a replicated record
 //! when the origin loses its disk and signs too.
 //!
+//! Its teammates sign twice, the second time after all have signed once. Otherwise a holder could hand the bytes to a node
+//! that has signed, lose its own disk, and sign too.
+//!
 //! The origin also signs last, because only it can tell that no backup of its disk has handed the bytes out meanwhile.
 //! Signatures add up only under the same [`Terms`]. Those name the boot in which its disk began to inquire, until that
 //! disk turns out to be an old one. They also name the retired nodes, which do not sign: with each signature goes a
@@ -67,7 +70,10 @@ impl Inquiries {
     pub fn load(store: &Store) -> Self {
         let complete = |(no, lost, excused): (RunNo, Range<u64>, NodeSet)| {
             let inquiry = Inquiry::new(Time::ZERO, lost.end, store.schema.team.everyone());
-            ((no, lost.start, Terms { boot: None, excused }), Inquiry { is_complete: true, ..inquiry })
+            (
+                (no, lost.start, Terms { boot: None, excused, is_second: true }),
+                Inquiry { is_complete: true, ..inquiry },
+            )
         };
         Self(store.outcomes().map(complete).collect())
     }
@@ -87,6 +93,10 @@ fn is_valid(cx: &Context, no: RunNo, terms: Terms) -> bool {
 }
 
 fn is_complete(cx: &Context, terms: Terms, signed: NodeSet) -> bool {
+    terms.is_second && have_all_signed(cx, terms, signed)
+}
+
+fn have_all_signed(cx: &Context, terms: Terms, signed: NodeSet) -> bool {
     (signed | terms.excused).covers(cx.store.schema.team.everyone())
 }
 
@@ -95,7 +105,7 @@ impl Bulk {
     pub(super) fn inquire(&mut self, cx: &mut Context, no: RunNo, hole: Range<u64>) {
         let excused = cx.store.retired;
         let boot = (!excused.contains(cx.store[no].name.origin)).then(|| cx.store.begin_inquiring());
-        let (start, terms) = (hole.start, Terms { boot, excused });
+        let (start, terms) = (hole.start, Terms { boot, excused, is_second: false });
         self.take_lack(cx, no, hole, terms, NodeSet::EMPTY);
         self.inquiries.0.entry((no, start, terms)).and_modify(Inquiry::retell);
     }
@@ -130,15 +140,21 @@ impl Bulk {
             .inquiries
             .0
             .range_mut((no, range.start, Terms::default())..(no, range.start + 1, Terms::default()));
-        if let Some((_, outcome)) = of_hole.find(|(_, inquiry)| inquiry.is_complete) {
+        let is_next_round = |other: Terms| !terms.is_second && other == Terms { is_second: true, ..terms };
+        if let Some((_, further)) =
+            of_hole.find(|(other, inquiry)| inquiry.is_complete || is_next_round(other.2))
+        {
             if !is_final {
-                outcome.retell();
+                further.retell();
             }
             return;
         }
         let is_unwritten = cx.store.is_current(no) && range.end > cx.store.known_end(no);
         if is_unwritten || !is_final && !is_valid(cx, no, terms) {
             return;
+        }
+        if terms.is_second {
+            self.inquiries.0.remove(&(no, range.start, Terms { is_second: false, ..terms }));
         }
         let inquiry = self.inquiries.0.entry(key).or_insert(Inquiry::new(cx.now, range.end, signed));
         if inquiry.signed != signed || range.end < inquiry.end || inquiry.started == cx.now {
@@ -176,7 +192,12 @@ impl Bulk {
                     && (boot == cx.store.boot || has_waited(inquiry.grown))
             }
             // A run that loses its link is read after the rest of its stream, so there must be time to hear of that.
-            None => origin == me || cx.store[no].ancestry != Ancestry::Unknown || has_waited(inquiry.started),
+            None => {
+                origin == me
+                    || terms.is_second
+                    || cx.store[no].ancestry != Ancestry::Unknown
+                    || has_waited(inquiry.started)
+            }
         };
         if is_turn && cx.store.pledge(no, inquiry.end, terms.excused) {
             inquiry.signed.insert(me);
@@ -186,6 +207,9 @@ impl Bulk {
         }
         if is_complete(cx, terms, inquiry.signed) {
             self.conclude(cx, key);
+        } else if !terms.is_second && have_all_signed(cx, terms, inquiry.signed | NodeSet::of(origin)) {
+            let hole = start..inquiry.end;
+            self.take_lack(cx, no, hole, Terms { is_second: true, ..terms }, NodeSet::EMPTY);
         }
     }
 

@@ -160,7 +160,7 @@ impl<'a> Item<'a> {
                 out.put_varint(*acked);
             }
             Self::Lack { run, range, terms, signed } => {
-                out.push(tagged(tag::LACK, &[false, false, terms.boot.is_some()]));
+                out.push(tagged(tag::LACK, &[false, false, terms.boot.is_some(), terms.is_second]));
                 run.encode(out, said);
                 put_range(out, 0, range);
                 out.put_varint(signed.0.into());
@@ -244,6 +244,7 @@ impl<'a> Item<'a> {
                 terms: Terms {
                     excused: take_nodes(input)?,
                     boot: if flags[2] { Some(input.boot()?) } else { None },
+                    is_second: flags[3],
                 },
             },
             tag::ASK_LEVEL => Self::AskLevel { epoch: input.byte()? },
@@ -265,4 +266,6 @@ pub struct Terms {
     pub boot: Option<BootId>,
     /// The retired nodes, which are not asked.
     pub excused: NodeSet,
+    /// Whether every teammate of the origin has signed once already.
+    pub is_second: bool,
 }

@@ -292,3 +292,21 @@ fn a_backup_that_brings_back_a_lost_link_has_its_boots_read_in_order() {
     let resumed = team.events(1, ALL, Start::Token(token));
     assert!(resumed.into_iter().map(|payload| payload.unwrap()[0]).eq(read));
 }
+
+#[test]
+fn a_record_that_its_only_holder_passes_on_before_losing_its_disk_is_not_given_up() {
+    let mut team = Script::new(4, None);
+    team.in_range.fill(false);
+    let receipt = team.write(0, ALL, "", b"record");
+    meet(&mut team, &[0, 1]);
+    lose(&mut team, &receipt, 9);
+    meet(&mut team, &[0, 2, 3]);
+    // One that has signed gets the record, and then its holder signs too.
+    meet(&mut team, &[1, 2]);
+    team.replace_disk(1, SimDisk::new(10));
+    meet(&mut team, &[0, 1, 3]);
+    meet(&mut team, &[0, 1, 2, 3]);
+    for node in 0..4 {
+        assert_eq!(team.history(node, ALL), records(["record"]));
+    }
+}
