@@ -96,9 +96,10 @@ fn a_node_that_was_away_hears_of_a_gap_before_a_backup_can_fill_it() {
     let later = team.disks[0].snapshot();
     team.replace_disk(0, earlier);
     team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.in_range[1] = true;
     team.run(10);
-    // The last node signs the inquiry, and leaves before it is complete.
-    team.in_range[2] = true;
+    // The last node signs both rounds of the inquiry, and leaves before it is complete.
+    (team.in_range[1], team.in_range[2]) = (false, true);
     (0..250).for_each(|_| team.step());
     (team.in_range[1], team.in_range[2]) = (true, false);
     team.run(5);
