@@ -92,8 +92,10 @@ impl Node {
         let RunName { kind, origin, .. } = store[no].name;
         let Some(is_kept) = store.is_kept(no, end) else { return Verdict::Unvouched };
         let is_latest = store.schema[kind].policy == Policy::Latest;
-        if is_kept {
-            match needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end)) {
+        let voucher = needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end));
+        // A neighbour knows better than a disk that has skipped an `all` record as pruned.
+        if is_kept || !is_latest && voucher.is_some() {
+            match voucher {
                 Some(Some(true)) if !is_latest && store.loss(no).is_forfeit(end) => return Verdict::AfterGap,
                 None | Some(Some(true)) => return Verdict::Replicated,
                 Some(None) => return Verdict::Unvouched,
