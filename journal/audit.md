@@ -130,3 +130,16 @@ and passed. A seed does not repeat its timing, so the records were read to see w
   three seconds before. The guess is that one neighbour's own gap is taken for the team's. No check asks for the cause
   of that error.
 - In seed 45, every `all` record of the retired node's bulk streams reached a teammate, and no wait failed so.
+
+That guess was right: a script in which a wiped neighbour skips pruned records gives the same error.
+[swarm.md](swarm.md#a-fourth-round-waits) has the fix.
+
+## Stricter checks of a retired node
+
+`c0e86b8` excused an expired wait of any type once anybody had asked to retire its node, and the "retired" error needed no
+cause at all. Now both need a retirement that succeeded, and for a wait a bulk `all` stream with a record that no teammate
+kept. The time is that of the call, because a retirement takes effect before its caller has the answer.
+
+Seeds 51 to 54 ran once each with `--seconds 110 --deadline`, at a load average of 23 to 34, the first two without the
+last two fixes of that round. All passed, with none of 77,457 deliveries late. Only seed 51 had a wait that failed with
+"retired", and it had its cause.

@@ -114,6 +114,43 @@ last signature, to have time to learn that. The price is one more trip to the or
 After both fixes, the 3,871 seeds from 500,001 to 523,117 with at most 8 nodes and at least 4 lost or damaged disks or
 retirements gave no wrong answer in an `all` stream. One, 510885, did not converge on a `latest` value.
 
+## A fourth round: waits
+
+The simulator's retired nodes stay dead, and it does not demand that a wait ends. So a second throw-away generator drove
+the harness of `crates/core/tests/calls`: 3 to 5 nodes, changing chains and groups, up to 30% loss, forced pruning, one
+node whose disk is wiped, damaged or replaced by any backup about every 15 s, and in 7 cases of 10 a retired node that
+comes back. Every write was waited for, some again and again, and each answer was compared with what subscribers got. Its
+cases are marked "scripted". Each bug has a script that fails without its fix, except where the table says otherwise.
+
+| found by | how it showed | cause | fix |
+| --- | --- | --- | --- |
+| by reading | A retired node said "replicated" of a gap, and of the record after it. | The acknowledgement came before the news of its retirement. | A run's *loss* goes ahead of all that is said of it (`store/loss.rs`). |
+| audit, seed 44 | "Retired" with nothing lost. After a plain restart, "expired" too. | A wiped neighbour had skipped pruned bytes, and a void did not say why it was there. | The same. |
+| by reading | A backup said "replicated" of a lost record. | The neighbour had pruned the rest of it, or the backup all of it. Voids outlive pruning, so my first guess, that the gap itself was forgotten, was wrong. | Pruning voids such a rest, and pruned records are vouched for too. |
+| scripted | "Expired" for a delivered record between two gaps. | The wiped origin had skipped all three. | It takes a neighbour's word. No script pins this. |
+| by reading | Damage to the newest record was no gap until the next write. | Holes were sought below the last byte that was left. | They are sought as far as the boot has stored. |
+| scripted | A wait never ended, with no fault but a lost frame. | A summary said that the bytes had come, and the one that said they were fsynced was lost. Nothing was left to send. Overhearing a relay, or having pruned the bytes, did the same. | The neighbour is asked after 4 s. A script pins only the first of the three. |
+| by reading | A node that was away took records that were a gap to the rest. | A backup had no hole, so it dropped the news of the inquiry. A restart did that on any node. | Complete inquiries are kept on disk, and holders tell them on too. |
+| scripted | A gap for a record that a teammate held. | Its only holder handed it to a node that had signed, lost its disk, and signed. | Teammates sign twice. |
+| 323021 | Earlier records came after later ones. In a script they never came. | A backup brought back a link that the others kept as lost. It also took their "I have all before this run" at its word. | The link is taken back, and the run waits for its parent. |
+
+Choices that were not obvious:
+
+- **A loss is one span, and not the exact holes.** It goes with every item about its run, so it must be short. Voids give
+  the exact answer, except on a disk that has skipped the span as pruned.
+- **Telling a retired node of its retirement with each acknowledgement** is not enough. A void can travel ahead of the
+  claim messages, so the teammate need not know.
+- **Failing every wait after the first such hole with "retired"** needs no neighbour's word, but 0.2.0 promised `expired`.
+- **A second round only if a signer has lost a disk** would spare the usual case a trip. But a restored disk looks intact.
+  The round begins with the last signature of the first, so a carrier collects it on its way back.
+- **A signature could bind its node not to take the bytes from the origin.** That would close what is left of the race
+  with a backup. A backup cannot know whether its inquiry ended, so it would need every teammate's word before it could
+  hand anything out, and one dead node would hold up records that are not lost.
+
+After these fixes, 16,000 new scripted cases answered 5.7 million waits, and three were flagged. One was the generator's
+mistake, and the other two are [below](#still-failing). A generator of dense scenarios for the simulator, with `all` types
+and claims, played 6,000 new ones before the last two fixes, and none failed.
+
 ## Mistakes in the harness
 
 Each has a commit whose subject starts with "Correct the swarm".
@@ -140,10 +177,15 @@ stream). Beyond those:
   reading of seed 125746, which passes now that the original is delivered first.
 - If both disks of a team of two are lost, a token can repeat records (5 of 10,000 dense cases that allow it), and a
   client can hold a version above all that is left (3). `docs/promises.md` states both.
-- An origin can still end an inquiry after a backup has handed the bytes out, if the disk that inquired is then restored
-  too and nobody in range knows of the backup (by reading).
-- 323021: a run is given up whole, link and all, and a later backup then brings back both the link and more of the run
-  before it. Those records come after the backup's new ones. That is order across a disk's loss, which is not promised.
+- A backup can still hand bytes to a node that has signed twice and has not heard the outcome. `docs/promises.md` states it.
+- A token does not say whether a run's link was lost when it was read. On a disk that never knew it as lost, the token
+  passes for having read the runs before it (by reading). The reverse repeats records: one scripted case, in which a retired
+  node went through two wipes and four rollbacks.
+- A neighbour that has skipped pruned records between two gaps of a run cannot tell them from lost ones, so a wait for one
+  can end in "expired": one scripted case, with a retired origin and a neighbour that was rolled back.
+- Records that nobody had heard of can come back with a backup after later ones were delivered (by reading). The checker
+  would object, although only dropping them could keep the order.
+- A lost link of a `latest` run is not taken back, so a backup may not send the runs before it (by reading).
 - A backup that was taken before its disk had met an earlier lost past still beats a later chain that has lost its
   link (by reading).
 - Under a budget the second place of a value may be pruned, and then cannot stand in for a damaged first (by reading).
