@@ -142,6 +142,7 @@ What failed:
   parts last starved the oldest holes, which are the ones that a listener lists.
 - **Repeating at full speed near the deadline,** without the back-off. One case went from 7 late deliveries to 2,073.
 - **Pausing bulk whenever a key is behind.** At 30% loss one always is: `delivered_share` fell from 0.116 to 0.041.
+  With the limit of 250 ms, two seeds of `lossy` deliver 0.964 against 0.977 with 0.2.0, and `bursty` 0.984 with both.
 - **A model of the node's own queue,** which each heard frame pushed back, or which used the measured wait at the head
   of the queue. Once the other cures were in, it changed the failure rate by 0.3 ± 2 points.
 - **Skipping a backlog's parts that expire within 200 ms,** and a shorter back-off for denied parts: no effect.
@@ -156,6 +157,8 @@ queue no longer adds up the error in the guessed overhead, which held new record
 | 0.2.0 | 16 | 42 | 607 | 0.706 |
 | the cures above | 17 | 38 | 361 | 0.706 |
 | with spacing | 13 | 32 | 290 | 0.710 |
+
+Spacing was measured apart, and seed 26 has a late record with it.
 
 So the large failures shrank, and the share of cases that fail did not measurably change. Many cases fail in one seed of ten or
 a hundred, and any change only draws other ones. What is left: large or slow teams that meet, bursts of loss on radios with
