@@ -97,9 +97,9 @@ sync. So that goal is out of reach for a process of its own on this disk, even i
 | One pass in the glance that decides on compression | No gain: it waits for the cache. | Dropped |
 | Python's receipts by `map` and `zip` | No gain | Dropped |
 
-I compared 48f9a88 with the first two lines in one set of runs. A second set, which the docs also quote, had every line that
-is kept but the send buffer, and shared payloads too. Those apply from 4 KiB, so the docs take tiles and large records from
-the first set. The very first run of the second set, on a cold machine, had a bare file of only 520 MB/s and is left out.
+I ran 48f9a88 alternately only with the first two lines, both with thin LTO. It had awaited tiles at 26–33% of the disk's
+rate, streamed ones at 48–54%, and Python's batches at 206,000–242,000 a second. The later lines come from a second set of
+runs, whose very first, with a bare file of only 520 MB/s, is left out. The docs quote a third set, which varied more.
 
 Ways to write and sync, as medians in microseconds over five runs on the idle machine:
 
