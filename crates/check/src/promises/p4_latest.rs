@@ -5,7 +5,7 @@
 use rille_types::{NodeId, Time, TypeId};
 use rustc_hash::FxHashMap;
 
-use super::{blame, may_be_lost, p1_saved};
+use super::{blame, may_be_lost};
 use crate::facts::Facts;
 use crate::history::{Call, Entry, Rank};
 use crate::violation::{Violations, seconds};
@@ -166,8 +166,8 @@ impl Latest {
         let newest = values.newest.filter(|newest| facts.expiry(newest.kind).is_none());
         let survivor = newest.and_then(|newest| newest_survivor(facts, facts.history.refresh(&newest)));
         survivor.filter(|entry| entry.write.phase != Phase::History).into_iter().flat_map(move |entry| {
-            // Only an origin that still has a value can stamp it above what an earlier disk wrote.
-            let can_restamp = !p1_saved::left_origin(facts, &entry);
+            // A backup or a damaged disk may lack a value's successor, and so must not stamp it above anything.
+            let can_restamp = facts.world.last_loss(entry.origin) < Some(entry.write.called);
             let sights = values.seen.iter().filter_map(|seen| seen.delivered);
             let stamps =
                 sights.filter(|sight| can_restamp && sight.rank == entry.rank).map(|sight| sight.version);

@@ -155,25 +155,6 @@ fn a_backup_gives_way_to_a_boot_whose_witness_comes_after_its_value() {
 }
 
 #[test]
-fn a_value_that_a_rollback_took_still_beats_the_disk_before() {
-    let mut team = Script::new(3, None);
-    team.in_range[1] = false;
-    team.write_all(0, LATEST, &[("key", &b"old"[..]); 10]).unwrap();
-    team.run(2);
-    (team.in_range[1], team.in_range[2]) = (true, false);
-    team.replace_disk(0, SimDisk::new(9));
-    team.write(0, LATEST, "key", b"backup");
-    let backup = team.disks[0].snapshot();
-    team.write(0, LATEST, "key", b"new");
-    team.run(2);
-    team.replace_disk(0, backup);
-    team.run(5);
-    team.in_range[2] = true;
-    team.run(10);
-    assert_eq!([0, 1, 2].map(|node| team.get(node, LATEST, "key").unwrap()), [b"new"; 3]);
-}
-
-#[test]
 fn a_value_that_was_skipped_for_a_lost_successor_reaches_everybody() {
     for skipper in [0, 3] {
         let mut team = Script::new(4, None);
@@ -346,23 +327,4 @@ fn the_copy_of_a_value_stands_in_when_damage_takes_its_first_place() {
     team.run(20);
     assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key")), [0, 1].map(|_| Some(value.to_vec())));
     assert_eq!(team.history(0, LATEST), [Some(value.to_vec())]);
-}
-
-#[test]
-fn the_team_agrees_on_a_backups_value_that_no_later_boot_could_have_heard_of() {
-    let mut team = Script::new(2, None);
-    team.in_range[1] = false;
-    team.write(0, LATEST, "key", b"unheard");
-    let backup = team.disks[0].snapshot();
-    team.replace_disk(0, SimDisk::new(9));
-    team.in_range[1] = true;
-    let rival = team.write_all(0, LATEST, &[("key", &b"rival"[..]); 10]).unwrap().remove(9);
-    team.run(5);
-    // The nodes cannot tell this from an emptied disk that was written to out of range, whose values must win.
-    team.replace_disk(0, backup);
-    team.run(10);
-    for node in 0..2 {
-        let value = team.read(node, LATEST, Keys::One("key".into())).records.remove(0);
-        assert_eq!((&value.payload[..], value.version), (&b"unheard"[..], rival.version + 1));
-    }
 }
