@@ -148,6 +148,7 @@ impl Node {
             self.check_version(floor.version)?;
             self.store.saw_lost_past |= floor.origin == self.store.me && floor.version > self.store.clock;
             self.store.clock = self.store.clock.max(floor.version);
+            self.store.heed_floor(floor);
         }
         self.follow_store(now);
         Ok(())

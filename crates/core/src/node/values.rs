@@ -67,7 +67,7 @@ impl Node {
         let store = &mut self.store;
         let mut past: Vec<_> = store.stream(kind, store.me).filter(|no| !store.is_current(*no)).collect();
         let (in_flight, is_level) = (self.writer.versions_in_flight(kind), self.bulk.level.is_level(kind));
-        let mut review = Review::new(store, kind, in_flight, is_level);
+        let mut review = Review::new(kind, in_flight, is_level);
         let values = review.run(store, &mut past);
         self.held_pasts.extend(review.is_held.then_some(kind));
         let shared = past.iter().filter(|_| self.schema.is_bulk(kind));
@@ -77,9 +77,10 @@ impl Node {
         if !writes.is_empty() {
             self.accept(now, 0, None, Batch::new(&self.schema.team, writes));
         }
-        for value in values {
+        for (value, original) in values {
             self.store.raise_clock(value.version);
-            self.write_copy(now, kind, &value);
+            let place = self.write_copy(now, kind, &value);
+            self.store.set_original(place, original);
         }
         past
     }
@@ -135,8 +136,8 @@ impl Node {
         let has_room = self.room_above(self.store.room_kept_from(Class::Key)) > value.end - value.start;
         let (kind, content) =
             (self.store[value.run].name.kind, self.store.fetch(value).filter(|_| has_room)?);
-        self.write_copy(now, kind, &content);
-        let no = self.store.own_run(kind);
-        Some((no, self.store[no].end))
+        let (place, original) = (self.write_copy(now, kind, &content), self.store.original(value));
+        self.store.set_original(place, original);
+        Some(place)
     }
 }

@@ -289,13 +289,14 @@ impl Node {
         self.notices.extend(call.map(|call| Notice::Saved(call, receipts)));
     }
 
-    /// Writes a record that has its version already.
-    pub(super) fn write_copy(&mut self, now: Time, kind: TypeId, content: &Content) {
+    /// Writes a record that has its version already. Returns its run and its end.
+    pub(super) fn write_copy(&mut self, now: Time, kind: TypeId, content: &Content) -> (RunNo, u64) {
         let mut write = Accepted::new(None, now);
         let id = write.add(&mut self.store, kind, content);
         write.receipts.push(Receipt { id, key: content.key.clone(), version: content.version });
         self.writer.queue.push_back(write);
         self.commits.within(now, Duration::ZERO);
+        (self.store.own_run(kind), id.seq)
     }
 }
 

@@ -17,6 +17,7 @@ mod prune;
 pub mod reader;
 pub mod record;
 mod review;
+mod rise;
 mod room;
 mod run;
 pub mod table;
@@ -199,6 +200,7 @@ impl Store {
             let is_only_copy = self.is_current(no) && !self.schema.is_urgent(kind);
             if is_only_copy {
                 self.log.repeat(&self.type_key(table::HEAD, kind));
+                self.log.repeat(&[table::FIRST_LOSS]);
             }
             if is_only_copy || self[no].namings < NAMINGS {
                 self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));

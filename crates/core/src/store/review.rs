@@ -1,6 +1,6 @@
 //! Weighs the values that come back from an origin's lost past against those that it has written since (P4).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rille_log::RunNo;
 use rille_types::TypeId;
@@ -16,10 +16,6 @@ pub struct Review {
     kind: TypeId,
     /// For each key, the highest version that has been given to a write and is not in the table yet.
     in_flight: BTreeMap<String, u64>,
-    /// The keys and versions of values that this node sends only because a teammate has rescued them.
-    rescued: BTreeSet<(String, u64)>,
-    /// Whether values of this disk wait behind damaged bytes.
-    has_hole: bool,
     /// Whether all of the past that is known to exist is here.
     is_whole: bool,
     /// Whether a teammate has said that it has no more of it.
@@ -31,22 +27,13 @@ pub struct Review {
 }
 
 impl Review {
-    pub fn new(store: &Store, kind: TypeId, in_flight: BTreeMap<String, u64>, is_level: bool) -> Self {
-        let rescues = store.named_values(kind, RESCUE).into_iter();
-        Self {
-            kind,
-            in_flight,
-            rescued: rescues.map(|(key, _, rescue)| (key, rescue.version)).collect(),
-            has_hole: store.has_values_behind_a_hole(kind),
-            is_whole: false,
-            is_level,
-            overtaken: BTreeMap::new(),
-            is_held: false,
-        }
+    pub fn new(kind: TypeId, in_flight: BTreeMap<String, u64>, is_level: bool) -> Self {
+        Self { kind, in_flight, is_whole: false, is_level, overtaken: BTreeMap::new(), is_held: false }
     }
 
-    /// Enters what can be judged of the runs in the table. Returns the values that this node must write.
-    pub fn run(&mut self, store: &mut Store, past: &mut [RunNo]) -> Vec<Content> {
+    /// Enters what can be judged of the runs in the table. Returns the values that this node must write, each
+    /// with its [original](Store::original).
+    pub fn run(&mut self, store: &mut Store, past: &mut [RunNo]) -> Vec<(Content, Option<Current>)> {
         // What this disk wrote goes first, so that it is there to be overtaken.
         past.sort_by_cached_key(|no| {
             (!store.is_of_this_disk(*no, 0), !store.is_of_this_disk(*no, store[*no].end))
@@ -62,10 +49,11 @@ impl Review {
             self.admits(store, &key, store.current(self.kind, &key, store.me), no, objection.version);
         }
         let rescues = store.named_values(self.kind, RESCUE).into_iter();
-        let mut writes: Vec<_> =
+        let rescued: Vec<_> =
             rescues.filter_map(|(key, no, rescue)| self.rescue(store, key, no, rescue)).collect();
-        writes.extend(std::mem::take(&mut self.overtaken).into_values().map(|(_, again)| again));
-        writes
+        let raised = std::mem::take(&mut self.overtaken).into_values();
+        let raised = raised.map(|(own, again)| (again, store.original(own)));
+        rescued.into_iter().map(|value| (value, None)).chain(raised).collect()
     }
 
     fn apply(&mut self, store: &mut Store, past: &[RunNo]) {
@@ -94,16 +82,16 @@ impl Review {
         match self.in_flight.get(key) {
             // The value in the table is about to be replaced anyway, and must not come back above its successor.
             Some(&newest) if newest > version => return true,
-            None if !self.has_hole => {}
-            newest => {
-                self.is_held |= newest.is_some();
+            Some(_) => {
+                self.is_held = true;
                 return false;
             }
+            None => {}
         }
         let again = self.overtaken.get(key).map(|(own, again)| (*own, again.version));
-        let is_at_stake =
-            |own: &Current| own.version <= version && !self.rescued.contains(&(key.to_owned(), own.version));
-        let Some(own) = again.map(|(own, _)| own).or(own).filter(is_at_stake) else { return true };
+        let Some(own) = again.map(|(own, _)| own).or(own).filter(|own| own.version <= version) else {
+            return true;
+        };
         if !store.written_after(own, found) {
             if version > own.version {
                 self.overtaken.remove(key);
@@ -113,7 +101,7 @@ impl Review {
             return true;
         }
         // The rest of the past may hold a witness, or a successor of the value that is here.
-        if !(self.is_whole && self.is_level || store.is_current(own.run)) {
+        if !(self.is_whole && self.is_level || store.is_fresh(own)) {
             self.is_held |= self.is_whole;
             return false;
         }

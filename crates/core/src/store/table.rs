@@ -31,6 +31,8 @@ pub const DEPTH: u8 = b'O';
 /// Run number: present if its link was lost and has come back.
 pub const RELINKED: u8 = b'K';
 /// Run number: how long an own run was last heard to be, beyond what this disk had of it.
+/// Run number: how long an own run was last heard to be, beyond what this disk had of it. 0 if a client has
+/// shown only that there was more.
 pub const HEARD_END: u8 = b'E';
 /// Run number: what each node has acknowledged.
 pub const ACKED: u8 = b'A';
@@ -48,6 +50,8 @@ pub const INQUIRING: u8 = b'Y';
 pub const CURRENT: u8 = b'L';
 /// Run number and start of a value that was sent twice: its other place, as a [`Current`].
 pub const SPARE: u8 = b'X';
+/// Run number and end of an own value: the [`Current`] that it is a copy of, or `None` if it must never rise.
+pub const ORIGINAL: u8 = b'J';
 /// Run number and start: the end of an own record that is superseded but may be on its way to a peer.
 pub const STALE: u8 = b'S';
 /// Type number and origin: the runs whose voids this node has listed in a doubt.

@@ -308,9 +308,9 @@ fn a_subscriber_that_skipped_a_value_for_a_lost_successor_gets_its_copy() {
 }
 
 #[test]
-fn the_copy_of_a_value_stands_in_when_damage_takes_its_first_place() {
+fn the_copy_of_a_value_outlasts_pruning_and_stands_in_when_damage_takes_its_first_place() {
     let value = [0xa5; 3000];
-    let mut team = Script::new(2, None);
+    let mut team = Script::new(2, Some(4 << 20));
     team.in_range[1] = false;
     let receipt = team.write(0, LATEST, "key", &value);
     let backup = team.disks[0].snapshot();
@@ -321,6 +321,14 @@ fn the_copy_of_a_value_stands_in_when_damage_takes_its_first_place() {
         disk.into_iter().for_each(|disk| team.replace_disk(0, disk));
         team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
         team.run(20);
+    }
+    team.write(0, ALL, "", b"pruned");
+    team.run(2);
+    for node in 0..2 {
+        // Too large to fit, so the node prunes all that it may.
+        assert!(team.call_write(node, ALL, &[("", &vec![1; 4 << 20])]).is_err());
+        team.run(2);
+        assert_eq!(team.history(node, ALL), [None]);
     }
     team.damage_first(0, &value[..100]);
     assert_eq!(team.history(0, LATEST), [], "the read finds the damage");

@@ -6,5 +6,6 @@ mod gaps;
 mod reading;
 mod refill;
 mod retirement;
+mod rising;
 mod team;
 mod urgent;

@@ -1,0 +1,132 @@
+//! Which values an origin stamps above a higher version from another boot of its own.
+
+use rille_core::{Floor, Keys, Read, Receipt};
+use rille_log::SimDisk;
+use rille_types::NodeId;
+
+use crate::team::*;
+
+/// Has node 0 write the key until its version is above that of any single write.
+fn write_rival(team: &mut Script) -> Receipt {
+    team.write_all(0, LATEST, &[("key", &b"rival"[..]); 10]).unwrap().remove(9)
+}
+
+/// Brings all nodes into range, and expects them to agree on this value of the key.
+#[track_caller]
+fn assert_ends_with(team: &mut Script, payload: &[u8], version: u64) {
+    team.in_range.fill(true);
+    team.run(20);
+    for node in 0..team.nodes.len() {
+        let value = team.read(node, LATEST, Keys::One("key".into())).records.remove(0);
+        assert_eq!((&value.payload[..], value.version), (payload, version), "node {node}");
+    }
+}
+
+/// Node 0 writes the key out of range, is backed up, and writes a rival on an emptied disk that knows nothing of that.
+fn restore_an_unheard_backup(team: &mut Script) -> Receipt {
+    team.in_range[1] = false;
+    team.write(0, LATEST, "key", b"unheard");
+    let backup = team.disks[0].snapshot();
+    team.replace_disk(0, SimDisk::new(9));
+    team.in_range[1] = true;
+    let rival = write_rival(team);
+    team.run(5);
+    team.replace_disk(0, backup);
+    rival
+}
+
+#[test]
+fn a_backups_value_stays_below_that_of_a_disk_which_never_heard_of_it() {
+    let mut team = Script::new(2, None);
+    let rival = restore_an_unheard_backup(&mut team);
+    assert_ends_with(&mut team, b"rival", rival.version);
+}
+
+#[test]
+fn a_clients_floor_shows_an_emptied_disk_that_it_has_become_a_backup() {
+    let mut team = Script::new(2, None);
+    team.replace_disk(0, SimDisk::new(8));
+    let rival = restore_an_unheard_backup(&mut team);
+    team.in_range[1] = false;
+    let floors = vec![Floor { kind: LATEST, key: "key".into(), origin: NodeId(0), version: rival.version }];
+    let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors };
+    assert!(team.nodes[0].read(team.now, &read).is_err());
+    team.run(10);
+    team.restart(0);
+    assert_ends_with(&mut team, b"rival", rival.version);
+}
+
+#[test]
+fn a_backup_that_has_had_to_regain_later_writes_raises_none_of_its_values() {
+    let mut team = Script::new(3, None);
+    team.in_range[1] = false;
+    let rival = write_rival(&mut team);
+    team.run(2);
+    (team.in_range[1], team.in_range[2]) = (true, false);
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, LATEST, "key", b"backup");
+    let backup = team.disks[0].snapshot();
+    team.write(0, LATEST, "key", b"regained");
+    team.run(2);
+    team.in_range[1] = false;
+    team.write(0, LATEST, "key", b"lost");
+    team.replace_disk(0, backup);
+    team.in_range[1] = true;
+    team.run(5);
+    assert_ends_with(&mut team, b"rival", rival.version);
+}
+
+#[test]
+fn a_value_that_is_sent_again_is_no_newer_for_that() {
+    let value = [0xa5; 3000];
+    let mut team = Script::new(3, None);
+    team.in_range[0] = false;
+    let receipt = team.write(0, LATEST, "key", &value);
+    let backup = team.disks[0].snapshot();
+    // The team gives up the first place.
+    team.replace_disk(0, SimDisk::new(9));
+    team.in_range[0] = true;
+    team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
+    team.run(20);
+    team.in_range[1] = false;
+    let rival = write_rival(&mut team);
+    team.run(2);
+    (team.in_range[1], team.in_range[2]) = (true, false);
+    team.replace_disk(0, backup);
+    team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(20);
+    // Only this boot's copy is left.
+    team.damage_first(0, &value[..100]);
+    assert_eq!(team.history(0, LATEST), [], "the read finds the damage");
+    team.run(20);
+    assert_eq!(team.get(0, LATEST, "key").unwrap(), value);
+    assert_ends_with(&mut team, b"rival", rival.version);
+}
+
+#[test]
+fn a_value_written_on_a_backup_beats_the_rest_of_the_boot_that_it_was_taken_in() {
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "other", b"");
+    let backup = team.disks[0].snapshot();
+    let rival = write_rival(&mut team);
+    team.run(2);
+    team.in_range[1] = false;
+    team.replace_disk(0, backup);
+    team.write(0, LATEST, "key", b"new");
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}
+
+#[test]
+fn an_emptied_disk_remembers_its_loss_when_damage_takes_its_first_commit() {
+    let mut team = Script::new(2, None);
+    let rival = write_rival(&mut team);
+    team.run(2);
+    team.in_range[1] = false;
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(10);
+    team.write(0, LATEST, "key", b"new");
+    team.damage_first(0, b"latest");
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}
