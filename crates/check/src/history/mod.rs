@@ -69,6 +69,8 @@ pub struct History {
     boots: FxHashMap<(NodeId, BootId), Era>,
     /// Second identities of `latest` values that were stamped again, with the first.
     restamped: FxHashMap<RecordId, RecordId>,
+    /// For each slot and version that a value was stamped with, the origin's life in which that was first done.
+    raised: FxHashMap<(u32, u64), u32>,
 }
 
 impl History {
@@ -88,6 +90,7 @@ impl History {
             retired: NodeSet::EMPTY,
             boots: FxHashMap::default(),
             restamped: FxHashMap::default(),
+            raised: FxHashMap::default(),
         }
     }
 
@@ -281,6 +284,10 @@ impl History {
         };
         let original = self.may_restamp(id).then(|| stream.entries().filter(same_value).max_by_key(fit));
         let entry = original.flatten().ok_or("no application wrote it, or its write was refused")?;
+        if record.version > entry.write.version {
+            let first = self.raised.entry((entry.write.slot, record.version)).or_insert(life);
+            *first = life.min(*first);
+        }
         Ok(self.note_restamped(id, entry))
     }
 
@@ -288,6 +295,11 @@ impl History {
         let boot = self.stream(id.origin, id.kind).runs[entry.run].boot;
         self.restamped.insert(id, RecordId { boot, seq: entry.write.seq, ..id });
         Match { entry, first_sight: None }
+    }
+
+    /// The life in which the origin stamped the value `entry` with `version`, unless it was written with that.
+    pub fn raised_in(&self, entry: &Entry, version: u64) -> Option<u32> {
+        (version > entry.write.version).then(|| self.raised.get(&(entry.write.slot, version)).copied())?
     }
 
     fn may_restamp(&self, id: RecordId) -> bool {

@@ -27,6 +27,8 @@ struct Seen {
     delivered: Option<Sight>,
     /// The highest version that it has met: delivered, read or in a receipt.
     highest: Option<Sight>,
+    /// The last write that it has met, in their true order. After a lost disk that may have a lower version.
+    newest: Option<Sight>,
 }
 
 /// One origin's values of one key.
@@ -100,10 +102,38 @@ impl Latest {
     }
 
     fn met(&mut self, node: NodeId, entry: &Entry, sight: Sight) {
-        let highest = &mut self.slots[entry.write.slot as usize].seen[node.index()].highest;
+        let Seen { highest, newest, .. } = &mut self.slots[entry.write.slot as usize].seen[node.index()];
         if highest.is_none_or(|highest| highest.version < sight.version) {
             *highest = Some(sight);
         }
+        if newest.is_none_or(|newest| newest.rank < sight.rank) {
+            *newest = Some(sight);
+        }
+    }
+
+    /// An application is given a value. Its origin must not have stamped that above a write that came after it.
+    fn shown(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        node: NodeId,
+        entry: &Entry,
+        sight: Sight,
+    ) {
+        let newest = self.slots[entry.write.slot as usize].seen[node.index()].newest;
+        if let Some(later) = newest.filter(|newest| newest.rank > entry.rank)
+            && facts.history.raised_in(entry, sight.version).is_some_and(|life| life >= later.rank.life)
+        {
+            violations.add(Promise::P4, sight.at, node, || {
+                format!(
+                    "got {}, stamped with version {}, {}",
+                    facts.describe(entry),
+                    sight.version,
+                    later.after()
+                )
+            });
+        }
+        self.met(node, entry, sight);
     }
 
     pub fn delivered(
@@ -120,7 +150,7 @@ impl Latest {
             violations
                 .add(Promise::P4, at, node, || format!("got {} {}", facts.describe(entry), before.after()));
         }
-        self.met(node, entry, sight);
+        self.shown(facts, violations, node, entry, sight);
     }
 
     /// Judges the answer to a read, whose values come with their versions.
@@ -156,7 +186,7 @@ impl Latest {
             }
         }
         for &(entry, version) in values {
-            self.met(node, &entry, Sight { at, version, rank: entry.rank });
+            self.shown(facts, violations, node, &entry, Sight { at, version, rank: entry.rank });
         }
     }
 

@@ -188,6 +188,25 @@ fn a_value_that_a_backup_stamps_again_is_not_taken_for_an_equal_one_of_another_d
         story.deliver(&Record { id, version: 901, ..first }, &[B]);
         story
     };
-    restored(Time(2_000_000)).keeps_all();
+    restored(Time(2_000_000)).breaks(Promise::P4, "stamped with version 901");
     restored(Time(5_000_000)).breaks(Promise::P4, "after it had seen a newer value");
+}
+
+#[test]
+fn objects_to_a_raised_value_only_if_it_was_raised_after_a_later_write() {
+    let mut story = Story::unsettled();
+    let old = story.at(1.0).write(A, TILE);
+    story.at(2.0).wipe(A);
+    let middle = story.write(A, TILE);
+    let raised = Record { id: RecordId { seq: 99, ..middle.id }, version: 901, ..middle };
+    story.at(3.0).wipe(A);
+    let new = story.write(A, TILE);
+    story.deliver(&new, &[B, C]);
+    story.deliver(&raised, &[B]);
+    assert_eq!(story.checker.violation_count(), 0);
+
+    story.at(4.0).restart(A, Some(NodeChange::Rollback(Time(1_500_000))));
+    let id = RecordId { boot: BootId::from_u64(99), ..old.id };
+    story.read(C, TILE, false, &[&Record { id, version: 902, ..old }]);
+    story.breaks(Promise::P4, "stamped with version 902");
 }

@@ -1,0 +1,84 @@
+# Which `latest` value wins after a disk fault
+
+## The problem
+
+Versions follow the fastest clock in the team. So a node that has lost its disk can give a new value a lower version
+than an old one of its own, and must then stamp the new one again. A restored backup that does the same puts an old
+value above a newer one. Three rounds of fixes (`swarm.md`) each added a reason not to stamp, and seeds 708695 and
+804171 still did it.
+
+The checker saw this only by accident, because it compared two disks of a node by version alone. It now objects when a
+client gets a value that was raised after a later write which that client had seen. A throw-away generator played small
+scenarios against it: 2 to 6 nodes, one `latest` type, clocks up to decades apart, and 3 to 16 faults. In the *one-fault*
+cases, one of those is to a disk. In the *dense* cases, over half are.
+
+## No rule is always right
+
+- A node writes `r` and tells the team. Its disk is emptied. It writes `x` out of range, restarts, and meets the team.
+- A node's disk is backed up and emptied. It writes `x` out of range, and is backed up again. The first backup is
+  restored, and the node writes `r` and tells the team. The second backup is restored.
+
+Every disk ends the same in both, but `x` is the newer in the first and `r` in the second. Whichever wins, in one history a
+client goes from the newer value to the older for good. My first plan was to stamp only with proof, as the side that
+never regresses. It only moves the wrong answer from the history with three faults to that with one.
+
+## Options
+
+Cases in which a value rose above a later write, and in which the team ended without the newest write. For this table,
+the checker demanded that write whenever its origin still had it.
+
+| a value is raised if it was written | one fault, 4,000 cases: rose, lost | dense, 5,000 cases: rose, lost |
+| --- | --- | --- |
+| by this disk, unless something speaks against it (0.2.0) | 0, 0 | 9, 3 |
+| in this boot | 0, 14 | 0, 23 |
+| in this boot, or in one that provably followed the rival's | 0, 9 | 0, 14 |
+| **the same, or after the disk knew that it was behind** | 0, 0 | 1, 5 |
+| the same, but only against a chain with another first run | 0, 0 | 1, 6 |
+
+The second row would need no witnesses to order boots, and no wait to be level. But one lost disk and one sleep are
+ordinary events, and it then undoes saved writes. I chose the fourth. Its one guess is `had_lost` in `store/rise.rs`;
+without that function it is the third.
+
+The node's own wall clock would tell the two histories apart more often. It was not built: a clock that is set back is
+the other common reason for a low version.
+
+## What changed with it
+
+- **The default is not to raise.** In 708695, and in 404799 with `--seed 315`, a backup that had never known of a loss
+  raised its values.
+- **One sign of a backup replaces three guesses.** A disk that has had to regain any part of a value's run, or of a later
+  one, does not raise it. The guesses were about voids after the value, about the depth of a chain that had lost its link,
+  and about values in a part that a rollback took. The last one's script now expects the opposite.
+- **A client's floor is such a sign.** An application outlives a rollback, so it is often the only witness.
+- **A copy is as old as its original.** In 804171 a backup sent an old value again, damage took the first place, and the
+  copy passed for a write of the boot that had sent it. The table now names each copy's original.
+- **The first loss is repeated in later commits.** The rule rests on that entry, and damage to an emptied disk's first
+  commit took it.
+
+My first version raised a value above an objection that named the value itself, with no disk fault at all. The
+one-fault cases showed that at once.
+
+The checker no longer demands that a value is raised if its origin has had another disk fault since the write.
+
+| fresh cases | 0.2.0: rose, lost | now: rose, lost |
+| --- | --- | --- |
+| dense, 30,000 | 41, 4 | 0, 9 |
+| one fault, 15,000 | not run | 0, 0 |
+
+## What is left
+
+- The second history above, if the application was started afresh as well: one of the first 20,000 dense cases, with four
+  disk faults on one node.
+- The five more that are lost. Two were written on a backup that did not know that it was behind. Three were in a boot
+  whose disk was damaged, which the next boot takes for a sign of lost successors.
+- When damage takes a current value for good, the table keeps its version, and the node shows no older value although its
+  teammates do. Taking one would need a new kind of doubt, and would go back on an open subscription.
+
+## Two suspicions
+
+- **Pruning does not take the second place of a value.** It passes over shared `latest` types altogether. The script in
+  which that place stands in for a damaged first now prunes before the damage.
+- **Seed 510885 was a stalled transfer.** It fails on 0a2fe05 with the core's part of f7f0ec1 and 1ec4ef0. A restored
+  node lacked 121 bytes of an old run, and so did not read the next. Its link to the origin lost 69%, and the teammates
+  that could have told it to skip them did not. With 1f8c45f as well, which has others step in for a stripe's owner, the
+  same stall ends after about 190 s.
