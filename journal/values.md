@@ -46,9 +46,9 @@ the other common reason for a low version.
 
 - **The default is not to raise.** In 708695, and in 404799 with `--seed 315`, a backup that had never known of a loss
   raised its values.
-- **One sign of a backup replaces three guesses.** A disk that has had to regain any part of a value's run, or of a later
-  one, does not raise it. The guesses were about voids after the value, about the depth of a chain that had lost its link,
-  and about values in a part that a rollback took. The last one's script now expects the opposite.
+- **One sign of a backup replaces several guesses.** A disk that has had to regain any part of a value's run, or of a
+  later one, does not raise it. The guesses were about voids after the value, values behind damaged bytes, and values in a
+  part that a rollback took. The last one's script now expects the opposite.
 - **A client's floor is such a sign.** An application outlives a rollback, so it is often the only witness.
 - **A copy is as old as its original.** In 804171 a backup sent an old value again, damage took the first place, and the
   copy passed for a write of the boot that had sent it. The table now names each copy's original.
@@ -56,7 +56,9 @@ the other common reason for a low version.
   commit took it.
 
 My first version raised a value above an objection that named the value itself, with no disk fault at all. The
-one-fault cases showed that at once.
+one-fault cases showed that at once. It also gave way to every chain that had lost its link, as the options in the table
+do. 35,000 one-fault cases had nothing against that, but swarm seed 901465 lost a value to it with a single wipe, because
+its node slept every 5 s. So the older guess about such chains stays.
 
 The checker no longer demands that a value is raised if its origin has had another disk fault since the write.
 

@@ -21,13 +21,22 @@ impl Store {
         self.is_current(write.run) || follows() && !self.has_regained_from(write.run)
     }
 
-    /// Whether the disk knew of a loss when it took `write`, and `found` is on a chain that cannot go on from there.
+    /// Whether the disk knew of a loss when it took `write`, which may account for the run `found`.
     ///
     /// This is no proof: the disk may be a backup of that time, which no later one heard of. But without it, a value
     /// that is written out of range on an emptied disk would be undone by a mere restart.
     fn had_lost(&self, write: Current, found: RunNo) -> bool {
         table::load(&self.log, &[table::FIRST_LOSS]).is_some_and(|version: u64| write.version > version)
-            && self.root_ancestry(found) == Ancestry::First
+            && !self.may_go_on_from(write, found)
+    }
+
+    /// Whether `found` has lost its link, lies deep enough to follow `write`, and the disk had met a lost past
+    /// before it took `write`.
+    fn may_go_on_from(&self, write: Current, found: RunNo) -> bool {
+        let mut witnesses = self.witnesses(self[found].name.kind).into_iter().flat_map(|(_, values)| values);
+        self.root_ancestry(found) != Ancestry::First
+            && self[found].depth > self[write.run].depth
+            && witnesses.any(|witness| self.precedes((witness.run, witness.end), (write.run, write.end)))
     }
 
     /// Whether this disk has lacked a part of an own run, or of one that is known to be later.

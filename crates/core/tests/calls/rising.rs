@@ -130,3 +130,26 @@ fn an_emptied_disk_remembers_its_loss_when_damage_takes_its_first_commit() {
     team.restart(0);
     assert_ends_with(&mut team, b"new", rival.version + 1);
 }
+
+#[test]
+fn a_value_written_on_an_empty_disk_beats_a_lost_past_that_has_lost_its_link() {
+    let mut team = Script::new(2, None);
+    team.in_range[1] = false;
+    for _ in 0..2 {
+        team.write(0, LATEST, "other", &[1; 100]);
+        team.restart(0);
+    }
+    let rival = team.write(0, LATEST, "key", &[2; 1000]);
+    // The teammate meets the last boot, too briefly to ask what came before it.
+    team.in_range[1] = true;
+    let step = |_| {
+        team.step();
+        team.nodes[1].counters().bulk_useful > 1000
+    };
+    assert!((0..5000).any(step));
+    team.in_range[1] = false;
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, LATEST, "key", b"new");
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}
