@@ -62,17 +62,18 @@ its node slept every 5 s. So the older guess about such chains stays.
 
 The checker no longer demands that a value is raised if its origin has had another disk fault since the write.
 
-| fresh cases | 0.2.0: rose, lost | now: rose, lost |
+| other cases than above | 0.2.0: rose, lost | now: rose, lost |
 | --- | --- | --- |
-| dense, 30,000 | 41, 4 | 0, 9 |
-| one fault, 15,000 | not run | 0, 0 |
+| dense, 30,000 | 41, 4 | 1, 7 |
+| one fault, 10,000 | not run | 0, 0 |
+| those of swarm seeds 903,001 to 904,500 that have a disk fault | not run | 0, 0 |
 
 ## What is left
 
-- The second history above, if the application was started afresh as well: one of the first 20,000 dense cases, with four
-  disk faults on one node.
-- The five more that are lost. Two were written on a backup that did not know that it was behind. Three were in a boot
-  whose disk was damaged, which the next boot takes for a sign of lost successors.
+- The second history above, if the application was started afresh as well. The case in the table has eight disk faults on
+  one node, and the only other one that I saw has six.
+- Values that were written on a backup that did not know that it was behind, or in a boot whose disk was damaged, are lost
+  to an older one after a restart.
 - When damage takes a current value for good, the table keeps its version, and the node shows no older value although its
   teammates do. Taking one would need a new kind of doubt, and would go back on an open subscription.
 
