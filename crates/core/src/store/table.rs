@@ -30,7 +30,6 @@ pub const RUN: u8 = b'R';
 pub const DEPTH: u8 = b'O';
 /// Run number: present if its link was lost and has come back.
 pub const RELINKED: u8 = b'K';
-/// Run number: how long an own run was last heard to be, beyond what this disk had of it.
 /// Run number: how long an own run was last heard to be, beyond what this disk had of it. 0 if a client has
 /// shown only that there was more.
 pub const HEARD_END: u8 = b'E';
