@@ -17,6 +17,8 @@ use crate::{Event, Giants, Mark, Record, RecordId, Token};
 
 /// No peer can tell the ancestry of a `none` type's runs after a rollback, so tokens keep this many of their marks.
 const LOCAL_MARKS: usize = 16;
+/// How far before a token's mark the start of a record is sought. A larger record stays a gap.
+const LOOK_BACK_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct RunCursor {
@@ -25,6 +27,8 @@ pub struct RunCursor {
     passed: BTreeMap<RunNo, u64>,
     /// How far the subscriber's token had passed each run.
     resumed: BTreeMap<RunNo, u64>,
+    /// The token's marks that reading has yet to pass. One that a gap has set may lie inside a record.
+    unpassed: BTreeMap<RunNo, u64>,
     /// The runs that the subscriber's token lists.
     marked: BTreeSet<(TypeId, NodeId, RunNo)>,
     /// Started runs whose ancestry is unknown here. Any other run of their streams may be one that was read.
@@ -54,6 +58,7 @@ impl RunCursor {
             }
             cursor.passed.insert(no, mark.seq);
             cursor.resumed.insert(no, mark.seq);
+            cursor.unpassed.insert(no, mark.seq);
             cursor.marked.insert((kind, origin, no));
             cursor.rootless.push(no);
         }
@@ -153,6 +158,10 @@ impl RunCursor {
                 true => Step::Wait { needed: offset + 1 },
                 false => self.reader.next(store, no, offset),
             };
+            if !is_latest && self.must_look_back(store, no, offset, &step) {
+                self.passed.insert(no, offset.saturating_sub(LOOK_BACK_BYTES));
+                continue;
+            }
             let (content, end) = match step {
                 Step::Record { content, end } => (Some(content), end),
                 Step::Gap { end } => (None, end),
@@ -166,6 +175,9 @@ impl RunCursor {
                 }
             };
             self.passed.insert(no, end);
+            if self.is_repeat(no, end) {
+                continue;
+            }
             let place = RecordId { kind, origin, boot, seq: end };
             let record = content
                 .filter(|content| !is_latest || self.shows_value(store, no, end, content))
@@ -174,6 +186,29 @@ impl RunCursor {
                 return Some(Event { place, replaces: self.mark(store, no), record });
             }
         }
+    }
+
+    /// Whether `offset` is a mark inside a record, whose start may have come back since the subscriber had its gap.
+    /// If `step` only waits, looking back must not make it wait for more.
+    fn must_look_back(&self, store: &Store, no: RunNo, offset: u64, step: &Step) -> bool {
+        let may_be_inside = match step {
+            Step::Record { .. } => false,
+            Step::Gap { .. } => true,
+            Step::Wait { .. } => store[no].durable() > offset,
+        };
+        may_be_inside
+            && offset > 0
+            && self.unpassed.get(&no) == Some(&offset)
+            && store.holds(no, &(offset..offset + 1))
+    }
+
+    /// Whether the subscriber has had what ends at `end`, which was read only by looking back.
+    fn is_repeat(&mut self, no: RunNo, end: u64) -> bool {
+        let Some(&mark) = self.unpassed.get(&no) else { return false };
+        if end >= mark {
+            self.unpassed.remove(&no);
+        }
+        end <= mark
     }
 
     /// Whether the `latest` record that ends at `end` is an application's current value, and is shown at this place.

@@ -145,3 +145,36 @@ fn damage_to_the_newest_local_record_holds_up_nothing() {
         events.into_iter().map(|event| event.record.map(|record| record.payload.to_vec())).collect();
     assert_eq!(payloads, [Some(b"before".to_vec()), None, Some(b"after".to_vec())]);
 }
+
+#[test]
+fn a_token_inside_a_record_that_has_come_back_is_given_that_record() {
+    let torn = [&[0xa5; 100][..], &[7; 300_000]].concat();
+    for last in [None, Some(&b"after"[..])] {
+        let payloads: Vec<_> = [&b"before"[..], &torn].into_iter().chain(last).collect();
+        let mut team = Script::new(2, None);
+        team.in_range[1] = false;
+        payloads.iter().for_each(|payload| drop(team.write(0, ALL, "", payload)));
+        let backups = [team.disks[0].snapshot(), team.disks[1].snapshot()];
+        team.damage_first(0, &torn[..100]);
+        team.in_range[1] = true;
+        team.run(20);
+        // The application gets as far as the first gap, which ends where the damage does.
+        let (subscription, mut token) = team.subscribe(1, ALL, Start::Token(Default::default()));
+        let events = team.drain(1, subscription);
+        let gap = events.iter().position(|event| event.record.is_none()).unwrap();
+        assert!(gap == 1 && events[gap].place.seq < torn.len() as u64);
+        events[..=gap].iter().for_each(|event| token.advance(event));
+
+        for (node, backup) in backups.into_iter().enumerate() {
+            team.replace_disk(node, backup);
+        }
+        let (subscription, _) = team.subscribe(1, ALL, Start::Token(token));
+        let mut sizes = Vec::new();
+        for _ in 0..5000 {
+            team.step();
+            let events = team.drain(1, subscription).into_iter();
+            sizes.extend(events.map(|event| Some(event.record?.payload.len())));
+        }
+        assert_eq!(sizes, payloads[1..].iter().map(|payload| Some(payload.len())).collect::<Vec<_>>());
+    }
+}
