@@ -58,6 +58,10 @@ impl Bulk {
             Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),
             Item::AskLevel { epoch } => self.level.asked(cx, from, *epoch),
             Item::Level { node, epoch, behind, kinds } if *node == me => {
+                // Waits for replication may be held up until now.
+                for head in self.level.catching_up().iter().filter_map(|kind| cx.store.head(*kind)) {
+                    self.hearsay.note_own(head);
+                }
                 self.level.answered(cx, from, *epoch, *behind, kinds);
             }
             _ => {}

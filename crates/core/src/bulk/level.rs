@@ -61,6 +61,11 @@ impl Level {
         if self.behind { &self.open } else { &[] }
     }
 
+    /// Whether this disk is behind, and has yet to regain all that any one teammate has of a type.
+    pub fn awaits_past(&self, kind: TypeId) -> bool {
+        self.catching_up().contains(&kind) && self.unsure[kind.index()].is_empty()
+    }
+
     /// Starts catching up, if the store has seen signs of a past that it lacks.
     pub fn follow(&mut self, store: &mut Store) {
         if store.take_lost_past() && self.catching_up().is_empty() {

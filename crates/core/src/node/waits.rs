@@ -90,11 +90,16 @@ impl Node {
     fn judge(&mut self, now: Time, no: RunNo, end: u64, receipt: &Receipt) -> Verdict {
         let store = &mut self.store;
         let RunName { kind, origin, .. } = store[no].name;
+        // The peer may have dropped a value at once, for a higher version from this node's lost past.
+        if self.bulk.level.awaits_past(kind) {
+            return Verdict::Unvouched;
+        }
         let Some(is_kept) = store.is_kept(no, end) else { return Verdict::Unvouched };
         let is_latest = store.schema[kind].policy == Policy::Latest;
         let voucher = needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end));
+        let is_dropped = is_latest && is_overtaken(store, no, end, receipt);
         // A neighbour knows better than a disk that has skipped an `all` record as pruned.
-        if is_kept || !is_latest && voucher.is_some() {
+        if is_kept && !is_dropped || !is_latest && voucher.is_some() {
             match voucher {
                 Some(Some(true)) if !is_latest && store.loss(no).is_forfeit(end) => return Verdict::AfterGap,
                 None | Some(Some(true)) => return Verdict::Replicated,
@@ -140,7 +145,7 @@ enum Verdict {
     Moved(RunNo, u64),
     /// A value from a lost past has overtaken it, so it is about to be written again.
     Overtaken,
-    /// No neighbour has said yet whether it holds the bytes, or has returned those that are damaged here.
+    /// No neighbour has said yet whether it holds the bytes, or has returned those that are lacking here.
     Unvouched,
 }
 
@@ -151,6 +156,17 @@ fn needs_voucher(store: &Store, no: RunNo, end: u64) -> bool {
 /// The prefix of an own run that peers had acknowledged while a bare prefix could be trusted.
 fn known_replicated(store: &Store, no: RunNo) -> u64 {
     table::load(&store.log, &table::key(table::REPLICATED, &no.to_be_bytes())).unwrap_or(0)
+}
+
+/// Whether a wait is still at the place of a value of this disk that has given way to one from a lost past, or to a
+/// copy that is raised above that.
+fn is_overtaken(store: &Store, no: RunNo, end: u64, Receipt { id, key, version }: &Receipt) -> bool {
+    let is_written_here =
+        |value: Current| store.is_of_this_disk(value.run, value.end) && store.original(value) == Some(value);
+    let current = store.current(id.kind, key, id.origin);
+    current.is_some_and(|value| value.version > *version && !is_written_here(value))
+        && (store[no].name.boot, end) == (id.boot, id.seq)
+        && store.is_of_this_disk(no, end)
 }
 
 /// Whether the current `value` of its key can stand in for `own`.

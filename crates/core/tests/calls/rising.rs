@@ -1,6 +1,6 @@
 //! Which values an origin stamps above a higher version from another boot of its own.
 
-use rille_core::{Floor, Keys, Read, Receipt};
+use rille_core::{Floor, Keys, Notice, Read, Receipt};
 use rille_log::SimDisk;
 use rille_types::NodeId;
 
@@ -152,4 +152,51 @@ fn a_value_written_on_an_empty_disk_beats_a_lost_past_that_has_lost_its_link() {
     team.write(0, LATEST, "key", b"new");
     team.restart(0);
     assert_ends_with(&mut team, b"new", rival.version + 1);
+}
+
+#[test]
+fn a_value_that_a_teammate_drops_for_a_lost_past_is_replicated_only_once_it_is_raised() {
+    let mut team = Script::new(2, None);
+    // The rival lies behind much else, so it takes a while to return.
+    team.write(0, LATEST, "large", &[1; 1_000_000]);
+    write_rival(&mut team);
+    team.run(5);
+    team.replace_disk(0, SimDisk::new(9));
+    let receipt = team.write(0, LATEST, "key", b"new");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    assert!((0..10_000).any(|_| {
+        team.step();
+        team.notices[0].contains(&Notice::Replicated(call))
+    }));
+    team.replace_disk(0, SimDisk::new(10));
+    team.run(20);
+    for node in 0..2 {
+        assert_eq!(team.get(node, LATEST, "key").unwrap(), b"new", "node {node}");
+    }
+}
+
+#[test]
+fn a_wait_for_a_value_that_has_been_raised_goes_on_for_the_copy() {
+    // The last node stays away, so the origin keeps the value in its first place too.
+    let mut team = Script::new(4, None);
+    team.in_range = vec![true, false, true, false];
+    let rival = write_rival(&mut team);
+    team.run(5);
+    team.replace_disk(0, SimDisk::new(9));
+    team.in_range = vec![true, true, false, false];
+    let receipt = team.write(0, LATEST, "key", &vec![2; 3_000_000]);
+    team.run(5);
+    team.in_range = vec![true, false, true, false];
+    let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors: Vec::new() };
+    assert!((0..200).any(|_| {
+        (0..50).for_each(|_| team.step());
+        team.nodes[0].read(team.now, &read).is_ok_and(|values| values.records[0].version > rival.version)
+    }));
+    team.in_range.fill(false);
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(5);
+    assert!(!team.notices[0].contains(&Notice::Replicated(call)));
+    team.in_range.fill(true);
+    team.run(5);
+    assert!(team.notices[0].contains(&Notice::Replicated(call)));
 }
