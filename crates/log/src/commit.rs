@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::compact::{Compaction, Moved};
 use crate::format::{Entry, Salt};
 use crate::staged::Encoder;
-use crate::store::InFlight;
+use crate::store::{Chunk, InFlight};
 use crate::write::{Plan, Seal, Snapshot, Writer};
 use crate::{Commit, Committed, Log};
 
@@ -67,7 +67,7 @@ impl Log {
         let mut commit = Encoder::new(&mut self.store.tail, Vec::with_capacity(size + size / 64 + 64));
         self.staged.encode(wall_ms, &mut commit);
         for &Moved { run, offset, ref bytes, wall_ms } in &compaction.moved {
-            commit.data(run, offset, wall_ms, std::iter::once(&bytes[..]));
+            commit.data(run, Chunk { offset, bytes, wall_ms });
         }
         self.table.take_staged(|entry| {
             commit.push(entry);

@@ -37,7 +37,6 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 pub use check::{Damage, Loss, Report, check};
 pub use disk::{Archive, Disk, DiskFile, FsDisk, SimDisk};
 use format::{Entry, SegmentNo};
@@ -102,11 +101,6 @@ impl Log {
 
     /// Stores bytes of a run, none of which is held yet.
     pub fn insert(&mut self, run: RunNo, offset: u64, bytes: &[u8]) {
-        self.insert_shared(run, offset, Bytes::copy_from_slice(bytes));
-    }
-
-    /// The same without a copy. The log lets go of `bytes` as the next commit begins.
-    pub fn insert_shared(&mut self, run: RunNo, offset: u64, bytes: Bytes) {
         let range = offset..offset + bytes.len() as u64;
         if !range.is_empty() {
             self.discard(run, range.clone());

@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
-
 use crate::format::{Entry, FRAME_BYTES, FrameWriter};
-use crate::store::Tail;
+use crate::store::{Chunk, Tail};
 use crate::{RunNo, intersect};
 
 /// What an entry usually adds to its data.
@@ -17,7 +15,7 @@ pub struct Staged {
     /// Discards and voids. They are written first: whatever they would take from `data` is already gone.
     pub discards: Vec<Entry<'static>>,
     /// By run and offset. No two overlap.
-    data: BTreeMap<(RunNo, u64), Bytes>,
+    data: BTreeMap<(RunNo, u64), Vec<u8>>,
     data_bytes: usize,
 }
 
@@ -26,9 +24,12 @@ impl Staged {
         self.data_bytes + (self.data.len() + self.discards.len()) * ENTRY_BYTES
     }
 
-    pub fn insert(&mut self, run: RunNo, offset: u64, bytes: Bytes) {
+    pub fn insert(&mut self, run: RunNo, offset: u64, bytes: &[u8]) {
         self.data_bytes += bytes.len();
-        self.data.insert((run, offset), bytes);
+        match self.data.range_mut((run, 0)..(run, offset)).next_back() {
+            Some((&(_, start), before)) if start + before.len() as u64 == offset => before.extend(bytes),
+            _ => self.data.entry((run, offset)).or_default().extend(bytes),
+        }
     }
 
     /// The staged parts of `range` in order, each with its bytes.
@@ -41,7 +42,7 @@ impl Staged {
     }
 
     /// The data that starts in `range`, after the last that starts before it.
-    fn near(&self, run: RunNo, range: &Range<u64>) -> impl Iterator<Item = (&(RunNo, u64), &Bytes)> {
+    fn near(&self, run: RunNo, range: &Range<u64>) -> impl Iterator<Item = (&(RunNo, u64), &Vec<u8>)> {
         let before = self.data.range((run, 0)..(run, range.start)).next_back();
         before.into_iter().chain(self.data.range((run, range.start)..(run, range.end)))
     }
@@ -65,12 +66,8 @@ impl Staged {
     /// Leaves nothing staged.
     pub fn encode(&mut self, wall_ms: u64, commit: &mut Encoder) {
         std::mem::take(&mut self.discards).iter().for_each(|entry| commit.push(entry));
-        let pieces = Vec::from_iter(std::mem::take(&mut self.data));
-        for adjacent in
-            pieces.chunk_by(|((run, start), bytes), (next, _)| (*run, start + bytes.len() as u64) == *next)
-        {
-            let ((run, offset), _) = adjacent[0];
-            commit.data(run, offset, wall_ms, adjacent.iter().map(|(_, bytes)| &bytes[..]));
+        for ((run, offset), bytes) in std::mem::take(&mut self.data) {
+            commit.data(run, Chunk { offset, bytes: &bytes, wall_ms });
         }
         self.data_bytes = 0;
     }
@@ -102,35 +99,19 @@ impl<'a> Encoder<'a> {
         entry.encode(self.frames.buffer());
     }
 
-    /// Adds the bytes of `pieces`, which follow each other from `offset` on.
-    pub fn data<'p>(
-        &mut self,
-        run: RunNo,
-        mut offset: u64,
-        wall_ms: u64,
-        mut pieces: impl Iterator<Item = &'p [u8]> + Clone,
-    ) {
+    pub fn data(&mut self, run: RunNo, Chunk { mut offset, mut bytes, wall_ms }: Chunk) {
         const TWO_HEADS: usize = 2 * Entry::OVERHEAD;
-        let (mut left, mut piece) = (pieces.clone().map(<[u8]>::len).sum::<usize>(), &[][..]);
-        while left > 0 {
+        while !bytes.is_empty() {
             // Small data is kept in one frame, so that reading it verifies only that.
-            self.make_room(TWO_HEADS + left.min(FRAME_BYTES / 2));
-            let size = left.min(self.frames.room() - TWO_HEADS);
-            let out = self.frames.buffer();
+            self.make_room(TWO_HEADS + bytes.len().min(FRAME_BYTES / 2));
+            let part;
+            (part, bytes) = bytes.split_at(bytes.len().min(self.frames.room() - TWO_HEADS));
             if self.wall_ms.replace(wall_ms) != Some(wall_ms) {
-                Entry::Time(wall_ms).encode(out);
+                Entry::Time(wall_ms).encode(self.frames.buffer());
             }
-            Entry::start_data(run, offset, size, out);
-            let end = out.len() + size;
-            while piece.len() < end - out.len() {
-                out.extend(piece);
-                piece = pieces.next().expect("the pieces have `left` bytes");
-            }
-            let last;
-            (last, piece) = piece.split_at(end - out.len());
-            out.extend(last);
-            self.unindexed.push((run, offset..offset + size as u64));
-            (offset, left) = (offset + size as u64, left - size);
+            Entry::Data { run, offset, bytes: part }.encode(self.frames.buffer());
+            self.unindexed.push((run, offset..offset + part.len() as u64));
+            offset += part.len() as u64;
         }
     }
 

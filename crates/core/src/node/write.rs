@@ -9,7 +9,6 @@ use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId
 
 use super::Node;
 use crate::bucket::Bucket;
-use crate::store::encoded::Encoded;
 use crate::store::payload::Payload;
 use crate::store::record::Content;
 use crate::store::{Store, table};
@@ -44,16 +43,18 @@ pub struct Accepted {
     receipts: Vec<Receipt>,
     /// Its time-sensitive records, by their place in `receipts`.
     urgent: Vec<(usize, Record)>,
-    /// The bytes of its records that have not been staged.
-    encoded: Encoded,
-    /// Where those belong, in order.
+    /// All its records as they lie in their runs, one after another.
+    encoded: Vec<u8>,
+    /// How many of those bytes have been staged.
+    staged: usize,
+    /// Where the others belong, in order.
     places: VecDeque<(RunNo, Range<u64>)>,
 }
 
 impl Accepted {
     fn new(call: Option<CallId>, at: Time) -> Self {
         let (receipts, urgent, encoded, places) = Default::default();
-        Self { call, at, receipts, urgent, encoded, places }
+        Self { call, at, receipts, urgent, encoded, staged: 0, places }
     }
 
     /// Adds a record to this boot's run of its type. Returns its identity.
@@ -71,20 +72,20 @@ impl Accepted {
     }
 
     fn unstaged(&self) -> usize {
-        self.encoded.len()
+        self.encoded.len() - self.staged
     }
 
     /// Stages up to `allowed` bytes. Returns how many it did.
     fn stage(&mut self, store: &mut Store, allowed: usize) -> usize {
-        let mut left = allowed;
-        while let Some((no, place)) = self.places.front_mut().filter(|_| left > 0) {
-            let len = ((place.end - place.start) as usize).min(left);
-            store.put_encoded(*no, place.start..place.start + len as u64, &mut self.encoded);
+        let (start, end) = (self.staged, self.staged + allowed.min(self.unstaged()));
+        while let Some((no, place)) = self.places.front_mut().filter(|_| self.staged < end) {
+            let len = ((place.end - place.start) as usize).min(end - self.staged);
+            store.put(*no, place.start, &self.encoded[self.staged..][..len]);
             place.start += len as u64;
-            left -= len;
+            self.staged += len;
             self.places.pop_front_if(|(_, place)| place.is_empty());
         }
-        allowed - left
+        end - start
     }
 }
 
@@ -132,7 +133,8 @@ impl Writer {
                 left = left.saturating_sub(write.stage(store, allowed));
             }
             if write.places.is_empty() {
-                complete.push(write);
+                // The log has its own copy now.
+                complete.push(Accepted { encoded: Vec::new(), staged: 0, ..write });
             } else {
                 held_up.extend(write.receipts.iter().map(|receipt| receipt.id.kind));
                 held_up.sort_unstable();
@@ -244,6 +246,7 @@ impl Node {
         let born = now - batch.age;
         let (mut write, clock) = (Accepted::new(call, born), self.store.clock);
         write.receipts.reserve_exact(batch.records().len());
+        write.encoded.reserve_exact(most_bytes(batch.records()));
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();

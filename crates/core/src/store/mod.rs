@@ -7,7 +7,6 @@
 mod chain;
 mod current;
 mod doubt;
-pub mod encoded;
 pub mod hidden;
 mod loss;
 mod open;
@@ -35,7 +34,6 @@ pub use open::format;
 pub use review::Review;
 pub use run::Run;
 
-use self::encoded::Encoded;
 use self::loss::Losses;
 use self::pledge::Pledges;
 use crate::schema::Schema;
@@ -144,30 +142,20 @@ impl Store {
     }
 
     /// Gives `content` the next place in a run that only this node writes, and adds its bytes to `out`. The caller
-    /// [puts](Self::put_encoded) them.
-    pub fn reserve(&mut self, no: RunNo, content: &record::Content, out: &mut Encoded) -> Range<u64> {
+    /// [`put`](Self::put)s them.
+    pub fn reserve(&mut self, no: RunNo, content: &record::Content, out: &mut Vec<u8>) -> Range<u64> {
         let (run, before) = (&mut self[no], out.len());
         let start = run.end;
-        record::encode_sharing(&run.name, start, content, out);
+        record::encode(&run.name, start, content, out);
         run.end += (out.len() - before) as u64;
         start..run.end
     }
 
     /// Adds a record to a run that only this node writes.
     pub fn append(&mut self, no: RunNo, content: &record::Content) {
-        let mut encoded = Encoded::default();
-        let place = self.reserve(no, content, &mut encoded);
-        self.put_encoded(no, place, &mut encoded);
-    }
-
-    /// Fills `place` with the first bytes of `encoded`.
-    pub fn put_encoded(&mut self, no: RunNo, place: Range<u64>, encoded: &mut Encoded) {
-        let mut offset = place.start;
-        for piece in encoded.take((place.end - place.start) as usize) {
-            let end = offset + piece.len() as u64;
-            self.log.insert_shared(no, std::mem::replace(&mut offset, end), piece);
-        }
-        self.stage(no, place);
+        let mut bytes = Vec::new();
+        let place = self.reserve(no, content, &mut bytes);
+        self.put(no, place.start, &bytes);
     }
 
     /// Stores bytes that this node needs.

@@ -6,7 +6,6 @@
 use bytes::Bytes;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES};
 
-use super::encoded::Encoded;
 use super::payload::Payload;
 use crate::codec::{Put, Take, varint_len};
 use crate::wire::RunName;
@@ -43,44 +42,21 @@ impl Content {
 }
 
 fn checksum(name: &RunName, offset: u64, bytes: &[u8]) -> [u8; 4] {
-    checksum_of_parts(name, offset, [bytes])
-}
-
-fn checksum_of_parts<const N: usize>(name: &RunName, offset: u64, parts: [&[u8]; N]) -> [u8; 4] {
     let salt =
         (name.boot.to_u64() ^ u64::from(name.origin.0) << 48).wrapping_add(offset.wrapping_mul(0x9e37_79b9));
     let mut hasher = crc32fast::Hasher::new_with_initial((salt ^ salt >> 32) as u32);
-    parts.iter().for_each(|part| hasher.update(part));
+    hasher.update(bytes);
     hasher.finalize().to_le_bytes()
 }
 
 /// Adds to `out` the bytes of `content` at `offset` of a run.
 pub fn encode(name: &RunName, offset: u64, content: &Content, out: &mut Vec<u8>) {
-    let start = out.len();
-    encode_head(name, offset, content, out);
-    out.extend_from_slice(&content.payload.bytes);
-    out.extend(checksum(name, offset, &out[start..]));
-}
-
-/// The same without copying a large payload.
-pub fn encode_sharing(name: &RunName, offset: u64, content: &Content, out: &mut Encoded) {
-    let (start, payload) = (out.end.len(), &content.payload.bytes);
-    if payload.len() < Encoded::SHARED_BYTES {
-        return encode(name, offset, content, &mut out.end);
-    }
-    encode_head(name, offset, content, &mut out.end);
-    let sum = checksum_of_parts(name, offset, [&out.end[start..], payload]);
-    out.share(payload.clone());
-    out.end.extend(sum);
-}
-
-/// All that comes before the payload.
-fn encode_head(name: &RunName, offset: u64, content: &Content, out: &mut Vec<u8>) {
     let Content { key, version, payload } = content;
     let keyed = *version > 0 || !key.is_empty();
     let label_len = if keyed { varint_len(key.len() as u64) + key.len() + varint_len(*version) } else { 0 };
     let (start, body_len) = (out.len(), label_len + payload.bytes.len());
     let flags = u64::from(keyed) * KEYED + u64::from(payload.compressed) * COMPRESSED;
+    out.reserve(body_len + MAX_HEAD_BYTES);
     out.put_varint((body_len as u64) << 2 | flags);
     if body_len >= GUARDED_BYTES {
         out.extend(checksum(name, offset, &out[start..]));
@@ -89,6 +65,8 @@ fn encode_head(name: &RunName, offset: u64, content: &Content, out: &mut Vec<u8>
         out.put_sized(key.as_bytes());
         out.put_varint(*version);
     }
+    out.extend_from_slice(&payload.bytes);
+    out.extend(checksum(name, offset, &out[start..]));
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -140,23 +118,6 @@ mod tests {
     use super::*;
 
     const NAME: RunName = RunName { kind: TypeId(0), origin: NodeId(3), boot: BootId([1, 2, 3, 4, 5, 6]) };
-
-    #[test]
-    fn sharing_payloads_changes_no_byte_however_they_are_taken() {
-        for step in [1, 1000, 100_000] {
-            let (mut copied, mut shared) = (Vec::new(), Encoded::default());
-            for size in [0, 5000, 9000, 3, Encoded::SHARED_BYTES - 1, Encoded::SHARED_BYTES] {
-                let payload = Payload::plain((0..size).map(|index| index as u8).collect());
-                let content = Content { key: "k".into(), version: 7, payload };
-                encode_sharing(&NAME, shared.len() as u64, &content, &mut shared);
-                encode(&NAME, copied.len() as u64, &content, &mut copied);
-            }
-            for expected in copied.chunks(step) {
-                assert!(shared.take(expected.len()).flatten().eq(expected.iter().copied()));
-            }
-            assert_eq!(shared.len(), 0);
-        }
-    }
 
     #[test]
     fn a_record_decodes_only_whole_and_in_its_own_place() {

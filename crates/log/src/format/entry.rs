@@ -67,14 +67,6 @@ impl<'a> Entry<'a> {
         postcard::to_io(self, out).expect("writing to a vector cannot fail");
     }
 
-    /// Encodes a [`Data`](Self::Data) entry up to its bytes, of which the caller adds `size`.
-    pub fn start_data(run: RunNo, offset: u64, size: usize, out: &mut Vec<u8>) {
-        Self::Data { run, offset, bytes: &[] }.encode(out);
-        // That ended with a length of zero.
-        out.pop();
-        postcard::to_io(&size, out).expect("writing to a vector cannot fail");
-    }
-
     /// Yields the entries of `bytes`, and stops at any that makes no sense.
     pub fn decode_all(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
