@@ -92,7 +92,7 @@ sync. So that goal is out of reach for a process of its own on this disk, even i
 | Columns for every write | Python's own time for one write rose from 15 to 19 µs, and a batch of alternating types took 14 µs a record. | Single records, and Python's mixed batches, go as before. |
 | A stream window of 2 MiB | 16 tiles are just over 1 MiB, and waited for an update of the window. | Kept |
 | A larger send buffer in the Rust client | 45–50% for tiles in three runs, against 42–50% in eight without. This and `fallocate` were tried with shared payloads. | Kept |
-| Large payloads shared with the log, which saves two of the node's four copies | Tiles at 42–50% of the disk's rate, against 36–41%; a faster index and the larger window are in that too. Memory during 16 MiB writes 33–48 MB, against 50–51. | Not merged yet |
+| Large payloads shared with the log, which saves two of the node's four copies | Tiles at 42–50% of the disk's rate, against 36–41%; a faster index and the larger window are in that too. Memory during 16 MiB writes 33–48 MB, against 50–51. | Dropped: a second path through the log's encoding, and the goal still missed. It is in `81ec1dc`. |
 | `fallocate` before each large write | 41–45% | Dropped |
 | One pass in the glance that decides on compression | No gain: it waits for the cache. | Dropped |
 | Python's receipts by `map` and `zip` | No gain | Dropped |
