@@ -6,6 +6,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 use super::Links;
 use super::Session;
+use super::clock::DRIFT_DIVISOR;
 use crate::schema::fingerprint;
 use crate::tempo::ms;
 use crate::wire::{Draft, Echo, Envelope, Item};
@@ -56,6 +57,13 @@ impl Links {
             peer.greetings_left -= 1;
             peer.greet_at = Some(now);
         }
+    }
+
+    /// At most how long it took for a frame to reach the sender of `echo`, and for that to come back.
+    pub fn round_trip(&self, now: Time, echo: &Echo) -> Option<Duration> {
+        let held = Duration::from_micros(echo.held_micros);
+        let due = self.born + (echo.stamp - Time::ZERO) + (held - held / DRIFT_DIVISOR as u32);
+        (echo.boot == self.boot).then(|| now - due)
     }
 
     /// Whether frames of `node` are arriving from a boot that has not answered a greeting.

@@ -220,7 +220,8 @@ impl Links {
         let was_heard = self.heard.contains(from);
         let peer = &mut self.peers[from.index()];
         let session = peer.session.as_mut().expect("opened by now");
-        if was_heard {
+        // The search sends many frames into an outage.
+        if was_heard && (self.schema.team.radio.broadcast || !session.ends_outage(now, preamble)) {
             self.losses.note(from, session.missed_before(preamble));
         }
         // A link is down once a silence is too long to be chance: about one in 10^5.

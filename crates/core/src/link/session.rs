@@ -17,6 +17,11 @@ const USUAL_SLACK: Duration = ms(40);
 const LEAST_PAUSE: Duration = ms(10);
 /// The last pause is this many rounds, which holds a team's lasting echoes to a small share of the air.
 const MOST_ROUNDS: u32 = 100;
+/// A frame that is this much later than was promised is probably not just waiting for the channel.
+const OVERDUE: Duration = ms(30);
+/// More lost frames than this, in a silence of this length, are taken for an outage.
+const OUTAGE_FRAMES: u8 = 3;
+const OUTAGE_SILENCE: Duration = ms(700);
 
 pub struct Session {
     pub boot: BootId,
@@ -77,6 +82,11 @@ impl Session {
         (self.echoed, self.echoed_at) = (self.echoed.max(echo.stamp), now);
     }
 
+    /// Whether a frame that it promised has failed to come.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        now > self.expected_by + OVERDUE
+    }
+
     /// Ends a long pause between echoes.
     pub(super) fn distrust_anchor(&mut self) {
         self.echoes = self.echoes.min(1);
@@ -85,6 +95,11 @@ impl Session {
     /// How many frames were lost between the last one and this one.
     pub(super) fn missed_before(&self, preamble: Preamble) -> u8 {
         preamble.frames_since(self.count)
+    }
+
+    /// Whether the frames before this one were probably sent while the link was down, and so say nothing of its losses.
+    pub(super) fn ends_outage(&self, now: Time, preamble: Preamble) -> bool {
+        self.missed_before(preamble) > OUTAGE_FRAMES && now > self.heard_at + OUTAGE_SILENCE
     }
 
     /// Notes a fresh frame, after which the loss of `patience` frames means that the link is down.

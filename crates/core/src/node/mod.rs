@@ -3,10 +3,12 @@
 mod claims;
 mod commit;
 mod outlet;
+mod ration;
 mod read;
 mod receive;
 mod report;
 mod schedule;
+mod search;
 mod transmit;
 mod values;
 mod waits;
@@ -23,6 +25,7 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time, TypeId};
 use self::claims::ClaimsHost;
 use self::commit::Commits;
 use self::outlet::Outlet;
+use self::search::Search;
 use self::values::Unconfirmed;
 use self::waits::Waits;
 use self::write::Writer;
@@ -105,6 +108,7 @@ pub struct Node {
     /// The types in which a value from a lost past waits for a commit, or to be level with a teammate.
     held_pasts: BTreeSet<TypeId>,
     outlets: Vec<Outlet>,
+    search: Search,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
     notices: VecDeque<Notice>,
     /// The last number given to a call or a subscription.
@@ -155,6 +159,7 @@ impl Node {
             unconfirmed: Unconfirmed::default(),
             held_pasts: BTreeSet::new(),
             outlets,
+            search: Search::new(&tempo, now),
             subscriptions: BTreeMap::new(),
             notices: VecDeque::new(),
             last_id: 0,

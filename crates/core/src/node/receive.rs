@@ -51,10 +51,14 @@ impl Node {
             Item::Echo(echo) if echo.node == me => Some(echo),
             _ => None,
         });
-        let (first, wait) = match self.links.receive(now, envelope, preamble, echo, self.tempo.airtime(size))
-        {
+        let arrival = self.links.receive(now, envelope, preamble, echo, self.tempo.airtime(size));
+        if !matches!(arrival, Arrival::Replayed) {
+            self.search.heard(now, from, echo.and_then(|echo| self.links.round_trip(now, echo)));
+        }
+        let (first, wait) = match arrival {
             Arrival::Fresh { first, wait } => (first, wait),
             Arrival::Stranger => {
+                tracing::trace!(from = from.0, "stranger");
                 if items.iter().any(|item| matches!(item, Item::Part(part) if part.relayed.is_none())) {
                     self.links.press(now, from);
                 }
@@ -68,6 +72,7 @@ impl Node {
         self.counters.frames_received += 1;
         tracing::trace!(from = from.0, ?wait, "heard");
         self.pacer.observe(now, from, self.tempo.airtime(size), wait, preamble.bid);
+        self.make_way_for_copies(now, wait);
         let (bulk, cx) = self.bulk(now);
         if first {
             bulk.new_session(&cx, from);

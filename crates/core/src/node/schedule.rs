@@ -52,11 +52,6 @@ const GATHER_TIME: Duration = ms(1000);
 /// The least gap between turns that do not fill a frame.
 const SCRAP_GAP: Duration = ms(125);
 
-/// The least gap between tries of a teammate that is out of range.
-const PROBE_GAP: Duration = ms(180);
-/// A listener that is this much later than it promised gets no more bulk until it is heard.
-const OVERDUE: Duration = ms(30);
-
 impl Node {
     /// The frame to send now, if any.
     pub fn poll_frame(&mut self, now: Time) -> Option<Transmit> {
@@ -71,6 +66,9 @@ impl Node {
         }
         self.frame_at = Time::NEVER;
         for index in 0..self.outlets.len() {
+            if self.sought(now, &self.outlets[index]).is_some() {
+                continue;
+            }
             let due = self.due(now, index);
             if due <= now {
                 let cargo = self.cargo(now, index);
@@ -78,14 +76,20 @@ impl Node {
             }
             self.frame_at = self.frame_at.min(due);
         }
+        if let Some((at, errand, index)) = self.next_errand(now) {
+            if at <= now {
+                return Some(self.transmit(now, index, Cargo::Search(errand)));
+            }
+            self.frame_at = self.frame_at.min(at);
+        }
         self.poll_turn(now)
     }
 
     /// When something needs a frame, whatever the pacer says.
-    fn due(&self, now: Time, index: usize) -> Time {
+    pub(super) fn due(&self, now: Time, index: usize) -> Time {
         let outlet = &self.outlets[index];
         let mut beacon = match outlet.to.filter(|node| !self.links.heard.contains(*node)) {
-            Some(node) => self.probe_due(outlet, node),
+            Some(_) => Time::NEVER,
             None => outlet.promised.min(outlet.about(self.pace(now))),
         };
         let mut claims = Time::NEVER;
@@ -131,13 +135,8 @@ impl Node {
     /// The least gap before a frame without a new record. All nodes have such frames, and together they could jam a
     /// slow radio for good.
     fn back_off(&self, outlet: &Outlet) -> Duration {
-        let tries = if outlet.to.is_some_and(|node| !self.links.heard.contains(node)) {
-            self.vain_tries()
-        } else {
-            1
-        };
         let round = self.schema.team.nodes.len() * self.outlets.len();
-        let gap = (self.pacer.delay() * 2).min(outlet.own_air * (FAIR_ROUNDS * round * tries) as u32);
+        let gap = (self.pacer.delay() * 2).min(outlet.own_air * (FAIR_ROUNDS * round) as u32);
         // A node cannot see its own queue, where each frame may wait for a bulk sender's.
         match self.pacer.has_demand() || self.links.losses.is_wary() {
             true => gap.max((self.tempo.full_frame * 2).min(BULK_SPACING)),
@@ -152,10 +151,10 @@ impl Node {
         self.urgent.make_way(now + time);
     }
 
-    /// How often to send in case a link has come up unnoticed. Beacons do that well enough, unless losses persist.
+    /// How often to broadcast in case a link has come up unnoticed. Beacons do that well enough, unless losses persist.
     pub(super) fn search_gap(&self, now: Time, outlet: &Outlet) -> Option<Duration> {
         let (absent, losses) = (self.absent(), &self.links.losses);
-        if (outlet.audience & absent).is_empty() || !self.schema.has_urgent() {
+        if outlet.to.is_some() || absent.is_empty() || !self.schema.has_urgent() {
             return None;
         }
         let is_near = |node: &NodeId| self.links.last_heard(*node).is_some_and(|at| now < at + SEARCH_TIME);
@@ -163,15 +162,13 @@ impl Node {
             true => absent.iter().filter(is_near).collect(),
             false => NodeSet::EMPTY,
         };
-        let (risk, searchers, share) = if !(outlet.audience & near).is_empty() {
-            let risk = (outlet.audience & near).iter().map(|node| losses.risk(node)).fold(0.0, f64::max);
+        let (risk, searchers, share) = if !near.is_empty() {
+            let risk = near.iter().map(|node| losses.risk(node)).fold(0.0, f64::max);
             // The neighbours have probably met the same nodes, and are searching too.
-            let around = (near | self.links.neighbours).len() + 1;
-            (risk, around * if outlet.to.is_some() { near.len() } else { 1 }, IDLE_SEARCH_SHARE)
-        } else if outlet.to.map_or(self.urgent.is_racing(now), |node| self.is_prober(node)) {
-            let probes = self.schema.team.nodes.len() * absent.len() * self.vain_tries() / 2;
+            (risk, (near | self.links.neighbours).len() + 1, IDLE_SEARCH_SHARE)
+        } else if self.urgent.is_racing(now) {
             let share = if self.pacer.has_demand() { BUSY_SEARCH_SHARE } else { IDLE_SEARCH_SHARE };
-            (losses.radio_risk(), if outlet.to.is_some() { probes } else { self.urgent.origins() }, share)
+            (losses.radio_risk(), self.urgent.origins(), share)
         } else {
             return None;
         };
@@ -202,32 +199,12 @@ impl Node {
     pub(super) fn greeting_gap(&self, now: Time) -> Duration {
         // No listener can use a time-sensitive record before it has an echo, so their writers greet more often.
         let is_pressed = self.schema.team.radio.broadcast && self.urgent.is_racing(now);
-        let gap = if is_pressed { self.tempo.pressed_greeting_gap } else { self.tempo.greeting_gap };
+        // Their echoes then take half of the air at most.
+        let echoes =
+            self.tempo.echo_round * 2 * self.urgent.origins() as u32 / self.schema.team.nodes.len() as u32;
+        let gap =
+            if is_pressed { self.tempo.pressed_greeting_gap.max(echoes) } else { self.tempo.greeting_gap };
         gap.max(self.pacer.delay() * 3 / 2)
-    }
-
-    /// When to try a teammate that is out of range, on a radio without broadcast.
-    ///
-    /// The radio repeats such a frame in vain, so it is dear. Of each pair of nodes only one keeps trying.
-    fn probe_due(&self, outlet: &Outlet, node: NodeId) -> Time {
-        let (is_mine, met_at) = (self.is_prober(node), self.links.met_at);
-        let gap = (self.tempo.brisk_beacon / 2).max(PROBE_GAP);
-        outlet.about(match () {
-            () if !is_mine || self.links.peer(node).other_roster => self.tempo.idle_beacon,
-            // Links tend to return together.
-            () if Some(met_at) > outlet.last_sent => gap / 4,
-            () if self.schema.has_urgent() => gap,
-            () => self.tempo.idle_beacon,
-        })
-    }
-
-    fn is_prober(&self, node: NodeId) -> bool {
-        (self.store.me < node) == (self.store.me.0 + node.0).is_multiple_of(2)
-    }
-
-    /// A guess at how often the radio sends a frame whose one addressee is out of range. Few tries show as loss.
-    fn vain_tries(&self) -> usize {
-        if self.links.losses.radio_share() > 0.03 { 2 } else { 5 }
     }
 
     /// The bulk for a frame that leaves anyway.
@@ -276,7 +253,8 @@ impl Node {
     /// Whether an outlet has listeners for bulk.
     fn is_open(&self, now: Time, outlet: &Outlet) -> bool {
         let listeners = outlet.audience & self.links.neighbours;
-        listeners.iter().any(|node| now <= self.links.session(node).expected_by + OVERDUE)
+        listeners.iter().any(|node| !self.links.session(node).is_overdue(now))
+            && self.sought(now, outlet).is_none()
     }
 
     /// When gathering ends, however little there is.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rille_types::Time;
 
+use super::search::Errand;
 use super::{Node, Transmit};
 use crate::FrameBytes;
 use crate::bulk::Offers;
@@ -22,18 +23,23 @@ pub enum Cargo {
     Ride(Offers),
     /// It is not this node's turn.
     Trickle(Offers),
+    /// None, since the frame may be in vain.
+    Search(Errand),
 }
 
 impl Node {
     pub(super) fn transmit(&mut self, now: Time, index: usize, cargo: Cargo) -> Transmit {
+        let errand = if let Cargo::Search(errand) = cargo { Some(errand) } else { None };
         let (may_fill, takes_turn, offers) = match cargo {
-            Cargo::Turn(offers) => (true, true, offers),
-            Cargo::Ride(offers) => (true, offers.size() > TRICKLE_BYTES as u64, offers),
-            Cargo::Trickle(offers) => (false, false, offers),
+            Cargo::Turn(offers) => (true, true, Some(offers)),
+            Cargo::Ride(offers) => (true, offers.size() > TRICKLE_BYTES as u64, Some(offers)),
+            Cargo::Trickle(offers) => (false, false, Some(offers)),
+            Cargo::Search(_) => (false, false, None),
         };
         self.pacer.begin_frame(now, takes_turn);
         let pace = self.pace(now);
-        let mut draft = self.start_draft(now, index, pace);
+        let insists = self.insists(now, &self.outlets[index], errand);
+        let mut draft = self.start_draft(now, index, pace, insists);
 
         // All the rest is rationed, or the links' return would bring a storm that makes warnings late.
         let essential = draft.bytes.total();
@@ -41,13 +47,16 @@ impl Node {
             draft.limit_room(TRICKLE_BYTES);
         }
         self.links.fill_types(&mut draft);
-        if may_fill || self.pacer.trickle_at() <= now {
+        if let Some(offers) = offers.filter(|_| may_fill || !insists && self.pacer.trickle_at() <= now) {
             self.fill_bulk(now, index, offers, &mut draft);
         }
         let bytes = draft.bytes;
         let frame = self.seal(now, draft);
 
         self.charge(now, frame.len(), bytes, (bytes.total() - essential) as usize, takes_turn);
+        if insists || !takes_turn {
+            self.note_try(now, index, frame.len(), errand, insists);
+        }
         let outlet = &mut self.outlets[index];
         outlet.sent(now, &frame, pace);
         outlet.own_air = self.tempo.airtime(essential as usize);
@@ -55,7 +64,16 @@ impl Node {
             outlet.last_turn = now;
         }
         let (to, neighbours, delay) = (outlet.to, self.links.neighbours, self.pacer.delay());
-        tracing::trace!(?to, ?bytes, ?neighbours, share = self.pacer.share(), ?delay, takes_turn, "frame");
+        tracing::trace!(
+            ?to,
+            ?bytes,
+            ?neighbours,
+            share = self.pacer.share(),
+            ?delay,
+            takes_turn,
+            ?errand,
+            "frame"
+        );
 
         self.counters.frames_sent += 1;
         self.counters.sent += bytes;
@@ -68,7 +86,7 @@ impl Node {
     }
 
     /// A frame with all that is never rationed. It promises another within `pace`.
-    fn start_draft(&mut self, now: Time, index: usize, pace: Duration) -> Draft {
+    fn start_draft(&mut self, now: Time, index: usize, pace: Duration, insists: bool) -> Draft {
         let (outlet, bid) = (&self.outlets[index], self.pacer.bid(now, &self.links));
         let preamble = Preamble { count: outlet.count, pace, bid, hears: self.links.heard };
         let mut draft = Draft::new(preamble, self.tempo.frame_bytes);
@@ -83,7 +101,7 @@ impl Node {
         self.links.fill(now, audience, echo_gap, self.urgent.is_racing(now), &mut draft, |node, boot| {
             self.urgent.past_version(node, boot)
         });
-        let more = self.urgent.fill(now, &self.links, audience, &mut draft);
+        let more = self.urgent.fill(now, &self.links, audience, insists, &mut draft);
         self.outlets[index].has_more_urgent = more.is_some();
         if more == Some(Reason::Backlog) {
             self.make_way(now);

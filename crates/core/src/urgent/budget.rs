@@ -111,13 +111,11 @@ impl Budget {
         let sharers = origins.max(LEAST_SHARERS) as f64;
         match reason {
             Reason::Fresh => _ = self.guesses.spend(now, -GUESSES_EARNED * airtime * sharers),
+            // Without broadcast it is the search that rations them.
+            Reason::Guess if !self.broadcast => {}
             Reason::Guess => {
                 self.guesses.spend(now, marginal.midpoint(airtime) * sharers);
-                let price = match self.broadcast {
-                    true => (now - self.heard_at).div_duration_f64(SILENCE).clamp(1.0, SILENT_PRICE),
-                    // A radio repeats a frame whose one addressee has gone.
-                    false => 2.0,
-                };
+                let price = (now - self.heard_at).div_duration_f64(SILENCE).clamp(1.0, SILENT_PRICE);
                 self.spurts.spend(now, if is_first { airtime } else { marginal } * sharers * price);
             }
             Reason::Help | Reason::Spare => {

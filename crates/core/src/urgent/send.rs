@@ -85,6 +85,11 @@ impl Urgent {
         self.own_feeds().any(|(_, own)| own.parts.back().is_some_and(|part| part.is_young(now)))
     }
 
+    /// When this node's newest living record was written.
+    pub fn last_written(&self) -> Option<Time> {
+        self.own_feeds().filter_map(|(_, own)| own.parts.back()).map(Held::born_at).max()
+    }
+
     /// How many nodes are known to write time-sensitive records, counting this one.
     pub fn origins(&self) -> usize {
         (self.feeds.iter().map(|feed| feed.origin).collect::<NodeSet>() | NodeSet::of(self.me)).len()
@@ -130,10 +135,19 @@ impl Urgent {
     }
 
     /// Adds feedback, and the parts that `audience` should get now. Returns why another frame should follow, if so.
-    pub fn fill(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) -> Option<Reason> {
+    /// `insists`: whether to repeat all that is in doubt, and ask for an answer.
+    pub fn fill(
+        &mut self,
+        now: Time,
+        links: &Links,
+        audience: NodeSet,
+        insists: bool,
+        draft: &mut Draft,
+    ) -> Option<Reason> {
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
-        let mut keep = |pick: Pick| picks.extend((pick.at <= now).then_some(pick));
+        let is_due = |pick: &Pick| pick.at <= now || insists && pick.reason == Reason::Guess;
+        let mut keep = |pick| picks.extend(Some(pick).filter(is_due));
         self.pick_own(now, links, audience, &mut keep);
         if self.budget.open_at(Reason::Help) <= now {
             self.pick_relays(now, links, audience, &mut keep);
@@ -156,7 +170,8 @@ impl Urgent {
             );
         }
         let needs_way = picks.iter().any(|pick| pick.needs_way);
-        let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
+        let (mut sent, mut asked, mut left) =
+            (Vec::new(), if insists { audience } else { NodeSet::EMPTY }, None);
         for Pick { reason, feed, part, worth_at, asks, .. } in picks {
             let pressed = worth_at <= now;
             if let Some(holdings) = holdings.take_if(|_| reason >= Reason::Help && !sent.is_empty()) {

@@ -1,0 +1,101 @@
+# Links that have just come up
+
+About a third of the swarm's late records were on radios without broadcast, which are a twelfth of its cases. The
+others here are first meetings of large teams. `urgent.md` has lateness on links that are known to be up.
+
+Figures are runs with a late record. Most come from *hard cases*: about 30 swarm cases that had failed, cut to 30 s
+and played with four to eight seeds each. That set changed as causes were removed, so compare figures only within a row.
+Differences under about 8 runs are noise. The traces decided more than the counts did
+(`--trace rille_core=trace` gives each frame's errand).
+
+## Without broadcast
+
+One node of each pair used to try an absent partner at a steady rate. The traces showed three faults.
+
+1. **Seconds of queue.** The radio repeats a frame to an absent node, and probes, beacons, greetings and repeats each
+   had a limit of their own. Together they exceeded the channel while nobody could hear that. When the link returned,
+   a new record waited 2.3 s behind them (seed 45).
+2. **The origin could only wait.** In a large team a pair was tried less than twice a second, and half of the origins
+   were not the node that tried (seed 5465).
+3. **A burst of loss ended the link**, and with it the repeats (seeds 5303 and 5770).
+
+P6 covers only links that are up at the write, so no search is needed until there is a record, and then 500 ms are
+left for it. Now the origin searches (`node/search.rs`), and every frame that may be in vain comes out of one ration
+(`node/ration.rs`). Probes are bare, since a vain frame costs five times its size. One that goes to a node that is still
+counted as heard carries what that node lacks.
+
+| step | before | after | of |
+| --- | --- | --- | --- |
+| The origin probes, and other frames keep their own limits (all cases without broadcast) | 31 | 31 | 960 |
+| One ration for all doubtful frames, refunded by answers | 68 | 46 | 180 |
+| Round trips measure the overhead of a frame, which can be an eighth of the guess; gaps shrink near a silent neighbour | 46 | 40 | 180 |
+| A frame that is heard refills the ration; a probe carries the record; round trips measure the wait | 40 | 27 | 180 |
+| A node that keeps calling is chased, because only the listener sees that its replies are lost | 45 | 36 | 240 |
+| Bulk stops after a wait of 50 ms (the code has 35 ms) | 36 | 28 | 240 |
+| Frames that went into an outage do not count as loss | 63 | 54 | 264 |
+
+Without the wait from round trips, failures in the first second rose from 2 to 10 of 120: a new session has no wait to
+show, so everybody greeted again into a full channel.
+
+The gain on fresh seeds is smaller than these steps suggest, and varies. The cases that have no broadcast and allow the
+deadline:
+
+| seeds | cases | failed before | after |
+| --- | --- | --- | --- |
+| 910001 to 916000, still with the guess at the tries that is described below | 434 | 24 | 9 |
+| 920001 to 926000, as it is now | 471 | 32 | 26 |
+
+The search costs a little throughput where links fail. Means of seeds 31 to 42, before and after:
+
+| | `picture_share` | `delivered_share` | late deliveries |
+| --- | --- | --- | --- |
+| `unicast` | 0.520, 0.517 | 0.097, 0.095 | 0, 0 |
+| `unicast-outages` | 0.891, 0.888 | 0.957, 0.954 | 3, 0 |
+| `unicast-patchy` | 0.945, 0.937 | 0.974, 0.963 | 10, 1 |
+
+A radio with few tries loses more frames, so the ration at first counted three tries in place of five where over 3% were
+lost. But frames that are delayed, damaged or reordered look the same, and the queue was back: the first test in
+`crates/sim/tests/search.rs` failed with 10 seeds of 12, and now with 1. The hard cases could not tell the two apart, and
+of the 471 cases above 20 failed with the guess. The choice is open.
+
+Built and dropped as no gain: acknowledging each record unasked; stopping bulk at each meeting; holding bulk behind the
+node's own queue; a price that rises with the wait; doubting every link once one is overdue; keeping a silent link for
+longer (worse: 55 against 46 of 198). Counting turns in the node's own queue was a mistake, since a busy sender then never
+searched.
+
+Thought through and not built:
+
+- **A record without a round trip.** A boot that has echoed nothing may be a recording, and its record's age has no
+  bound, so P5 forbids it. Boots that have met need none already.
+- **Neighbours that search for each other.** A neighbour's success says nothing of the origin's link. It could relay
+  the record in time instead, which would be the next thing to try where links fail one by one.
+
+## A large team meets
+
+Each origin must echo every teammate, which for 30 nodes at 187 kbps takes 15 ms a time. Origins greeted at a rate that
+ignored how many they were. Their echoes now take half of the air at most. Sixteen hard cases of 3 s with 16 seeds
+each: 106 of 256 before, and 85 after. All 366 large teams, with two fresh seeds each: 22 of 732 before and 20 after,
+which is within the noise. Teams of Kestrel's size send the same frames as before.
+
+The first guess was that listeners answer too slowly, since single traces showed just that. Every form of haste was worse:
+
+| | of 256 |
+| --- | --- |
+| as it was | 106 |
+| a listener greets sooner when the origin has no echoes left to send | 110 |
+| the same, and a node that asks twice is answered first | 124 |
+| the same, and listeners greet twice as often | 127 |
+| as it was, but bulk and relays stop while a stranger calls | 108 |
+
+## Still late
+
+None of these is proved impossible.
+
+- **Links that change every second or two, in a team whose probes would fill the channel.** In seed 900130 a vain frame
+  takes 12 ms, half of 28 links are down, and all eight nodes write.
+- **A mesh that returns every few seconds to eleven nodes** (seed 45, by 16 ms).
+- **Radios with no retries**, for which the ration is five times too mean (923201). Nodes are not told the number of tries.
+- **Links that are up and lose little** (920440, 920410, 922557). These have not been traced.
+- **Bursts of six frames or more** at a quarter of loss or more (910097).
+- **Twenty nodes or more below about 500 kbps, as they first meet** (901081, 905876). Echoes are quadratic, at 11 bytes
+  each. Shorter ones would need a new proof against recordings.
