@@ -78,3 +78,19 @@ fn a_replaced_value_that_is_nearly_whole_is_finished() {
     let report = play(&scenario("abc", body));
     assert!(report.urgent.received_share > 0.93, "{report}");
 }
+
+#[test]
+fn a_crowd_that_writes_poses_does_not_jam_the_channel() {
+    let nodes = "abcdefghijklmnopqrstuvwxyzABCDEF";
+    let writers: Vec<_> = nodes.chars().take(24).map(String::from).collect();
+    let body = format!(
+        r#"duration = "10s"
+        check_deadline = false
+        load = [
+          {{ type = "pose", nodes = {writers:?}, from = "4s", every = "100ms", arrivals = "periodic", bytes = 56 }},
+          {{ type = "finding", nodes = {writers:?}, from = "4s", every = "60ms", bytes = 80 }},
+        ]"#
+    );
+    let urgent = play(&scenario(nodes, &body)).urgent;
+    assert!(urgent.late * 1000 < urgent.count, "{urgent:?}");
+}

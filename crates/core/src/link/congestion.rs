@@ -152,6 +152,11 @@ impl Congestion {
         self.hidden > RARE || self.urgent > RARE * RARE
     }
 
+    /// The share of a full frame's guessed airtime that the radio has turned out not to need.
+    pub fn overestimate(&self) -> f64 {
+        1.0 - self.guess
+    }
+
     pub fn slack_for_bid(&self) -> u8 {
         ((self.slack / WIRE_OFFSET + 1.0).log2() * WIRE_STEPS).round() as u8
     }

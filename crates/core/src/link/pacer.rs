@@ -132,6 +132,11 @@ impl Pacer {
         Duration::from_secs_f64(self.congestion.wait.min(waits[1] * 2.0 + self.units(2.0)))
     }
 
+    /// What a frame really takes, on a radio whose overhead is less than was guessed for its `airtime`.
+    pub fn real_airtime(&self, airtime: Duration) -> Duration {
+        airtime.saturating_sub(Duration::from_secs_f64(self.full_frame * self.congestion.overestimate()))
+    }
+
     pub fn is_hungry(&self) -> bool {
         self.hungry
     }

@@ -25,6 +25,8 @@ const HOLD_CLAIMS: Duration = ms(50);
 const WAY_MARGIN: Duration = ms(80);
 /// However long the queue is, a node may send a pressing frame this long after its last.
 const LONGEST_SPACING: Duration = ms(45);
+/// Among many nodes, or on a slow radio, that grows up to this.
+const CROWDED_SPACING: Duration = ms(250);
 
 /// It always leaves the time of this many.
 const LEAST_FRAMES: u32 = 3;
@@ -115,7 +117,7 @@ impl Node {
             due.min(answer).min(self.search_gap(now, outlet).map_or(Time::NEVER, |gap| outlet.about(gap)));
         // The radio sends one frame of each node at a time, so a second would only wait behind the first.
         let (delay, frame) = (self.pacer.delay(), self.tempo.full_frame);
-        let spaced = outlet.after((delay * 3 / 2).min(LONGEST_SPACING));
+        let spaced = outlet.after((delay * 3 / 2).min(self.longest_spacing(outlet)));
         let backed_off = outlet.after(self.back_off(outlet)).max(spaced);
         let (fresh, repeat) = match outlet.has_more_urgent {
             true => (
@@ -129,14 +131,20 @@ impl Node {
                 urgent.repeat.max(backed_off).max(self.drained_at),
             ),
         };
-        due.max(backed_off).min(fresh).min(repeat)
+        due.max(backed_off).max(self.drained_at).min(fresh).min(repeat)
+    }
+
+    /// In a crowd, frames at [`LONGEST_SPACING`] would be more than the channel carries, and the jam would never end.
+    fn longest_spacing(&self, outlet: &Outlet) -> Duration {
+        let round = outlet.own_air * (self.links.heard.len() as u32 + 1);
+        (round * 2).clamp(LONGEST_SPACING, CROWDED_SPACING)
     }
 
     /// The least gap before a frame without a new record. All nodes have such frames, and together they could jam a
     /// slow radio for good.
     fn back_off(&self, outlet: &Outlet) -> Duration {
         let round = self.schema.team.nodes.len() * self.outlets.len();
-        let gap = (self.pacer.delay() * 2).min(outlet.own_air * (FAIR_ROUNDS * round) as u32);
+        let gap = (self.pacer.delay() * 3).min(outlet.own_air * (FAIR_ROUNDS * round) as u32);
         // A node cannot see its own queue, where each frame may wait for a bulk sender's.
         match self.pacer.has_demand() || self.links.losses.is_wary() {
             true => gap.max((self.tempo.full_frame * 2).min(BULK_SPACING)),

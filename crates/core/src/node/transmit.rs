@@ -59,7 +59,7 @@ impl Node {
         }
         let outlet = &mut self.outlets[index];
         outlet.sent(now, &frame, pace);
-        outlet.own_air = self.tempo.airtime(essential as usize);
+        outlet.own_air = self.pacer.real_airtime(self.tempo.airtime(essential as usize));
         if takes_turn {
             outlet.last_turn = now;
         }
@@ -141,7 +141,11 @@ impl Node {
     /// Tells the pacer of a frame of `size` bytes, of which `rationed` could have waited.
     fn charge(&mut self, now: Time, size: usize, bytes: FrameBytes, rationed: usize, takes_turn: bool) {
         let (airtime, is_turn) = (self.tempo.airtime(size), takes_turn || rationed > TRICKLE_BYTES);
-        self.drained_at = self.drained_at.max(now) + airtime;
+        self.drained_at = self.drained_at.max(now) + self.pacer.real_airtime(airtime);
+        if is_turn {
+            // Turns follow the channel's real pace, so an error in their airtime must not add up.
+            self.drained_at = self.drained_at.min(now + self.tempo.full_frame * 2);
+        }
         self.pacer.end_frame(now, airtime, is_turn);
         if rationed > 0 && !is_turn {
             // A time-sensitive record would have paid for the frame itself.
