@@ -12,7 +12,7 @@ const REGRESSIONS: [u64; 74] = [
 ];
 
 /// Of the first hundred seeds, these have late records. They are open faults.
-const STILL_LATE: [u64; 2] = [45, 95];
+const STILL_LATE: [u64; 1] = [45];
 
 #[test]
 fn the_first_hundred_seeds_keep_every_promise() {
