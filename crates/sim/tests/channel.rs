@@ -88,7 +88,7 @@ fn teammates_that_are_short_of_room_are_sent_only_what_they_can_take() {
 /// Poses are lost here all the time, and their repeats must not keep the map off the air.
 #[test]
 fn a_poor_radio_still_carries_bulk() {
-    for radio in ["loss = 0.3", "loss_burst = 2.0"] {
+    for radio in ["loss = 0.3", "loss_burst = 2.0", "loss_burst = 3.0"] {
         let body = format!(
             r#"duration = "30s"
             radio = {{ {radio} }}
