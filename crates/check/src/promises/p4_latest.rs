@@ -196,8 +196,9 @@ impl Latest {
         let newest = values.newest.filter(|newest| facts.expiry(newest.kind).is_none());
         let survivor = newest.and_then(|newest| newest_survivor(facts, facts.history.refresh(&newest)));
         survivor.filter(|entry| entry.write.phase != Phase::History).into_iter().flat_map(move |entry| {
-            // A backup or a damaged disk may lack a value's successor, and so must not stamp it above anything.
-            let can_restamp = facts.world.last_loss(entry.origin) < Some(entry.write.called);
+            // Only a second fault leaves an origin unable to tell that a value from before it is the newest.
+            let losses = facts.world.losses.iter().filter(|loss| loss.node == entry.origin);
+            let can_restamp = !losses.skip(1).any(|loss| loss.at >= entry.write.called);
             let sights = values.seen.iter().filter_map(|seen| seen.delivered);
             let stamps =
                 sights.filter(|sight| can_restamp && sight.rank == entry.rank).map(|sight| sight.version);

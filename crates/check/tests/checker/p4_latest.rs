@@ -87,6 +87,17 @@ fn after_a_lost_disk_the_newer_value_must_be_stamped_above_the_older() {
 }
 
 #[test]
+fn one_rollback_does_not_excuse_an_older_value_with_a_higher_version() {
+    let mut story = Story::new();
+    let [stale, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
+    story.deliver(&new, &[A]);
+    story.at(6.0).restart(A, Some(NodeChange::Rollback(Time(5_000_000))));
+    let id = RecordId { boot: BootId::from_u64(2), ..stale.id };
+    story.deliver(&Record { id, version: 901, ..stale }, &[B, C]);
+    story.breaks(Promise::P1, "did not end with");
+}
+
+#[test]
 fn objects_to_stamping_a_stale_value_above_a_newer_one() {
     let mut story = Story::unsettled();
     let [stale, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
