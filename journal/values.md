@@ -36,7 +36,7 @@ the checker demanded that write whenever its origin still had it.
 | the same, but only against a chain with another first run | 0, 0 | 1, 6 |
 
 The second row would need no witnesses to order boots, and no wait to be level. But one lost disk and one sleep are
-ordinary events, and it then undoes saved writes. I chose the fourth. Its one guess is `had_lost` in `store/rise.rs`;
+ordinary events, and it then undoes saved writes. I chose the fourth. Its one guess is `knew_of_loss` in `store/rise.rs`;
 without that function it is the third.
 
 The node's own wall clock would tell the two histories apart more often. It was not built: a clock that is set back is
@@ -44,7 +44,7 @@ the other common reason for a low version.
 
 ## What changed with it
 
-- **The default is not to raise.** In 708695, and in 404799 with `--seed 315`, a backup that had never known of a loss
+- **After a second fault, the default is not to raise.** In 708695, and in 404799 with `--seed 315`, a backup that had never known of a loss
   raised its values.
 - **One sign of a backup replaces several guesses.** A disk that has had to regain any part of a value's run, or of a
   later one, does not raise it. The guesses were about voids after the value, values behind damaged bytes, and values in a
@@ -60,20 +60,50 @@ one-fault cases showed that at once. It also gave way to every chain that had lo
 do. 35,000 one-fault cases had nothing against that, but swarm seed 901465 lost a value to it with a single wipe, because
 its node slept every 5 s. So the older guess about such chains stays.
 
-The checker no longer demands that a value is raised if its origin has had another disk fault since the write.
+The checker does not demand that a value is raised if its origin has had a second or later disk fault since the write.
 
-| other cases than above | 0.2.0: rose, lost | now: rose, lost |
+| other cases than above | 0.2.0: rose, lost | that rule alone: rose, lost |
 | --- | --- | --- |
 | dense, 30,000 | 41, 4 | 1, 7 |
 | one fault, 10,000 | not run | 0, 0 |
 | those of swarm seeds 903,001 to 904,500 that have a disk fault | not run | 0, 0 |
 
+## One fault comes first
+
+A review wrote scripts for three histories with a single fault, in which that rule lost the newer value `x` to an older
+`r`. Each needs a clock that is behind, and a restart between writing `x` and meeting `r`.
+
+| the single fault | its twin with more faults, in which `r` is the newer |
+| --- | --- |
+| A rollback to before the boot that wrote `r`. The writer of `x` has no floors. | `x` is written unheard and backed up. The disk is lost, `r` is written, and the backup is restored. |
+| A wipe. After the restart, a reader presents `r` as its floor. | The same twin on a disk that had been emptied before. |
+| A wipe. The node meets one piece of its past before it writes `x`. `r` is in a deeper piece that has lost its link. | The node regains its past, writes `x` and is backed up. It writes `r` in a later boot whose link is lost, and is restored. |
+
+0.2.0 got the first two right. The generator had missed all three, because the simulated application keeps its floors
+through every fault and presents them at once.
+
+In each twin, `r` comes from a disk that has had a fault already, and mostly knows it. So such a boot now writes a
+*scar*, one hidden record in each `latest` type that it writes. A disk that lacks a scar or a witness of its own has had
+two faults, and follows the rule above. Any other assumes one fault, and raises `x` unless `r` may go on from it.
+
+| | the rule above | one fault first, no scars | one fault first, with scars |
+| --- | --- | --- | --- |
+| one fault near the end, with restarts around it and floors ignored, 3,000 cases: lost at a teammate | 14 | not run | 0 |
+| dense, 5,000 cases: rose | 0 | 3 | 0 |
+
+I also tried to let a disk that has regained later writes raise a value against a boot that seems earlier, as 0.2.0 did.
+Without scars, 14 of those dense cases then rose instead of 3, and in 6 a client went back. So that sign of a backup stays.
+
 ## What is left
 
-- The second history above, if the application was started afresh as well. The case in the table has eight disk faults on
-  one node, and the only other one that I saw has six.
-- Values that were written on a backup that did not know that it was behind, or in a boot whose disk was damaged, are lost
-  to an older one after a restart.
+- The second history under "No rule is always right", if the application was started afresh as well. The case in the
+  table has eight disk faults on one node, and the only other one that I saw has six.
+- A twin in which the disk that wrote `r` never learnt of its fault, or whose scar reached nobody.
+- One history with a single rollback, as in 0.2.0: `x` is written on the backup, and `r` is in a deeper boot that has lost
+  its link. Its twin has a single rollback too: `x` was written before the backup was taken. The twin needs no wrong clock,
+  so it wins. To tell them apart, each run would have to name all its ancestors.
+- After two faults, values that were written on a backup that did not know that it was behind, or in a boot whose disk was
+  damaged, are lost to an older one after a restart.
 - When damage takes a current value for good, the table keeps its version, and the node shows no older value although its
   teammates do. Taking one would need a new kind of doubt, and would go back on an open subscription.
 

@@ -39,6 +39,9 @@ impl Node {
                 continue;
             } else if self.store.is_current(no) {
                 self.store.apply(no);
+                if let Some(scar) = self.store.scar_for(no) {
+                    self.write_copy(now, name.kind, &scar);
+                }
             } else if name.origin == self.store.me || self.apply_teammate(now, no) {
                 pasts.insert(name.kind);
             }

@@ -18,6 +18,8 @@ pub const OBJECTION: &str = "\0~objection ";
 pub const DOUBT: &str = "\0~doubt ";
 /// A value's boot and key follow. It has that value's version and payload.
 pub const RESCUE: &str = "\0~rescue ";
+/// The writer's boot follows. Its disk knew of an earlier fault.
+pub const SCAR: &str = "\0~scar ";
 
 /// Keys, each with every writer's value.
 type Keys = Vec<(String, Vec<Current>)>;

@@ -63,7 +63,7 @@ pub struct Store {
     staged: Staged,
     /// Runs whose acknowledgements have changed since they were saved.
     unsaved_acks: BTreeSet<RunNo>,
-    /// The own runs that this boot has written a witness for.
+    /// The own runs that this boot has written a witness or a scar for.
     witnessed: BTreeSet<RunNo>,
     /// The runs whose links were lost and have come back. They may have been read before their ancestors.
     pub relinked: BTreeSet<RunNo>,

@@ -1,11 +1,17 @@
 //! Which of its values an origin may stamp above a higher version from another boot of its own (P4).
 //!
 //! What an application wrote in this boot is newer than all else. A value of an earlier boot is in doubt, because
-//! the disk may be a backup. It rises only if there is no sign of that, and the rival's boot came first.
+//! the disk may be a backup. Where one disk fault explains all that is known, the value is judged as that history
+//! demands. After a sign of a second fault it needs a reason to rise.
 
+use bytes::Bytes;
 use rille_log::RunNo;
+use rille_types::TypeId;
 
 use super::Store;
+use super::hidden::SCAR;
+use super::payload::Payload;
+use super::record::Content;
 use super::table::{self, Current};
 use crate::Floor;
 use crate::wire::Ancestry;
@@ -16,38 +22,72 @@ impl Store {
         let Some(write) = self.original(own) else { return false };
         if self.runs_up_to(found).contains(&write.run) {
             return false;
+        } else if self.is_current(write.run) {
+            return true;
         }
-        let follows = || self.runs_up_to(write.run).contains(&found) || self.had_lost(write, found);
-        self.is_current(write.run) || follows() && !self.has_regained_from(write.run)
+        let is_proved = self.runs_up_to(write.run).contains(&found);
+        let (knew_of_loss, may_precede) = (self.knew_of_loss(write), self.may_go_on_from(write, found));
+        if self.shows_second_fault(self[found].name.kind) {
+            let is_likely = knew_of_loss && !(may_precede && self.had_met_lost_past(write));
+            (is_proved || is_likely) && !self.has_lacked_from(write.run, |_| true)
+        } else {
+            // A floor says nothing here: it may be a version of the one lost past.
+            (is_proved || knew_of_loss || !may_precede) && !self.has_lacked_from(write.run, |end| end > 0)
+        }
     }
 
-    /// Whether the disk knew of a loss when it took `write`, which may account for the run `found`.
-    ///
-    /// This is no proof: the disk may be a backup of that time, which no later one heard of. But without it, a value
-    /// that is written out of range on an emptied disk would be undone by a mere restart.
-    fn had_lost(&self, write: Current, found: RunNo) -> bool {
-        table::load(&self.log, &[table::FIRST_LOSS]).is_some_and(|version: u64| write.version > version)
-            && !self.may_go_on_from(write, found)
+    /// Whether this disk lacked a boot that had itself come after a disk fault.
+    fn shows_second_fault(&self, kind: TypeId) -> bool {
+        let signs = self.witnesses(kind).into_iter().chain(self.notes(kind, SCAR));
+        signs
+            .flat_map(|(_, values)| values)
+            .any(|sign| self[sign.run].name.origin == self.me && !self.is_of_this_disk(sign.run, sign.end))
     }
 
-    /// Whether `found` has lost its link, lies deep enough to follow `write`, and the disk had met a lost past
-    /// before it took `write`.
+    /// The scar that this boot owes in its run `no`, if it owes one.
+    pub fn scar_for(&mut self, no: RunNo) -> Option<Content> {
+        let is_owed = self.schema.is_bulk_latest(self[no].name.kind)
+            && self.first_loss().is_some()
+            && self.witnessed.insert(no);
+        is_owed.then(|| Content {
+            key: format!("{SCAR}{}", self.boot),
+            version: self.clock,
+            payload: Payload::plain(Bytes::new()),
+        })
+    }
+
+    fn first_loss(&self) -> Option<u64> {
+        table::load(&self.log, &[table::FIRST_LOSS])
+    }
+
+    /// Whether the disk knew that it was behind when it took `write`.
+    fn knew_of_loss(&self, write: Current) -> bool {
+        self.first_loss().is_some_and(|version| write.version > version)
+    }
+
+    /// Whether `found` has lost its link, and may lie deep enough to follow `write`.
     fn may_go_on_from(&self, write: Current, found: RunNo) -> bool {
-        let mut witnesses = self.witnesses(self[found].name.kind).into_iter().flat_map(|(_, values)| values);
-        self.root_ancestry(found) != Ancestry::First
-            && self[found].depth > self[write.run].depth
-            && witnesses.any(|witness| self.precedes((witness.run, witness.end), (write.run, write.end)))
+        let is_shallow = (1..=self[write.run].depth).contains(&self[found].depth);
+        self.root_ancestry(found) != Ancestry::First && !is_shallow
     }
 
-    /// Whether this disk has lacked a part of an own run, or of one that is known to be later.
-    fn has_regained_from(&self, no: RunNo) -> bool {
+    /// Whether the disk had met a lost past before it took `write`.
+    fn had_met_lost_past(&self, write: Current) -> bool {
+        let witnesses = self.witnesses(self[write.run].name.kind);
+        let mut witnesses = witnesses.into_iter().flat_map(|(_, values)| values);
+        witnesses.any(|witness| self.precedes((witness.run, witness.end), (write.run, write.end)))
+    }
+
+    /// Whether this disk has lacked a part of an own run, or of one that is known to be later, with a
+    /// [heard end](table::HEARD_END) that `counts`.
+    fn has_lacked_from(&self, no: RunNo, counts: fn(u64) -> bool) -> bool {
         let kind = self[no].name.kind;
-        let regained = self.stream(kind, self.me).filter(|run| self.was_lacking(*run));
-        self.runs_up_to_any(kind, self.me, regained.collect()).contains(&no)
+        let lacked = self.stream(kind, self.me).filter(|run| self.heard_end(*run).is_some_and(counts));
+        self.runs_up_to_any(kind, self.me, lacked.collect()).contains(&no)
     }
 
-    fn was_lacking(&self, no: RunNo) -> bool {
-        self.log.get(&heard_end_key(no)).is_some()
+    fn heard_end(&self, no: RunNo) -> Option<u64> {
+        table::load(&self.log, &heard_end_key(no))
     }
 
     /// Whether an application wrote the value `own` in this boot.
@@ -70,7 +110,7 @@ impl Store {
         let write = own.filter(|own| own.version < *version).and_then(|own| self.original(own));
         if let Some(Current { run: no, .. }) = write
             && !self.is_current(no)
-            && !self.was_lacking(no)
+            && self.heard_end(no).is_none()
         {
             table::save(&mut self.log, &heard_end_key(no), &0u64);
         }

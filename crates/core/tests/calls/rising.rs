@@ -200,3 +200,66 @@ fn a_wait_for_a_value_that_has_been_raised_goes_on_for_the_copy() {
     team.run(5);
     assert!(team.notices[0].contains(&Notice::Replicated(call)));
 }
+
+#[test]
+fn a_value_written_on_a_backup_beats_the_boots_that_the_backup_lacks() {
+    for has_written_before in [true, false] {
+        let mut team = Script::new(2, None);
+        if has_written_before {
+            team.write(0, LATEST, "other", b"");
+        }
+        let backup = team.disks[0].snapshot();
+        team.restart(0);
+        let rival = write_rival(&mut team);
+        team.run(2);
+        team.in_range[1] = false;
+        team.replace_disk(0, backup);
+        team.write(0, LATEST, "key", b"new");
+        team.restart(0);
+        assert_ends_with(&mut team, b"new", rival.version + 1);
+    }
+}
+
+#[test]
+fn a_readers_floor_from_the_lost_past_does_not_undo_a_newer_value() {
+    let mut team = Script::new(2, None);
+    let rival = write_rival(&mut team);
+    team.run(2);
+    team.in_range[1] = false;
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, LATEST, "key", b"new");
+    team.restart(0);
+    let floors = vec![Floor { kind: LATEST, key: "key".into(), origin: NodeId(0), version: rival.version }];
+    let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors };
+    assert!(team.nodes[0].read(team.now, &read).is_err());
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}
+
+#[test]
+fn a_value_written_on_an_empty_disk_beats_a_piece_of_its_past_that_it_meets_later() {
+    let mut team = Script::new(3, None);
+    team.in_range[2] = false;
+    team.write(0, LATEST, "key", b"first");
+    team.run(2);
+    team.in_range[1] = false;
+    for _ in 0..2 {
+        team.restart(0);
+        team.write(0, LATEST, "other", &[1; 100]);
+    }
+    team.restart(0);
+    write_rival(&mut team);
+    let rival = team.write(0, LATEST, "key", &[2; 1000]);
+    // The other teammate meets the last boot, too briefly to ask what came before it.
+    team.in_range[2] = true;
+    let step = |_| {
+        team.step();
+        team.nodes[2].counters().bulk_useful > 1000
+    };
+    assert!((0..5000).any(step));
+    (team.in_range[1], team.in_range[2]) = (true, false);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(5);
+    team.write(0, LATEST, "key", b"new");
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}
