@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use rille_scenario::Scenario;
-use rille_sim::Simulation;
+use rille_sim::{Focus, Simulation};
 use tracing_subscriber::filter::Targets;
 
 use super::report::Output;
@@ -33,6 +33,9 @@ pub struct Args {
     /// Play random teams, radios, loads and faults, one case for each seed
     #[arg(long, conflicts_with = "scenario")]
     swarm: bool,
+    /// What the swarm draws: `everything`, or `disks` for small teams whose disks fail again and again
+    #[arg(long, default_value_t, conflicts_with = "scenario", value_parser = focus)]
+    focus: Focus,
     /// The swarm's seeds, with both ends
     #[arg(long, value_name = "FIRST..LAST", default_value = "1..100", value_parser = seed_range)]
     #[arg(conflicts_with_all = ["scenario", "seed", "html"])]
@@ -44,6 +47,10 @@ pub struct Args {
     /// Print the swarm's case for --seed as a scenario file, and do not play it
     #[arg(long, requires = "seed", conflicts_with = "scenario")]
     print: bool,
+}
+
+fn focus(text: &str) -> Result<Focus, &'static str> {
+    text.parse().or(Err("expected `everything` or `disks`"))
 }
 
 fn seed_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
@@ -59,10 +66,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Scenario { seed: seed.unwrap_or(scenario.seed), ..scenario }
         }
         (None, Some(seed)) if args.print => {
-            write!(std::io::stdout(), "{}", rille_sim::swarm_case(seed))?;
+            write!(std::io::stdout(), "{}", rille_sim::swarm_case(args.focus, seed))?;
             return Ok(ExitCode::SUCCESS);
         }
-        (None, Some(seed)) => Scenario::parse(&rille_sim::swarm_case(seed))?,
+        (None, Some(seed)) => Scenario::parse(&rille_sim::swarm_case(args.focus, seed))?,
         (None, None) => return swarm(&args),
     };
     scenario.team.warnings().for_each(|warning| eprintln!("warning: {warning}"));
@@ -80,7 +87,7 @@ fn swarm(args: &Args) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(args.output.html.is_none(), "a page shows one case: add --seed N");
     let jobs = args.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
     let (total, watched) = (args.seeds.end() - args.seeds.start() + 1, std::io::stderr().is_terminal());
-    let report = rille_sim::swarm(args.seeds.clone(), jobs, |played, failure| {
+    let report = rille_sim::swarm(args.focus, args.seeds.clone(), jobs, |played, failure| {
         if let Some(failure) = failure {
             eprint!("{failure}");
         }

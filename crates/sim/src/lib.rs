@@ -28,5 +28,5 @@ mod trace;
 pub use prelude::SetupError;
 pub use recorder::{Path, PathCounts};
 pub use simulation::{Bug, Outcome, Simulation, simulate};
-pub use swarm::{Failure, Lateness, Reach, SwarmReport, swarm, swarm_case};
+pub use swarm::{Failure, Focus, Lateness, Reach, SwarmReport, swarm, swarm_case};
 pub use trace::traced;

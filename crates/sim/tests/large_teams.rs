@@ -4,7 +4,11 @@ use rille_scenario::Scenario;
 
 /// Plays a case of the swarm, which must keep every promise that its radio allows.
 fn settles(seed: u64) {
-    let report = rille_sim::simulate(&Scenario::parse(&rille_sim::swarm_case(seed)).unwrap()).unwrap().report;
+    let report = rille_sim::simulate(
+        &Scenario::parse(&rille_sim::swarm_case(rille_sim::Focus::Everything, seed)).unwrap(),
+    )
+    .unwrap()
+    .report;
     assert!(report.violations.is_empty(), "{report}");
 }
 

@@ -3,16 +3,28 @@
 use std::collections::BTreeSet;
 
 use rille_scenario::Scenario;
-use rille_sim::swarm_case;
+use rille_sim::{Focus, swarm_case};
 use rille_types::MAX_RECORD_BYTES;
 
 #[test]
 fn the_cases_are_valid_and_span_what_rille_is_designed_for() {
-    let cases: Vec<_> = (1..=2000).map(|seed| Scenario::parse(&swarm_case(seed)).unwrap()).collect();
+    let cases: Vec<_> =
+        (1..=2000).map(|seed| Scenario::parse(&swarm_case(Focus::Everything, seed)).unwrap()).collect();
     let sizes: BTreeSet<_> = cases.iter().map(|case| case.nodes.len()).collect();
     assert_eq!((sizes.first(), sizes.last()), (Some(&2), Some(&32)));
     assert!(cases.iter().flat_map(|case| &case.loads).any(|load| *load.bytes.end() == MAX_RECORD_BYTES));
     assert!(cases.iter().any(|case| case.radio.mtu == 250 && !case.radio.broadcast));
     let with_deadline = cases.iter().filter(|case| case.check_deadline).count();
     assert!(with_deadline > cases.len() / 3, "only {with_deadline} cases check the deadline");
+}
+
+#[test]
+fn the_disk_cases_are_small_and_most_of_their_faults_hit_disks() {
+    let draw = |seed| swarm_case(Focus::Disks, seed);
+    let cases: Vec<_> = (1..=500).map(|seed| Scenario::parse(&draw(seed)).unwrap()).collect();
+    assert_eq!(cases.iter().map(|case| case.nodes.len()).collect::<BTreeSet<_>>(), (2..=6).collect());
+    let text: String = (1..=500).map(draw).collect();
+    let count = |kind: &str| text.matches(&format!("kind = \"{kind}\"")).count();
+    assert!(2 * (count("wipe") + count("rollback") + count("damage")) > text.matches("[[fault]]").count());
+    assert!(count("retire") > 0 && cases.iter().any(|case| case.team.disk_budget.is_some()));
 }

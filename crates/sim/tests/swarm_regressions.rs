@@ -2,6 +2,8 @@
 
 use std::num::NonZeroUsize;
 
+use rille_sim::Focus;
+
 /// Each of these once broke a promise other than P6, which `journal/swarm.md` or `journal/values.md` explains.
 const REGRESSIONS: [u64; 74] = [
     36, 76, 83, 88, 300, 311, 333, 366, 381, 411, 463, 496, 533, 539, 562, 585, 588, 693, 730, 748, 792, 813,
@@ -17,17 +19,22 @@ const STILL_LATE: [u64; 1] = [45];
 #[test]
 fn the_first_hundred_seeds_keep_every_promise() {
     let seeds: Vec<_> = (1..=100).collect();
-    assert_clean(&seeds, |seed| STILL_LATE.contains(&seed));
+    assert_clean(Focus::Everything, &seeds, |seed| STILL_LATE.contains(&seed));
 }
 
 #[test]
 fn the_seeds_that_found_bugs_give_no_wrong_answer() {
-    assert_clean(&REGRESSIONS, |_| true);
+    assert_clean(Focus::Everything, &REGRESSIONS, |_| true);
 }
 
-fn assert_clean(seeds: &[u64], may_be_late: fn(u64) -> bool) {
+#[test]
+fn the_first_four_hundred_disk_cases_give_no_wrong_answer() {
+    assert_clean(Focus::Disks, &Vec::from_iter(1..=400), |_| true);
+}
+
+fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: fn(u64) -> bool) {
     let play = |&seed: &u64| {
-        let failures = rille_sim::swarm(seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;
+        let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;
         let is_wrong = |evidence: &String| !(evidence.starts_with("P6") && may_be_late(seed));
         let wrong = failures.into_iter().filter(|failure| failure.evidence.iter().any(is_wrong));
         wrong.map(|failure| failure.to_string()).collect::<String>()
@@ -37,7 +44,7 @@ fn assert_clean(seeds: &[u64], may_be_late: fn(u64) -> bool) {
             let seeds = seeds.to_vec();
             scope.spawn(move || seeds.iter().map(play).collect::<String>())
         };
-        let threads: Vec<_> = seeds.chunks(10).map(spawn).collect();
+        let threads: Vec<_> = seeds.chunks(seeds.len().div_ceil(10)).map(spawn).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     });
     assert!(failures.is_empty(), "{failures}");

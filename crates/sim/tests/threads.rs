@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use rille_scenario::Scenario;
-use rille_sim::{Simulation, swarm_case};
+use rille_sim::{Focus, Simulation, swarm_case};
 
 #[track_caller]
 fn assert_same_on(threads: usize, scenario: &Scenario) {
@@ -29,6 +29,9 @@ fn a_team_without_broadcast() {
 #[test]
 fn swarm_cases() {
     for seed in 1..=12 {
-        assert_same_on(2 + seed as usize % 3, &Scenario::parse(&swarm_case(seed)).unwrap());
+        assert_same_on(
+            2 + seed as usize % 3,
+            &Scenario::parse(&swarm_case(Focus::Everything, seed)).unwrap(),
+        );
     }
 }

@@ -7,20 +7,24 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rille_scenario::Scenario;
 
+use super::Focus;
 use super::deadline::deadline_is_possible;
 
 /// About what headers take of each frame.
 pub(super) const HEADER_BYTES: f64 = 90.0;
 
 /// The scenario file of the swarm's case `seed`.
-pub fn swarm_case(seed: u64) -> String {
-    let mut draw = Draw::new(seed);
+pub fn swarm_case(focus: Focus, seed: u64) -> String {
+    let mut draw = Draw::new(focus, seed);
     draw.radio();
     draw.nodes();
     draw.links();
     draw.types();
     draw.claims();
-    draw.faults();
+    match focus {
+        Focus::Everything => draw.faults(),
+        Focus::Disks => draw.disk_faults(),
+    }
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
     format!("check_deadline = {}\n{text}", deadline_is_possible(&scenario))
@@ -38,6 +42,7 @@ pub(super) enum Theme {
 
 pub(super) struct Draw {
     pub rng: Pcg64Mcg,
+    pub focus: Focus,
     pub theme: Theme,
     pub size: usize,
     pub disk_faults: usize,
@@ -66,14 +71,15 @@ pub(super) fn list(items: impl IntoIterator<Item = String>) -> String {
 }
 
 impl Draw {
-    fn new(seed: u64) -> Self {
+    fn new(focus: Focus, seed: u64) -> Self {
         let mut rng = Pcg64Mcg::seed_from_u64(seed);
         let theme = match rng.random_range(0..100) {
-            0..4 => Theme::Giant,
+            0..4 => focus.pick(Theme::Giant, Theme::Mixed),
             4..14 => Theme::Budget,
             _ => Theme::Mixed,
         };
         let sizes = match (theme, rng.random_range(0..10)) {
+            _ if focus == Focus::Disks => 2..=6,
             (Theme::Budget, _) => 2..=6,
             (Theme::Giant, _) | (_, 0..3) => 2..=4,
             (_, 3..8) => 5..=8,
@@ -81,12 +87,15 @@ impl Draw {
             _ => 9..=32,
         };
         let size = rng.random_range(sizes);
-        let disk_faults = rng.random_range(1..=(size / 2).min(3));
-        let duration = rng.random_range(20..=if size > 16 { 40 } else { 120 }).into();
+        let most_faults = (size / 2).min(3);
+        let is_frailest = focus == Focus::Disks && rng.random_bool(0.5);
+        let disk_faults = if is_frailest { most_faults } else { rng.random_range(1..=most_faults) };
+        let duration = rng.random_range(20..=if size > 16 { 40 } else { focus.pick(120, 60) }).into();
         let tables = String::new();
         let (rate_bps, mtu, overhead, broadcast, bulk_bytes) = (0.0, 0, 0.0, true, 0.0);
         Self {
             rng,
+            focus,
             theme,
             size,
             disk_faults,
@@ -222,7 +231,7 @@ impl Draw {
 
     /// From a second to decades, which going back is 1970.
     pub fn clock_offset(&mut self) -> f64 {
-        let length = if self.chance(0.1) { 2e9 } else { self.any_scale(1.0..=2e6) };
+        let length = if self.chance(self.focus.pick(0.1, 0.4)) { 2e9 } else { self.any_scale(1.0..=2e6) };
         if self.chance(0.5) { length } else { -length }
     }
 }

@@ -2,6 +2,7 @@
 
 use rand::Rng;
 
+use super::Focus;
 use super::draw::{Draw, list, name, time};
 
 const KINDS: [&str; 12] = [
@@ -18,6 +19,9 @@ const KINDS: [&str; 12] = [
     "rollback",
     "damage",
 ];
+const DISK_KINDS: [&str; 3] = ["wipe", "rollback", "damage"];
+/// Between disk faults, these make the boots that nobody hears of and the teammates that miss a past.
+const ABSENCES: [&str; 4] = ["kill", "cut", "cut", "crash"];
 
 impl Draw {
     pub fn links(&mut self) {
@@ -72,21 +76,47 @@ impl Draw {
         let mut at = 0.0;
         for _ in 0..count {
             let kind = kinds[self.rng.random_range(0..kinds.len())];
-            let node = match kind {
-                "wipe" | "rollback" | "damage" => frail[self.rng.random_range(0..frail.len())],
-                _ => self.rng.random_range(0..self.size),
-            };
-            // Faults in quick succession hit nodes that are still recovering from the last.
-            at = if self.chance(0.3) {
-                at + self.any_scale(0.001..=3.0)
-            } else {
-                self.uniform(0.0..=self.duration)
-            };
+            let node = self.victim(&frail, DISK_KINDS.contains(&kind));
+            at = self.time_after(at);
             self.fault(at, node, kind);
         }
+        self.retirement(0.15);
+    }
+
+    /// Many faults, of which over half are to disks, and most of the others to the same nodes.
+    pub fn disk_faults(&mut self) {
+        let frail = self.some_nodes(self.disk_faults);
+        let mut at = 0.0;
+        for _ in 0..self.rng.random_range(3..=20) {
+            let kind = match self.rng.random_range(0..10) {
+                0..6 => self.one_of(DISK_KINDS),
+                6..9 => self.one_of(ABSENCES),
+                _ => self.one_of(KINDS),
+            };
+            let is_frail = DISK_KINDS.contains(&kind) || self.chance(0.5);
+            let node = self.victim(&frail, is_frail);
+            at = self.time_after(at);
+            self.fault(at, node, kind);
+        }
+        self.retirement(0.5);
+    }
+
+    fn victim(&mut self, frail: &[usize], is_frail: bool) -> usize {
+        match is_frail {
+            true => frail[self.rng.random_range(0..frail.len())],
+            false => self.rng.random_range(0..self.size),
+        }
+    }
+
+    /// Faults in quick succession hit nodes that are still recovering from the last.
+    fn time_after(&mut self, last: f64) -> f64 {
+        if self.chance(0.3) { last + self.any_scale(0.001..=3.0) } else { self.uniform(0.0..=self.duration) }
+    }
+
+    fn retirement(&mut self, chance: f64) {
         // A node that reboots must hear from enough others to vote again, even with one of them dead.
         let majority = self.size / 2 + 1;
-        if majority >= self.disk_faults + 2 && self.chance(0.15) {
+        if majority >= self.disk_faults + 2 && self.chance(chance) {
             let (at, node) = (self.uniform(0.0..=self.duration), self.rng.random_range(0..self.size));
             self.fault(at, node, "retire");
         }
@@ -98,7 +128,10 @@ impl Draw {
         self.set("node", name(node));
         self.set("kind", format_args!("\"{kind}\""));
         if !matches!(kind, "crash" | "clock-step" | "failed-sync" | "damage" | "retire") {
-            let length = self.any_scale(0.01..=self.duration / 2.0);
+            let length = match self.focus == Focus::Disks && kind == "cut" {
+                true => self.uniform(1.0..=self.duration / 2.0),
+                false => self.any_scale(0.01..=self.duration / 2.0),
+            };
             self.set("for", time(length));
         }
         let (key, value) = match kind {

@@ -3,6 +3,7 @@
 mod deadline;
 mod draw;
 mod faults;
+mod focus;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
 pub use draw::swarm_case;
+pub use focus::Focus;
 use rille_scenario::Scenario;
 use serde::Serialize;
 use strum::IntoEnumIterator;
@@ -73,6 +75,7 @@ pub struct Reach {
 
 /// Plays the case of each seed on `jobs` threads. `progress` is told of each as it ends, and if it failed, how.
 pub fn swarm(
+    focus: Focus,
     seeds: RangeInclusive<u64>,
     jobs: NonZeroUsize,
     progress: impl Fn(u64, Option<&Failure>) + Sync,
@@ -91,11 +94,12 @@ pub fn swarm(
         for _ in 0..jobs.get() {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
-                    let scenario = Scenario::parse(&swarm_case(seed)).expect("a drawn scenario is valid");
+                    let scenario =
+                        Scenario::parse(&swarm_case(focus, seed)).expect("a drawn scenario is valid");
                     let outcome = play(&scenario);
                     let mut report = report.lock().expect("counting does not panic");
                     let played = report.seeds + 1;
-                    progress(played, report.add(&scenario, outcome));
+                    progress(played, report.add(focus, &scenario, outcome));
                 }
             });
         }
@@ -118,14 +122,19 @@ fn play(scenario: &Scenario) -> Result<Outcome, String> {
 }
 
 impl SwarmReport {
-    fn add(&mut self, scenario: &Scenario, outcome: Result<Outcome, String>) -> Option<&Failure> {
+    fn add(
+        &mut self,
+        focus: Focus,
+        scenario: &Scenario,
+        outcome: Result<Outcome, String>,
+    ) -> Option<&Failure> {
         self.seeds += 1;
         let evidence = outcome.map_or_else(|error| vec![error], |outcome| self.count(scenario, outcome));
         if evidence.is_empty() {
             return None;
         }
         let seed = scenario.seed;
-        self.failures.push(Failure { seed, evidence, replay: format!("rille sim --swarm --seed {seed}") });
+        self.failures.push(Failure { seed, evidence, replay: focus.replay(seed) });
         self.failures.last()
     }
 

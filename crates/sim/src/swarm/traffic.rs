@@ -12,6 +12,10 @@ const BULK_RECEPTIONS: f64 = 40_000.0;
 const URGENT_RECEPTIONS: f64 = 20_000.0;
 
 impl Draw {
+    fn bulk_receptions(&self) -> f64 {
+        BULK_RECEPTIONS * self.focus.effort()
+    }
+
     pub fn types(&mut self) {
         let kinds = ["none", "latest", "all"].into_iter().flat_map(|policy| {
             ["time-sensitive", "mission-critical", "key"].map(|urgency| (policy, urgency))
@@ -23,7 +27,7 @@ impl Draw {
         // One case in twenty asks for more urgent traffic than the channel can carry well.
         let urgent_share =
             if self.chance(0.05) { self.uniform(0.3..=0.8) } else { self.any_scale(0.01..=0.15) };
-        let affordable = BULK_RECEPTIONS * (self.mtu as f64 - HEADER_BYTES) / self.size as f64;
+        let affordable = self.bulk_receptions() * (self.mtu as f64 - HEADER_BYTES) / self.size as f64;
         let capacity = self.duration / self.airtime(1e6) * 1e6 / self.copies();
         let bulk_bytes = match self.theme {
             Theme::Budget => 12e6,
@@ -58,7 +62,8 @@ impl Draw {
         let most_rate = (self.rate_bps / 128.0 / most_bytes).min(10.0);
         let writers = self.rng.random_range(1..=self.size);
         let fitting_rate = share / (self.airtime(most_bytes / 2.0) * self.copies());
-        let affordable_rate = URGENT_RECEPTIONS / urgent_types / self.duration / self.size as f64;
+        let affordable_rate =
+            URGENT_RECEPTIONS * self.focus.effort() / urgent_types / self.duration / self.size as f64;
         let rate = (fitting_rate.min(affordable_rate) / writers as f64).min(most_rate);
         if self.chance(0.3) {
             let (bytes, rate) = (most_bytes * self.uniform(0.7..=1.5), rate * self.uniform(0.7..=3.0));
@@ -78,7 +83,7 @@ impl Draw {
             (Theme::Budget, _) => self.any_scale(8000.0..=200_000.0),
             _ => self.any_scale(1.0..=each.min(2e6)),
         };
-        let affordable = BULK_RECEPTIONS / 8.0 / (self.size * writers) as f64;
+        let affordable = self.bulk_receptions() / 8.0 / (self.size * writers) as f64;
         let records = (each / (most_bytes / 2.0 + 20.0)).clamp(1.0, affordable.max(1.0));
         self.bulk_bytes += records * writers as f64 * (most_bytes / 2.0 + 20.0);
         self.load(kind, policy, writers, self.duration / records, most_bytes.round());
@@ -113,8 +118,11 @@ impl Draw {
         self.set("arrivals", arrivals);
         self.set("bytes", format_args!("[0, {most_bytes}]"));
         if policy != "all" {
-            let (keys, zipf, shared) =
-                (self.any_scale(1.0..=200.0), self.uniform(0.0..=2.0), self.chance(0.5));
+            let (keys, zipf, shared) = (
+                self.any_scale(1.0..=self.focus.pick(200.0, 10.0)),
+                self.uniform(0.0..=2.0),
+                self.chance(0.5),
+            );
             self.set("keys", keys.floor());
             self.set_share("zipf", zipf);
             self.set("shared_keys", shared);
@@ -127,12 +135,12 @@ impl Draw {
         }
         // A claim and its release cost a few rounds of small messages from everybody.
         let claim_airtime = 6.0 * self.size as f64 * self.airtime(30.0) * self.copies();
-        let affordable = BULK_RECEPTIONS / (6 * self.size * self.size) as f64;
+        let affordable = self.bulk_receptions() / (6 * self.size * self.size) as f64;
         let claims =
             (self.duration * 0.2 / claim_airtime).min(affordable).max(2.0) * self.any_scale(0.2..=1.0);
         let count = self.rng.random_range(2..=self.size);
         let claimants = self.some_nodes(count);
-        let (tasks, zipf) = (self.any_scale(1.0..=30.0), self.uniform(0.0..=2.0));
+        let (tasks, zipf) = (self.any_scale(1.0..=self.focus.pick(30.0, 5.0)), self.uniform(0.0..=2.0));
         let (hold, complete) = (self.any_scale(0.01..=self.duration), self.mostly(0.0, 0.01..=0.3));
         self.table("[[claims]]");
         self.set("nodes", list(claimants.into_iter().map(name)));

@@ -1,0 +1,33 @@
+//! What a swarm's cases are drawn to find.
+
+/// The kind of case that a swarm draws. Each has its own case for every seed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "lowercase")]
+pub enum Focus {
+    /// Every size of team, radio and load that Rille is designed for, with faults of any kind.
+    #[default]
+    Everything,
+    /// Small teams with little traffic, whose disks are lost, restored and damaged again and again.
+    Disks,
+}
+
+impl Focus {
+    /// The value for this focus, of the two.
+    pub(super) fn pick<T>(self, everything: T, disks: T) -> T {
+        match self {
+            Self::Everything => everything,
+            Self::Disks => disks,
+        }
+    }
+
+    /// The share of about a second that the traffic of a case may cost to play.
+    pub(super) fn effort(self) -> f64 {
+        self.pick(1.0, 0.04)
+    }
+
+    /// The command that plays a case again.
+    pub(super) fn replay(self, seed: u64) -> String {
+        let option = self.pick(String::new(), format!(" --focus {self}"));
+        format!("rille sim --swarm{option} --seed {seed}")
+    }
+}
