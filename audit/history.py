@@ -80,10 +80,8 @@ class History:
     def _gather_writes(self) -> None:
         for call in self.all["write"]:
             receipts = call.get("answer", {}).get("receipts")
-            for index, (name, key, size) in enumerate(call["records"]):
-                write = self.writes[name] = Write(
-                    name, key, size, call, call["kind"], call["node"], call["t"]
-                )
+            for index, (name, kind, key, size) in enumerate(call["records"]):
+                write = self.writes[name] = Write(name, key, size, call, kind, call["node"], call["t"])
                 if receipts:
                     write.saved, (write.id, write.version) = answered(call), receipts[index]
         for call in self.all["wait"]:

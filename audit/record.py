@@ -10,7 +10,7 @@ from typing import Any
 
 import rille
 
-FORMAT = 1
+FORMAT = 2
 Event = dict[str, Any]
 
 

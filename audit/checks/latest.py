@@ -56,8 +56,12 @@ class _Observer:
                     self._floors.lift(write, version)
             case "read":
                 event["seen"] = self._seen((event["kind"], event["key"]))
-            case "write" if team.policy(event["kind"]) == "latest":
-                event["seen"] = [self._seen((event["kind"], key)) for _, key, _ in event["records"]]
+            case "write":
+                event["seen"] = {
+                    name: self._seen((kind, key))
+                    for name, kind, key, _ in event["records"]
+                    if team.policy(kind) == "latest"
+                }
             case "delivery" if event["name"] in self._history.writes:
                 write = self._history.writes[event["name"]]
                 if team.policy(write.kind) == "latest":
@@ -66,7 +70,7 @@ class _Observer:
                     self._note(write, event["version"], write.called, event["t"], floors=True)
             case "answer" if "values" in event:
                 yield from self._read(event["answers"], event)
-            case "answer" if "receipts" in event and team.policy(event["answers"]["kind"]) != "all":
+            case "answer" if "receipts" in event:
                 yield from self._written(event["answers"], event)
 
     def _seen(self, key: Key) -> tuple[dict[str, int], dict[str, int]]:
@@ -104,13 +108,14 @@ class _Observer:
                 self._note(write, value["version"], call["t"], answer["t"], call["floors"])
 
     def _written(self, call: Event, answer: Event) -> Iterator[Finding]:
-        for index, (name, _, _) in enumerate(call["records"]):
+        for name, *_ in call["records"]:
             write = self._history.writes[name]
-            if "seen" in call:
-                seen = max(self._binding(call, call["seen"][index], floors=True).values(), default=0)
+            if name in call["seen"]:
+                seen = max(self._binding(call, call["seen"][name], floors=True).values(), default=0)
                 if write.version <= seen:
                     yield Finding("P4", f"{write} has version {write.version}, though its writer saw {seen}")
-            self._note(write, write.version, call["t"], answer["t"], floors=True)
+            if team.policy(write.kind) != "all":
+                self._note(write, write.version, call["t"], answer["t"], floors=True)
 
 
 def _highest(history: History, values: list[Event]) -> dict[str, int]:

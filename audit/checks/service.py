@@ -1,5 +1,6 @@
 """The API's other promises: true records, clean refusals, and answers once the team has healed."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from .. import team
@@ -15,6 +16,7 @@ def check(history: History) -> Iterator[Finding]:
     for event in history.all["crash"]:
         yield Finding("crash", f"{event['node']} at {event['t']:.3f}: {event['why']}")
     yield from _records(history)
+    yield from _batches(history)
     yield from _refusals(history)
     yield from _expired_waits(history)
     yield from _reads_alone(history)
@@ -48,6 +50,23 @@ def _records(history: History) -> Iterator[Finding]:
                 yield Finding("identity", f"{where} {write} as {record['id']}")
 
 
+def _batches(history: History) -> Iterator[Finding]:
+    for call in history.all["write"]:
+        batch = [history.writes[name] for name, *_ in call["records"]]
+        if len(batch) == 1 or not batch[0].saved:
+            continue
+        is_mixed = len({write.kind for write in batch}) > 1
+        history.counts[f"saved batches of {'mixed types' if is_mixed else 'one type'}"] += 1
+        versions: dict[tuple[str, str], int] = {}
+        for write in batch:
+            if not write.id or write.id[:2] != [write.kind, write.origin]:
+                yield Finding("batch", f"{write} has the receipt of another record")
+            before = versions.get((write.kind, write.key), 0)
+            if team.policy(write.kind) == "latest" and write.version <= before:
+                yield Finding("batch", f"{write} does not beat the value before it in its batch")
+            versions[write.kind, write.key] = write.version
+
+
 def _refusals(history: History) -> Iterator[Finding]:
     for answer in history.all["answer"]:
         call, error = answer["answers"], answer.get("error")
@@ -56,19 +75,18 @@ def _refusals(history: History) -> Iterator[Finding]:
         if error not in _allowed_errors(history, call) and not (
             error == "Retired" and _may_say_retired(history, call)
         ):
-            what = f"{call['what']} {call.get('kind', '')} on {call['node']} at {call['t']:.3f}"
+            what = f"{call['what']} {call['call']} on {call['node']} at {call['t']:.3f}"
             yield Finding("refusal", f"{what} ended in {error}: {answer.get('text', 'it was past a limit')}")
 
 
 def _allowed_errors(history: History, call: Event) -> set[str | None]:
     match call["what"]:
-        case "write" if team.is_urgent(call["kind"]):
-            if any(size > team.URGENT_MAX_BYTES for _, _, size in call["records"]):
-                return {"TooLarge", "DiskFull", _UNKNOWN}
-            if len(call["records"]) > 2 * team.URGENT_MAX_RATE:
-                return {"OverRate", "DiskFull", _UNKNOWN}
-            return {None, "DiskFull", _UNKNOWN}
         case "write":
+            urgent = [(kind, size) for _, kind, _, size in call["records"] if team.is_urgent(kind)]
+            if any(size > team.URGENT_MAX_BYTES for _, size in urgent):
+                return {"TooLarge", "DiskFull", _UNKNOWN}
+            if max(Counter(kind for kind, _ in urgent).values(), default=0) > 2 * team.URGENT_MAX_RATE:
+                return {"OverRate", "DiskFull", _UNKNOWN}
             return {None, "DiskFull", _UNKNOWN}
         case "read" if history.lost_disk(call["node"], until=call["answer"]["t"]):
             return {None, "CatchingUp"}

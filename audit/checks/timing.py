@@ -46,7 +46,6 @@ def check_deadline(history: History) -> Iterator[Finding]:
             if node != write.origin and calm.between(
                 write.origin, node, write.called - WAKING, write.called + DEADLINE
             ):
-                # A newer value of the key serves as well.
                 times = arrivals[node, _value(write)]
                 later = times[bisect.bisect(times, (write.called - history.clock_error,)) :]
                 delay = next((t for t, called in later if called >= write.called), math.inf) - write.called
@@ -61,7 +60,8 @@ def check_deadline(history: History) -> Iterator[Finding]:
 
 
 def _value(write: Write) -> tuple[str, str, str]:
-    return write.kind, write.origin, write.key
+    """A newer value of a `latest` key serves as well. Nothing stands in for an `all` record."""
+    return write.kind, write.origin, write.key if team.policy(write.kind) == "latest" else write.name
 
 
 class _Calm:

@@ -40,9 +40,8 @@ class Story:
             "name": f"w{number}",
             "version": version or number,
         }
-        key = record["name"] if team.policy(kind) == "all" else "key"
         answer: Event = {"error": error} if error else {"receipts": [[record["id"], record["version"]]]}
-        self.call(node, "write", answer, kind=kind, records=[[record["name"], key, size]])
+        self.call(node, "write", answer, records=[[record["name"], kind, "key", size]])
         return record | ({"expires": self.now + team.EXPIRY} if team.is_urgent(kind) else {})
 
     def replicated(self, record: Event) -> None:

@@ -22,12 +22,37 @@ def test_a_saved_write_must_be_on_the_disk(story: Story, kind: str) -> None:
     assert story.broken() == {"P1"}
 
 
-def test_a_batch_is_on_the_disk_whole_or_not_at_all(story: Story) -> None:
-    story.call("a", "write", None, kind=ALL, records=[["one", "k1", 20], ["two", "k2", 20]])
+@pytest.mark.parametrize("other", [ALL, NONE])
+def test_a_batch_is_on_the_disk_whole_or_not_at_all(story: Story, other: str) -> None:
+    story.call("a", "write", None, records=[["one", ALL, "k1", 20], ["two", other, "k2", 20]])
     story.inspect("a")
     assert story.broken() == set()
     story.inspect("a", {"name": "one", "version": 0})
     assert story.broken() == {"batch"}
+
+
+@pytest.mark.parametrize(
+    ("kinds", "versions", "broken"),
+    [
+        ([LATEST, ALL, LATEST], [1, 2, 3], set()),
+        ([LATEST, LATEST, ALL], [1, 2, 3], {"batch"}),
+        ([LATEST, ALL, LATEST], [3, 2, 1], {"batch"}),
+    ],
+)
+def test_receipts_follow_their_batch(
+    story: Story, kinds: list[str], versions: list[int], broken: set[str]
+) -> None:
+    records = [[f"w{index}", kind, "key", 20] for index, kind in enumerate([LATEST, ALL, LATEST])]
+    receipts = [[[kind, "a", 1, index], versions[index]] for index, kind in enumerate(kinds)]
+    story.call("a", "write", {"receipts": receipts}, records=records)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize("kind", [ALL, WARNING])
+def test_a_limit_binds_only_its_own_type_in_a_batch(story: Story, kind: str) -> None:
+    records = [["one", POSE, "key", 20], ["two", kind, "key", 5000]]
+    story.call("a", "write", {"error": "TooLarge"}, records=records)
+    assert story.broken() == ({"refusal"} if kind == ALL else set())
 
 
 @pytest.mark.parametrize("kept", [True, False])
@@ -172,6 +197,17 @@ def test_neighbours_get_a_warning_in_time(story: Story, delay: float, cut: bool,
     story.now += 1
     story.finish()
     assert story.broken(deadline=True) == (set() if sound else {"P6"})
+
+
+@pytest.mark.parametrize("kind", [POSE, WARNING])
+def test_only_a_latest_record_is_on_time_through_its_successor(story: Story, kind: str) -> None:
+    first, second = story.write("a", kind), story.write("a", kind)
+    story.deliver("b", first, second)
+    story.gap("c", first, to="urgent")
+    story.deliver("c", second)
+    story.now += 1
+    story.finish()
+    assert story.broken(deadline=True) == (set() if kind == POSE else {"P6"})
 
 
 @pytest.mark.parametrize(
