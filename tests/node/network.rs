@@ -161,3 +161,14 @@ async fn another_teams_frames_change_nothing() {
     carry(&b, &a, "ours").await;
     assert_eq!(crate::harness::next_record(&mut a.follow("finding").await).await.key, "ours");
 }
+
+#[tokio::test]
+async fn a_robot_with_another_key_is_named_by_nodes_that_hear_each_other() {
+    let Some(hosts) = Hosts::connected() else { return };
+    let team = Team::init(&["--nodes", "a,b,c", "--interface", "radio0"]);
+    std::fs::write(team.dir("c").key_file(), "5e".repeat(32)).unwrap();
+    let (a, b) = (hosts.start(&team, "a").await, hosts.start(&team, "b").await);
+    carry(&b, &a, "between the two").await;
+    let _c = hosts.start(&team, "c").await;
+    a.problem("Frames from 192.0.2.3 are rejected").await;
+}

@@ -85,8 +85,7 @@ impl Driver {
         let clock = shared.clock;
         let turn = |boot: &mut Boot, now| {
             link.look_after(now);
-            let more_frames = (0..FRAMES_PER_TURN)
-                .all(|_| link.receive(now, |frame| boot.node.handle_frame(clock.now(), frame)));
+            let more_frames = (0..FRAMES_PER_TURN).all(|_| link.receive(clock, &mut boot.node));
             while let Some(transmit) = boot.node.poll_frame(clock.now()) {
                 link.send(now, &transmit);
             }

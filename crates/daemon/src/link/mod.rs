@@ -4,6 +4,7 @@
 //! link mends itself when it can.
 
 mod interface;
+mod rejections;
 mod route;
 mod send_errors;
 mod socket;
@@ -12,12 +13,14 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use rille_core::Transmit;
-use rille_types::{NodeId, Time};
+use rille_core::{Node, Transmit};
+use rille_types::Time;
 
+use self::rejections::Rejections;
 use self::route::Route;
 use self::send_errors::SendErrors;
 use self::socket::RadioSocket;
+use crate::clock::Clock;
 use crate::directory::Identity;
 
 /// How often a working interface is looked at.
@@ -41,6 +44,7 @@ pub struct Link {
     /// Why the link cannot work at all.
     outage: Option<String>,
     send_errors: SendErrors,
+    rejections: Rejections,
     problems_changed: bool,
     /// The ends of frames that the host will loop back to us.
     echoes: VecDeque<[u8; 16]>,
@@ -58,6 +62,7 @@ impl Link {
             interface_index: None,
             next_look: Time::ZERO,
             send_errors: SendErrors::default(),
+            rejections: Rejections::default(),
             problems_changed: true,
             echoes: VecDeque::new(),
             buffer: Box::new([0; DATAGRAM_BYTES]),
@@ -70,6 +75,7 @@ impl Link {
 
     /// When it is time, looks at the interface, and opens the socket if it is missing or out of date.
     pub fn look_after(&mut self, now: Time) {
+        self.problems_changed |= self.rejections.expire(now);
         if now < self.next_look {
             return;
         }
@@ -108,17 +114,20 @@ impl Link {
         socket.readable().await
     }
 
-    /// Gives one waiting frame to `take`, which names its sender if it is authentic. False if none waits.
-    pub fn receive(&mut self, now: Time, take: impl FnOnce(&[u8]) -> Option<NodeId>) -> bool {
+    /// Gives one waiting frame to `node`. False if none waits.
+    pub fn receive(&mut self, clock: Clock, node: &mut Node) -> bool {
         let (Some(socket), Some(route)) = (&self.socket, &mut self.route) else { return false };
         let Ok((length, source)) = socket.receive(&mut self.buffer[..]) else { return false };
         let frame = &self.buffer[..length];
         if let Some(place) = self.echoes.iter().position(|end| frame.ends_with(end)) {
             self.echoes.drain(..=place);
-        } else if route.accepts(source)
-            && let Some(sender) = take(frame)
-        {
-            route.heard(now, sender, source);
+        } else if route.accepts(source) {
+            let (now, rejected_before) = (clock.now(), node.counters().frames_rejected);
+            if let Some(sender) = node.handle_frame(now, frame) {
+                route.heard(now, sender, source);
+            } else if node.counters().frames_rejected > rejected_before {
+                self.problems_changed |= self.rejections.note(now, source.ip());
+            }
         }
         true
     }
@@ -146,7 +155,9 @@ impl Link {
 
     /// What is wrong, if that has changed since the last call.
     pub fn changed_problems(&mut self) -> Option<Vec<String>> {
-        std::mem::take(&mut self.problems_changed)
-            .then(|| self.outage.iter().chain(self.send_errors.problems()).cloned().collect())
+        std::mem::take(&mut self.problems_changed).then(|| {
+            let sending = self.outage.iter().chain(self.send_errors.problems()).cloned();
+            sending.chain(self.rejections.problem()).collect()
+        })
     }
 }
