@@ -1,10 +1,18 @@
 //! `rille retire`
 
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
+use anyhow::{Result, ensure};
+use rille_client::Client;
+use rille_client::proto::peer::Link;
 use serde_json::{Value, json};
 
 use super::client::{Output, Printable, Target, Timeout, tasks, text};
+
+/// The last frames of a node that has just been stopped may be on their way for this long.
+const LAST_FRAMES: Duration = Duration::from_secs(1);
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
 /// Remove a dead node from the team for good, freeing its tasks and what it is owed
 #[derive(clap::Args)]
@@ -15,6 +23,9 @@ pub struct Args {
     /// Confirm that this cannot be undone
     #[arg(long)]
     yes: bool,
+    /// Retire it even if it is running, as when it is out of control
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     timeout: Timeout,
     #[command(flatten)]
@@ -23,19 +34,39 @@ pub struct Args {
     output: Output,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> Result<ExitCode> {
     args.target.run(async |client| {
-        anyhow::ensure!(
-            args.yes,
-            "retiring {} cannot be undone. If it is dead for good, add --yes",
-            args.dead
+        let dead = &args.dead;
+        ensure!(args.yes, "retiring {dead} cannot be undone. If it is dead for good, add --yes");
+        ensure!(
+            args.force || !is_running(&client, dead).await?,
+            "{dead} is running, so it has not been retired. Check the name, and stop its node or add --force"
         );
-        if args.timeout.wait(client.retire(&args.dead)).await?.is_none() {
-            return tasks::still_pending(&client, &args.dead, args.output).await;
+        if args.timeout.wait(client.retire(dead)).await?.is_none() {
+            return tasks::still_pending(&client, dead, args.output).await;
         }
-        args.output.print(&Retired(&args.dead))?;
+        args.output.print(&Retired(dead))?;
         Ok(ExitCode::SUCCESS)
     })
+}
+
+/// Whether `name` is the client's own node, or one that it goes on hearing. A link outlasts its peer by some seconds.
+async fn is_running(client: &Client, name: &str) -> Result<bool> {
+    let started = Instant::now();
+    loop {
+        let waited = started.elapsed();
+        let status = client.status().await?;
+        let Some(peer) = status.peers.iter().find(|peer| peer.node == name) else {
+            return Ok(status.node == name);
+        };
+        let (Link::Up | Link::OneWay, Some(silence_us)) = (peer.link(), peer.last_heard_us) else {
+            return Ok(false);
+        };
+        if Duration::from_micros(silence_us) + LAST_FRAMES < waited {
+            return Ok(true);
+        }
+        tokio::time::sleep(LOOK_PERIOD).await;
+    }
 }
 
 struct Retired<'a>(&'a str);

@@ -143,6 +143,18 @@ fn retiring_a_dead_node_frees_its_task() {
 }
 
 #[test]
+fn a_running_node_is_retired_only_by_force() {
+    let (_team, [lander, rover, _spare]) = team::running();
+    text(&rover, &["put", "finding", "pit", "deep"], 0);
+    text(&lander, &["sub", "finding", "--count", "1"], 0);
+    for name in ["rover-1", "lander"] {
+        assert!(finish(&mut lander.command(&["retire", name, "--yes"]), 1).1.contains("is running"));
+    }
+    assert_eq!(objects(&lander, &["status"], 0)[0]["peers"][0]["link"], "up");
+    assert_eq!(text(&lander, &["retire", "rover-1", "--yes", "--force"], 0), "retired rover-1\n");
+}
+
+#[test]
 fn two_survivors_of_three_vote_after_a_restart_once_disk_faults_is_zero() {
     let (_team, [mut lander, mut rover, mut dead]) = team::running();
     for (node, task) in [(&lander, "a"), (&rover, "b")] {
