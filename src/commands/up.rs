@@ -12,7 +12,8 @@ use rille_types::{NodeDir, Policy};
 pub struct Args {
     #[command(flatten)]
     setting: Setting,
-    /// Keep the nodes' directories and logs here, instead of in a temporary directory
+    /// Keep the nodes' directories and logs here, instead of in a temporary directory. A team that was
+    /// kept here before goes on with its records
     #[arg(long)]
     dir: Option<PathBuf>,
 }
@@ -58,6 +59,7 @@ fn introduce(scenario: &Scenario, dirs: &[NodeDir]) {
     if let Some(def) = types.iter().find(|def| def.policy == Policy::Latest && def.limits.is_none()) {
         let kind = quote(&def.name);
         println!("  rille put --node {last} {kind} skylight basalt");
+        println!("  rille sub --node {first} {kind} --count 1");
         println!("  rille get --node {first} {kind} skylight");
     }
     println!("  rille claim --node {last} survey-1");

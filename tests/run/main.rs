@@ -169,17 +169,27 @@ fn the_commands_that_up_suggests_work() {
     let mut team = sandbox.start(&["up", "--dir", "a team"]);
     let suggestions =
         std::iter::repeat_with(|| team.line()).skip_while(|line| !line.ends_with("try:")).skip(1);
-    let commands: Vec<_> = suggestions.take(4).map(|line| shell_words::split(&line).unwrap()).collect();
-    let args = |index: usize| commands[index][1..].iter().map(String::as_str).collect::<Vec<_>>();
-    sandbox.succeed(&args(0));
-    let started = Instant::now();
-    while !sandbox.run(&args(1)).stdout.ends_with(b"basalt\n") {
-        assert!(started.elapsed() < PATIENCE, "the value did not reach the other node");
-    }
-    sandbox.succeed(&args(2));
-    sandbox.succeed(&args(3));
+    let commands: Vec<_> = suggestions.take(5).map(|line| shell_words::split(&line).unwrap()).collect();
+    let run =
+        |words: &Vec<String>| sandbox.succeed(&words[1..].iter().map(String::as_str).collect::<Vec<_>>());
+    let outputs: Vec<_> = commands.iter().map(run).collect();
+    assert!(commands[2][1] == "get" && outputs[2].ends_with("basalt\n"), "{outputs:?}");
     assert!(team.end_with(Signal::INT));
     assert!(sandbox.0.path().join("a team/rover-1/node.log").exists());
+}
+
+#[test]
+fn up_goes_on_with_its_own_stopped_team_and_with_no_other() {
+    let sandbox = Sandbox::new();
+    let refusal = |args: &[&str]| String::from_utf8(sandbox.run(args).stderr).unwrap();
+    for command in [["put", "map.coarse", "pit", "deep"].as_slice(), &["get", "map.coarse", "pit"]] {
+        let mut team = sandbox.start(&["up", "--dir", "team"]);
+        assert_eq!(team.line(), "8 nodes are running:");
+        sandbox.succeed(&[command, &["--node", "team/rover-1"]].concat());
+        assert!(refusal(&["up", "--dir", "team"]).contains("still running"));
+        assert!(team.end_with(Signal::INT));
+    }
+    assert!(refusal(&["up", "tube", "--dir", "team"]).contains("is not empty"));
 }
 
 #[test]

@@ -6,17 +6,29 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::Result;
+use rille_daemon::Identity;
 use rille_scenario::Scenario;
-use rille_types::{NodeDir, NodeId, TeamFile, TransportTable};
+use rille_types::{NodeDir, NodeId, TeamFile, Transport, TransportTable};
 
 /// Makes a directory for each node of a brand-new team, as `rille init` does.
 pub(crate) fn make_team(root: &Path, scenario: &Scenario) -> Result<Vec<NodeDir>> {
     let (text, key) = (scenario.team_file.to_toml(), rille_daemon::new_key()?);
-    let make = |node: NodeId| {
-        let dir = NodeDir::new(root.join(&scenario.team.nodes[node.index()]));
-        rille_daemon::create_node(&dir, &text, &key, node).map(|()| dir)
+    let make = |(node, dir)| rille_daemon::create_node(&dir, &text, &key, node).map(|()| dir);
+    node_dirs(root, scenario).map(make).collect()
+}
+
+/// The directories that an earlier run of this team has left in `root`. Those of real robots are never taken for them.
+pub(crate) fn find_team(root: &Path, scenario: &Scenario) -> Option<Vec<NodeDir>> {
+    let check = |(node, dir)| {
+        let Identity { team, me, transport, .. } = Identity::read(&dir).ok()?;
+        let is_emulated = matches!(transport, Some(Transport::Emulated { .. }));
+        (team == scenario.team && me == node && is_emulated).then_some(dir)
     };
-    scenario.node_ids().map(make).collect()
+    node_dirs(root, scenario).map(check).collect()
+}
+
+fn node_dirs(root: &Path, scenario: &Scenario) -> impl Iterator<Item = (NodeId, NodeDir)> {
+    scenario.node_ids().zip(scenario.team.nodes.iter().map(|name| NodeDir::new(root.join(name))))
 }
 
 /// Gives each node the team file `file`, with the emulated radio at `shim` as its transport.

@@ -20,13 +20,12 @@ use crate::{disk, limits, runtime};
 /// Runs the scenario's team without its traffic until Ctrl-C or SIGTERM, and calls `ready` once it serves.
 ///
 /// Its outages, sleeps and faults are played for its duration. After that everybody is awake and in range.
-/// The files are kept in `dir`, or else are temporary.
+/// The files are kept in `dir`, or else are temporary. If `dir` holds this team already, its nodes go on from there.
 pub fn up(scenario: &Scenario, dir: Option<&Path>, ready: impl FnOnce(&[NodeDir])) -> Result<()> {
     let scenario = &healing(scenario)?;
     runtime()?.block_on(async {
         let interruption = interruption()?;
-        let workspace = Workspace::new(dir)?;
-        let dirs = disk::make_team(workspace.path(), scenario)?;
+        let (_workspace, dirs) = find_or_make_team(scenario, dir)?;
         let recorder = Recorder::new(scenario);
         let session = async {
             let mut team = Team::start(scenario, &recorder, &dirs).await?;
@@ -57,6 +56,17 @@ pub fn radio(scenario: &Scenario, address: SocketAddr, ready: impl FnOnce(Socket
             () = interruption => Ok(()),
         }
     })
+}
+
+fn find_or_make_team(scenario: &Scenario, dir: Option<&Path>) -> Result<(Workspace, Vec<NodeDir>)> {
+    if let Some(root) = dir
+        && let Some(dirs) = disk::find_team(root, scenario)
+    {
+        return Ok((Workspace::reopen(root)?, dirs));
+    }
+    let workspace = Workspace::new(dir)?;
+    let dirs = disk::make_team(workspace.path(), scenario)?;
+    Ok((workspace, dirs))
 }
 
 /// The scenario with a phase of settling, which is what wakes everybody at its end.

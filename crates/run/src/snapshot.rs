@@ -22,6 +22,8 @@ impl Snapshot {
     /// Copies the log while the node may still change it.
     pub fn begin(dir: &NodeDir, number: usize) -> io::Result<Self> {
         let copy = dir.path().join(format!("snapshot-{number}"));
+        // An interrupted `rille up` may have left one.
+        let _ = fs::remove_dir_all(&copy);
         fs::create_dir(&copy)?;
         let snapshot = Self { log: dir.log(), copy, begun: SystemTime::now() - TIMESTAMP_STEP };
         for entry in fs::read_dir(&snapshot.log)? {
