@@ -1,6 +1,7 @@
 //! Command lines that users get wrong are refused or warned of at once, with the cause.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -51,6 +52,18 @@ fn a_team_in_place_of_a_node_lists_its_nodes() {
         init.args(["init", "team", "--nodes", "a,b"]).current_dir(&root).output().unwrap().status.success()
     );
     assert!(refusal(root.path(), &["status", "--node", "team"]).contains("team/a, team/b"));
+}
+
+#[test]
+fn a_user_outside_the_nodes_group_is_told_to_join_it() {
+    let node = tempfile::tempdir().unwrap();
+    fs::set_permissions(&node, Permissions::from_mode(0o400)).unwrap();
+    // Root would be let in anywhere.
+    let as_user = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"];
+    let wrapper = if rustix::process::geteuid().is_root() { &as_user[..] } else { &[] };
+    let words = [wrapper, &[env!("CARGO_BIN_EXE_rille"), "status", "--node"]].concat();
+    let output = Command::new(words[0]).args(&words[1..]).arg(node.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("Join the group"), "{output:?}");
 }
 
 #[test]

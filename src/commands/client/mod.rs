@@ -34,10 +34,9 @@ pub struct Target {
 impl Target {
     /// Runs a command's work with a client of the node.
     pub fn run(&self, work: impl AsyncFnOnce(Client) -> Result<ExitCode>) -> Result<ExitCode> {
-        let socket = if self.node.is_dir() { NodeDir::new(&self.node).socket() } else { self.node.clone() };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result =
-            runtime.block_on(async { work(Client::new(socket).with_patience(self.patience.0)).await });
+            runtime.block_on(async { work(Client::new(self.socket()).with_patience(self.patience.0)).await });
         result.or_else(|error| match (error.downcast_ref::<io::Error>(), error.downcast_ref::<Error>()) {
             // Whoever reads the output, such as `head`, has seen enough.
             (Some(error), _) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
@@ -48,9 +47,16 @@ impl Target {
         })
     }
 
+    fn socket(&self) -> PathBuf {
+        if self.node.is_dir() { NodeDir::new(&self.node).socket() } else { self.node.clone() }
+    }
+
     fn advice(&self) -> String {
-        let directory = NodeDir::new(&self.node);
-        if directory.name_file().exists() {
+        if self.socket().metadata().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
+            "Only the node's user and group may reach it. Join the group, as with `sudo usermod -aG rille $USER`, and \
+             log in again."
+                .into()
+        } else if NodeDir::new(&self.node).name_file().exists() {
             format!("If it is not running, start it with `rille node {}`.", text::safe(self.node.display()))
         } else if let nodes @ [_, ..] = &*nodes_in(&self.node) {
             format!("Name one of this team's nodes with --node: {}.", text::safe(nodes.join(", ")))
