@@ -18,15 +18,15 @@ mod clock;
 mod crew;
 mod judge;
 mod machine;
-mod prelude;
 mod recorder;
+mod setup;
 mod simulation;
 mod storage;
 mod swarm;
 mod trace;
 
-pub use prelude::SetupError;
 pub use recorder::{Path, PathCounts};
+pub use setup::SetupError;
 pub use simulation::{Bug, Outcome, Simulation, simulate};
 pub use swarm::{Failure, Focus, Lateness, Reach, SwarmReport, swarm, swarm_case};
 pub use trace::traced;

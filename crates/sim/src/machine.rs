@@ -14,8 +14,8 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 use crate::air::Frame;
 use crate::application::{Application, Context};
 use crate::clock::Clock;
-use crate::prelude::Prepared;
 use crate::recorder::{Cause, Effect, Path, Recorder};
+use crate::setup::Prepared;
 use crate::storage::Storage;
 use crate::trace;
 

@@ -14,8 +14,8 @@ use crate::air::{Air, Arrival, Frame};
 use crate::crew::Crew;
 use crate::judge::Judge;
 use crate::machine::{Machine, Stint};
-use crate::prelude::{SetupError, prepare};
 use crate::recorder::{Path, PathCounts};
+use crate::setup::{SetupError, prepare};
 use crate::trace;
 
 /// How often to look whether the team has settled.
