@@ -12,7 +12,7 @@ use tokio::sync::{Barrier, watch};
 
 use crate::progress::{self, Progress};
 use crate::workspace::Workspace;
-use crate::{limits, resize, runtime, team};
+use crate::{limits, runtime, team, variations};
 
 /// The gap between two teams' starts. Without it, every team's rovers would boot at the same instants.
 const STAGGER: Duration = Duration::from_millis(100);
@@ -32,7 +32,7 @@ impl Fleet {
     fn scenario_of(&self, scenario: &Scenario, number: u64) -> Result<Scenario> {
         let sizes: Vec<_> = self.sizes.clone().into_iter().flatten().collect();
         let mut own = match number.checked_rem(sizes.len() as u64) {
-            Some(turn) => resize::keep_last(scenario, sizes[turn as usize])?,
+            Some(turn) => variations::keep_last(scenario, sizes[turn as usize])?,
             None => scenario.clone(),
         };
         own.seed = scenario.seed.wrapping_add(number);

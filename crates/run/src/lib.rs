@@ -22,18 +22,18 @@ mod meter;
 mod process;
 mod progress;
 mod recorder;
-mod resize;
 mod shim;
 mod snapshot;
 mod stock;
 mod team;
 mod tether;
+mod variations;
 mod workspace;
 
 pub use fleet::{Fleet, run};
 pub use interactive::{radio, up};
-pub use stock::always_connected;
 pub use tether::tether;
+pub use variations::always_connected;
 
 /// A runtime for one thread. Teams share nothing, so a busy one cannot delay another's calls.
 fn runtime() -> std::io::Result<tokio::runtime::Runtime> {

@@ -9,18 +9,16 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::{select_all, try_join_all};
 use rille_check::Phase;
 use rille_client::Client;
-use rille_radio::Settings;
-use rille_scenario::{Scenario, Topology};
-use rille_types::{NodeDir, Time};
+use rille_scenario::Scenario;
+use rille_types::NodeDir;
 
 use crate::application::Application;
 use crate::clock::Clock;
 use crate::disk;
 use crate::process::NodeProcess;
 use crate::shim::{ANY_PORT, Shim};
+use crate::variations::with_perfect_radio;
 
-/// The rate of the perfect radio that spreads history: the most that Rille is designed for.
-const SPREAD_RATE_BPS: u64 = 20_000_000;
 const SPREAD_POLL: Duration = Duration::from_millis(200);
 /// Bytes stop being owed a little before the peer has saved them, so the debt must stay at zero for this long.
 const SPREAD_QUIET: Duration = Duration::from_secs(2);
@@ -61,33 +59,6 @@ pub(crate) async fn fill(
     }
     try_join_all(processes.into_iter().map(NodeProcess::kill)).await?;
     applications.iter_mut().try_for_each(Application::power_cut)
-}
-
-/// The same team, always awake and in range on a fast radio without loss.
-fn with_perfect_radio(scenario: &Scenario) -> Scenario {
-    let mut perfect = always_connected(scenario, 0.0);
-    let (rate_bps, mtu) = (SPREAD_RATE_BPS, 1500);
-    perfect.radio =
-        Settings { rate_bps, mtu, frame_overhead: Duration::ZERO, broadcast: true, ..perfect.radio };
-    perfect.team_file.radio = rille_types::Radio { rate_bps, mtu, broadcast: true }.into();
-    perfect
-}
-
-/// The same team without outages, sleeps or faults, in which everybody hears everybody.
-pub fn always_connected(scenario: &Scenario, loss: f64) -> Scenario {
-    let size = scenario.nodes.len();
-    let everybody = Topology {
-        at: Time::ZERO,
-        loss: vec![vec![Some(loss); size]; size],
-        rate_bps: None,
-        mtu: None,
-        block_broadcast: false,
-    };
-    let mut steady =
-        Scenario { outages: None, topology: vec![everybody], faults: Vec::new(), ..scenario.clone() };
-    steady.nodes.iter_mut().for_each(|node| node.sleep = None);
-    steady.radio.loss = loss;
-    steady
 }
 
 /// Waits until no node owes another anything.

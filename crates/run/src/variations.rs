@@ -1,10 +1,15 @@
-//! Makes a smaller team of a scenario's, so that one run can mix sizes.
+//! Scenarios that are made from another: with a smaller team, or with a kinder radio.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use rille_scenario::Scenario;
-use rille_types::{NodeId, NodeSet};
+use rille_radio::Settings;
+use rille_scenario::{Scenario, Topology};
+use rille_types::{NodeId, NodeSet, Time};
+
+/// The most that Rille is designed for.
+const PERFECT_RATE_BPS: u64 = 20_000_000;
 
 /// The scenario with only its last `size` nodes. The public scenarios list their idle landers first.
 pub(crate) fn keep_last(scenario: &Scenario, size: usize) -> Result<Scenario> {
@@ -29,6 +34,33 @@ pub(crate) fn keep_last(scenario: &Scenario, size: usize) -> Result<Scenario> {
     smaller.faults.retain(|fault| fault.node.index() >= dropped);
     smaller.faults.iter_mut().for_each(|fault| fault.node = NodeId(fault.node.0 - dropped as u8));
     Ok(smaller)
+}
+
+/// The same team, always awake and in range on a fast radio without loss.
+pub(crate) fn with_perfect_radio(scenario: &Scenario) -> Scenario {
+    let mut perfect = always_connected(scenario, 0.0);
+    let (rate_bps, mtu) = (PERFECT_RATE_BPS, 1500);
+    perfect.radio =
+        Settings { rate_bps, mtu, frame_overhead: Duration::ZERO, broadcast: true, ..perfect.radio };
+    perfect.team_file.radio = rille_types::Radio { rate_bps, mtu, broadcast: true }.into();
+    perfect
+}
+
+/// The same team without outages, sleeps or faults, in which everybody hears everybody.
+pub fn always_connected(scenario: &Scenario, loss: f64) -> Scenario {
+    let size = scenario.nodes.len();
+    let everybody = Topology {
+        at: Time::ZERO,
+        loss: vec![vec![Some(loss); size]; size],
+        rate_bps: None,
+        mtu: None,
+        block_broadcast: false,
+    };
+    let mut steady =
+        Scenario { outages: None, topology: vec![everybody], faults: Vec::new(), ..scenario.clone() };
+    steady.nodes.iter_mut().for_each(|node| node.sleep = None);
+    steady.radio.loss = loss;
+    steady
 }
 
 #[cfg(test)]
