@@ -1,17 +1,16 @@
 //! Checks every value of a scenario file, and looks its names up.
 
-use std::fmt::Display;
+mod values;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use rille_radio::{Mischief, Settings};
-use rille_types::{
-    DurationText, FileError, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Radio, Team, TeamFile, Time,
-    parse_toml,
-};
+use rille_types::{FileError, MAX_RECORD_BYTES, Mistake, NodeSet, Radio, Team, TeamFile, Time, parse_toml};
 
+use self::values::{each, instant, length, node, nodes, period, within};
 use crate::file::*;
 use crate::*;
 
@@ -23,7 +22,6 @@ const CHOICES: RangeInclusive<usize> = 1..=10_000_000;
 const STOCK: RangeInclusive<u64> = 0..=1_000_000_000;
 /// A hundred times the backlog that Rille is designed for.
 const MOST_STOCK_BYTES: u64 = 100_000_000_000;
-const LONGEST: Duration = Duration::from_secs(366 * 86_400);
 /// A reordered frame is held for at most this long: a few full frames at 1 Mbps.
 const REORDER_BY: Duration = Duration::from_millis(50);
 
@@ -310,56 +308,4 @@ impl FaultTable {
             length: length("for", self.length.unwrap_or_default())?,
         })
     }
-}
-
-/// Checks each entry of the array at `key`.
-fn each<Table, Value>(
-    key: &str,
-    tables: &[Table],
-    check: impl Fn(&Table) -> Result<Value, Mistake>,
-) -> Result<Vec<Value>, Mistake> {
-    let check =
-        |(index, table)| check(table).map_err(|mistake| mistake.within(format_args!("{key}.{index}")));
-    tables.iter().enumerate().map(check).collect()
-}
-
-fn within<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<T, Mistake> {
-    if range.contains(&value) {
-        return Ok(value);
-    }
-    let fix = format!("give a value from {} to {}", range.start(), range.end());
-    Err(Mistake::new(key, format!("`{key}` cannot be {value}"), fix))
-}
-
-fn length(key: &str, value: DurationText) -> Result<Duration, Mistake> {
-    if value.0 > LONGEST {
-        return Err(Mistake::new(key, format!("`{key}` is longer than a year"), "give a shorter time"));
-    }
-    Ok(value.0)
-}
-
-/// A length that makes the clock move.
-fn period(key: &str, value: DurationText) -> Result<Duration, Mistake> {
-    if value.0 < Duration::from_micros(10) {
-        return Err(Mistake::new(key, format!("`{key}` cannot be {value}"), "give at least \"10us\""));
-    }
-    length(key, value)
-}
-
-fn instant(key: &str, value: DurationText) -> Result<Time, Mistake> {
-    Ok(Time::ZERO + length(key, value)?)
-}
-
-fn node(team: &Team, key: &str, name: &str) -> Result<NodeId, Mistake> {
-    team.node_id(name).ok_or_else(|| {
-        Mistake::new(
-            key,
-            format!("no node is named {name:?}"),
-            format!("name one of {}", team.nodes.join(", ")),
-        )
-    })
-}
-
-fn nodes(team: &Team, key: &str, names: &[String]) -> Result<NodeSet, Mistake> {
-    names.iter().map(|name| node(team, key, name)).collect()
 }
