@@ -9,7 +9,7 @@ use super::up::Setting;
 
 /// Run the emulated radio alone, for nodes that you start yourself
 ///
-/// Their team file needs `kind = "emulated"` and this radio's address as `shim` in its [transport] table. Nodes
+/// Their team file needs `kind = "emulated"` and this radio's address as `shim` in its `[transport]` table. Nodes
 /// are matched to the scenario's by their order. A sleep switches off only a node's radio.
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,4 +1,4 @@
-//! The team file: its written form, and the checks that make a [`Team`] and a [`Transport`] of it.
+//! The team file: its written form, and the checks that make a [`Team`] and a [`Transport`](crate::Transport) of it.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
