@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::str::FromStr;
 
 use anyhow::ensure;
 use rille_daemon::{Options, Skew};
@@ -14,8 +15,14 @@ pub struct Args {
     /// The node's directory, made by `rille init`
     dir: PathBuf,
     /// Serve Prometheus metrics at this address, such as 127.0.0.1:9455
-    #[arg(long, env = "RILLE_METRICS", value_name = "ADDRESS")]
-    metrics: Option<SocketAddr>,
+    #[arg(
+        long,
+        env = "RILLE_METRICS",
+        value_name = "ADDRESS",
+        default_value = "",
+        hide_default_value = true
+    )]
+    metrics: MetricsAddress,
     /// For tests: add this to the wall clock, such as -3h
     #[arg(long, hide = true, allow_hyphen_values = true, default_value = "0s")]
     clock_offset: OffsetText,
@@ -24,9 +31,22 @@ pub struct Args {
     clock_drift_ppm: f64,
 }
 
+/// Empty text is none, so that `RILLE_METRICS=` switches the metrics off and does not keep the node from starting.
+#[derive(Clone)]
+struct MetricsAddress(Option<SocketAddr>);
+
+impl FromStr for MetricsAddress {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let address = Some(text.trim()).filter(|text| !text.is_empty()).map(str::parse).transpose();
+        address.map(Self).map_err(|_| "expected an IP address and a port, such as 127.0.0.1:9455")
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(args.clock_drift_ppm.abs() <= 100_000.0, "--clock-drift-ppm must be within 100000 of zero");
     let skew = Skew { offset_micros: args.clock_offset.micros, drift_ppm: args.clock_drift_ppm };
-    rille_daemon::run(&NodeDir::new(args.dir), Options { metrics: args.metrics, skew })?;
+    rille_daemon::run(&NodeDir::new(args.dir), Options { metrics: args.metrics.0, skew })?;
     Ok(ExitCode::SUCCESS)
 }

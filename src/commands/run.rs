@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rille_run::Fleet;
 use rille_scenario::Scenario;
 
@@ -36,7 +36,9 @@ pub struct Args {
 
 fn sizes(text: &str) -> Result<RangeInclusive<usize>> {
     let (least, most) = text.split_once('-').unwrap_or((text, text));
-    let sizes = least.trim().parse()?..=most.trim().parse()?;
+    let size =
+        |text: &str| text.trim().parse().ok().context("expected the least size and the most, such as 2-8");
+    let sizes = size(least)?..=size(most)?;
     let fits = !sizes.is_empty() && *sizes.start() >= 2 && *sizes.end() <= rille_types::MAX_NODES;
     ensure!(fits, "give sizes from 2 to {}, the smaller first", rille_types::MAX_NODES);
     Ok(sizes)

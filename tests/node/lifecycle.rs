@@ -121,3 +121,10 @@ async fn fresh_poses_pass_between_clocks_that_disagree() {
         assert!(left.as_millis() <= 2001, "{left:?} is more than the type's expiry");
     }
 }
+
+#[tokio::test]
+async fn a_variable_that_is_left_empty_does_not_keep_the_node_from_starting() {
+    let team = Team::pair();
+    let node = team.start_with("a", &["env", "RILLE_METRICS=", "RILLE_LOG="], &[]).await;
+    assert!(node.stop().await.success());
+}

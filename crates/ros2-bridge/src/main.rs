@@ -28,7 +28,7 @@ use crate::ros::Ros;
 /// Far above any real bridge file. It keeps a wrong path from being read whole.
 const MAX_FILE_BYTES: u64 = 1 << 20;
 /// The highest domain whose ports DDS can number.
-const MAX_DOMAIN: i64 = 232;
+const MAX_DOMAIN: u16 = 232;
 
 /// Carry this robot's ROS 2 topics to its teammates through Rille, and theirs to it
 #[derive(Parser)]
@@ -40,7 +40,7 @@ struct Args {
     #[arg(short, long, env = "RILLE_NODE", default_value = ".", value_name = "DIR")]
     node: PathBuf,
     /// This robot's ROS domain
-    #[arg(long, env = "ROS_DOMAIN_ID", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=MAX_DOMAIN))]
+    #[arg(long, env = "ROS_DOMAIN_ID", default_value_t = 0, value_parser = domain)]
     domain: u16,
     /// How long the messages of a bulk `all` topic wait for a subscriber to appear, or to acknowledge them
     #[arg(long, value_name = "TIME", default_value = "10m")]
@@ -48,6 +48,14 @@ struct Args {
     /// What to log on standard error: a level such as `warn` or `debug`
     #[arg(long, env = "RILLE_LOG", value_name = "FILTER", default_value = "info", value_parser = logging::filter)]
     log: Targets,
+}
+
+/// As to ROS, an empty `ROS_DOMAIN_ID` is domain 0.
+fn domain(text: &str) -> Result<u16> {
+    let domain = if text.trim().is_empty() { Some(0) } else { text.trim().parse().ok() };
+    domain
+        .filter(|domain| *domain <= MAX_DOMAIN)
+        .with_context(|| format!("expected a number from 0 to {MAX_DOMAIN}"))
 }
 
 #[tokio::main(flavor = "current_thread")]

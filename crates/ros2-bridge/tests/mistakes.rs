@@ -12,3 +12,14 @@ fn a_misspelt_log_level_does_not_silence_the_log() {
     assert!(refusal("warning").contains("the levels are"));
     assert!(refusal("info,rustdds=debug").contains("cannot read missing.toml"));
 }
+
+#[test]
+fn an_empty_domain_is_the_default_as_it_is_to_ros() {
+    let refusal = |domain| {
+        let mut bridge = Command::new(env!("CARGO_BIN_EXE_rille-ros2"));
+        let output = bridge.arg("missing.toml").env("ROS_DOMAIN_ID", domain).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal("").contains("cannot read missing.toml"));
+    assert!(refusal("233").contains("from 0 to 232"));
+}
