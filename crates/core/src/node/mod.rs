@@ -277,6 +277,7 @@ impl Node {
         if self.ticks.is_multiple_of(DOUBT_TICKS) {
             self.settle_doubts(now);
         }
+        self.store.drop_replaced();
         self.store.log.refresh_room();
         let tight = self.is_tight();
         if tight || self.ticks.is_multiple_of(SLOW_TICKS) {

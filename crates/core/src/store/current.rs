@@ -1,13 +1,9 @@
 //! The current value of each key and origin, for `latest` and `none` types.
 //!
 //! Only durable records enter the table, so a crash never takes back what a read has shown.
-//!
-//! A superseded record becomes *void*: peers are told to skip it. That must not cost a replicated value, so a record
-//! is voided only by a relay, which is a second disk for its successor, or by its origin before anybody has it or
-//! after everybody has.
 
 use rille_log::RunNo;
-use rille_types::{NodeId, Policy, TypeId};
+use rille_types::{NodeId, TypeId};
 
 use super::Store;
 use super::hidden::HIDDEN;
@@ -155,13 +151,13 @@ impl Store {
             if self.spare(first).is_none() {
                 table::save(&mut self.log, &table::place_key(table::SPARE, first), &new);
             }
-        } else if old.is_some_and(|old| !self.outranks(new, old)) {
-            self.supersede(new);
+        } else if let Some(old) = old.filter(|old| !self.outranks(new, *old)) {
+            self.supersede(new, old);
         } else {
             let name = self[new.run].name;
             let entry = self.current_key(name.kind, &content.key, name.origin);
             table::save(&mut self.log, &entry, &new);
-            old.into_iter().for_each(|old| self.supersede(old));
+            old.into_iter().for_each(|old| self.supersede(old, new));
         }
     }
 
@@ -174,24 +170,5 @@ impl Store {
     /// Whether an origin has sent `value` a second time, as `content`.
     pub fn is_copy(&mut self, value: Current, content: &Content) -> bool {
         value.version == content.version && self.fetch(value).as_ref() == Some(content)
-    }
-
-    fn supersede(&mut self, old: Current) {
-        let run = &self[old.run];
-        if self.schema[run.name.kind].policy != Policy::Latest {
-            return;
-        }
-        let unsent = self.is_current(old.run) && old.start >= run.sent;
-        if run.name.origin != self.me || unsent || self.acked_by_all(old.run) >= old.end {
-            self.drop_superseded(old.run, old.start..old.end);
-        } else {
-            table::save(&mut self.log, &table::place_key(table::STALE, old), &old.end);
-        }
-    }
-
-    pub(super) fn drop_superseded(&mut self, no: RunNo, range: std::ops::Range<u64>) {
-        // Damage may have made some of the bytes needed again.
-        self.put_void(no, &range);
-        self.log.void(no, range);
     }
 }

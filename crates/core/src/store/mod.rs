@@ -20,6 +20,7 @@ mod review;
 mod rise;
 mod room;
 mod run;
+mod stale;
 pub mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -310,8 +311,7 @@ impl Store {
             let acked = table::encode(&self[no].acked);
             self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &acked);
             if self.is_current(no) {
-                let prefix = self.teammates().iter().map(|node| self[no].acked[node.index()]).max();
-                let prefix = prefix.unwrap_or(0).min(self.loss(no).forfeit.unwrap_or(u64::MAX));
+                let prefix = self.acked_by_any(no).min(self.loss(no).forfeit.unwrap_or(u64::MAX));
                 let key = table::key(table::REPLICATED, &no.to_be_bytes());
                 table::save(&mut self.log, &key, &prefix);
             }
@@ -321,6 +321,11 @@ impl Store {
     /// The prefix of a run that every teammate has acknowledged.
     pub fn acked_by_all(&self, no: RunNo) -> u64 {
         self.teammates().iter().map(|node| self[no].acked[node.index()]).min().unwrap_or(u64::MAX)
+    }
+
+    /// The longest prefix of a run that a teammate has acknowledged.
+    fn acked_by_any(&self, no: RunNo) -> u64 {
+        self.teammates().iter().map(|node| self[no].acked[node.index()]).max().unwrap_or(0)
     }
 
     /// A version above every one that this node has given out or seen.

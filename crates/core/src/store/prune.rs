@@ -3,30 +3,13 @@
 use rille_log::RunNo;
 use rille_types::Policy;
 
+use super::Store;
 use super::reader::{Reader, Step};
-use super::{Store, table};
 
 /// The most that one call reads, so that pruning does not hold up the protocol.
 const STEP_BYTES: u64 = 4 << 20;
 
 impl Store {
-    /// Voids the superseded own records that every teammate has acknowledged by now.
-    pub fn drop_stale(&mut self) {
-        let stale: Vec<_> = table::tagged(&self.log, table::STALE)
-            .filter_map(|(key, value)| {
-                let (run, start) = key.split_first_chunk()?;
-                let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
-                let end: u64 = table::decode(value);
-                self.get(no)?;
-                (self.acked_by_all(no) >= end).then(|| (table::key(table::STALE, key), no, start..end))
-            })
-            .collect();
-        for (key, no, range) in stale {
-            self.log.delete(&key);
-            self.drop_superseded(no, range);
-        }
-    }
-
     /// Drops the oldest records that every teammate has acknowledged and that `passed` allows.
     /// Returns the runs that it shortened.
     pub fn prune(&mut self, passed: impl Fn(&Self, RunNo) -> u64) -> Vec<RunNo> {

@@ -51,7 +51,9 @@ pub const CURRENT: u8 = b'L';
 pub const SPARE: u8 = b'X';
 /// Run number and end of an own value: the [`Current`] that it is a copy of, or `None` if it must never rise.
 pub const ORIGINAL: u8 = b'J';
-/// Run number and start: the end of an own record that is superseded but may be on its way to a peer.
+/// Run number and start of an own value: that value and the one it replaced, which is kept until a peer has this one.
+pub const REPLACED: u8 = b'r';
+/// Run number and start: the end of a superseded own record that is kept until every peer has it.
 pub const STALE: u8 = b'S';
 /// Type number and origin: the runs whose voids this node has listed in a doubt.
 pub const DOUBTED: u8 = b'Q';

@@ -47,6 +47,21 @@ fn local_records_are_pruned_but_not_their_current_values() {
 }
 
 #[test]
+fn an_absent_node_is_owed_only_the_newest_value() {
+    let mut team = Script::new(3, BUDGET);
+    team.run(2);
+    team.in_range[2] = false;
+    for round in 0..100 {
+        // The first of these is superseded before it is sent.
+        team.write_all(0, LATEST, &[("hot", &[0; 50_000]), ("hot", &[round; 100_000])]).unwrap();
+        team.run(1);
+    }
+    team.in_range[2] = true;
+    team.run(5);
+    assert_eq!(team.get(2, LATEST, "hot").unwrap(), [99; 100_000]);
+}
+
+#[test]
 fn a_wiped_node_refills_with_what_is_left() {
     let mut team = Script::new(3, BUDGET);
     team.write(1, LATEST, "key", b"value");

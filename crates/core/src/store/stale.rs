@@ -1,0 +1,97 @@
+//! When a superseded `latest` record becomes *void*, so that its room is freed and peers are told to skip it.
+//!
+//! That must not cost a replicated value. A relay voids a record at once, because it is a second disk for the
+//! successor. The origin does so if nobody has been sent the record, or everybody has it. Otherwise it waits until a
+//! teammate has the successor, so that one absent node does not make it keep every version.
+
+use std::ops::Range;
+
+use rille_log::RunNo;
+use rille_types::Policy;
+
+use super::Store;
+use super::table::{self, Current};
+
+impl Store {
+    /// Notes that `loser` has given way to `winner`, another value of its key and origin.
+    pub(super) fn supersede(&mut self, loser: Current, winner: Current) {
+        let run = &self[loser.run];
+        if self.schema[run.name.kind].policy != Policy::Latest {
+            return;
+        }
+        let is_unsent = self.is_current(loser.run) && loser.start >= run.sent;
+        if is_unsent {
+            // No teammate will ever have the loser, so the record that waited for it now waits for the winner.
+            let key = table::place_key(table::REPLACED, loser);
+            if let Some((_, earlier)) = table::load::<(Current, Current)>(&self.log, &key) {
+                self.log.delete(&key);
+                self.keep_stale(earlier, winner);
+            }
+        }
+        let is_own = self[loser.run].name.origin == self.me;
+        if !is_own || is_unsent || self.acked_by_all(loser.run) >= loser.end {
+            self.drop_superseded(loser.run, loser.start..loser.end);
+        } else {
+            self.keep_stale(loser, winner);
+        }
+    }
+
+    fn keep_stale(&mut self, loser: Current, winner: Current) {
+        let key = table::place_key(table::REPLACED, winner);
+        if self.is_current(winner.run) && self.log.get(&key).is_none() {
+            table::save(&mut self.log, &key, &(winner, loser));
+        } else {
+            self.keep_for_all(loser);
+        }
+    }
+
+    /// After a disk fault a winner may be lost or raised, and then only the loser's own acknowledgements count.
+    fn keep_for_all(&mut self, loser: Current) {
+        table::save(&mut self.log, &table::place_key(table::STALE, loser), &loser.end);
+    }
+
+    /// Voids the superseded own records whose successors a teammate has acknowledged.
+    pub fn drop_replaced(&mut self) {
+        let mut from = vec![table::REPLACED];
+        while let Some((winner, loser)) = self.first_replaced(&from) {
+            if self.get(winner.run).is_some() && self.acked_by_any(winner.run) >= winner.end {
+                self.log.delete(&table::place_key(table::REPLACED, winner));
+                // A teammate acknowledges a void too.
+                match self.holds(winner.run, &(winner.start..winner.end)) {
+                    true => self.drop_superseded(loser.run, loser.start..loser.end),
+                    false => self.keep_for_all(loser),
+                }
+            } else {
+                from = table::key(table::REPLACED, &(winner.run + 1).to_be_bytes());
+            }
+        }
+    }
+
+    fn first_replaced(&self, from: &[u8]) -> Option<(Current, Current)> {
+        let (key, value) = self.log.entries_from(from).next()?;
+        (key[0] == table::REPLACED).then(|| table::decode(value))
+    }
+
+    /// Voids the superseded own records that every teammate has acknowledged by now.
+    pub fn drop_stale(&mut self) {
+        let stale: Vec<_> = table::tagged(&self.log, table::STALE)
+            .filter_map(|(key, value)| {
+                let (run, start) = key.split_first_chunk()?;
+                let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
+                let end: u64 = table::decode(value);
+                self.get(no)?;
+                (self.acked_by_all(no) >= end).then(|| (table::key(table::STALE, key), no, start..end))
+            })
+            .collect();
+        for (key, no, range) in stale {
+            self.log.delete(&key);
+            self.drop_superseded(no, range);
+        }
+    }
+
+    pub(super) fn drop_superseded(&mut self, no: RunNo, range: Range<u64>) {
+        // Damage may have made some of the bytes needed again.
+        self.put_void(no, &range);
+        self.log.void(no, range);
+    }
+}
