@@ -14,7 +14,7 @@ from pathlib import Path
 from . import beacons, load, report, team
 from .conductor import Conductor, Settings, retire
 from .load.application import Application
-from .machine import DISK_ACTIONS, Machine
+from .machine import DISK_ACTIONS, WATCH_SECONDS, Machine
 from .record import Recorder, now
 
 _MIB = 1 << 20
@@ -34,6 +34,7 @@ def parse() -> argparse.Namespace:
         "--nodes", type=int, default=team.MIN_NODES, choices=range(team.MIN_NODES, 33), metavar="N"
     )
     run.add_argument("--seed", type=int, default=1, help="draws the faults")
+    run.add_argument("--unicast", action="store_true", help="a radio without broadcast; raise --rate for it")
     run.add_argument("--dir", type=Path, help="keep the files here; otherwise only a failed run keeps them")
     init = commands.add_parser("init", help="make a unicast team for separate machines")
     init.add_argument("dir", type=Path)
@@ -66,7 +67,7 @@ def parse() -> argparse.Namespace:
     for each in (run, record):
         each.add_argument("--bytes-a-second", type=int, default=50_000, help="of map data, from each node")
     for each in (run, check):
-        each.add_argument("--deadline", action="store_true", help="check P6 too, which needs idle machines")
+        each.add_argument("--deadline", action="store_true", help="check P6 and waits too, on idle machines")
     return parser.parse_args()
 
 
@@ -80,6 +81,7 @@ async def run(arguments: argparse.Namespace) -> int:
             arguments.seconds,
             arguments.seed,
             arguments.rate,
+            not arguments.unicast,
             arguments.budget * _MIB,
             arguments.bytes_a_second,
         )
@@ -91,8 +93,8 @@ async def run(arguments: argparse.Namespace) -> int:
         await conductor.play()
         progress, progressed = None, now()
         while True:
-            await asyncio.sleep(3)
-            conductor.note_any_exit()
+            await asyncio.sleep(WATCH_SECONDS)
+            conductor.watch()
             history, findings = report.judge(
                 [directory / "records"], _SAME_HOST_CLOCK_ERROR, arguments.deadline
             )
@@ -120,7 +122,7 @@ async def record(arguments: argparse.Namespace) -> None:
         if arguments.start:
             machine = Machine(arguments.start.absolute(), arguments.dir, recorder, [])
             await machine.start(arguments.disk)
-            parts.append(machine.watch())
+            parts.append(machine.watch(arguments.until))
         if arguments.beacon_port:
             parts.append(beacons.exchange(members, recorder, arguments.beacon_port))
         application = Application(arguments.dir, recorder, arguments.until, arguments.bytes_a_second)

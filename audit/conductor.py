@@ -30,6 +30,7 @@ class Settings:
     seconds: float
     seed: int
     rate: int
+    broadcast: bool
     budget: int
     bytes_a_second: int
 
@@ -82,7 +83,7 @@ class _Rover:
 class Conductor:
     def __init__(self, settings: Settings) -> None:
         self._random = random.Random(settings.seed)
-        self._radio = radio.Radio(settings.nodes, settings.rate)
+        self._radio = radio.Radio(settings.nodes, settings.rate, settings.broadcast)
         members, directory = [""] * settings.nodes, settings.directory / "team"
         team.create(
             settings.binary, directory, members, self._radio.transport, settings.rate, settings.budget
@@ -99,9 +100,10 @@ class Conductor:
         await asyncio.sleep(3)
         await asyncio.gather(self._harass(), self._lose_disks(), self._lose_a_rover())
 
-    def note_any_exit(self) -> None:
+    def watch(self) -> None:
         for rover in self._rovers:
             rover.machine.note_any_exit()
+            rover.machine.note_traffic()
 
     def stop(self) -> None:
         for rover in self._rovers:
@@ -113,7 +115,7 @@ class Conductor:
 
     async def _harass(self) -> None:
         """Plays every fault once in any order, and then more until the time is up."""
-        faults = ["kill", "kill both", "kill application", "pause", "pause application"]
+        faults = ["kill", "kill both", "kill application", "terminate", "pause", "pause application"]
         faults += ["cut", "one way", "hold", "blackout"]
         while now() < self._until:
             for index, fault in enumerate(self._random.sample(faults, len(faults))):
@@ -130,13 +132,15 @@ class Conductor:
             await asyncio.gather(*(self._kill(rover, fault) for rover in free))
         elif free:
             victims = self._random.sample(free, min(len(free), self._random.randint(1, 2)))
-            action = self._kill if fault.startswith("kill") else self._pause
+            action = self._pause if fault.startswith("pause") else self._kill
             await asyncio.gather(*(action(rover, fault) for rover in victims))
 
     async def _kill(self, rover: _Rover, fault: str, disk: str = "keep", seconds: float = 2) -> None:
         node, application = fault != "kill application", fault in ("kill both", "kill application")
         async with rover.outage(fault):
-            if node:
+            if fault == "terminate":
+                await rover.machine.terminate()
+            elif node:
                 rover.machine.kill()
             if application:
                 rover.kill_application()
@@ -172,7 +176,7 @@ class Conductor:
         """Loses up to `disk_faults` disks at once, and no more until those nodes have recovered."""
         for count in itertools.cycle(range(1, team.DISK_FAULTS + 1)):
             victims = self._random.sample(self._rovers[:-1], count)
-            for disk in ["back-up", *self._random.sample(["roll-back", "wipe"], 2)]:
+            for disk in ["back-up", *self._random.sample(["roll-back", "wipe", "damage"], 3)]:
                 await self._wait(2, 6)
                 fault = self._random.choice(["kill", "kill both"])
                 await asyncio.gather(*(self._kill(rover, fault, disk) for rover in victims))

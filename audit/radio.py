@@ -1,4 +1,4 @@
-"""A broadcast radio of the audit's own, which speaks the header of the `emulated` transport."""
+"""A radio of the audit's own, which speaks the header of the `emulated` transport."""
 
 import heapq
 import multiprocessing
@@ -23,7 +23,7 @@ _DUPLICATION = 0.01
 class Radio:
     """Runs in a process of its own, so that the audit's other work does not delay frames."""
 
-    def __init__(self, nodes: int, rate: int) -> None:
+    def __init__(self, nodes: int, rate: int, broadcast: bool) -> None:
         self._nodes = nodes
         self._rate = rate
         self._links = multiprocessing.RawArray("b", nodes * nodes)
@@ -31,7 +31,8 @@ class Radio:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         self._socket.bind(("127.0.0.1", 0))
         port = self._socket.getsockname()[1]
-        self.transport = f'broadcast = true\n[transport]\nkind = "emulated"\nshim = "127.0.0.1:{port}"'
+        self.transport = f"broadcast = {str(broadcast).lower()}\n"
+        self.transport += f'[transport]\nkind = "emulated"\nshim = "127.0.0.1:{port}"'
         multiprocessing.get_context("fork").Process(target=self._serve, daemon=True).start()
 
     def set_link(self, sender: int, listener: int, state: int) -> None:

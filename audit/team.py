@@ -27,6 +27,10 @@ def is_urgent(kind: str) -> bool:
     return kind.endswith("time-sensitive")
 
 
+def pace(kind: str) -> str:
+    return "time-sensitive" if is_urgent(kind) else "bulk"
+
+
 URGENT = [kind for kind in KINDS if is_urgent(kind)]
 BULK = [kind for kind in KINDS if not is_urgent(kind)]
 

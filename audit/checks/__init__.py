@@ -5,7 +5,7 @@ from . import claims, disks, latest, order, service, timing
 
 
 def check(history: History, *, deadline: bool) -> list[Finding]:
-    """`deadline` adds P6, which only an unloaded machine can judge."""
+    """`deadline` adds P6 and the waits that must beat an expiry, which only an unloaded machine can judge."""
     checks = [service.check, disks.check, order.check, latest.check, timing.check_expiry, claims.check]
     if deadline:
         checks.append(timing.check_deadline)

@@ -1,6 +1,7 @@
 """P1 and P2, from what each disk held after a crash, before any peer could add to it."""
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -8,30 +9,44 @@ from .. import team
 from ..history import Finding, History, Write
 from ..record import Event
 
+_SURELY_ALIVE = team.EXPIRY / 2
+"""A record that was this young at its node's last sign of life had not expired when the node stopped."""
+
 
 def check(history: History) -> Iterator[Finding]:
-    writes = [write for write in history.writes.values() if not team.is_urgent(write.kind)]
+    writes = history.writes.values()
+    signs: defaultdict[str, list[float]] = defaultdict(list)
+    for event in history.events:
+        if event["what"] in ("answer", "stop"):
+            signs[event["node"]].append(event["t"])
     inspections: defaultdict[str, list[Event]] = defaultdict(list)
     for inspection in history.all["inspection"]:
         history.counts["disks inspected"] += 1
-        inspections[inspection["node"]].append(inspection)
-        inspection["newest"] = _newest(history, inspection)
-        yield from _saved(
-            history, inspection, [write for write in writes if write.origin == inspection["node"]]
-        )
+        node = inspection["node"]
+        booted = inspections[node][-1]["t"] if inspections[node] else -math.inf
+        stopped = max((t for t in signs[node] if t < inspection["t"]), default=-math.inf)
+        inspections[node].append(inspection)
+        inspection["living since"] = max(booted, stopped - _SURELY_ALIVE)
+        inspection["held"] = set(inspection["held"])
+        _index(history, inspection)
+        yield from _saved(history, inspection, [write for write in writes if write.origin == node])
     for write in writes:
         if write.replicated is not None:
             yield from _replicated(history, write, write.replicated, inspections)
 
 
-def _newest(history: History, inspection: Event) -> dict[tuple[str, str, str], float]:
-    """For each key, when the value on the disk was written."""
-    newest: dict[tuple[str, str, str], float] = {}
-    for name in inspection["held"]:
-        if write := history.writes.get(name):
-            key = (write.kind, write.origin, write.key)
-            newest[key] = max(write.called, newest.get(key, 0.0))
-    return newest
+def _index(history: History, inspection: Event) -> None:
+    """Adds when the disk's newest value of each key was written, and its oldest record of each stream."""
+    writes = (history.writes[name] for name in inspection["held"] if name in history.writes)
+    rising = sorted(writes, key=lambda write: write.called)
+    inspection["newest"] = {(write.kind, write.origin, write.key): write.called for write in rising}
+    inspection["oldest"] = {(write.kind, write.origin): write.called for write in reversed(rising)}
+
+
+def _may_be_gone(inspection: Event, write: Write) -> bool:
+    """A time-sensitive record may have expired. A tight disk also drops all of them that it has, at once."""
+    oldest = inspection["oldest"].get((write.kind, write.origin), math.inf)
+    return team.is_urgent(write.kind) and bool(write.called < max(inspection["living since"], oldest))
 
 
 def _accounts_for(history: History, inspection: Event, write: Write) -> bool:
@@ -46,11 +61,11 @@ def _saved(history: History, inspection: Event, own: list[Write]) -> Iterator[Fi
     node, t = inspection["node"], inspection["t"]
     found: defaultdict[str, set[bool]] = defaultdict(set)
     for write in own:
-        if write.called > t or history.lost_disk(node, write.called, t):
+        if write.called > t or _may_be_gone(inspection, write) or history.lost_disk(node, write.called, t):
             continue
         is_there = _accounts_for(history, inspection, write)
         if write.saved is not None and write.saved < t:
-            history.counts["saved writes looked for after a crash"] += 1
+            history.counts[f"saved {team.pace(write.kind)} writes looked for after a crash"] += 1
             if not is_there:
                 yield Finding("P1", f"the disk of {node} at {t:.3f} lacks {write}")
         elif team.policy(write.kind) != "latest":
@@ -73,6 +88,9 @@ def _replicated(
         ):
             return
         witnesses.append(theirs[index])
-    history.counts["replicated writes looked for on every peer's disk"] += 1
-    if not any(_accounts_for(history, inspection, write) for inspection in witnesses):
+    is_there = any(_accounts_for(history, inspection, write) for inspection in witnesses)
+    if not is_there and any(_may_be_gone(inspection, write) for inspection in witnesses):
+        return
+    history.counts[f"replicated {team.pace(write.kind)} writes looked for on every peer's disk"] += 1
+    if not is_there:
         yield Finding("P2", f"no peer's disk has {write}, which was replicated at {t:.3f}")

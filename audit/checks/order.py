@@ -92,9 +92,7 @@ class _Subscriber:
         for place, event in enumerate(self._events):
             kind, origin, boot, seq = event["id"]
             if event["what"] == "gap":
-                self._history.counts[
-                    f"gaps in {'time-sensitive' if team.is_urgent(kind) else 'bulk'} streams"
-                ] += 1
+                self._history.counts[f"gaps in {team.pace(kind)} streams"] += 1
                 self._gaps[kind, origin].append(place)
             elif self._places.setdefault(event["name"], place) != place:
                 yield Finding("P3", f"{self._who} got {event['id']} twice, again at {event['t']:.3f}")

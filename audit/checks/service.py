@@ -15,6 +15,10 @@ _SHORTEST_LIFE = 0.99 * team.EXPIRY
 def check(history: History) -> Iterator[Finding]:
     for event in history.all["crash"]:
         yield Finding("crash", f"{event['node']} at {event['t']:.3f}: {event['why']}")
+    for event in history.all["damaged"]:
+        faults = (each for each in history.all["disk"] if each["t"] < event["t"])
+        if not any((each["node"], each["action"]) == (event["node"], "damage") for each in faults):
+            yield Finding("crash", f"{event['node']} at {event['t']:.3f}: {event['why']}")
     yield from _records(history)
     yield from _batches(history)
     yield from _refusals(history)
@@ -26,6 +30,7 @@ def check(history: History) -> Iterator[Finding]:
                 "budget", f"{status['node']} at {status['t']:.3f} stores {status['disk_used']} bytes"
             )
     yield from _progress(history)
+    yield from _quiet(history)
 
 
 def _records(history: History) -> Iterator[Finding]:
@@ -178,3 +183,11 @@ def _progress(history: History) -> Iterator[Finding]:
     for call in history.retirements.values():
         if "answer" not in call:
             yield Finding("progress", f"{call['dead']} has not been retired", pending=True)
+
+
+def _quiet(history: History) -> Iterator[Finding]:
+    """Once the load has ended and the team is level, no node has records to send, be it retired."""
+    for node in history.nodes:
+        sent = [each["sent"] for each in history.all["traffic"] if each["node"] == node][-2:]
+        if len(sent) == 1 or len(set(sent)) > 1:
+            yield Finding("quiet", f"{node} has not stopped sending records: {sent} bytes", pending=True)

@@ -34,6 +34,25 @@ def check_expiry(history: History) -> Iterator[Finding]:
 
 def check_deadline(history: History) -> Iterator[Finding]:
     calm = _Calm(history)
+    yield from _deliveries(history, calm)
+    yield from _waits(history, calm)
+
+
+def _waits(history: History, calm: "_Calm") -> Iterator[Finding]:
+    """A wait may end in `expired`, but not while the whole team is at hand for all of the record's life."""
+    for call in history.all["wait"]:
+        write, answer = history.writes[call["name"]], call.get("answer", {})
+        peers = [node for node in history.nodes if not history.is_retired(node, write.called)]
+        since, until = write.called - WAKING, write.called + team.EXPIRY
+        if team.is_urgent(write.kind) and all(
+            calm.between(write.origin, peer, since, until) for peer in peers
+        ):
+            history.counts["time-sensitive waits with the whole team at hand"] += 1
+            if answer.get("replicated") is False:
+                yield Finding("wait", f"the wait for {write} expired, with the whole team at hand")
+
+
+def _deliveries(history: History, calm: "_Calm") -> Iterator[Finding]:
     arrivals: defaultdict[tuple[object, ...], list[tuple[float, float]]] = defaultdict(list)
     for delivery in history.all["delivery"]:
         if delivery["subscriber"] == "urgent" and (write := history.writes.get(delivery["name"])):

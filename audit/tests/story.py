@@ -62,7 +62,7 @@ class Story:
         self.call(node, "read", {"values": values}, kind=LATEST, key="key", floors=floors, each_origin=True)
 
     def inspect(self, node: str, *held: Event) -> None:
-        self.note(node, "inspection", held={record["name"]: record["version"] for record in held})
+        self.note(node, "inspection", held=[record["name"] for record in held])
 
     def wipe(self, node: str) -> None:
         self.note(node, "disk", action="wipe")

@@ -13,13 +13,52 @@ def story() -> Story:
     return Story()
 
 
-@pytest.mark.parametrize("kind", [ALL, LATEST, NONE])
+@pytest.mark.parametrize("kind", [ALL, LATEST, NONE, WARNING, POSE])
 def test_a_saved_write_must_be_on_the_disk(story: Story, kind: str) -> None:
     first, second = story.write("a", kind), story.write("a", kind)
     story.inspect("a", first, second)
     assert story.broken() == set()
-    story.inspect("a", first)
+    story.events[-1]["held"] = [first["name"]]
     assert story.broken() == {"P1"}
+
+
+@pytest.mark.parametrize(("kind", "broken"), [(ALL, {"P1"}), (WARNING, set())])
+@pytest.mark.parametrize("restarts", [True, False])
+def test_only_an_expired_write_may_leave_the_disk(
+    story: Story, kind: str, broken: set[str], restarts: bool
+) -> None:
+    older, record = story.write("a", kind), story.write("a", kind)
+    if restarts:
+        story.inspect("a", older, record)
+    else:
+        story.now += 2
+        story.note("a", "stop")
+    story.inspect("a", older)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("kind", "broken"), [(ALL, {"P1"}), (WARNING, set())])
+def test_time_sensitive_records_may_be_pruned_from_the_front(
+    story: Story, kind: str, broken: set[str]
+) -> None:
+    _, second = story.write("a", kind), story.write("a", kind)
+    story.inspect("a", second)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("action", "broken"), [("damage", set()), ("wipe", {"crash"})])
+def test_a_log_is_called_damaged_only_after_damage(story: Story, action: str, broken: set[str]) -> None:
+    story.note("a", "disk", action=action)
+    story.note("a", "damaged", why="rille check says so")
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("sent", "broken"), [([5, 9, 9], set()), ([5, 5, 9], {"quiet"}), ([5], {"quiet"})])
+def test_a_level_team_falls_quiet(story: Story, sent: list[int], broken: set[str]) -> None:
+    story.finish()
+    for total in sent:
+        story.note("a", "traffic", sent=total)
+    assert story.broken(ended=True) == broken
 
 
 @pytest.mark.parametrize("other", [ALL, NONE])
@@ -56,11 +95,12 @@ def test_a_limit_binds_only_its_own_type_in_a_batch(story: Story, kind: str) -> 
 
 
 @pytest.mark.parametrize("kept", [True, False])
-def test_a_replicated_write_is_on_some_peers_disk(story: Story, kept: bool) -> None:
-    record = story.write("a", ALL)
+@pytest.mark.parametrize("kind", [ALL, WARNING])
+def test_a_replicated_write_is_on_some_peers_disk(story: Story, kind: str, kept: bool) -> None:
+    older, record = story.write("a", kind), story.write("a", kind)
     story.replicated(record)
-    story.inspect("b")
-    story.inspect("c", *[record] * kept)
+    story.inspect("b", older)
+    story.inspect("c", older, *[record] * kept)
     assert story.broken() == (set() if kept else {"P2"})
 
 
@@ -197,6 +237,19 @@ def test_neighbours_get_a_warning_in_time(story: Story, delay: float, cut: bool,
     story.now += 1
     story.finish()
     assert story.broken(deadline=True) == (set() if sound else {"P6"})
+
+
+@pytest.mark.parametrize("cut", [True, False])
+def test_a_wait_does_not_expire_with_the_team_at_hand(story: Story, cut: bool) -> None:
+    since, warning = story.now, story.write("a", WARNING)
+    for node in NODES:
+        story.deliver(node, warning)
+    story.now += 2
+    if cut:
+        story.note("b", "silence", sender="a", since=since)
+    story.call("a", "wait", {"replicated": False}, name=warning["name"])
+    story.finish()
+    assert story.broken(deadline=True) == (set() if cut else {"wait"})
 
 
 @pytest.mark.parametrize("kind", [POSE, WARNING])
