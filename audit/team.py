@@ -70,7 +70,7 @@ def create(binary: Path, directory: Path, members: list[str], transport: str, ra
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
         print(*lines, sep="\n", file=file, flush=True)
         subprocess.run(
-            [binary, "init", directory, "--from", file.name], check=True, stdout=subprocess.DEVNULL
+            [binary.absolute(), "init", directory, "--from", file.name], check=True, stdout=subprocess.DEVNULL
         )
 
 
