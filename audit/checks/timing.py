@@ -39,17 +39,15 @@ def check_deadline(history: History) -> Iterator[Finding]:
 
 
 def _waits(history: History, calm: "_Calm") -> Iterator[Finding]:
-    """A wait may end in `expired`, but not while the whole team is at hand for all of the record's life."""
+    """A wait may end in `expired`, but not if a neighbour is at hand for all of the record's life."""
     for call in history.all["wait"]:
         write, answer = history.writes[call["name"]], call.get("answer", {})
-        peers = [node for node in history.nodes if not history.is_retired(node, write.called)]
+        peers = set(history.nodes) - {write.origin} if team.is_urgent(write.kind) else set()
         since, until = write.called - WAKING, write.called + team.EXPIRY
-        if team.is_urgent(write.kind) and all(
-            calm.between(write.origin, peer, since, until) for peer in peers
-        ):
-            history.counts["time-sensitive waits with the whole team at hand"] += 1
+        if any(calm.between(write.origin, peer, since, until) for peer in peers):
+            history.counts["time-sensitive waits with a neighbour at hand"] += 1
             if answer.get("replicated") is False:
-                yield Finding("wait", f"the wait for {write} expired, with the whole team at hand")
+                yield Finding("wait", f"the wait for {write} expired, with a neighbour at hand")
 
 
 def _deliveries(history: History, calm: "_Calm") -> Iterator[Finding]:

@@ -239,17 +239,17 @@ def test_neighbours_get_a_warning_in_time(story: Story, delay: float, cut: bool,
     assert story.broken(deadline=True) == (set() if sound else {"P6"})
 
 
-@pytest.mark.parametrize("cut", [True, False])
-def test_a_wait_does_not_expire_with_the_team_at_hand(story: Story, cut: bool) -> None:
+@pytest.mark.parametrize("cut", [["b", "c"], ["b"]])
+def test_a_wait_does_not_expire_with_a_neighbour_at_hand(story: Story, cut: list[str]) -> None:
     since, warning = story.now, story.write("a", WARNING)
     for node in NODES:
         story.deliver(node, warning)
     story.now += 2
-    if cut:
-        story.note("b", "silence", sender="a", since=since)
+    for node in cut:
+        story.note(node, "silence", sender="a", since=since)
     story.call("a", "wait", {"replicated": False}, name=warning["name"])
     story.finish()
-    assert story.broken(deadline=True) == (set() if cut else {"wait"})
+    assert story.broken(deadline=True) == (set() if "c" in cut else {"wait"})
 
 
 @pytest.mark.parametrize("kind", [POSE, WARNING])
