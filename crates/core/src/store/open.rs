@@ -8,7 +8,7 @@ use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
 use super::loss::Losses;
 use super::pledge::Pledges;
-use super::table::{self, Identity, StoredRun, StoredType};
+use super::table::{self, Current, Identity, StoredRun, StoredType};
 use super::{Run, Store};
 use crate::OpenError;
 use crate::schema::Schema;
@@ -47,6 +47,12 @@ impl Store {
             damaged: Vec::new(),
         };
         store.load_runs(damaged);
+        if damaged {
+            // The clock's entry may be gone, and a new write must still outrank the values that are left.
+            let values =
+                table::tagged(&store.log, table::CURRENT).map(|(_, value)| table::decode::<Current>(value));
+            store.raise_clock(values.map(|value| value.version).max().unwrap_or(0));
+        }
         store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();
         store.saw_lost_past = blank || damaged;
         Ok(store)

@@ -65,9 +65,11 @@ impl Store {
         self.first_loss().is_some_and(|version| write.version > version)
     }
 
-    /// Whether `found` has lost its link, and may lie deep enough to follow `write`.
+    /// Whether the chain of `found` has lost a link, which may lie deep enough to lead to `write`.
     fn may_go_on_from(&self, write: Current, found: RunNo) -> bool {
-        let is_shallow = (1..=self[write.run].depth).contains(&self[found].depth);
+        let known_links = self.ancestors(found).count() as u32;
+        let root_depth = self[found].depth.checked_sub(known_links).filter(|_| known_links > 0);
+        let is_shallow = root_depth.is_some_and(|depth| depth <= self[write.run].depth);
         self.root_ancestry(found) != Ancestry::First && !is_shallow
     }
 

@@ -263,3 +263,48 @@ fn a_value_written_on_an_empty_disk_beats_a_piece_of_its_past_that_it_meets_late
     team.restart(0);
     assert_ends_with(&mut team, b"new", rival.version + 1);
 }
+
+#[test]
+fn a_value_beats_an_earlier_one_of_its_own_disk_whatever_damage_takes() {
+    for seed in 0..200 {
+        let mut team = Script::new(2, None);
+        write_rival(&mut team);
+        // The rival enters the table with a later commit, if there is time for one.
+        team.run([1, 10][seed as usize % 2]);
+        team.write(0, ALL, "", b"");
+        team.in_range[1] = false;
+        team.disks[0].damage(seed);
+        team.restart(0);
+        team.write(0, LATEST, "key", b"new");
+        if seed % 4 < 2 {
+            team.restart(0);
+        }
+        team.in_range[1] = true;
+        team.run(15);
+        assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key").unwrap()), [b"new"; 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_value_written_on_a_backup_beats_a_chain_whose_lost_link_is_too_early_to_lead_to_it() {
+    let mut team = Script::new(2, None);
+    team.in_range[1] = false;
+    team.write(0, LATEST, "other", b"");
+    let backup = team.disks[0].snapshot();
+    team.restart(0);
+    team.write(0, LATEST, "other", &[1; 100]);
+    team.restart(0);
+    let rival = team.write(0, LATEST, "key", &[2; 1000]);
+    // The teammate meets the last boot, too briefly to ask what came before it.
+    team.in_range[1] = true;
+    let step = |_| {
+        team.step();
+        team.nodes[1].counters().bulk_useful > 1000
+    };
+    assert!((0..5000).any(step));
+    team.in_range[1] = false;
+    team.replace_disk(0, backup);
+    team.write(0, LATEST, "key", b"new");
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}
