@@ -4,13 +4,13 @@ use bytes::{Buf, Bytes};
 use rille_log::RunNo;
 
 use super::Store;
-use super::record::{self, Content, Decoded, MAX_HEAD_BYTES};
+use super::record::{self, Content, Decoded, MAX_BODY_BYTES, MAX_HEAD_BYTES};
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 /// After a record of this size only the next one's head is read ahead. More would mostly be read again.
 const LARGE_BYTES: usize = 4 << 10;
-/// The last of these takes the protocol's thread some tens of milliseconds.
-const SEARCH_BACK_BYTES: [u64; 4] = [2 << 10, 16 << 10, 128 << 10, 1 << 20];
+/// A record that starts further back than this from a place inside it has a checksum in its head.
+const NEAR_BYTES: u64 = 2 << 10;
 
 pub enum Step {
     /// A record, which ends at `end`.
@@ -30,22 +30,45 @@ pub struct Reader {
 
 impl Store {
     /// Where a reader stands that has read all of a run that is here. The last record may be incomplete.
-    ///
-    /// If that one is too large to find its start, the reader is told of a gap in its place.
     pub fn last_boundary(&mut self, no: RunNo) -> u64 {
-        let durable = self[no].durable();
-        if self.schema.is_tabled(self[no].name.kind) {
-            return self[no].applied;
+        match self.schema.is_tabled(self[no].name.kind) {
+            true => self[no].applied,
+            false => self.boundary_before(no, self[no].durable()),
         }
-        let search_back = |bytes| {
-            let (mut reader, mut offset) = (Reader::default(), durable.saturating_sub(bytes));
-            let mut boundary = (offset == 0).then_some(0);
-            while let Step::Record { end, .. } | Step::Gap { end } = reader.next(self, no, offset) {
-                (offset, boundary) = (end, Some(end));
+    }
+
+    /// The start of the record that the durable `offset` lies inside. Otherwise, or if that start is gone, `offset`.
+    pub fn boundary_before(&mut self, no: RunNo, offset: u64) -> u64 {
+        let (mut reader, mut place) = (Reader::default(), offset.saturating_sub(NEAR_BYTES));
+        let mut boundary = (place == 0).then_some(0);
+        while place < offset
+            && let Step::Record { end, .. } | Step::Gap { end } = reader.next(self, no, place)
+            && end <= offset
+        {
+            (place, boundary) = (end, Some(end));
+        }
+        boundary.or_else(|| self.start_of_large(no, offset)).unwrap_or(offset)
+    }
+
+    /// The start of a large record that `offset` lies inside. Only its head's checksum can show it.
+    fn start_of_large(&mut self, no: RunNo, offset: u64) -> Option<u64> {
+        let (name, held) = (self[no].name, self.log.held(no).get(&(offset - 1))?.clone());
+        let first = held.start.max(offset.saturating_sub((MAX_BODY_BYTES + MAX_HEAD_BYTES) as u64));
+        let mut end = offset;
+        while end > first {
+            let start = end.saturating_sub(READ_AHEAD_BYTES as u64).max(first);
+            let bytes = self.read(no, start..held.end.min(end + MAX_HEAD_BYTES as u64))?;
+            for place in (start..end).rev() {
+                let least = ((offset - place) as usize).saturating_sub(MAX_HEAD_BYTES);
+                if let Some(size) =
+                    record::large_size(&name, place, &bytes[(place - start) as usize..], least)
+                {
+                    return (place + size as u64 > offset).then_some(place);
+                }
             }
-            boundary
-        };
-        SEARCH_BACK_BYTES.into_iter().find_map(search_back).unwrap_or(durable)
+            end = start;
+        }
+        None
     }
 
     /// Whether no part of the durable record that ends at `end` is void. `None` if damage hides that.

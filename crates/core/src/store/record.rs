@@ -16,7 +16,7 @@ const COMPRESSED: u64 = 2;
 /// From this size on the length has a checksum of its own, so that nobody waits for the end of a false record.
 const GUARDED_BYTES: usize = 256;
 /// With room for the version, and for what a hidden record puts before the key.
-const MAX_BODY_BYTES: usize = MAX_RECORD_BYTES + MAX_KEY_BYTES + 64;
+pub const MAX_BODY_BYTES: usize = MAX_RECORD_BYTES + MAX_KEY_BYTES + 64;
 /// Enough to read any record's length.
 pub const MAX_HEAD_BYTES: usize = 12;
 
@@ -79,6 +79,17 @@ pub enum Decoded {
         sure: bool,
     },
     Invalid,
+}
+
+/// The size of the record at `offset`, if `bytes` start with a guarded head for a body of at least `least` bytes.
+/// This is quick enough to try at every byte of the largest record.
+pub fn large_size(name: &RunName, offset: u64, bytes: &[u8], least: usize) -> Option<usize> {
+    let mut input = Take(bytes);
+    let body_len = usize::try_from(input.varint()? >> 2).ok()?;
+    let length_bytes = &bytes[..bytes.len() - input.0.len()];
+    let is_head = (least.max(GUARDED_BYTES)..=MAX_BODY_BYTES).contains(&body_len)
+        && input.array() == Some(checksum(name, offset, length_bytes));
+    is_head.then(|| bytes.len() - input.0.len() + body_len + 4)
 }
 
 /// Reads the record at `offset` of a run from `bytes`, which start there.

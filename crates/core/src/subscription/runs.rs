@@ -17,8 +17,6 @@ use crate::{Event, Giants, Mark, Record, RecordId, Token};
 
 /// No peer can tell the ancestry of a `none` type's runs after a rollback, so tokens keep this many of their marks.
 const LOCAL_MARKS: usize = 16;
-/// How far before a token's mark the start of a record is sought. A larger record stays a gap.
-const LOOK_BACK_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct RunCursor {
@@ -144,7 +142,7 @@ impl RunCursor {
                 return None;
             };
             self.turn = if no == self.turn.0 && self.turn.1 > 0 { (no, self.turn.1 - 1) } else { (no, 256) };
-            let Some(offset) = self.place_in(store, no) else {
+            let Some(mut offset) = self.place_in(store, no) else {
                 self.open.remove(&no);
                 if store[no].ancestry == Ancestry::Lost || !store.relinked_up_to(no).is_empty() {
                     self.deferred.insert(no);
@@ -154,13 +152,16 @@ impl RunCursor {
             let RunName { kind, origin, boot } = store[no].name;
             let is_latest = store.schema[kind].policy == Policy::Latest;
             // Until a record is in the table, it cannot be told whether it is current.
-            let step = match is_latest && offset >= store[no].applied {
+            let mut step = match is_latest && offset >= store[no].applied {
                 true => Step::Wait { needed: offset + 1 },
                 false => self.reader.next(store, no, offset),
             };
             if !is_latest && self.must_look_back(store, no, offset, &step) {
-                self.passed.insert(no, offset.saturating_sub(LOOK_BACK_BYTES));
-                continue;
+                step = Step::Wait { needed: offset };
+                if store[no].durable() >= offset {
+                    offset = store.boundary_before(no, offset);
+                    step = self.reader.next(store, no, offset);
+                }
             }
             let (content, end) = match step {
                 Step::Record { content, end } => (Some(content), end),
@@ -194,7 +195,7 @@ impl RunCursor {
         let may_be_inside = match step {
             Step::Record { .. } => false,
             Step::Gap { .. } => true,
-            Step::Wait { .. } => store[no].durable() > offset,
+            Step::Wait { .. } => store[no].durable() > offset && store[no].glimpsed.start != offset,
         };
         may_be_inside
             && offset > 0

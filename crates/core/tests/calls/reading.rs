@@ -44,8 +44,8 @@ fn a_subscription_from_now_skips_what_is_here_and_its_token_resumes() {
 }
 
 #[test]
-fn a_subscription_from_now_gives_a_half_received_record_or_a_gap_for_a_huge_one() {
-    for (size, steps, expected) in [(500_000, 60, Some(500_000)), (8 << 20, 1200, None)] {
+fn a_subscription_from_now_gives_a_half_received_record_of_any_size() {
+    for (size, steps) in [(500_000, 60), (8 << 20, 1200)] {
         let mut team = Script::new(2, None);
         team.run(1);
         team.write_all(0, ALL, &[("", b"before"), ("", &vec![5; size])]).unwrap();
@@ -59,7 +59,7 @@ fn a_subscription_from_now_gives_a_half_received_record_or_a_gap_for_a_huge_one(
         team.run(30);
         let sizes: Vec<_> =
             team.drain(1, subscription).into_iter().map(|event| Some(event.record?.payload.len())).collect();
-        assert_eq!(sizes, [expected, Some(5)]);
+        assert_eq!(sizes, [Some(size), Some(5)]);
     }
 }
 
@@ -148,14 +148,15 @@ fn damage_to_the_newest_local_record_holds_up_nothing() {
 
 #[test]
 fn a_token_inside_a_record_that_has_come_back_is_given_that_record() {
-    let torn = [&[0xa5; 100][..], &[7; 300_000]].concat();
-    for last in [None, Some(&b"after"[..])] {
+    for (lead, last) in [(0, None), (0, Some(&b"after"[..])), (3_000_000, None), (3_000_000, Some(b"after"))]
+    {
+        let torn = [&vec![7; lead][..], &[0xa5; 100], &[7; 300_000]].concat();
         let payloads: Vec<_> = [&b"before"[..], &torn].into_iter().chain(last).collect();
         let mut team = Script::new(2, None);
         team.in_range[1] = false;
         payloads.iter().for_each(|payload| drop(team.write(0, ALL, "", payload)));
         let backups = [team.disks[0].snapshot(), team.disks[1].snapshot()];
-        team.damage_first(0, &torn[..100]);
+        team.damage_first(0, &[0xa5; 100]);
         team.in_range[1] = true;
         team.run(20);
         // The application gets as far as the first gap, which ends where the damage does.
