@@ -239,9 +239,11 @@ impl Node {
             tracing::warn!(run = ?self.store[no].name, kept = ?self.store[no].done, "stored bytes are damaged; asking peers for them");
             self.counters.damaged_reads += 1;
             self.store.close_local_holes(no);
+            self.bar_older_values(no);
             let (bulk, cx) = self.bulk(now);
             bulk.damaged(&cx, no);
         }
+        self.write_wants(now);
         if self.store.saw_lost_past {
             self.repeat_unconfirmed(now);
         }

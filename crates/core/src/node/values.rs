@@ -11,8 +11,10 @@ use crate::store::hidden::{NOTE, RESCUE};
 use crate::store::record::Content;
 use crate::store::table::Current;
 use crate::store::{Review, Store};
+use crate::subscription::Subscription;
 use crate::tempo::Class;
-use crate::{Batch, Write};
+use crate::wire::RunName;
+use crate::{Batch, Floor, Write};
 
 /// For each own `latest` run that some teammate lacked a part of when this boot began, the prefix that all had.
 #[derive(Default)]
@@ -104,7 +106,36 @@ impl Node {
         }
     }
 
-    /// Writes the doubts that this node owes, and answers its teammates'.
+    /// Keeps open subscriptions from going back, if a value in a damaged run turns out to be lost.
+    pub(super) fn bar_older_values(&mut self, no: RunNo) {
+        let RunName { kind, origin, .. } = self.store[no].name;
+        if !self.schema.is_bulk_latest(kind) {
+            return;
+        }
+        for (key, value) in self.store.damaged_values(no) {
+            let may_go_back = |reader: &&mut Subscription| reader.may_have_had(&self.store, value);
+            for reader in self.subscriptions.values_mut().filter(may_go_back) {
+                reader.raise_floor(Floor {
+                    kind,
+                    key: key.clone(),
+                    origin,
+                    version: value.version.saturating_sub(1),
+                });
+            }
+        }
+    }
+
+    pub(super) fn write_wants(&mut self, now: Time) {
+        while let Some(kind) = self.store.bereft.pop_first() {
+            // The answer may be here already, as a rescue of earlier times.
+            self.held_pasts.insert(kind);
+            for want in self.store.wants(kind) {
+                self.write_copy(now, kind, &want);
+            }
+        }
+    }
+
+    /// Writes the doubts that this node owes, and answers its teammates' doubts and wants.
     pub(super) fn settle_doubts(&mut self, now: Time) {
         for kind in self.schema.clone().ids() {
             if !self.schema.is_bulk_latest(kind) || !self.store.has_room(Class::Key) {
@@ -114,7 +145,7 @@ impl Node {
                 let doubt = Write { kind, key, payload: payload.into(), after: 0 };
                 self.accept(now, 0, None, Batch::new(&self.schema.team, vec![doubt]));
             }
-            for value in self.store.take_skipped_values(kind) {
+            for value in [self.store.take_skipped_values(kind), self.store.wanted_values(kind)].concat() {
                 let name = self.store[value.run].name;
                 if name.origin == self.store.me {
                     self.repeat(now, value);

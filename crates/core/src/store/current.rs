@@ -25,13 +25,25 @@ impl Store {
         [&[table::CURRENT, high, low], key.as_bytes(), &[0, origin.0]].concat()
     }
 
+    /// A value that damage has taken for good gives way to any other, if teammates may hold one.
     pub fn current(&self, kind: TypeId, key: &str, origin: NodeId) -> Option<Current> {
         let current: Current = table::load(&self.log, &self.current_key(kind, key, origin))?;
-        self.get(current.run).map(|_| self.standing(current).unwrap_or(current))
+        self.get(current.run)?;
+        self.standing(current).or((!self.schema.is_bulk(kind)).then_some(current))
+    }
+
+    /// The table's keys and values from the key `first` on, with those that damage has taken.
+    pub(super) fn entries(&self, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, Current)> {
+        let tag = self.type_key(table::CURRENT, kind);
+        let entries = self.log.entries_from(&[&tag, first.as_bytes()].concat());
+        entries.map_while(move |(entry, value)| {
+            let rest = entry.strip_prefix(&tag[..])?;
+            Some((str::from_utf8(&rest[..rest.len() - 2]).ok()?, table::decode(value)))
+        })
     }
 
     /// Where a value in the table is now: at its place, or at a copy's if damage has taken that for good.
-    fn standing(&self, value: Current) -> Option<Current> {
+    pub(super) fn standing(&self, value: Current) -> Option<Current> {
         Some(value).filter(|value| !self.is_void(value)).or_else(|| self.spare(value))
     }
 
@@ -46,16 +58,13 @@ impl Store {
 
     /// Every origin's value of the keys from `first` on, as long as they are `wanted`.
     pub fn page(&self, kind: TypeId, first: &str, wanted: impl Fn(&str) -> bool) -> Page {
-        let tag = self.type_key(table::CURRENT, kind);
         let (mut page, mut bytes) = (Vec::<(String, Vec<Current>)>::new(), 0);
-        for (entry, value) in self.log.entries_from(&[&tag, first.as_bytes()].concat()) {
-            let key =
-                entry.strip_prefix(&tag[..]).and_then(|rest| str::from_utf8(&rest[..rest.len() - 2]).ok());
-            if key.is_some_and(|key| key.starts_with(HIDDEN) && !first.starts_with(HIDDEN)) {
+        for (key, current) in self.entries(kind, first) {
+            if key.starts_with(HIDDEN) && !first.starts_with(HIDDEN) {
                 continue;
+            } else if !wanted(key) {
+                break;
             }
-            let Some(key) = key.filter(|key| wanted(key)) else { break };
-            let current: Current = table::decode(value);
             // A value that damage has taken for good must not meet a floor, or hide another origin's.
             let Some(current) = self.get(current.run).and_then(|_| self.standing(current)) else { continue };
             let full = page.len() == PAGE_KEYS || bytes >= PAGE_BYTES;
@@ -157,6 +166,10 @@ impl Store {
             let name = self[new.run].name;
             let entry = self.current_key(name.kind, &content.key, name.origin);
             table::save(&mut self.log, &entry, &new);
+            // A superseded value is current again if it is read anew after damage has taken its successor.
+            if old.is_none() && self.log.get(&table::place_key(table::STALE, new)).is_some() {
+                self.log.delete(&table::place_key(table::STALE, new));
+            }
             old.into_iter().for_each(|old| self.supersede(old, new));
         }
     }

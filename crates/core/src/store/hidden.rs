@@ -18,6 +18,8 @@ pub const OBJECTION: &str = "\0~objection ";
 pub const DOUBT: &str = "\0~doubt ";
 /// A value's boot and key follow. It has that value's version and payload.
 pub const RESCUE: &str = "\0~rescue ";
+/// A key follows. Damage has taken the writer's value of it for good, which had this version.
+pub const WANT: &str = "\0~want ";
 /// The writer's boot follows. Its disk knew of an earlier fault.
 pub const SCAR: &str = "\0~scar ";
 

@@ -46,6 +46,9 @@ impl Store {
     /// Notes that the team has given up `bytes`. `is_forfeit`: without asking their origin.
     pub fn note_lost(&mut self, no: RunNo, bytes: Range<u64>, is_forfeit: bool) {
         self.learn_loss(no, &self.loss_of(no, bytes, is_forfeit));
+        if self[no].name.origin == self.me && !self.is_ordered(no) {
+            self.bereft.insert(self[no].name.kind);
+        }
     }
 
     pub fn learn_loss(&mut self, no: RunNo, news: &Loss) {

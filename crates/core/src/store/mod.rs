@@ -22,6 +22,7 @@ mod room;
 mod run;
 mod stale;
 pub mod table;
+mod want;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, Range};
@@ -76,6 +77,8 @@ pub struct Store {
     pub saw_lost_past: bool,
     /// Runs that have lost bytes to damage, for the protocol to fetch again.
     pub damaged: Vec<RunNo>,
+    /// The `latest` types in which the team has just given up bytes of this node's.
+    pub bereft: BTreeSet<TypeId>,
 }
 
 impl Store {

@@ -45,6 +45,7 @@ impl Store {
             relinked: BTreeSet::new(),
             saw_lost_past: false,
             damaged: Vec::new(),
+            bereft: BTreeSet::new(),
         };
         store.load_runs(damaged);
         if damaged {

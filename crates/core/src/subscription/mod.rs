@@ -10,6 +10,7 @@ use rille_types::{NodeId, Policy, Time, TypeId};
 
 pub use self::runs::RunCursor;
 use crate::store::Store;
+use crate::store::table::Current;
 use crate::urgent::{Board, seq_after};
 use crate::{Event, Floor, Giants, Mark, Record, RecordId, Token};
 
@@ -24,6 +25,8 @@ pub struct Subscription {
     /// For each of those streams, the highest version read from boots that have been replaced.
     outlived: BTreeMap<(TypeId, NodeId), u64>,
     floors: BTreeMap<(TypeId, NodeId), BTreeMap<String, u64>>,
+    /// The highest version that the node had met when the subscription began.
+    first_clock: u64,
     /// Whether its reader waits to be told of more.
     dry: bool,
     /// Whether it has been dry since [`keeps_up`](Self::keeps_up) was last asked.
@@ -42,22 +45,31 @@ impl Subscription {
             kinds.iter().partition(|kind| store.schema.is_urgent(**kind));
         let mut marks = token.clone();
         marks.0.retain(|(kind, ..), _| urgent_kinds.contains(kind));
-        let mut by_stream = BTreeMap::<_, BTreeMap<_, u64>>::new();
-        for Floor { kind, key, origin, version } in floors {
-            let floor = by_stream.entry((kind, origin)).or_default().entry(key).or_default();
-            *floor = version.max(*floor);
-        }
-        Self {
+        let mut subscription = Self {
             runs: RunCursor::new(store, run_kinds, token),
             urgent_kinds,
             next_post: 0,
             first_new_post: board.next(),
             marks,
             outlived: BTreeMap::new(),
-            floors: by_stream,
+            floors: BTreeMap::new(),
+            first_clock: store.clock,
             dry: false,
             was_dry: true,
-        }
+        };
+        floors.into_iter().for_each(|floor| subscription.raise_floor(floor));
+        subscription
+    }
+
+    /// Whether it may have given a current value, or one that this has replaced.
+    pub fn may_have_had(&self, store: &Store, value: Current) -> bool {
+        self.first_clock < value.version || self.runs.passed(store, value.run) >= value.end
+    }
+
+    /// Withholds the values of a key that are not above a version.
+    pub fn raise_floor(&mut self, Floor { kind, key, origin, version }: Floor) {
+        let floor = self.floors.entry((kind, origin)).or_default().entry(key).or_default();
+        *floor = version.max(*floor);
     }
 
     /// The token of a subscriber that has read all that is here.

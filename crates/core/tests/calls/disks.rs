@@ -336,3 +336,36 @@ fn the_copy_of_a_value_outlasts_pruning_and_stands_in_when_damage_takes_its_firs
     assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key")), [0, 1].map(|_| Some(value.to_vec())));
     assert_eq!(team.history(0, LATEST), [Some(value.to_vec())]);
 }
+
+#[test]
+fn a_node_goes_back_to_its_teammates_value_when_damage_takes_the_successor() {
+    for restarts in [false, true] {
+        let mut team = Script::new(3, None);
+        team.write(0, LATEST, "key", b"earlier");
+        team.run(2);
+        team.in_range[0] = false;
+        team.run(10);
+        // Each of two subscribers has had a newer value than the teammates hold.
+        let [(lagging, _), (informed, lost)] = [&b"between"[..], b"damaged"].map(|payload| {
+            let receipt = team.write(0, LATEST, "key", payload);
+            let (subscription, _) = team.subscribe(0, LATEST, Start::Token(Token::default()));
+            assert_eq!(team.drain(0, subscription).len(), 1);
+            (subscription, receipt)
+        });
+        team.run(10);
+        team.damage_first(0, b"damaged");
+        assert_eq!(team.history(0, LATEST), [], "the read finds the damage");
+        if restarts {
+            team.restart(0);
+        }
+        let call = team.nodes[0].wait_replicated(team.now, lost).unwrap();
+        team.in_range[0] = true;
+        team.run(30);
+        for node in 0..3 {
+            assert_eq!(team.get(node, LATEST, "key").as_deref(), Some(&b"earlier"[..]), "node {node}");
+            assert_eq!(team.history(node, LATEST), records(["earlier"]));
+        }
+        assert!(restarts || [lagging, informed].map(|open| team.drain(0, open)) == [[], []]);
+        assert!(team.notices[0].contains(&Notice::Expired(call)));
+    }
+}
