@@ -5,7 +5,7 @@
 use rille_types::{NodeId, Time, TypeId};
 use rustc_hash::FxHashMap;
 
-use super::{blame, may_be_lost};
+use super::{blame, may_be_lost, p1_saved};
 use crate::facts::Facts;
 use crate::history::{Call, Entry, Rank};
 use crate::violation::{Violations, seconds};
@@ -196,9 +196,10 @@ impl Latest {
         let newest = values.newest.filter(|newest| facts.expiry(newest.kind).is_none());
         let survivor = newest.and_then(|newest| newest_survivor(facts, facts.history.refresh(&newest)));
         survivor.filter(|entry| entry.write.phase != Phase::History).into_iter().flat_map(move |entry| {
-            // Only a second fault leaves an origin unable to tell that a value from before it is the newest.
+            // An origin must stamp a value that its disk still has, and one that a single fault has taken from it.
             let losses = facts.world.losses.iter().filter(|loss| loss.node == entry.origin);
-            let can_restamp = !losses.skip(1).any(|loss| loss.at >= entry.write.called);
+            let can_restamp = !p1_saved::left_origin(facts, &entry)
+                || !losses.skip(1).any(|loss| loss.at >= entry.write.called);
             let sights = values.seen.iter().filter_map(|seen| seen.delivered);
             let stamps =
                 sights.filter(|sight| can_restamp && sight.rank == entry.rank).map(|sight| sight.version);

@@ -98,6 +98,19 @@ fn one_rollback_does_not_excuse_an_older_value_with_a_higher_version() {
 }
 
 #[test]
+fn a_second_fault_that_leaves_the_newer_value_on_the_disk_excuses_nothing() {
+    let mut story = Story::new();
+    let old = story.write_version(A, 900);
+    story.deliver(&old, &[B]);
+    story.at(1.0).wipe(A);
+    let new = story.at(3.0).write_version(A, 5);
+    story.at(7.0).restart(A, Some(NodeChange::Rollback(Time(6_000_000))));
+    story.deliver(&new, &[A, C]);
+    story.deliver(&old, &[A, C]);
+    assert!(!story.is_settled());
+}
+
+#[test]
 fn objects_to_stamping_a_stale_value_above_a_newer_one() {
     let mut story = Story::unsettled();
     let [stale, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
