@@ -7,7 +7,7 @@ use rille_log::RunNo;
 use rille_types::{Time, TypeId};
 
 use super::Node;
-use crate::store::hidden::{NOTE, RESCUE};
+use crate::store::hidden::{FLOOR, NOTE, RESCUE};
 use crate::store::record::Content;
 use crate::store::table::Current;
 use crate::store::{Review, Store};
@@ -40,7 +40,10 @@ impl Node {
             if !self.schema.is_tabled(name.kind) {
                 continue;
             } else if self.store.is_current(no) {
-                self.store.apply(no);
+                self.store.apply_while(no, |_, content, _, _| {
+                    pasts.extend(content.key.starts_with(FLOOR).then_some(name.kind));
+                    true
+                });
                 if let Some(scar) = self.store.scar_for(no) {
                     self.write_copy(now, name.kind, &scar);
                 }
@@ -135,11 +138,16 @@ impl Node {
         }
     }
 
-    /// Writes the doubts that this node owes, and answers its teammates' doubts and wants.
+    /// Writes the doubts and unmet floors that this node owes, and answers its teammates' doubts and wants.
     pub(super) fn settle_doubts(&mut self, now: Time) {
         for kind in self.schema.clone().ids() {
             if !self.schema.is_bulk_latest(kind) || !self.store.has_room(Class::Key) {
                 continue;
+            }
+            if self.bulk.level.is_level(kind) {
+                for floor in self.store.take_unmet_floors(kind) {
+                    self.write_copy(now, kind, &floor);
+                }
             }
             for (key, payload) in self.store.take_doubts(kind) {
                 let doubt = Write { kind, key, payload: payload.into(), after: 0 };

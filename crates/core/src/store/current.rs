@@ -87,12 +87,8 @@ impl Store {
         }
     }
 
-    /// Enters a run's newly durable records in the table.
-    pub fn apply(&mut self, no: RunNo) {
-        self.apply_while(no, |_, _, _, _| true);
-    }
-
-    /// The same, as long as `admit` agrees. It is shown each record, its place and the value that it meets.
+    /// Enters a run's newly durable records in the table, as long as `admit` agrees. It is shown each record, its place
+    /// and the value that it meets.
     pub fn apply_while(
         &mut self,
         no: RunNo,

@@ -20,6 +20,8 @@ pub const DOUBT: &str = "\0~doubt ";
 pub const RESCUE: &str = "\0~rescue ";
 /// A key follows. Damage has taken the writer's value of it for good, which had this version.
 pub const WANT: &str = "\0~want ";
+/// An origin's number and a key follow. A client has seen this version of it, and its node has not.
+pub const FLOOR: &str = "\0~floor ";
 /// The writer's boot follows. Its disk knew of an earlier fault.
 pub const SCAR: &str = "\0~scar ";
 

@@ -7,6 +7,7 @@
 mod chain;
 mod current;
 mod doubt;
+mod floor;
 pub mod hidden;
 mod loss;
 mod open;
@@ -71,6 +72,7 @@ pub struct Store {
     pub relinked: BTreeSet<RunNo>,
     pledges: Pledges,
     losses: Losses,
+    unmet: floor::Unmet,
     /// The highest version given out or seen.
     pub clock: u64,
     /// Whether something has shown a past of this node that its disk does not have.

@@ -31,6 +31,7 @@ impl Store {
             clock: table::load(&log, &[table::CLOCK]).unwrap_or(0),
             pledges: Pledges::load(&log),
             losses: Losses::default(),
+            unmet: BTreeMap::new(),
             log,
             schema,
             me,

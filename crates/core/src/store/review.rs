@@ -48,6 +48,9 @@ impl Review {
         for (key, no, objection) in store.named_values(self.kind, OBJECTION) {
             self.admits(store, &key, store.current(self.kind, &key, store.me), no, objection.version);
         }
+        for (key, version) in store.told_floors(self.kind) {
+            self.clear_floor(store, &key, version);
+        }
         let rescues = store.named_values(self.kind, RESCUE).into_iter();
         let rescued: Vec<_> =
             rescues.filter_map(|(key, no, rescue)| self.rescue(store, key, no, rescue)).collect();
@@ -105,11 +108,30 @@ impl Review {
             self.is_held |= self.is_whole;
             return false;
         }
+        self.raise(store, key, own, version);
+        true
+    }
+
+    /// Raises a value of this boot above a client's floor. The floor names no boot, so any other value may be the older.
+    fn clear_floor(&mut self, store: &mut Store, key: &str, floor: u64) {
+        if let Some(&newest) = self.in_flight.get(key) {
+            self.is_held |= newest < floor;
+            return;
+        }
+        let own = match self.overtaken.get(key) {
+            Some((own, again)) => Some(*own).filter(|_| again.version <= floor),
+            None => store.current(self.kind, key, store.me).filter(|own| own.version < floor),
+        };
+        if let Some(own) = own.filter(|own| store.is_fresh(*own)) {
+            self.raise(store, key, own, floor);
+        }
+    }
+
+    fn raise(&mut self, store: &mut Store, key: &str, own: Current, version: u64) {
         let content = self.overtaken.remove(key).map(|(_, content)| content).or_else(|| store.fetch(own));
         // No higher than it must be: a client may have seen a successor that is lost, or a teammate's later write.
         let again = content.map(|content| Content { version: version + 1, ..content });
         self.overtaken.extend(again.map(|again| (key.to_owned(), (own, again))));
-        true
     }
 
     /// The value of `key` from the run `found` that a teammate has rescued, if this node should send it again.

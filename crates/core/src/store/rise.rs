@@ -107,7 +107,8 @@ impl Store {
     }
 
     /// Learns from a client that has seen a higher version of an own value that the disk may lack its successor.
-    pub fn heed_floor(&mut self, Floor { kind, key, origin, version }: &Floor) {
+    pub fn heed_floor(&mut self, floor @ Floor { kind, key, origin, version }: &Floor) {
+        self.note_floor(floor);
         let own = (*origin == self.me).then(|| self.current(*kind, key, self.me)).flatten();
         let write = own.filter(|own| own.version < *version).and_then(|own| self.original(own));
         if let Some(Current { run: no, .. }) = write

@@ -308,3 +308,37 @@ fn a_value_written_on_a_backup_beats_a_chain_whose_lost_link_is_too_early_to_lea
     team.restart(0);
     assert_ends_with(&mut team, b"new", rival.version + 1);
 }
+
+/// Both nodes lose their disks, and with them a version that a client of `reader` has seen. Returns that client's read.
+fn lose_a_seen_version(team: &mut Script, reader: usize) -> Read {
+    let version = write_rival(team).version;
+    team.run(2);
+    team.replace_disk(0, SimDisk::new(8));
+    team.replace_disk(1, SimDisk::new(9));
+    team.write(0, LATEST, "key", b"new");
+    let floors = vec![Floor { kind: LATEST, key: "key".into(), origin: NodeId(0), version }];
+    let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors };
+    team.run(2);
+    assert!(team.nodes[reader].read(team.now, &read).is_err());
+    read
+}
+
+#[test]
+fn a_new_value_rises_above_a_version_that_only_a_client_remembers() {
+    for reader in 0..2 {
+        let mut team = Script::new(2, None);
+        let read = lose_a_seen_version(&mut team, reader);
+        assert_ends_with(&mut team, b"new", read.floors[0].version + 1);
+    }
+}
+
+#[test]
+fn a_clients_floor_lifts_later_writes_but_no_value_of_an_earlier_boot() {
+    let mut team = Script::new(2, None);
+    let read = lose_a_seen_version(&mut team, 1);
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", 1);
+    team.write(0, LATEST, "key", b"later");
+    team.run(2);
+    assert_eq!(&team.nodes[1].read(team.now, &read).unwrap().records[0].payload[..], b"later");
+}
