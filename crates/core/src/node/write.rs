@@ -97,7 +97,8 @@ impl Writer {
             Some([bucket(limits.max_rate, 1.0), bucket(limits.max_byte_rate, limits.max_bytes as f64)])
         };
         let count = |kind| {
-            urgent::seq_after(table::load(&store.log, &store.type_key(table::LAST, kind)).unwrap_or(0))
+            let version = table::load(&store.log, &store.type_key(table::LAST, kind)).unwrap_or(0);
+            urgent::seq_after(store.head(kind).map_or(store.boot, |no| store[no].name.boot), version)
         };
         Self {
             queue: VecDeque::new(),

@@ -128,13 +128,14 @@ impl Subscription {
             let stream =
                 self.marks.0.iter().filter(|((kind, origin, _), _)| (*kind, *origin) == (id.kind, id.origin));
             let others = stream.filter(|((.., boot), _)| *boot != id.boot);
-            let newest_other = others.clone().map(|(_, mark)| *mark).max_by_key(|mark| mark.version);
+            let newest_other = others.clone().map(|((.., boot), mark)| (mark.version, *boot)).max();
             let mark = self.marks.0.get(&(id.kind, id.origin, id.boot)).copied();
             let mut event =
                 Event { place: id, replaces: others.map(|((.., boot), _)| *boot).collect(), record: None };
             // After a lost disk an origin's versions may start low, until it is told and sends its records again.
             let outlived = self.outlived.get(&(id.kind, id.origin)).copied();
-            let past = outlived.max(newest_other.map(|mark| mark.version));
+            let past = outlived.max(newest_other.map(|(version, _)| version));
+            let start = newest_other.map_or(0, |(version, boot)| seq_after(boot, version));
             if past >= Some(record.version) {
                 continue;
             } else if store.schema[id.kind].policy == Policy::Latest {
@@ -143,9 +144,7 @@ impl Subscription {
                 }
             } else if mark.is_some_and(|mark| id.seq <= mark.seq) {
                 continue;
-            } else if mark.map_or(seq_after(newest_other.map_or(0, |mark| mark.version)), |mark| mark.seq) + 1
-                != id.seq
-            {
+            } else if mark.map_or(start, |mark| mark.seq) + 1 != id.seq {
                 // The other boot's mark stays until the record itself has been read.
                 event =
                     Event { place: RecordId { seq: id.seq - 1, ..id }, replaces: Vec::new(), record: None };

@@ -116,15 +116,18 @@ impl Urgent {
     }
 }
 
-/// The number that precedes a boot's first record of a stream, given the version of the record before that.
-/// A subscriber that has read that version can so tell whether it has missed anything since, on any disk.
+/// The number that precedes a boot's first record of a stream, given the boot and version of the record before
+/// that.
+/// A subscriber that has read that record can so tell whether it has missed anything since, on any disk.
 ///
 /// Near versions get numbers that lie far apart. Otherwise a disk that went back by one version, and a subscriber
-/// that then missed one record, would cancel out.
-pub fn seq_after(version: u64) -> u64 {
+/// that then missed one record, would cancel out. Two disks of a node can give out the same version, so the boot
+/// counts too.
+pub fn seq_after(boot: BootId, version: u64) -> u64 {
     /// 2^64 over the golden ratio, whose multiples are spread as evenly as any.
     const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
-    version.wrapping_mul(SPREAD) >> (u64::BITS - 27)
+    let record = if version == 0 { 0 } else { version.wrapping_add(boot.to_u64().wrapping_mul(SPREAD)) };
+    record.wrapping_mul(SPREAD) >> (u64::BITS - 27)
 }
 
 /// Notes the version of this node's newest record of a type, for the next boot's [`seq_after`].

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rille_core::{Mark, Start, SubscriptionId, Token};
+use rille_log::SimDisk;
 use rille_types::{BootId, NodeId, Policy, Time, TypeDef, TypeId, Urgency, UrgentLimits};
 
 use crate::team::*;
@@ -84,6 +85,23 @@ fn a_missed_record_is_told_although_the_origins_disk_went_back_by_one() {
     script.replace_disk(0, old_disk);
     script.write(0, WARNING, "", b"missed");
     script.run(3);
+    script.in_range[0] = true;
+    script.run(1);
+    script.write(0, WARNING, "", b"next");
+    assert_eq!(listen(&mut script, subscription, 1000), [None, Some("next".into())]);
+}
+
+#[test]
+fn a_missed_record_is_told_although_it_had_the_version_of_one_that_was_read() {
+    let (mut script, subscription) = strangers(2);
+    script.in_range.fill(true);
+    let read = script.write(0, WARNING, "", b"read");
+    assert_eq!(listen(&mut script, subscription, 1000), records(["read"]));
+
+    script.in_range[0] = false;
+    script.replace_disk(0, SimDisk::new(9));
+    assert_eq!(script.write(0, WARNING, "", b"missed").version, read.version);
+    script.restart(0);
     script.in_range[0] = true;
     script.run(1);
     script.write(0, WARNING, "", b"next");
