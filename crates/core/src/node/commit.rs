@@ -77,6 +77,7 @@ impl Node {
         if self.commits.due() > now {
             return None;
         }
+        self.store.wall_ms = wall_ms;
         let writes = self.writer.stage(&mut self.store, self.urgent.is_brisk(now));
         self.commits.due = self.writer.has_backlog().then_some(now);
         self.commits.running = Some(Running {

@@ -171,7 +171,7 @@ fn is_overtaken(store: &Store, no: RunNo, end: u64, Receipt { id, key, version }
 }
 
 /// Whether the current `value` of its key can stand in for `own`.
-fn replaces(store: &Store, value: Current, own: Current) -> bool {
+fn replaces(store: &mut Store, value: Current, own: Current) -> bool {
     value.version >= own.version
         && (value.run, value.end) != (own.run, own.end)
         && !store.log.voids(value.run).overlaps(&(value.start..value.end))

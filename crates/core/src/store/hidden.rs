@@ -22,7 +22,7 @@ pub const RESCUE: &str = "\0~rescue ";
 pub const WANT: &str = "\0~want ";
 /// An origin's number and a key follow. A client has seen this version of it, and its node has not.
 pub const FLOOR: &str = "\0~floor ";
-/// The writer's boot follows. Its disk knew of an earlier fault.
+/// The writer's boot follows. Its disk knew of an earlier fault. The payload is the [date](super::date) of its run.
 pub const SCAR: &str = "\0~scar ";
 
 /// Keys, each with every writer's value.

@@ -6,6 +6,7 @@
 
 mod chain;
 mod current;
+mod date;
 mod doubt;
 mod floor;
 pub mod hidden;
@@ -75,6 +76,8 @@ pub struct Store {
     unmet: floor::Unmet,
     /// The highest version given out or seen.
     pub clock: u64,
+    /// The Unix time at the start of the last commit.
+    pub wall_ms: u64,
     /// Whether something has shown a past of this node that its disk does not have.
     pub saw_lost_past: bool,
     /// Runs that have lost bytes to damage, for the protocol to fetch again.
@@ -207,6 +210,7 @@ impl Store {
             if is_only_copy {
                 self.log.repeat(&self.type_key(table::HEAD, kind));
                 self.log.repeat(&[table::FIRST_LOSS]);
+                self.save_date(no);
             }
             if is_only_copy || self[no].namings < NAMINGS {
                 self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));

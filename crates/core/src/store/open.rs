@@ -44,6 +44,7 @@ impl Store {
             unsaved_acks: BTreeSet::new(),
             witnessed: BTreeSet::new(),
             relinked: BTreeSet::new(),
+            wall_ms: 0,
             saw_lost_past: false,
             damaged: Vec::new(),
             bereft: BTreeSet::new(),

@@ -1,6 +1,6 @@
 //! Weighs the values that come back from an origin's lost past against those that it has written since (P4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rille_log::RunNo;
 use rille_types::TypeId;
@@ -22,13 +22,16 @@ pub struct Review {
     is_level: bool,
     /// The values to write again, with their new versions.
     overtaken: BTreeMap<String, (Current, Content)>,
+    /// The runs whose hidden records have been entered ahead of their values.
+    previewed: BTreeSet<RunNo>,
     /// Whether a value waits for a commit or to be level, and not for more of the past.
     pub is_held: bool,
 }
 
 impl Review {
     pub fn new(kind: TypeId, in_flight: BTreeMap<String, u64>, is_level: bool) -> Self {
-        Self { kind, in_flight, is_whole: false, is_level, overtaken: BTreeMap::new(), is_held: false }
+        let (overtaken, previewed) = Default::default();
+        Self { kind, in_flight, is_whole: false, is_level, overtaken, previewed, is_held: false }
     }
 
     /// Enters what can be judged of the runs in the table. Returns the values that this node must write, each
@@ -95,7 +98,7 @@ impl Review {
         let Some(own) = again.map(|(own, _)| own).or(own).filter(|own| own.version <= version) else {
             return true;
         };
-        if !store.written_after(own, found) {
+        if !self.is_later(store, own, found) {
             if version > own.version {
                 self.overtaken.remove(key);
             }
@@ -110,6 +113,14 @@ impl Review {
         }
         self.raise(store, key, own, version);
         true
+    }
+
+    /// Whether `own` counts as written after the run `found`, whose scar may lie behind the value that is being weighed.
+    fn is_later(&mut self, store: &mut Store, own: Current, found: RunNo) -> bool {
+        if !store.written_after(own, found) && self.previewed.insert(found) {
+            store.enter_witnesses(found);
+        }
+        store.written_after(own, found)
     }
 
     /// Raises a value of this boot above a client's floor. The floor names no boot, so any other value may be the older.

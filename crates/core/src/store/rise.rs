@@ -4,21 +4,18 @@
 //! the disk may be a backup. Where one disk fault explains all that is known, the value is judged as that history
 //! demands. After a sign of a second fault it needs a reason to rise.
 
-use bytes::Bytes;
 use rille_log::RunNo;
 use rille_types::TypeId;
 
 use super::Store;
 use super::hidden::SCAR;
-use super::payload::Payload;
-use super::record::Content;
 use super::table::{self, Current};
 use crate::Floor;
 use crate::wire::Ancestry;
 
 impl Store {
     /// Whether the value `own` counts as written after the run `found`, so that it may be stamped above its values.
-    pub fn written_after(&self, own: Current, found: RunNo) -> bool {
+    pub fn written_after(&mut self, own: Current, found: RunNo) -> bool {
         let Some(write) = self.original(own) else { return false };
         if self.runs_up_to(found).contains(&write.run) {
             return false;
@@ -28,7 +25,8 @@ impl Store {
         let is_proved = self.runs_up_to(write.run).contains(&found);
         let (knew_of_loss, may_precede) = (self.knew_of_loss(write), self.may_go_on_from(write, found));
         if self.shows_second_fault(self[found].name.kind) {
-            let is_likely = knew_of_loss && !(may_precede && self.had_met_lost_past(write));
+            let guess = knew_of_loss && !(may_precede && self.had_met_lost_past(write));
+            let is_likely = self.is_dated_after(write.run, found).unwrap_or(guess);
             (is_proved || is_likely) && !self.has_lacked_from(write.run, |_| true)
         } else {
             // A floor says nothing here: it may be a version of the one lost past.
@@ -44,19 +42,7 @@ impl Store {
             .any(|sign| self[sign.run].name.origin == self.me && !self.is_of_this_disk(sign.run, sign.end))
     }
 
-    /// The scar that this boot owes in its run `no`, if it owes one.
-    pub fn scar_for(&mut self, no: RunNo) -> Option<Content> {
-        let is_owed = self.schema.is_bulk_latest(self[no].name.kind)
-            && self.first_loss().is_some()
-            && self.witnessed.insert(no);
-        is_owed.then(|| Content {
-            key: format!("{SCAR}{}", self.boot),
-            version: self.clock,
-            payload: Payload::plain(Bytes::new()),
-        })
-    }
-
-    fn first_loss(&self) -> Option<u64> {
+    pub(super) fn first_loss(&self) -> Option<u64> {
         table::load(&self.log, &[table::FIRST_LOSS])
     }
 

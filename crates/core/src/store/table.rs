@@ -28,6 +28,8 @@ pub const LAST: u8 = b'N';
 pub const RUN: u8 = b'R';
 /// Run number: how many runs precede it.
 pub const DEPTH: u8 = b'O';
+/// Run number: the Unix time at which this disk began that `latest` run, if its clock was set.
+pub const DATE: u8 = b'd';
 /// Run number: present if its link was lost and has come back.
 pub const RELINKED: u8 = b'K';
 /// Run number: how long an own run was last heard to be, beyond what this disk had of it. 0 if a client has

@@ -342,3 +342,59 @@ fn a_clients_floor_lifts_later_writes_but_no_value_of_an_earlier_boot() {
     team.run(2);
     assert_eq!(&team.nodes[1].read(team.now, &read).unwrap().records[0].payload[..], b"later");
 }
+
+/// The start of 2027.
+const TODAY_MS: u64 = 1_798_761_600_000;
+
+#[test]
+fn dates_show_that_a_backup_of_an_emptied_disk_is_older_than_the_next_disk() {
+    let mut team = Script::new(2, None);
+    team.wall_ms = TODAY_MS;
+    team.in_range[1] = false;
+    team.replace_disk(0, SimDisk::new(8));
+    team.write(0, LATEST, "key", b"unheard");
+    let backup = team.disks[0].snapshot();
+    team.wall_ms += 1000;
+    team.replace_disk(0, SimDisk::new(9));
+    team.in_range[1] = true;
+    let rival = write_rival(&mut team);
+    team.run(5);
+    team.replace_disk(0, backup);
+    assert_ends_with(&mut team, b"rival", rival.version);
+}
+
+#[test]
+fn dates_show_that_a_value_written_on_a_backup_is_newer_than_an_emptied_disks() {
+    let mut team = Script::new(2, None);
+    team.wall_ms = TODAY_MS;
+    let backup = team.disks[0].snapshot();
+    team.replace_disk(0, SimDisk::new(9));
+    let rival = write_rival(&mut team);
+    team.run(5);
+    team.wall_ms += 1000;
+    team.in_range[1] = false;
+    team.replace_disk(0, backup);
+    team.write(0, LATEST, "key", b"new");
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}
+
+#[test]
+fn a_value_is_weighed_by_the_date_that_lies_behind_its_rival() {
+    let mut team = Script::new(2, None);
+    team.wall_ms = TODAY_MS;
+    let backup = team.disks[0].snapshot();
+    // This boot's scar shows the second fault, but says nothing of the next boot.
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, LATEST, "other", b"");
+    team.run(5);
+    team.restart(0);
+    let rival = write_rival(&mut team);
+    team.run(5);
+    team.wall_ms += 1000;
+    team.in_range[1] = false;
+    team.replace_disk(0, backup);
+    team.write(0, LATEST, "key", b"new");
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}

@@ -27,6 +27,8 @@ pub struct Script {
     pub notices: Vec<Vec<Notice>>,
     /// Whether a commit lasts until the next step, so that calls can come while it runs.
     pub slow_commits: bool,
+    /// What the wall clocks show when a commit starts. Writes ignore it.
+    pub wall_ms: u64,
     commits: Vec<Option<Commit>>,
     boots: u64,
 }
@@ -59,6 +61,7 @@ impl Script {
             in_range,
             notices,
             slow_commits: false,
+            wall_ms: 1,
             commits: (0..size).map(|_| None).collect(),
             boots: 0,
         };
@@ -118,13 +121,13 @@ impl Script {
             let node = &mut self.nodes[from];
             let running = &mut self.commits[from];
             if !self.slow_commits {
-                *running = node.poll_commit(self.now, 1);
+                *running = node.poll_commit(self.now, self.wall_ms);
             }
             if let Some(commit) = running.take() {
                 node.handle_commit(self.now, commit.run()).unwrap();
             }
             if self.slow_commits {
-                *running = node.poll_commit(self.now, 1);
+                *running = node.poll_commit(self.now, self.wall_ms);
             }
             self.notices[from].extend(std::iter::from_fn(|| node.poll_notice()));
         }

@@ -1,0 +1,69 @@
+//! Orders an origin's boots by its own wall clock, where nothing else can (P4).
+//!
+//! After two disk faults, a backup's values and those of an emptied disk look alike. A *scar* therefore carries the date
+//! of its run. A clock can be set back, so dates only replace a guess, and never a proof.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use rille_log::RunNo;
+
+use super::hidden::SCAR;
+use super::payload::Payload;
+use super::record::Content;
+use super::{Store, table};
+
+/// The start of 2020. A clock that shows less has not been set since it got power.
+const EARLIEST_WALL_MS: u64 = 1_577_836_800_000;
+
+impl Store {
+    /// Dates a run of this boot, in the commit that has its first bytes.
+    pub(super) fn save_date(&mut self, no: RunNo) {
+        if self.schema.is_bulk_latest(self[no].name.kind)
+            && self.date(no).is_none()
+            && self.wall_ms >= EARLIEST_WALL_MS
+        {
+            table::save(&mut self.log, &date_key(no), &self.wall_ms);
+        }
+    }
+
+    /// The scar that this boot owes in its run `no`, if it owes one.
+    pub fn scar_for(&mut self, no: RunNo) -> Option<Content> {
+        let is_owed = self.schema.is_bulk_latest(self[no].name.kind)
+            && self.first_loss().is_some()
+            && self.witnessed.insert(no);
+        is_owed.then(|| Content {
+            key: format!("{SCAR}{}", self.boot),
+            version: self.clock,
+            payload: Payload::plain(self.date(no).map_or(Bytes::new(), |date| table::encode(&date).into())),
+        })
+    }
+
+    /// When this disk began the run, if its clock was set.
+    fn date(&self, no: RunNo) -> Option<u64> {
+        table::load(&self.log, &date_key(no))
+    }
+
+    /// Whether this disk's run `own` is later than the run `found`, if the dates of the scars say.
+    pub(super) fn is_dated_after(&mut self, own: RunNo, found: RunNo) -> Option<bool> {
+        let (own_date, up_to_found) = (self.date(own)?, self.runs_up_to(found));
+        let mut verdict = None;
+        for scar in self.notes(self[own].name.kind, SCAR).into_iter().flat_map(|(_, scars)| scars) {
+            let is_own = self[scar.run].name.origin == self.me;
+            let payload = is_own.then(|| self.fetch(scar)?.payload.open()).flatten();
+            let Some(date) = payload.and_then(|date| postcard::from_bytes::<u64>(&date).ok()) else {
+                continue;
+            };
+            match date.cmp(&own_date) {
+                Ordering::Greater if up_to_found.contains(&scar.run) => return Some(false),
+                Ordering::Less if self.runs_up_to(scar.run).contains(&found) => verdict = Some(true),
+                _ => {}
+            }
+        }
+        verdict
+    }
+}
+
+fn date_key(no: RunNo) -> Vec<u8> {
+    table::key(table::DATE, &no.to_be_bytes())
+}
