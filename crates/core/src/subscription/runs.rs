@@ -260,7 +260,8 @@ impl RunCursor {
                 match Reader::default().next(store, parent, passed) {
                     Step::Wait { needed } => needed > len && store[parent].settled.contains(&(len - 1)),
                     Step::Record { end, .. } => end > len,
-                    Step::Gap { .. } => false,
+                    // The rest of a damaged value, at which reading waited, has been superseded. That wakes no reader.
+                    Step::Gap { end } => end >= len && store.schema.is_bulk_latest(store[no].name.kind),
                 }
             }
             _ => false,

@@ -1,6 +1,7 @@
 //! Calls and histories that the swarm does not draw, or draws too seldom.
 
 mod budget;
+mod damage;
 mod disks;
 mod gaps;
 mod reading;

@@ -1,0 +1,37 @@
+//! Damage must hold up no subscriber and no claim.
+
+use rille_claims::{Outcome, Request};
+use rille_core::{Notice, Start, Token};
+
+use crate::team::*;
+
+#[test]
+fn a_subscriber_that_waits_at_the_rest_of_a_damaged_value_goes_on_to_the_next_boot() {
+    let torn = [&[0xa5; 100][..], &[7; 30_000]].concat();
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "key", &torn);
+    team.run(10);
+    (0..2).for_each(|node| team.damage_first(node, &torn[..100]));
+    team.restart(1);
+    let (subscription, _) = team.subscribe(1, LATEST, Start::Token(Token::default()));
+    team.run(20);
+    assert!(team.drain(1, subscription).is_empty());
+    team.restart(0);
+    team.write(0, LATEST, "key", b"next");
+    team.run(2);
+    assert_eq!(team.drain(1, subscription).len(), 1);
+}
+
+#[test]
+fn a_claim_is_answered_when_damage_takes_its_only_message() {
+    let mut team = Script::new(3, None);
+    team.run(2);
+    team.in_range[0] = false;
+    let call = team.nodes[0].claim(team.now, Request::Claim("survey".into())).unwrap();
+    team.run(1);
+    team.damage_first(0, b"survey");
+    team.in_range[0] = true;
+    team.run(15);
+    assert!(team.notices[0].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
+    assert_eq!(team.nodes[0].counters().holes_given_up, 1);
+}
