@@ -14,6 +14,8 @@ use super::table::{self, Current};
 /// The keys in one page of a scan, and the bytes after which it ends early.
 const PAGE_KEYS: usize = 1000;
 pub const PAGE_BYTES: u64 = 1 << 20;
+/// How many copies of a value are followed. Damage to the table can make their list a ring.
+const MOST_SPARES: usize = 8;
 
 /// The values of some keys, and the key at which the next page starts.
 pub type Page = (Vec<(String, Vec<Current>)>, Option<String>);
@@ -47,9 +49,22 @@ impl Store {
         Some(value).filter(|value| !self.is_void(value)).or_else(|| self.spare(value))
     }
 
-    /// The other place of a value that was sent twice.
+    /// Another place of a value that was sent more than once.
     pub(super) fn spare(&self, value: Current) -> Option<Current> {
-        table::load(&self.log, &table::place_key(table::SPARE, value)).filter(|spare| !self.is_void(spare))
+        self.spares(value).find(|spare| !self.is_void(spare))
+    }
+
+    /// The places of a value's copies. Each names the next.
+    fn spares(&self, value: Current) -> impl Iterator<Item = Current> {
+        let next = |place: &Current| table::load(&self.log, &table::place_key(table::SPARE, *place));
+        std::iter::successors(next(&value), next).take(MOST_SPARES)
+    }
+
+    fn add_spare(&mut self, first: Current, new: Current) {
+        if self.spares(first).all(|spare| spare != new) {
+            let last = self.spares(first).last().unwrap_or(first);
+            table::save(&mut self.log, &table::place_key(table::SPARE, last), &new);
+        }
     }
 
     fn is_void(&self, place: &Current) -> bool {
@@ -153,9 +168,7 @@ impl Store {
     fn enter(&mut self, content: &Content, old: Option<Current>, new: Current) {
         if let Some(first) = old.filter(|old| self.may_be_copy(*old, content, new)) {
             // Neither may become void, because a peer may lack the other.
-            if self.spare(first).is_none() {
-                table::save(&mut self.log, &table::place_key(table::SPARE, first), &new);
-            }
+            self.add_spare(first, new);
         } else if let Some(old) = old.filter(|old| !self.outranks(new, *old)) {
             self.supersede(new, old);
         } else {

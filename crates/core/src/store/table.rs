@@ -49,7 +49,7 @@ pub const OUTCOME: u8 = b'M';
 pub const INQUIRING: u8 = b'Y';
 /// Type number, key, a zero byte, origin: [`Current`].
 pub const CURRENT: u8 = b'L';
-/// Run number and start of a value that was sent twice: its other place, as a [`Current`].
+/// Run number and start of a value that was sent again: its next place, as a [`Current`].
 pub const SPARE: u8 = b'X';
 /// Run number and end of an own value: the [`Current`] that it is a copy of, or `None` if it must never rise.
 pub const ORIGINAL: u8 = b'J';

@@ -1,4 +1,4 @@
-//! Damage must hold up no subscriber and no claim.
+//! Damage must hold up no subscriber and no claim, and cost no value that has a copy.
 
 use rille_claims::{Outcome, Request};
 use rille_core::{Notice, Start, Token};
@@ -34,4 +34,27 @@ fn a_claim_is_answered_when_damage_takes_its_only_message() {
     team.run(15);
     assert!(team.notices[0].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
     assert_eq!(team.nodes[0].counters().holes_given_up, 1);
+}
+
+#[test]
+fn the_third_place_of_a_value_stands_in_for_two_damaged_ones() {
+    let value = [0xa5; 3000];
+    let mut team = Script::new(2, None);
+    team.in_range[1] = false;
+    team.write(0, LATEST, "key", &value);
+    // A boot that finds damage sends its unconfirmed values again.
+    for filler in [[1; 100], [2; 100]] {
+        team.write(0, NONE, "", &filler);
+        team.run(10);
+        team.write(0, NONE, "", b"");
+        team.damage_first(0, &filler);
+        team.restart(0);
+        team.run(10);
+    }
+    for _ in 0..2 {
+        team.damage_first(0, &value);
+    }
+    team.in_range[1] = true;
+    team.run(30);
+    assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key")), [0, 1].map(|_| Some(value.to_vec())));
 }
