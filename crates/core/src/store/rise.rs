@@ -34,8 +34,14 @@ impl Store {
         }
     }
 
-    /// Whether this disk lacked a boot that had itself come after a disk fault.
+    /// One fault starts at most one new chain, and leaves no scar that this disk lacks.
     fn shows_second_fault(&self, kind: TypeId) -> bool {
+        let starts_chain = |no: &RunNo| self[*no].ancestry == Ancestry::First && self[*no].end > 0;
+        self.stream(kind, self.me).filter(starts_chain).count() > 2 || self.lacked_a_scarred_boot(kind)
+    }
+
+    /// Whether this disk lacked a boot that had itself come after a disk fault.
+    fn lacked_a_scarred_boot(&self, kind: TypeId) -> bool {
         let signs = self.witnesses(kind).into_iter().chain(self.notes(kind, SCAR));
         signs
             .flat_map(|(_, values)| values)

@@ -1,6 +1,8 @@
 //! Which values an origin stamps above a higher version from another boot of its own.
 
-use rille_core::{Floor, Keys, Notice, Read, Receipt};
+use std::sync::Arc;
+
+use rille_core::{Floor, Keys, Node, Notice, Read, Receipt};
 use rille_log::SimDisk;
 use rille_types::NodeId;
 
@@ -397,4 +399,30 @@ fn a_value_is_weighed_by_the_date_that_lies_behind_its_rival() {
     team.write(0, LATEST, "key", b"new");
     team.restart(0);
     assert_ends_with(&mut team, b"new", rival.version + 1);
+}
+
+#[test]
+fn a_third_chain_shows_a_second_fault_without_a_scar() {
+    let mut team = Script::new(3, None);
+    team.in_range[1] = false;
+    team.write(0, LATEST, "other", b"");
+    team.run(2);
+    team.in_range[2] = false;
+    team.replace_disk(0, SimDisk::new(8));
+    team.write(0, LATEST, "key", b"unheard");
+    let backup = team.disks[0].snapshot();
+    // This disk is made as for a new node, and meets only the teammate that knows nothing of the past.
+    let disk = SimDisk::new(9);
+    Node::format(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap();
+    team.replace_disk(0, disk);
+    team.in_range[1] = true;
+    let version = write_rival(&mut team).version;
+    team.run(2);
+    team.replace_disk(0, backup);
+    team.in_range = vec![true, false, true];
+    let floors = vec![Floor { kind: LATEST, key: "key".into(), origin: NodeId(0), version }];
+    let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors };
+    assert!(team.nodes[0].read(team.now, &read).is_err());
+    team.run(2);
+    assert_ends_with(&mut team, b"rival", version);
 }
