@@ -43,7 +43,36 @@ step: 0.915 / 0.878 against 0.914 / 0.880 in a 45-minute patchy, and 0.756 / 0.4
 
 ## Classes
 
-Within a node, classes are strict, except that key records get one frame in ten. Between nodes they act only through
+Within a node, classes are strict, except that key records get one byte in ten. Between nodes they act only through
 the bids for turns. With a mission-critical backlog on one node and key backlogs on seven, the mission-critical
 records got 78% of the bytes delivered. Letting the best bid have 64 turns to the poorest's one, and not 24, moved that
 from 74% to 81% in a later build, and cost `patchy-short` a quarter of a point of picture. It was left at 24.
+
+That tenth was first counted in frames, and every small frame between two turns set the count back. In a team that
+writes poses it never reached ten, and key records got nothing under a mission-critical backlog. No test had both. It showed
+as a column of zeros when the shares of random workloads were listed by type.
+
+## Light and heavy types
+
+The same list showed that fixed weights are as good as strict once a type has more than the channel carries: a type one
+priority lower got 0.00 to 0.05, however small it was. And of two equal priorities, the light one waited as long as the
+heavy one. `bench/workloads` had hidden this by giving all types the same volume, so it now has `--uneven`.
+
+A type's worth now rises with a power of how much less air it takes than the heaviest of its class. Each node counts
+that from the frames that it hears. Means of uneven seeds 201 to 300, and of seeds 41 to 52 of the short shifts:
+
+| | uneven | `kestrel-short` | `patchy-short` | `tube-short` |
+| --- | --- | --- | --- | --- |
+| fixed weights, and the tenth in frames | 0.641 / 0.641 | 0.784 / 0.669 | 0.891 / 0.871 | 0.695 / 0.450 |
+| a power of 0.33 | 0.681 / 0.643 | 0.784 / 0.670 | 0.892 / 0.871 | 0.694 / 0.453 |
+| a power of 0.5 | 0.688 / 0.644 | 0.784 / 0.672 | 0.891 / 0.866 | 0.691 / 0.451 |
+
+I took 0.4. On seeds 1 to 100, three points of the gain came from the weights and one from the tenth. The cap (3 to 10) and the
+memory (2,000 or 8,000 frames) made no difference. Kestrel gains nothing, because its priorities already follow its volumes.
+That is also why the larger of the two factors counts, and not their product, which would be a step of 2.5 in the first table.
+
+Counting the bytes on the air, and not those that are written, is what ends starvation: two backlogs one priority apart
+settle at about 3 to 1.
+
+Raising a hole's worth with the time that its listener has been stuck gained 0.2 points, which is within the noise, and so
+did discounting the bytes beyond it.

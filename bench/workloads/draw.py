@@ -1,4 +1,4 @@
-"""Draws a healthy team with about as much to send as its radio can carry. `draw.py SEED` prints it."""
+"""Draws a healthy team with about as much to send as its radio can carry. `draw.py SEED [--uneven]` prints it."""
 
 import json
 import sys
@@ -60,21 +60,22 @@ def urgent(nodes: list[str], hertz: float) -> str:
     return text
 
 
-def bulk(rng: Random, name: str, nodes: list[str], bytes_per_second: float) -> str:
+def bulk(rng: Random, name: str, nodes: list[str], bytes_per_second: float, urgencies: list[str]) -> str:
     """A type whose writers make so much in all."""
     policy = rng.choice(["all", "all", "latest"])
     writers = nodes[-rng.choice([1, len(nodes) // 2, len(nodes), len(nodes)]) :]
     size = rng.choice([30, 200, 1500, 8000, 30_000, 30_000, 200_000])
     size = int(min(max(size, bytes_per_second / 500), bytes_per_second * 3))
     every = f"{round(size * len(writers) / bytes_per_second * 1e6)}us"
-    urgency = rng.choice(["key", "key", "mission-critical"])
+    urgency = rng.choice(urgencies)
     keys = {"keys": rng.choice([200, 5000]), "zipf": rng.choice([0.0, 0.9])} if policy == "latest" else {}
     text = table("[[type]]", name=name, policy=policy, urgency=urgency, priority=rng.choice([0, 0, 1, 2]))
     sizes = [size // 2, size * 3 // 2]
     return text + table("[[load]]", type=name, nodes=writers, every=every, bytes=sizes, **keys)
 
 
-def draw(seed: int) -> Workload:
+def draw(seed: int, uneven: bool) -> Workload:
+    """In an `uneven` workload one type may have 64 times the bytes of another."""
     rng = Random(seed)
     nodes = [f"n{index}" for index in range(rng.choice([3, 4, 5, 6, 8, 8, 8, 10, 12, 16]))]
     rovers, layout = nodes[len(nodes) // 4 :], rng.choice(LAYOUTS)
@@ -92,12 +93,14 @@ def draw(seed: int) -> Workload:
         up, mean_up = rng.choice([0.3, 0.4, 0.7]), rng.choice(["3s", "8s", "15s"])
         text += table("[outages]", scope=layout, up=up, mean_up=mean_up)
     text += members(nodes, rovers if sleeps else [], seconds) + urgent(rovers, hertz)
-    types = rng.choice([1, 1, 2, 3, 6])
-    for index in range(types):
-        text += bulk(rng, f"t{index}", nodes, rate / 8 * 0.8 / copies / types)
+    types = rng.choice([2, 3, 4, 6] if uneven else [1, 1, 2, 3, 6])
+    volumes = [rng.choice([1, 4, 16, 64]) if uneven else 1 for _ in range(types)]
+    urgencies = ["key"] * (5 if uneven else 2) + ["mission-critical"]
+    for index, volume in enumerate(volumes):
+        text += bulk(rng, f"t{index}", nodes, rate / 8 * 0.8 / copies * volume / sum(volumes), urgencies)
     label = f"{len(nodes)} nodes, {layout}, {rate // 1000} kbps, MTU {mtu}, loss {loss} in runs of {burst}"
     return Workload(f"{label}, poses at {hertz:.1f} Hz{', sleeps' * sleeps}", text)
 
 
 if __name__ == "__main__":
-    print(draw(int(sys.argv[1])).scenario)
+    print(draw(int(sys.argv[1]), "--uneven" in sys.argv).scenario)

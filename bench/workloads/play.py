@@ -22,6 +22,7 @@ LISTED = 10
 @dataclass
 class Result:
     seed: int
+    label: str
     picture: float
     delivered: float
     idle: float
@@ -29,18 +30,19 @@ class Result:
 
     def __str__(self) -> str:
         figures = f"{self.picture:.2f} / {self.delivered:.2f}, {self.idle:4.0%} idle"
-        return f"seed {self.seed:5}: {figures}; {draw(self.seed).label}"
+        return f"seed {self.seed:5}: {figures}; {self.label}"
 
 
-def play(binary: str, seed: int) -> Result:
+def play(binary: str, uneven: bool, seed: int) -> Result:
+    workload = draw(seed, uneven)
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
-        file.write(draw(seed).scenario)
+        file.write(workload.scenario)
         file.flush()
         # The exit status is 1 after a violation too, so the report decides.
         run = subprocess.run([binary, "sim", file.name, "--json"], stdout=subprocess.PIPE, check=False)
     report = json.loads(run.stdout)
     idle, violations = report["air"]["account"]["idle"], report["violation_count"]
-    return Result(seed, report["picture_share"], report["delivered_share"], idle, violations)
+    return Result(seed, workload.label, report["picture_share"], report["delivered_share"], idle, violations)
 
 
 def main() -> None:
@@ -49,11 +51,12 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=1, help="the first seed")
     parser.add_argument("--count", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--uneven", action="store_true", help="give the types very different volumes")
     args = parser.parse_args()
 
     seeds = range(args.first, args.first + args.count)
     with ThreadPoolExecutor(args.jobs) as pool:
-        builds = [list(pool.map(partial(play, binary), seeds)) for binary in args.binaries]
+        builds = [list(pool.map(partial(play, binary, args.uneven), seeds)) for binary in args.binaries]
     for binary, results in zip(args.binaries, builds, strict=True):
         picture, delivered = mean(r.picture for r in results), mean(r.delivered for r in results)
         broken = [result.seed for result in results if result.violations]

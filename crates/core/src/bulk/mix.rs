@@ -16,8 +16,8 @@ use crate::wire::{Draft, GRID_BYTES, Item, MAX_SEGMENTS, Mix, Segment};
 const LEAST_BYTES: usize = 48;
 /// About what describing a segment takes.
 const LABEL_BYTES: usize = 7;
-/// Key records get one frame in this many, whatever else is waiting.
-const KEY_TURN: u32 = 10;
+/// While key records wait, they get a byte for this many of mission-critical ones.
+const KEY_EVERY: usize = 9;
 
 pub fn xor(into: &mut [u8], bytes: &[u8]) {
     into.iter_mut().zip(bytes).for_each(|(a, b)| *a ^= b);
@@ -67,9 +67,8 @@ impl Bulk {
             }
             self.note_sent(cx, no, range, listeners, frame.flown);
         }
-        let has_key = offers.iter().any(|offer| offer.class == Class::Key && offer.leads);
-        self.key_starved = if has_key { self.key_starved + 1 } else { 0 };
-        if self.key_starved >= KEY_TURN {
+        let key_waits = offers.iter().any(|offer| offer.class == Class::Key && offer.leads);
+        if key_waits && self.ahead_of_key >= KEY_EVERY * self.tempo.frame_bytes {
             offers.retain(|offer| offer.class != Class::MissionCritical);
         }
         let mut value = 0.0;
@@ -78,6 +77,12 @@ impl Bulk {
             && let Some(added) = self.add_mix(cx, offers, &pieces, &mut frame)
         {
             value += added;
+            let bytes_of = |class| -> usize {
+                let pieces = pieces.iter().filter(|piece| offers[piece.offer].class == class);
+                pieces.map(|piece| piece.place.len()).sum()
+            };
+            self.ahead_of_key += if key_waits { bytes_of(Class::MissionCritical) } else { 0 };
+            self.ahead_of_key = self.ahead_of_key.saturating_sub(KEY_EVERY * bytes_of(Class::Key));
         }
         value
     }
@@ -127,11 +132,9 @@ impl Bulk {
             let (offer, len) = (&mut offers[piece.offer], piece.place.len());
             let sent = offer.range.start..offer.range.start + len as u64;
             offer.range.start = sent.end;
+            self.weights.note_aired(cx.store[offer.run].name.kind, len as u64);
             let to = if pieces.len() == 1 { frame.listeners } else { piece.served };
             self.note_sent(cx, offer.run, sent, to, frame.flown);
-            if offer.class == Class::Key {
-                self.key_starved = 0;
-            }
             value += worth::bid(offer.weight, offer.gain(piece.served), piece.served) * len as f32;
         }
         Some(value)

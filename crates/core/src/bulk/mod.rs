@@ -24,6 +24,7 @@ mod tell;
 mod tries;
 mod unmix;
 mod vouch;
+mod weights;
 mod worth;
 
 use std::collections::BTreeSet;
@@ -48,6 +49,7 @@ use self::survey::Survey;
 use self::tell::Teller;
 use self::tries::Tries;
 use self::vouch::Vouch;
+use self::weights::Weights;
 use crate::link::Links;
 use crate::store::Store;
 use crate::tempo::{Class, Tempo};
@@ -65,8 +67,7 @@ pub struct Bulk {
     active: Vec<BTreeSet<RunNo>>,
     /// The neighbours as this module last saw them.
     neighbours: NodeSet,
-    /// For each type, what a byte of it is worth to one listener.
-    weights: Vec<f32>,
+    weights: Weights,
     names: Names,
     teller: Teller,
     follow_ups: FollowUps,
@@ -79,8 +80,8 @@ pub struct Bulk {
     pub vouch: Vouch,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
-    /// Frames filled since one carried key records that were waiting.
-    key_starved: u32,
+    /// The mission-critical bytes that have passed waiting key records, and that those have not had their share of.
+    ahead_of_key: usize,
     pub large_frames: LargeFrames,
 }
 
@@ -133,7 +134,7 @@ impl Bulk {
             views: Vec::new(),
             active: vec![BTreeSet::new(); store.schema.types.len()],
             neighbours: NodeSet::EMPTY,
-            weights: worth::weights(&store.schema),
+            weights: Weights::new(&store.schema, tempo.frame_bytes),
             names: Names::new(size),
             teller: Teller::new(audiences, size),
             follow_ups: FollowUps::new(size),
@@ -145,7 +146,7 @@ impl Bulk {
             level: Level::new(store),
             vouch: Vouch::default(),
             news: false,
-            key_starved: 0,
+            ahead_of_key: 0,
             large_frames: LargeFrames::default(),
             tempo,
         }
@@ -233,6 +234,7 @@ impl Bulk {
     /// Once a second or so: follows up on what has gone unanswered.
     pub fn tick(&mut self, cx: &mut Context) {
         self.add_views(cx);
+        self.weights.update();
         self.chase_holes(cx);
         self.follow_up(cx);
     }

@@ -101,7 +101,7 @@ impl Bulk {
             view,
             lottery: Lottery::new(cx, no, view, flight_time * 2),
             class,
-            weight: self.weights[run.name.kind.index()],
+            weight: self.weights.of(run.name.kind),
             flight_time,
             gather_time: if gathers { summary_delay * 3 / 2 } else { Duration::ZERO },
             lacking,

@@ -52,6 +52,7 @@ impl Bulk {
         let terms: Vec<_> = mix.segments.iter().map(term).collect();
         for (no, range) in resolved(&terms) {
             self.overhear(cx, from, no, range);
+            self.weights.note_aired(cx.store[no].name.kind, range.end - range.start);
             if cx.store[no].done.gaps(range).next().is_none() {
                 self.count_repeat(cx, no, range);
             }

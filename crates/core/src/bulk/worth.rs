@@ -1,15 +1,8 @@
-//! What a byte is worth, by its type and its listener. `journal/` has the runs behind the constants.
+//! What a byte is worth, by its place and its listener. `journal/` has the runs behind the constants.
 
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::{Context, NodeView};
-use crate::schema::Schema;
-use crate::tempo::Class;
-
-/// How much more a type is worth than the next lower priority of its class. Strict priority would forgo most mixes.
-const PRIORITY_STEP: f32 = 1.5;
-/// Priorities beyond this many count as the highest, so that no class reaches the next.
-const PRIORITY_STEPS: usize = 7;
 
 /// Bytes this far beyond a listener's first hole are halfway between full worth and [`FAR_WORTH`].
 const NEAR_BYTES: f32 = 400_000.0;
@@ -31,25 +24,6 @@ const GATEWAY_BONUS: f32 = 0.4;
 
 /// A bid takes no type to be worth more than this.
 const MOST_BID_WEIGHT: f32 = 16.0;
-
-/// For each type, what a byte of it is worth to one listener. Classes are far enough apart to be strict.
-pub fn weights(schema: &Schema) -> Vec<f32> {
-    let weight = |kind| {
-        let class = Class::of(schema, kind);
-        let peers = schema.ids().filter(|other| schema.is_bulk(*other) && Class::of(schema, *other) == class);
-        let mut lower: Vec<_> =
-            peers.map(|other| schema[other].priority).filter(|p| *p < schema[kind].priority).collect();
-        lower.sort_unstable();
-        lower.dedup();
-        let base = match class {
-            Class::Claims => 1e8,
-            Class::MissionCritical => 1e4,
-            Class::Key => 1.0,
-        };
-        base * PRIORITY_STEP.powi(lower.len().min(PRIORITY_STEPS) as i32)
-    };
-    schema.ids().map(weight).collect()
-}
 
 /// What the bytes at `offset` count for to a listener, which can use them only once it has all that precede them.
 pub fn nearness(listener: &NodeView, offset: u64) -> f32 {
