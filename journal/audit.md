@@ -108,7 +108,7 @@ check was left as it stood before the run.
 ## The runs on 0.2.0
 
 The whole plan of faults ran twice on seven hosts. The rehearsal, on `657c553`, had 79,249 saved writes, broke no
-promise, and had none of 124,476 deliveries late. [The manual](../docs/audit.md#results) has the second run.
+promise, and had none of 124,476 deliveries late. The second run is [below](#the-second-run-on-020).
 
 In both, the retired node's status showed debts that did not fall, so its interface's counters were read: 1.0 and 1.3
 MB/s, with no load. A record from before 0.1.0 has the same status. On the emulated radio, in seeds 42 and 43, those
@@ -143,3 +143,42 @@ kept. The time is that of the call, because a retirement takes effect before its
 Seeds 51 to 54 ran once each with `--seconds 110 --deadline`, at a load average of 23 to 34, the first two without the
 last two fixes of that round. All passed, with none of 77,457 deliveries late. Only seed 51 had a wait that failed with
 "retired", and it had its cause.
+
+## The second run on 0.2.0
+
+On `6c72780`, seven hosts had 28 power cuts and 78,065 saved writes, broke no promise, and had none of 123,745 deliveries
+late (median 5 ms, p99 59 ms). Seeds 53 and 54 had none of 38,770 late.
+
+## New checks for 0.3.0, and three faults
+
+Reading the documents again gave mixed batches, SIGTERM, a ruined block, a radio without broadcast, a check that the team
+falls quiet, and P1 and P2 for time-sensitive records. Those had been listed as beyond checking, but `rille export` shows
+them. Giving `all` records a shared key would have let a later one stand in for a late one under P6, so that check now
+goes by the record.
+
+All runs were of `562b5a1`. Seeds 61, 62, 63, 65 and 67 passed, with none of 109,581 deliveries late, as did seed 69 with
+16 MiB records. Seeds 64 and 68 on unicast and the seven hosts had only the first fault below, and seed 70 the second.
+
+**Waits on unicast.** The first run without broadcast passed, but 392 waits had expired where broadcast has 3. The
+promises let such a wait expire, so nothing had asked why, on the separate machines either. Four idle nodes on loopback
+show it: `rille put pose k v --replicated` says `replicated` on the first two and `expired` on the others, every time.
+`fill_confirmations` drops an answer when it fills a frame for any other node. With that condition turned round, as an
+experiment, none of 678 waits expired. The first form of the check asked for the whole team to be calm, which on one
+machine it never is: seed 64 passed it, and has 420 violations under the present form.
+
+**A retired node that catches up.** In `--seed 70 --seconds 110 --nodes 8 --rate 12000000`, the retired node refused 11
+reads. Two teammates had just been wiped, and three others had sent its values again, in runs that bear its name and their
+boots. Those were handed over from 1.1 s before its log says that its disk is behind: `learn_end` takes any unknown run of
+its own name for a lost past.
+
+**Pruning of living records.** The first runs with exports had 180 findings, on disks that had just pruned. `prune` takes
+a time-sensitive run up to its durable end, whatever its age. One node alone shows it, with a warning that lives for an
+hour, a budget of 4 MiB and eight tiles of 300 kB: the export then has a gap in its place. No subscriber can tell, because
+the record is sent from memory and a restart would expire it. The promises do not allow it. The check excuses a missing
+record only if nothing older of its stream is left, which still catches a lost end of the log.
+
+**The replaced host.** An earlier rehearsal had findings on `rover-5`, which were put down to a launcher that did not record
+its wipe. That record is gone. In the new run the replaced host has none, and deleting its one `disk` event from the
+record gives 107, so the explanation fits. A start without a log is now recorded as a wipe, whatever the launcher says.
+
+On the seven hosts the retired node now owed nothing and fell quiet.
