@@ -156,7 +156,8 @@ falls quiet, and P1 and P2 for time-sensitive records. Those had been listed as 
 them. Giving `all` records a shared key would have let a later one stand in for a late one under P6, so that check now
 goes by the record.
 
-All runs were of `562b5a1`. Seeds 61, 62, 63, 65 and 67 passed, with none of 109,581 deliveries late, as did seed 69 with
+The first runs were of `c7a5728`, and the rest of `562b5a1`.
+Seeds 61, 62, 63, 65 and 67 passed, with none of 109,581 deliveries late, as did seed 69 with
 16 MiB records. Seeds 64 and 68 on unicast and the seven hosts had only the first fault below, and seed 70 the second.
 
 **Waits on unicast.** The first run without broadcast passed, but 392 waits had expired where broadcast has 3. The
