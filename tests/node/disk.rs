@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use rille_client::Error;
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
@@ -22,6 +23,41 @@ async fn a_node_without_its_log_catches_up_before_it_answers() {
     let _b = team.start("b").await;
     let value = eventually("the refill", async || a.client.get("map.coarse", "tile").await).await;
     assert_eq!(value.record.unwrap().payload, "ridge");
+}
+
+#[tokio::test]
+async fn a_log_that_is_deleted_under_a_node_fails_a_write_and_is_refilled() {
+    let team = Team::pair();
+    let (a, b) = (team.start("a").await, team.start("b").await);
+    let receipt = a.client.write("map.coarse", "tile", "ridge").await.unwrap();
+    in_time("replication", a.client.wait_replicated(&receipt)).await.unwrap();
+    drop(b);
+    fs::remove_dir_all(team.dir("a").log()).unwrap();
+
+    // A commit of the node's own may find out first, and then this write goes to the new log.
+    let is_saved = a.client.write("finding", "next", "x").await.is_ok();
+    a.logged("deleted, moved or replaced").await;
+    a.logged("the log is open again").await;
+    a.client.write("finding", "last", "x").await.unwrap();
+    drop(a);
+    let (a, _b) = (team.start("a").await, team.start("b").await);
+    let first = next_record(&mut a.follow("finding").await).await;
+    assert_eq!(first.key, if is_saved { "next" } else { "last" });
+    let value = eventually("the refill", async || a.client.get("map.coarse", "tile").await).await;
+    assert_eq!(value.record.unwrap().payload, "ridge");
+}
+
+#[tokio::test]
+async fn a_node_whose_directory_is_deleted_saves_nothing_more() {
+    let team = Team::pair();
+    let a = team.start("a").await;
+    a.client.write("finding", "before", "x").await.unwrap();
+    fs::remove_dir_all(team.dir("a").path()).unwrap();
+    let (write, _) = tokio::join!(
+        tokio::time::timeout(Duration::from_secs(2), a.client.write("finding", "after", "x")),
+        a.logged("no longer a node's directory")
+    );
+    assert!(!matches!(write, Ok(Ok(_))) && !team.dir("a").path().exists());
 }
 
 /// A small file system in memory.

@@ -116,6 +116,8 @@ pub fn write_key(path: &Path, key: &TeamKey) -> Result<()> {
 
 /// Opens the log's directory, which is made if it is missing.
 pub(crate) fn open_disk(dir: &NodeDir) -> Result<Arc<dyn Disk>> {
+    // The directory of a running node may have been deleted, and no node could start from a log alone.
+    ensure!(dir.name_file().exists(), "{} is no longer a node's directory", dir.path().display());
     create_dir(&dir.log(), 0o700)?;
     let disk = FsDisk::open(dir.log())?;
     // Whoever made an empty directory, an operator or a process that was then killed, may not have synced its name.

@@ -1,8 +1,8 @@
 //! A real directory.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,10 +13,35 @@ use super::{Disk, DiskFile};
 /// A real directory, locked against other processes until this is dropped.
 #[derive(Debug)]
 pub struct FsDisk {
-    path: PathBuf,
     /// Holds the lock. Locking the directory itself needs no room, and leaves nothing stale behind.
-    directory: File,
+    directory: FsFile,
     writable: bool,
+}
+
+/// An open file or directory, with the name that the next process will look for.
+#[derive(Debug)]
+struct FsFile {
+    file: File,
+    path: PathBuf,
+    /// Its device and inode.
+    identity: (u64, u64),
+}
+
+impl FsFile {
+    fn open(path: &Path, options: &OpenOptions) -> io::Result<Self> {
+        let file = options.open(path)?;
+        let found = file.metadata()?;
+        Ok(Self { file, path: path.to_owned(), identity: (found.dev(), found.ino()) })
+    }
+
+    /// Linux goes on writing and syncing a file that has lost its name, though nobody could find it after a restart.
+    fn check_name(&self) -> io::Result<()> {
+        match fs::metadata(&self.path) {
+            Ok(found) if (found.dev(), found.ino()) == self.identity => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(name(&self.path, error)),
+            _ => Err(name(&self.path, io::Error::other("it was deleted, moved or replaced while in use"))),
+        }
+    }
 }
 
 impl FsDisk {
@@ -35,12 +60,12 @@ impl FsDisk {
     }
 
     fn lock(path: &Path, writable: bool) -> io::Result<Self> {
-        let directory = File::open(path).map_err(|error| name(path, error))?;
-        if !directory.metadata()?.is_dir() {
+        let directory = FsFile::open(path, File::options().read(true)).map_err(|error| name(path, error))?;
+        if !directory.file.metadata()?.is_dir() {
             return Err(name(path, io::ErrorKind::NotADirectory.into()));
         }
-        match if writable { directory.try_lock() } else { directory.try_lock_shared() } {
-            Ok(()) => Ok(Self { path: path.to_owned(), directory, writable }),
+        match if writable { directory.file.try_lock() } else { directory.file.try_lock_shared() } {
+            Ok(()) => Ok(Self { directory, writable }),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!("{} is in use by another process; stop that one first", path.display()),
@@ -50,7 +75,7 @@ impl FsDisk {
     }
 
     fn change<T>(&self, file: &str, change: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-        let path = self.path.join(file);
+        let path = self.directory.path.join(file);
         let outcome =
             if self.writable { change(&path) } else { Err(io::ErrorKind::ReadOnlyFilesystem.into()) };
         outcome.map_err(|error| name(&path, error))
@@ -71,23 +96,25 @@ fn create_durably(path: &Path) -> io::Result<()> {
 
 impl Disk for FsDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        let entries = fs::read_dir(&self.directory.path)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     fn open(&self, file: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let path = self.path.join(file);
-        let opened = File::options().read(true).write(self.writable).open(&path);
+        let path = self.directory.path.join(file);
+        let opened = FsFile::open(&path, File::options().read(true).write(self.writable));
         Ok(Arc::new(opened.map_err(|error| name(&path, error))?))
     }
 
     fn create(&self, file: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let create =
-            |path: &Path| File::options().read(true).write(true).create(true).truncate(true).open(path);
+        let create = |path: &Path| {
+            FsFile::open(path, File::options().read(true).write(true).create(true).truncate(true))
+        };
         Ok(Arc::new(self.change(file, create)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.change(from, |from| fs::rename(from, self.path.join(to)))
+        self.change(from, |from| fs::rename(from, self.directory.path.join(to)))
     }
 
     fn remove(&self, file: &str) -> io::Result<()> {
@@ -95,11 +122,12 @@ impl Disk for FsDisk {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        self.directory.sync_all()
+        self.directory.file.sync_all()?;
+        self.directory.check_name()
     }
 
     fn free_space(&self) -> io::Result<u64> {
-        let space = rustix::fs::fstatvfs(&self.directory)?;
+        let space = rustix::fs::fstatvfs(&self.directory.file)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
 
@@ -108,32 +136,33 @@ impl Disk for FsDisk {
     }
 }
 
-impl DiskFile for File {
+impl DiskFile for FsFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, position)
+        self.file.read_exact_at(buffer, position)
     }
 
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, position)
+        self.file.write_all_at(bytes, position)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        self.file.set_len(size)
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(self, FallocateFlags::empty(), 0, size)?)
+        Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size)?)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()?;
+        self.check_name()
     }
 
     fn forget_cache(&self) -> io::Result<()> {
-        Ok(rustix::fs::fadvise(self, 0, None, Advice::DontNeed)?)
+        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 }

@@ -44,6 +44,7 @@ pub trait DiskFile: Send + Sync {
     /// Grows the file to `size`, taking the room from the disk without writing to it.
     fn allocate(&self, size: u64) -> io::Result<()>;
     /// Makes the contents durable. After an error, reads may go on showing bytes that never will be.
+    /// It is an error too if the file no longer has the name that it was opened by.
     fn sync(&self) -> io::Result<()>;
     /// Drops the cached copy of what has been synced, so that reads show what the medium holds.
     fn forget_cache(&self) -> io::Result<()>;

@@ -1,6 +1,8 @@
 //! The log in a real directory, and the simulated disk's own promises.
 
-use std::io::ErrorKind;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rille_log::{Disk, FsDisk, Log, SimDisk, check};
@@ -23,6 +25,54 @@ fn a_real_directory_keeps_what_was_committed() {
     assert!(report.is_clean() && report.segments > 1);
     assert_eq!(report.table_entries, model.table.len() as u64);
     assert!(Model::of(&mut Log::open_read_only(disk).unwrap()) == model);
+}
+
+#[test]
+fn a_commit_fails_once_its_files_have_lost_their_names() {
+    fn segment(log: &Path) -> PathBuf {
+        let mut files = fs::read_dir(log).unwrap().map(|entry| entry.unwrap().path());
+        files.find(|file| file.extension().is_some_and(|extension| extension == "log")).unwrap()
+    }
+    let mishaps: [fn(&Path) -> io::Result<()>; 5] = [
+        |log| fs::remove_dir_all(log),
+        |log| fs::remove_file(segment(log)),
+        |log| fs::rename(log, log.with_extension("old")),
+        |log| fs::rename(log, log.with_extension("old")).and_then(|()| fs::create_dir(log)),
+        |log| {
+            fs::copy(segment(log), log.join("copy")).and_then(|_| fs::rename(log.join("copy"), segment(log)))
+        },
+    ];
+    for (index, mishap) in mishaps.into_iter().enumerate() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("log");
+        let mut log = Log::open(Arc::new(FsDisk::open(&path).unwrap()), None).unwrap();
+        log.put(b"key", b"before");
+        log.commit(0).unwrap();
+        mishap(&path).unwrap();
+        log.put(b"key", b"after");
+        let error = log.commit(0).expect_err(&format!("mishap {index}"));
+        assert!(error.to_string().contains("deleted, moved or replaced"), "{error}");
+    }
+}
+
+/// Copying onto a file keeps its identity. What the backup lacks is gone, as after any restore, but no more.
+#[test]
+fn a_commit_outlives_a_backup_that_was_copied_over_its_segment() {
+    let directory = tempfile::tempdir().unwrap();
+    let open = || Log::open(Arc::new(FsDisk::open(&directory).unwrap()), None).unwrap();
+    let files = || fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut log = open();
+    log.put(b"key", b"first");
+    log.commit(0).unwrap();
+    let backup: Vec<_> = files().map(|file| (fs::read(&file).unwrap(), file)).collect();
+    log.insert(0, 0, &[1; 100_000]);
+    log.commit(0).unwrap();
+    backup.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    log.put(b"key", b"last");
+    log.commit(0).unwrap();
+    drop(log);
+    let log = open();
+    assert_eq!((log.get(b"key"), log.opened_damaged()), (Some(&b"last"[..]), true));
 }
 
 #[test]
