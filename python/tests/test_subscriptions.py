@@ -83,6 +83,8 @@ def test_a_value_that_was_read_is_still_delivered_but_no_older_one(alone: Node) 
 def test_bad_starts_are_refused(alone: Node) -> None:
     with pytest.raises(rille.Invalid, match="nonsense"):
         alone.client.subscribe("nonsense")
+    with pytest.raises(rille.Invalid, match="at least one type"):
+        alone.client.subscribe([])
     with pytest.raises(rille.Invalid, match="not a token"):
         alone.client.subscribe("finding", token=alone.client.save_floors())
     with pytest.raises(rille.Invalid, match="just one"):

@@ -196,3 +196,12 @@ async fn a_claim_waits_out_a_restart_and_a_watch_does_not_repeat_itself() {
     assert!(matches!(soon(claimant.claim("ridge")).await, Outcome::Granted { .. }));
     assert_eq!(next_held(&mut watch).await, "ridge");
 }
+
+#[tokio::test]
+async fn a_subscription_to_no_type_is_refused() {
+    let (_team, lander) = team::alone();
+    let (client, none) = (lander.client(), [""; 0]);
+    assert!(matches!(client.subscribe(none, Start::Now).await, Err(Error::Invalid(_))));
+    assert!(matches!(client.replay(none, Start::Cursor("idle".into())).await, Err(Error::Invalid(_))));
+    assert!(client.status().await.unwrap().cursors.is_empty());
+}

@@ -84,6 +84,10 @@ pub fn scan(team: &Team, request: proto::ScanRequest) -> Result<Read> {
 }
 
 pub fn subscribe(team: &Team, request: proto::SubscribeRequest) -> Result<Subscribe> {
+    // A team that only claims tasks has no types, and a program may ask for all of those.
+    if request.kinds.is_empty() && !team.types.is_empty() {
+        return Err(Status::invalid_argument("a subscription needs at least one type"));
+    }
     let start = match request.start {
         None => Start::Token(Token::default()),
         Some(subscribe_request::Start::Token(given)) => Start::Token(token(team, given)?),
