@@ -146,7 +146,8 @@ def _expired_waits(history: History) -> Iterator[Finding]:
 def _given_up(history: History, write: Write, t: float) -> bool:
     """A retired node is not asked about holes, so an `all` record that only it has can become a gap."""
     return (
-        history.is_retired(write.origin, t)
+        # Giving it up takes longer than the clocks differ, so the retirement must clearly come first.
+        history.is_retired(write.origin, t - history.clock_error)
         and _is_bulk_all(write)
         and write.name not in history.replicated
         and write.handed_to.keys() <= {write.origin}
