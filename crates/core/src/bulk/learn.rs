@@ -75,7 +75,7 @@ impl Bulk {
         if no as usize >= runs {
             self.introduce(cx, no);
         }
-        if label.meaning.is_some_and(|(_, theirs)| cx.store.is_better(no, cx.store[no].ancestry, theirs)) {
+        if label.meaning.is_some_and(|(_, theirs)| cx.store[no].ancestry.is_better_than(theirs)) {
             self.names.retell_run(from, no);
             self.introduce(cx, no);
         }

@@ -48,13 +48,15 @@ impl Names {
             self.told.push([NodeSet::EMPTY; 2]);
             self.told.len() as u32 - 1
         });
+        let was_lost = store.relinked.contains(&no);
         let spelled = !self.told[alias as usize][1].covers(listeners)
-            || store[no].ancestry == Ancestry::Unknown
-            || store.relinked.contains(&no);
+            || matches!(store[no].ancestry, Ancestry::Unknown | Ancestry::Lost)
+            || was_lost;
         Label {
             alias,
             meaning: spelled.then(|| (store[no].name, store[no].ancestry)),
             depth: store[no].depth,
+            was_lost,
         }
     }
 
@@ -139,8 +141,15 @@ impl Names {
                 (name.origin, name.boot) != (store.me, store.boot) || store.find(name).is_some()
             });
             theirs.resize(theirs.len().max(index + 1), Meaning::Unknown);
-            theirs[index] = name
-                .map_or(Meaning::Foreign, |name| Meaning::Run(store.meet_at(name, ancestry, label.depth)));
+            let no = name.map(|name| store.meet_at(name, ancestry, label.depth));
+            theirs[index] = no.map_or(Meaning::Foreign, Meaning::Run);
+            // An origin gives up the link of its claim messages alone, while others go on knowing it.
+            if let Some(no) = no.filter(|no| store[*no].name.kind != store.schema.claims)
+                && (label.was_lost || ancestry == Ancestry::Lost)
+                && store[no].parent.is_some()
+            {
+                store.note_relinked(no);
+            }
         }
         match theirs.get(index) {
             Some(Meaning::Run(no)) => return Some(*no),

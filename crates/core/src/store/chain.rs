@@ -15,10 +15,9 @@ impl Store {
             self.save_run(no);
             no
         });
-        if self.is_better(no, ancestry, self[no].ancestry) {
+        if ancestry.is_better_than(self[no].ancestry) {
             if self[no].ancestry == Ancestry::Lost {
-                self.relinked.insert(no);
-                self.log.put(&table::key(table::RELINKED, &no.to_be_bytes()), &[]);
+                self.note_relinked(no);
             }
             self.link(no, ancestry);
             self.save_run(no);
@@ -44,13 +43,11 @@ impl Store {
         no
     }
 
-    /// Whether `ancestry` says more of a run than `other`. A restored backup can bring back a link that was lost, and
-    /// with it earlier records of an `all` stream.
-    pub fn is_better(&self, no: RunNo, ancestry: Ancestry, other: Ancestry) -> bool {
-        match other {
-            Ancestry::Unknown => ancestry != Ancestry::Unknown,
-            Ancestry::Lost => self.is_ordered(no) && matches!(ancestry, Ancestry::After { .. }),
-            _ => false,
+    /// Notes that a run's link was lost, here or elsewhere. Every disk must know, because tokens outlive disks.
+    pub fn note_relinked(&mut self, no: RunNo) {
+        if self.relinked.insert(no) {
+            self.log.put(&table::key(table::RELINKED, &no.to_be_bytes()), &[]);
+            self.staged.push((no, 0..0));
         }
     }
 

@@ -31,6 +31,8 @@ pub struct RunCursor {
     marked: BTreeSet<(TypeId, NodeId, RunNo)>,
     /// Started runs whose ancestry is unknown here. Any other run of their streams may be one that was read.
     rootless: Vec<RunNo>,
+    /// The runs whose parents count as read because they do.
+    traced: BTreeSet<RunNo>,
     /// The runs that may have something to read.
     open: BTreeSet<RunNo>,
     /// Runs whose ancestry is or was lost, which wait for the other chains of their streams.
@@ -101,6 +103,7 @@ impl RunCursor {
                 self.rootless.push(no);
             } else if let Some((parent, len)) = store[no].parent.filter(|_| !store.relinked.contains(&no)) {
                 let name = store[parent].name;
+                self.traced.insert(no);
                 self.resumed.entry(parent).and_modify(|resumed| *resumed = len.max(*resumed)).or_insert(len);
                 match self.passed.get_mut(&parent) {
                     Some(_) if self.marked.contains(&(name.kind, name.origin, parent)) => {}
@@ -114,6 +117,18 @@ impl RunCursor {
         }
     }
 
+    /// Has the stream of `no` traced again, because the token may have passed that run while its link was lost.
+    fn trust_only_marks(&mut self, store: &Store, no: RunNo) {
+        let RunName { kind, origin, .. } = store[no].name;
+        for run in store.stream(kind, origin) {
+            if self.marked.contains(&(kind, origin, run)) {
+                self.rootless.push(run);
+            } else {
+                self.passed.remove(&run);
+            }
+        }
+    }
+
     /// Notes that a run has grown, or that its ancestry has been learned. Returns whether that matters here.
     pub fn grown(&mut self, store: &Store, no: RunNo) -> bool {
         if !self.kinds.contains(&store[no].name.kind) {
@@ -121,6 +136,9 @@ impl RunCursor {
         }
         self.open.insert(no);
         self.open.append(&mut self.deferred);
+        if store.relinked.contains(&no) && self.traced.remove(&no) {
+            self.trust_only_marks(store, no);
+        }
         if self.rootless.iter().any(|no| store[*no].ancestry != Ancestry::Unknown) {
             self.trace_ancestors(store);
             self.open = self.own_runs(store).collect();

@@ -30,6 +30,17 @@ pub enum Ancestry {
     Lost,
 }
 
+impl Ancestry {
+    /// Whether it says more of a run than `other`. A restored backup can bring back a link that was lost.
+    pub fn is_better_than(self, other: Self) -> bool {
+        match other {
+            Self::Unknown => self != Self::Unknown,
+            Self::Lost => matches!(self, Self::After { .. }),
+            _ => false,
+        }
+    }
+}
+
 /// Names a run by a number of the sender's choosing, with its meaning until the listeners have been told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
@@ -37,6 +48,8 @@ pub struct Label {
     pub meaning: Option<(RunName, Ancestry)>,
     /// With [`Ancestry::After`]: how many runs precede it.
     pub depth: u32,
+    /// With [`Ancestry::After`]: some node has known this link as lost.
+    pub was_lost: bool,
 }
 
 impl Label {
@@ -46,7 +59,7 @@ impl Label {
             + match self.meaning {
                 None => 0,
                 Some((_, Ancestry::After { len, .. })) => {
-                    14 + varint_len(len) + varint_len(self.depth.into())
+                    14 + varint_len(len) + varint_len(u64::from(self.depth) << 1)
                 }
                 Some(_) => 8,
             }
@@ -71,7 +84,7 @@ impl Label {
         }
         if let Ancestry::After { len, .. } = ancestry {
             out.put_varint(len);
-            out.put_varint(self.depth.into());
+            out.put_varint(u64::from(self.depth) << 1 | u64::from(self.was_lost));
         }
     }
 
@@ -79,7 +92,7 @@ impl Label {
         let word = input.varint()?;
         let alias = (word >> 1).try_into().ok()?;
         if word & 1 == 0 {
-            return Some(Self { alias, meaning: None, depth: 0 });
+            return Some(Self { alias, meaning: None, depth: 0, was_lost: false });
         }
         let (first, kind) = (input.byte()?, TypeId(input.byte()?));
         let (origin, form) = (NodeId(first & 31), first >> 5 & 3);
@@ -93,7 +106,8 @@ impl Label {
             2 => Ancestry::After { boot: parent?, len: take_offset(input)? },
             _ => Ancestry::Lost,
         };
-        let depth = if form == 2 { input.varint()?.try_into().ok()? } else { 0 };
-        Some(Self { alias, meaning: Some((RunName { kind, origin, boot }, ancestry)), depth })
+        let word = if form == 2 { input.varint()? } else { 0 };
+        let (depth, was_lost) = ((word >> 1).try_into().ok()?, word & 1 == 1);
+        Some(Self { alias, meaning: Some((RunName { kind, origin, boot }, ancestry)), depth, was_lost })
     }
 }

@@ -241,7 +241,7 @@ mod tests {
         let ancestry = [Ancestry::Unknown, Ancestry::First, Ancestry::Lost, after][rng.random_range(0..4)];
         let meaning = rng.random_bool(0.8).then_some((name, ancestry));
         let depth = if meaning == Some((name, after)) { rng.random_range(0..200) } else { 0 };
-        Label { alias: rng.random_range(0..200), meaning, depth }
+        Label { alias: rng.random_range(0..200), meaning, depth, was_lost: depth % 2 == 1 }
     }
 
     fn summary(rng: &mut Pcg64) -> Summary {

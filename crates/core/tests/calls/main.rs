@@ -4,6 +4,7 @@ mod budget;
 mod damage;
 mod disks;
 mod gaps;
+mod links;
 mod reading;
 mod refill;
 mod retirement;
