@@ -216,7 +216,9 @@ impl Bulk {
         draft: &mut Draft,
     ) -> bool {
         let (run, telling) = (&cx.store[no], &self.teller.outlets[outlet].pending[&no]);
-        let (prefix, most) = (run.prefix(), ((draft.room() - SUMMARY_BYTES) / RANGE_BYTES).min(200));
+        let fitting =
+            ((draft.room() - SUMMARY_BYTES) / RANGE_BYTES).saturating_sub(cx.store.loss(no).told_holes());
+        let (prefix, most) = (run.prefix(), fitting.min(200));
         let news: RangeSet<u64> = telling.news.iter().chain(telling.again.iter()).cloned().collect();
         let repeated = repeated_ranges(cx, listeners).min(most / 2);
         let mut ranges: Vec<_> = run.done.overlapping(prefix + 1..u64::MAX).take(repeated).cloned().collect();

@@ -52,8 +52,7 @@ impl Vouch {
             None if is_whole => durable,
             _ => end,
         };
-        let lost = cx.store.loss(no).bytes;
-        let until = [lost.start, lost.end].into_iter().filter(|edge| *edge >= end).fold(until, u64::min);
+        let until = cx.store.loss(no).edges().filter(|edge| *edge >= end).fold(until, u64::min);
         self.answers.insert(no, (end - 1..until, is_kept, NodeSet::of(origin)));
     }
 }

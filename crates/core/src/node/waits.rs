@@ -94,12 +94,13 @@ impl Node {
         if self.bulk.level.awaits_past(kind) {
             return Verdict::Unvouched;
         }
-        let Some(is_kept) = store.is_kept(no, end) else { return Verdict::Unvouched };
         let is_latest = store.schema[kind].policy == Policy::Latest;
         let voucher = needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end));
-        let is_dropped = is_latest && is_overtaken(store, no, end, receipt);
-        // A neighbour knows better than a disk that has skipped an `all` record as pruned.
-        if is_kept && !is_dropped || !is_latest && voucher.is_some() {
+        // A neighbour may know what has become of an `all` record that this disk has skipped as pruned.
+        let Some(is_kept) = store.is_kept(no, end).or(voucher.flatten().filter(|_| !is_latest)) else {
+            return Verdict::Unvouched;
+        };
+        if is_kept && !(is_latest && is_overtaken(store, no, end, receipt)) {
             match voucher {
                 Some(Some(true)) if !is_latest && store.loss(no).is_forfeit(end) => return Verdict::AfterGap,
                 None | Some(Some(true)) => return Verdict::Replicated,

@@ -26,8 +26,8 @@ impl Store {
         let presume = || {
             let voids = self.log.voids(no);
             let bytes = voids.first()?.start..voids.last()?.end;
-            let is_forfeit = self.refuses(no, bytes.start, self[no].name.origin);
-            Some(self.loss_of(no, bytes, is_forfeit))
+            let forfeit = self.refuses(no, bytes.start, self[no].name.origin).then_some(bytes.start);
+            Some(Loss { holes: Vec::new(), vague: if self.is_ordered(no) { bytes } else { 0..0 }, forfeit })
         };
         if let Some(loss) = table::load(&self.log, &key(no)).or_else(presume) {
             self.remember_loss(no, loss);
@@ -45,7 +45,10 @@ impl Store {
 
     /// Notes that the team has given up `bytes`. `is_forfeit`: without asking their origin.
     pub fn note_lost(&mut self, no: RunNo, bytes: Range<u64>, is_forfeit: bool) {
-        self.learn_loss(no, &self.loss_of(no, bytes, is_forfeit));
+        let forfeit = is_forfeit.then_some(bytes.start);
+        // Where the voids of a `latest` run lie is of no use: most stand for superseded values.
+        let holes = self.is_ordered(no).then_some(bytes).into_iter().collect();
+        self.learn_loss(no, &Loss { holes, vague: 0..0, forfeit });
         if self[no].name.origin == self.me && !self.is_ordered(no) {
             self.bereft.insert(self[no].name.kind);
         }
@@ -60,37 +63,28 @@ impl Store {
         }
     }
 
-    /// Voids `range`, which holds no whole record and is about to be pruned, if it may be the rest of a lost one.
+    /// Voids the start of `range`, which holds no whole record and is about to be pruned, if it is the rest of a lost one.
     /// Afterwards nothing else would show where that record ended.
     pub(super) fn void_remnant(&mut self, no: RunNo, range: Range<u64>) {
-        if self.loss(no).cuts(range.start) {
-            self.log.void(no, range.clone());
-            self.note_lost(no, range, false);
+        let remnant = range.start..self.readable_until(no, range.start).min(range.end);
+        if !remnant.is_empty() && self.loss(no).cuts(range.start) != Some(false) {
+            self.log.void(no, remnant.clone());
+            self.note_lost(no, remnant, false);
         }
     }
 
-    /// Whether the durable record that ends at `end` is here, or has been pruned. `None` if damage hides that.
+    /// Whether the durable record that ends at `end` is here, or has been pruned. `None` if this node cannot tell.
     pub fn is_kept(&mut self, no: RunNo, end: u64) -> Option<bool> {
         let is_whole = self.is_whole(no, end)?;
         let void = self.log.voids(no).overlapping(0..end).next_back();
         let Some(void) = void.filter(|_| !is_whole && self.is_ordered(no)) else { return Some(is_whole) };
-        // A void that starts before all that is lost was skipped as pruned, and hides which records were lost. A forfeit
-        // keeps such a record from counting as replicated, so it need not be called lost.
-        let loss = self.loss(no);
-        Some(!loss.cuts(void.end.min(end)) || void.start < loss.bytes.start && loss.is_forfeit(end))
+        // A void that is not lost was skipped as pruned.
+        self.loss(no).cuts(void.end.min(end)).map(|is_lost| !is_lost)
     }
 
     /// Whether the run is of an `all` type.
     pub fn is_ordered(&self, no: RunNo) -> bool {
         self.schema[self[no].name.kind].policy == Policy::All
-    }
-
-    /// Where the voids of a `latest` run lie is of no use: most stand for superseded values.
-    fn loss_of(&self, no: RunNo, bytes: Range<u64>, is_forfeit: bool) -> Loss {
-        Loss {
-            forfeit: is_forfeit.then_some(bytes.start),
-            bytes: if self.is_ordered(no) { bytes } else { 0..0 },
-        }
     }
 
     fn remember_loss(&mut self, no: RunNo, loss: Loss) {

@@ -3,6 +3,7 @@
 mod fields;
 mod item;
 mod label;
+mod loss;
 mod preamble;
 mod runs;
 mod said;
@@ -11,6 +12,7 @@ mod urgent;
 
 pub use item::{Item, Terms};
 pub use label::{Ancestry, Label, RunName};
+pub use loss::Loss;
 pub use preamble::{Bid, Preamble, Rumour};
 pub use runs::*;
 pub use seal::{Envelope, SEAL_BYTES, Sealer, TICK_MICROS};

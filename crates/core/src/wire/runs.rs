@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rille_types::NodeSet;
 
-use super::fields::{MOST_OFFSET, put_range, tag, tagged, take_offset};
+use super::fields::{MOST_OFFSET, tag, tagged, take_offset};
 use super::label::Label;
 use super::said::Said;
 use crate::codec::{Put, Take, varint_len};
@@ -116,45 +116,6 @@ impl Summary {
 pub struct Extent {
     pub end: u64,
     pub pruned: u64,
-}
-
-/// What the team has given up of a run.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Loss {
-    /// Of an `all` run: from the first byte that has been given up to the last.
-    pub bytes: Range<u64>,
-    /// Where the first hole starts that was given up without asking the origin, because it is retired.
-    pub forfeit: Option<u64>,
-}
-
-impl Loss {
-    /// Whether the byte before `end` may have been given up.
-    pub fn cuts(&self, end: u64) -> bool {
-        self.bytes.start < end && end <= self.bytes.end
-    }
-
-    /// Whether any byte before `end` was given up without asking the origin.
-    pub fn is_forfeit(&self, end: u64) -> bool {
-        self.forfeit.is_some_and(|start| start < end)
-    }
-
-    pub fn join(&self, other: &Self) -> Self {
-        let spans = [&self.bytes, &other.bytes].into_iter().filter(|bytes| !bytes.is_empty()).cloned();
-        Self {
-            bytes: spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default(),
-            forfeit: self.forfeit.into_iter().chain(other.forfeit).min(),
-        }
-    }
-
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        put_range(out, 0, &self.bytes);
-        out.put_varint(self.forfeit.map_or(0, |start| start + 1));
-    }
-
-    pub(super) fn decode(input: &mut Take) -> Option<Self> {
-        let start = take_offset(input)?;
-        Some(Self { bytes: start..start + take_offset(input)?, forfeit: take_offset(input)?.checked_sub(1) })
-    }
 }
 
 /// The XOR of some segments of runs.

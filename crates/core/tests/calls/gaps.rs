@@ -311,3 +311,35 @@ fn a_record_that_its_only_holder_passes_on_before_losing_its_disk_is_not_given_u
         assert_eq!(team.history(node, ALL), records(["record"]));
     }
 }
+
+#[test]
+fn a_record_between_two_gaps_is_not_called_lost_by_a_neighbour_that_skipped_it_as_pruned() {
+    for gaps in [2, 8] {
+        let mut team = Script::new(3, BUDGET);
+        team.in_range[0] = false;
+        let mut receipts = Vec::new();
+        for gap in 0..gaps {
+            receipts.push([&[0xa0 + gap; 100][..], b"kept"].map(|payload| team.write(0, ALL, "", payload)));
+            team.damage_first(0, &[0xa0 + gap; 100]);
+        }
+        team.in_range[0] = true;
+        team.run(90);
+        assert_eq!(team.history(2, ALL).iter().flatten().count(), gaps.into());
+        (0..3).for_each(|node| team.prune(node));
+        team.replace_disk(1, SimDisk::new(9));
+        team.run(40);
+        // The origin forgets what it knew to be replicated.
+        team.replace_disk(0, SimDisk::new(10));
+        team.run(40);
+        let mut expected = Vec::new();
+        for receipts in receipts {
+            let [lost, kept] =
+                receipts.map(|receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap());
+            expected.extend([Notice::Expired(lost), Notice::Replicated(kept)]);
+        }
+        meet(&mut team, &[0, 1]);
+        assert!(team.notices[0].iter().all(|notice| expected.contains(notice)), "{:?}", team.notices[0]);
+        meet(&mut team, &[0, 1, 2]);
+        assert_eq!(team.notices[0], expected);
+    }
+}
