@@ -153,7 +153,8 @@ impl Node {
                 let doubt = Write { kind, key, payload: payload.into(), after: 0 };
                 self.accept(now, 0, None, Batch::new(&self.schema.team, vec![doubt]));
             }
-            for value in [self.store.take_skipped_values(kind), self.store.wanted_values(kind)].concat() {
+            for value in [self.store.take_skipped_values(kind), self.store.take_wanted_values(kind)].concat()
+            {
                 let name = self.store[value.run].name;
                 if name.origin == self.store.me {
                     self.repeat(now, value);

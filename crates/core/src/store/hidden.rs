@@ -18,7 +18,7 @@ pub const OBJECTION: &str = "\0~objection ";
 pub const DOUBT: &str = "\0~doubt ";
 /// A value's boot and key follow. It has that value's version and payload.
 pub const RESCUE: &str = "\0~rescue ";
-/// A key follows. Damage has taken the writer's value of it for good, which had this version.
+/// An origin's number and a key follow. Damage has taken the writer's value of it for good, which had this version.
 pub const WANT: &str = "\0~want ";
 /// An origin's number and a key follow. A client has seen this version of it, and its node has not.
 pub const FLOOR: &str = "\0~floor ";

@@ -49,7 +49,7 @@ impl Store {
         // Where the voids of a `latest` run lie is of no use: most stand for superseded values.
         let holes = self.is_ordered(no).then_some(bytes).into_iter().collect();
         self.learn_loss(no, &Loss { holes, vague: 0..0, forfeit });
-        if self[no].name.origin == self.me && !self.is_ordered(no) {
+        if !self.is_ordered(no) {
             self.bereft.insert(self[no].name.kind);
         }
     }

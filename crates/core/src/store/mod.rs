@@ -82,7 +82,7 @@ pub struct Store {
     pub saw_lost_past: bool,
     /// Runs that have lost bytes to damage, for the protocol to fetch again.
     pub damaged: Vec<RunNo>,
-    /// The `latest` types in which the team has just given up bytes of this node's.
+    /// The `latest` types in which the team has just given up bytes.
     pub bereft: BTreeSet<TypeId>,
 }
 

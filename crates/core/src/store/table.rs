@@ -61,6 +61,8 @@ pub const STALE: u8 = b'S';
 pub const DOUBTED: u8 = b'Q';
 /// Type number, origin and doubter: the version of the last doubt that this node has answered.
 pub const ANSWERED: u8 = b'W';
+/// Run number and start of a teammate's want: the version that this node has had sent again for it.
+pub const SUPPLIED: u8 = b'w';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';
 /// Cursor name: [`StoredCursor`].

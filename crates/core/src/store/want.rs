@@ -1,17 +1,17 @@
 //! Brings back the value before one that damage has taken for good (P4).
 //!
-//! Its origin dropped the earlier value once every teammate had it, and would be the only node without one. So it
-//! writes a *want*, which is a [hidden](super::hidden) record. A teammate that holds the key answers with a rescue.
+//! The damaged node dropped the earlier value for its successor, and would be the only node without one. So it writes a
+//! *want*, which is a [hidden](super::hidden) record. A teammate that holds the key has its value sent again.
 
 use bytes::Bytes;
 use rille_log::RunNo;
-use rille_types::TypeId;
+use rille_types::{NodeId, TypeId};
 
 use super::Store;
 use super::hidden::{HIDDEN, WANT};
 use super::payload::Payload;
 use super::record::Content;
-use super::table::Current;
+use super::table::{self, Current};
 
 impl Store {
     /// The current values in a run that this disk cannot read, with their keys.
@@ -22,34 +22,43 @@ impl Store {
         damaged.map(|(key, value)| (key.to_owned(), value)).collect()
     }
 
-    /// The wants that this node owes, now that the team has given up some of its bytes of a type.
+    /// The wants that this node owes, now that the team has given up some bytes of a type.
     pub fn wants(&self, kind: TypeId) -> Vec<Content> {
-        let is_lost =
-            |value: Current| self[value.run].name.origin == self.me && self.standing(value).is_none();
-        let lost = self.shown_entries(kind).filter(|(_, value)| is_lost(*value));
-        let unasked = lost.filter(|(key, value)| !self.is_wanted(kind, key, value.version));
-        let want = |(key, value): (&str, Current)| Content {
-            key: format!("{WANT}{key}"),
-            version: value.version,
-            payload: Payload::plain(Bytes::new()),
+        let want = |(key, value): (&str, Current)| {
+            let origin = self[value.run].name.origin;
+            let is_owed = self.standing(value).is_none() && !self.is_wanted(kind, key, origin, value.version);
+            is_owed.then(|| Content {
+                key: want_key(origin, key),
+                version: value.version,
+                payload: Payload::plain(Bytes::new()),
+            })
         };
-        unasked.map(want).collect()
+        self.shown_entries(kind).filter_map(want).collect()
     }
 
-    /// Whether this is the last own version of a key that damage has taken for good.
-    pub fn is_wanted(&self, kind: TypeId, key: &str, version: u64) -> bool {
-        self.current(kind, &format!("{WANT}{key}"), self.me).is_some_and(|want| want.version == version)
+    /// Whether this is the last version of an origin's key that damage has taken from this node for good.
+    pub fn is_wanted(&self, kind: TypeId, key: &str, origin: NodeId, version: u64) -> bool {
+        self.current(kind, &want_key(origin, key), self.me).is_some_and(|want| want.version == version)
     }
 
-    /// The current values here that their origins want. The caller must rescue them.
-    pub fn wanted_values(&self, kind: TypeId) -> Vec<Current> {
-        let answer = |key: &str, want: Current| {
-            let origin =
-                Some(self[want.run].name.origin).filter(|origin| self.teammates().contains(*origin))?;
-            self.current(kind, key, origin).filter(|value| value.version < want.version)
-        };
-        let wants = self.notes(kind, WANT);
-        wants.iter().flat_map(|(key, wants)| wants.iter().filter_map(|want| answer(key, *want))).collect()
+    /// The current values here that teammates want, each once. The caller must have them sent again.
+    pub fn take_wanted_values(&mut self, kind: TypeId) -> Vec<Current> {
+        let mut values = Vec::new();
+        for (name, wants) in self.notes(kind, WANT) {
+            let held = |(origin, key): (&str, &str)| self.current(kind, key, NodeId(origin.parse().ok()?));
+            let Some(value) = name.split_once(' ').and_then(held) else { continue };
+            for want in wants.into_iter().filter(|want| want.version > value.version) {
+                let key = table::place_key(table::SUPPLIED, want);
+                if self.teammates().contains(self[want.run].name.origin)
+                    && table::load(&self.log, &key) != Some(value.version)
+                {
+                    table::save(&mut self.log, &key, &value.version);
+                    values.push(value);
+                }
+            }
+        }
+        values.dedup();
+        values
     }
 
     /// The table's entries for applications' keys.
@@ -57,4 +66,8 @@ impl Store {
         self.entries(kind, "")
             .filter(|(key, value)| !key.starts_with(HIDDEN) && self.get(value.run).is_some())
     }
+}
+
+fn want_key(origin: NodeId, key: &str) -> String {
+    format!("{WANT}{} {key}", origin.0)
 }

@@ -58,3 +58,17 @@ fn the_third_place_of_a_value_stands_in_for_two_damaged_ones() {
     team.run(30);
     assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key")), [0, 1].map(|_| Some(value.to_vec())));
 }
+
+#[test]
+fn a_teammate_falls_back_on_the_value_that_a_restored_origin_has() {
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "key", b"before");
+    team.run(40);
+    let backup = team.disks[0].snapshot();
+    team.write(0, LATEST, "key", &[0xa5; 1000]);
+    team.run(2);
+    team.damage_first(1, &[0xa5; 100]);
+    team.replace_disk(0, backup);
+    team.run(40);
+    assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key")), [0, 1].map(|_| Some(b"before".to_vec())));
+}
