@@ -58,6 +58,8 @@ impl Store {
                 self.log.delete(&table::place_key(table::REPLACED, winner));
                 // A teammate acknowledges a void too.
                 match self.holds(winner.run, &(winner.start..winner.end)) {
+                    // Damage has taken its run's name, and the bytes went with that.
+                    _ if self.get(loser.run).is_none() => {}
                     true => self.drop_superseded(loser.run, loser.start..loser.end),
                     false => self.keep_for_all(loser),
                 }

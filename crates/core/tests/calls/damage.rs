@@ -72,3 +72,21 @@ fn a_teammate_falls_back_on_the_value_that_a_restored_origin_has() {
     team.run(40);
     assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key")), [0, 1].map(|_| Some(b"before".to_vec())));
 }
+
+#[test]
+fn a_superseded_value_may_lose_its_run_to_damage() {
+    let mut team = Script::new(2, None);
+    team.in_range[1] = false;
+    team.write(0, LATEST, "key", b"superseded");
+    team.restart(0);
+    team.write(0, NONE, "", b"first commit");
+    team.write(0, LATEST, "key", b"current");
+    team.run(10);
+    // These two commits name the first run.
+    team.damage_first(0, b"superseded");
+    team.damage_first(0, b"first commit");
+    team.restart(0);
+    team.in_range[1] = true;
+    team.run(20);
+    assert_eq!(team.get(1, LATEST, "key").unwrap(), b"current");
+}
