@@ -196,9 +196,11 @@ impl Latest {
         let newest = values.newest.filter(|newest| facts.expiry(newest.kind).is_none());
         let survivor = newest.and_then(|newest| newest_survivor(facts, facts.history.refresh(&newest)));
         survivor.filter(|entry| entry.write.phase != Phase::History).into_iter().flat_map(move |entry| {
-            // An origin must stamp a value that its disk still has, and one that a single fault has taken from it.
+            // An origin must stamp a value that its disk still has, and one that a single fault has taken from it. It must
+            // not stamp one above a later write, even a lost one.
+            let is_last = newest.is_some_and(|newest| newest.rank == entry.rank);
             let losses = facts.world.losses.iter().filter(|loss| loss.node == entry.origin);
-            let can_restamp = !p1_saved::left_origin(facts, &entry)
+            let can_restamp = is_last && !p1_saved::left_origin(facts, &entry)
                 || !losses.skip(1).any(|loss| loss.at >= entry.write.called);
             let sights = values.seen.iter().filter_map(|seen| seen.delivered);
             let stamps =

@@ -111,6 +111,29 @@ fn a_second_fault_that_leaves_the_newer_value_on_the_disk_excuses_nothing() {
 }
 
 #[test]
+fn a_backup_is_not_asked_to_raise_a_value_that_it_must_not_raise() {
+    for raises in [false, true] {
+        let mut story = Story::new();
+        let old = story.write_version(A, 900);
+        story.deliver(&old, &[B]);
+        story.at(1.0).wipe(A);
+        let kept = story.at(3.0).write_version(A, 5);
+        let lost = story.at(6.5).write_version(A, 6);
+        story.deliver(&lost, &[A]);
+        story.at(7.0).restart(A, Some(NodeChange::Rollback(Time(6_000_000))));
+        story.deliver(&kept, &[C]);
+        story.deliver(&old, &[A, C]);
+        if raises {
+            let id = RecordId { boot: BootId::from_u64(9), ..kept.id };
+            story.deliver(&Record { id, version: 901, ..kept }, &[A, B, C]);
+            story.breaks(Promise::P4, "after it had seen a newer value");
+        } else {
+            story.keeps_all();
+        }
+    }
+}
+
+#[test]
 fn objects_to_stamping_a_stale_value_above_a_newer_one() {
     let mut story = Story::unsettled();
     let [stale, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
