@@ -18,6 +18,7 @@ struct Sight {
     /// Higher than its write's, if it was stamped again.
     version: u64,
     rank: Rank,
+    content: u64,
 }
 
 /// What one application has seen of one slot.
@@ -98,7 +99,7 @@ impl Latest {
                 )
             });
         }
-        self.met(entry.origin, entry, Sight { at, version, rank: entry.rank });
+        self.met(entry.origin, entry, Sight::of(at, entry, version));
     }
 
     fn met(&mut self, node: NodeId, entry: &Entry, sight: Sight) {
@@ -144,7 +145,7 @@ impl Latest {
         node: NodeId,
         (entry, version): (&Entry, u64),
     ) {
-        let sight = Sight { at, version, rank: entry.rank };
+        let sight = Sight::of(at, entry, version);
         let delivered = &mut self.slots[entry.write.slot as usize].seen[node.index()].delivered;
         if let Some(before) = delivered.replace(sight).filter(|before| sight.is_behind(before)) {
             violations
@@ -169,7 +170,7 @@ impl Latest {
             let seen = self.slots[slot as usize].seen[node.index()].highest;
             let Some(before) = seen.filter(|before| before.at <= called) else { continue };
             let regressed = match values.iter().find(|(entry, _)| entry.origin == origin) {
-                Some(&(entry, version)) => Sight { at, version, rank: entry.rank }.is_behind(&before),
+                Some(&(entry, version)) => Sight::of(at, &entry, version).is_behind(&before),
                 None if each_origin => lasting,
                 None => {
                     lasting
@@ -186,7 +187,7 @@ impl Latest {
             }
         }
         for &(entry, version) in values {
-            self.shown(facts, violations, node, &entry, Sight { at, version, rank: entry.rank });
+            self.shown(facts, violations, node, &entry, Sight::of(at, &entry, version));
         }
     }
 
@@ -207,7 +208,9 @@ impl Latest {
                 sights.filter(|sight| can_restamp && sight.rank == entry.rank).map(|sight| sight.version);
             let version = stamps.max().unwrap_or(entry.write.version);
             let is_enough = move |sight: Sight| {
+                // Two disks can write the same bytes under the same version, and nobody can tell those apart.
                 sight.rank > entry.rank
+                    || (sight.version, sight.content) == (version, entry.write.content)
                     || sight.version >= version && (sight.rank == entry.rank || !can_restamp)
             };
             // A client that has had the receipt of a newer value, which is now lost, must not be given this one.
@@ -247,6 +250,10 @@ pub struct Read<'a> {
 }
 
 impl Sight {
+    fn of(at: Time, entry: &Entry, version: u64) -> Self {
+        Self { at, version, rank: entry.rank, content: entry.write.content }
+    }
+
     fn is_behind(&self, before: &Self) -> bool {
         self.version < before.version || self.rank.life == before.rank.life && self.rank < before.rank
     }

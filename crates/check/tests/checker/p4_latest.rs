@@ -147,6 +147,21 @@ fn objects_to_stamping_a_stale_value_above_a_newer_one() {
 const EMPTY: Digest = Digest { bytes: 0, hash: 0 };
 
 #[test]
+fn a_value_of_a_lost_disk_stands_for_a_newer_one_only_with_the_same_bytes_and_version() {
+    for (payload, is_same) in [(EMPTY, true), (Digest { bytes: 1, hash: 1 }, false)] {
+        let mut story = Story::new();
+        let old = Record { version: 1, ..story.begin(A, TILE, "key", EMPTY, Phase::Run) };
+        story.save(&old);
+        story.deliver(&old, &[B]);
+        story.at(1.0).wipe(A);
+        let new = Record { version: 1, ..story.at(3.0).begin(A, TILE, "key", payload, Phase::Run) };
+        story.save(&new);
+        story.deliver(&new, &[A, C]);
+        assert_eq!(story.is_settled(), is_same);
+    }
+}
+
+#[test]
 fn an_unanswered_write_is_not_taken_for_an_equal_one_of_another_boot() {
     let mut story = Story::unsettled();
     story.at(1.0).begin(A, TILE, "key", EMPTY, Phase::Run);
