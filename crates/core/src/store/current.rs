@@ -51,7 +51,7 @@ impl Store {
 
     /// Another place of a value that was sent more than once.
     pub(super) fn spare(&self, value: Current) -> Option<Current> {
-        self.spares(value).find(|spare| !self.is_void(spare))
+        self.spares(value).find(|spare| self.get(spare.run).is_some() && !self.is_void(spare))
     }
 
     /// The places of a value's copies. Each names the next.

@@ -74,6 +74,8 @@ pub struct Store {
     pledges: Pledges,
     losses: Losses,
     unmet: floor::Unmet,
+    /// The ends of the copies whose originals only one commit names so far.
+    new_copies: Vec<(RunNo, u64)>,
     /// The highest version given out or seen.
     pub clock: u64,
     /// The Unix time at the start of the last commit.
@@ -243,6 +245,7 @@ impl Store {
                 self.update_rooted(no);
             }
         }
+        self.repeat_originals();
         self.note_damage();
         grown
     }

@@ -32,6 +32,7 @@ impl Store {
             pledges: Pledges::load(&log),
             losses: Losses::default(),
             unmet: BTreeMap::new(),
+            new_copies: Vec::new(),
             log,
             schema,
             me,

@@ -91,11 +91,25 @@ impl Store {
 
     /// The application's write that the value `own` is, or is a copy of. `None` if it must never rise.
     pub fn original(&self, own: Current) -> Option<Current> {
-        table::load(&self.log, &original_key(own.run, own.end)).unwrap_or(Some(own))
+        let write = table::load(&self.log, &original_key(own.run, own.end)).unwrap_or(Some(own));
+        // Damage may have taken the name of its run.
+        write.filter(|write| self.get(write.run).is_some())
     }
 
     pub fn set_original(&mut self, (no, end): (RunNo, u64), original: Option<Current>) {
         table::save(&mut self.log, &original_key(no, end), &original);
+        self.new_copies.push((no, end));
+    }
+
+    /// Names the originals of newly durable copies in a second commit. Without that, damage to the first would let a copy
+    /// that comes back from a teammate pass for a new write.
+    pub(super) fn repeat_originals(&mut self) {
+        for (no, end) in std::mem::take(&mut self.new_copies) {
+            match self[no].settled.contains(&(end - 1)) {
+                true => self.log.repeat(&original_key(no, end)),
+                false => self.new_copies.push((no, end)),
+            }
+        }
     }
 
     /// Learns from a client that has seen a higher version of an own value that the disk may lack its successor.

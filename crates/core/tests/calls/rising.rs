@@ -426,3 +426,23 @@ fn a_third_chain_shows_a_second_fault_without_a_scar() {
     team.run(2);
     assert_ends_with(&mut team, b"rival", version);
 }
+
+#[test]
+fn a_copy_is_no_newer_when_damage_takes_the_commit_that_wrote_it() {
+    let mut team = Script::new(3, None);
+    team.in_range = vec![true, false, false];
+    team.write(0, LATEST, "key", b"copied");
+    let backup = team.disks[0].snapshot();
+    team.in_range[2] = true;
+    let rival = write_rival(&mut team);
+    team.run(2);
+    team.in_range = vec![true, true, false];
+    team.replace_disk(0, backup);
+    // The receipt shows the disk to be old, so it sends its value again.
+    team.nodes[0].wait_replicated(team.now, rival.clone()).unwrap();
+    team.run(10);
+    (0..2).for_each(|_| team.damage_first(0, b"copied"));
+    team.restart(0);
+    team.run(2);
+    assert_ends_with(&mut team, b"rival", rival.version);
+}
