@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, Time, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 use super::{Urgent, assemble};
 use crate::link::Links;
@@ -22,12 +22,12 @@ const ASK_GAP: Duration = ms(100);
 #[derive(Default)]
 pub struct Confirmations {
     waits: Vec<Wait>,
+    /// When the last round of questions began, and the neighbours that it has yet to reach.
     asked_at: Time,
+    unasked: NodeSet,
     pub(super) staged: Vec<Save>,
-    /// Durable, and not yet reported.
-    pub(super) saved: Vec<Save>,
-    /// When the first of those became durable.
-    pub(super) saved_at: Time,
+    /// Not yet reported, each with the time at which it became durable.
+    pub(super) saved: Vec<(Save, Time)>,
 }
 
 pub struct Save {
@@ -44,6 +44,23 @@ struct Wait {
     ends: Time,
     /// The first parts of the records asked about: this one, or newer versions of it.
     asked: Vec<u64>,
+}
+
+impl Confirmations {
+    /// Whether a frame for `listeners` should carry the questions.
+    ///
+    /// Without broadcast each neighbour costs two frames. So one is asked at first, and all if it gives no answer.
+    fn take_turn_to_ask(&mut self, now: Time, listeners: NodeSet, neighbours: NodeSet) -> bool {
+        if self.waits.is_empty() {
+            self.unasked = NodeSet::EMPTY;
+        } else if now >= self.asked_at + ASK_GAP && !listeners.is_empty() {
+            let is_unanswered = self.waits.iter().any(|wait| !wait.asked.is_empty());
+            (self.asked_at, self.unasked) = (now, if is_unanswered { neighbours } else { listeners });
+        }
+        let is_turn = !(self.unasked & listeners).is_empty();
+        self.unasked -= listeners;
+        is_turn
+    }
 }
 
 impl Urgent {
@@ -79,24 +96,36 @@ impl Urgent {
         }
     }
 
-    /// When a question or an answer is worth a frame.
-    pub(super) fn confirmations_due(&self, has_neighbours: bool) -> Time {
-        match &self.confirmations {
-            _ if !has_neighbours => Time::NEVER,
-            Confirmations { saved, .. } if !saved.is_empty() => self.confirmations.saved_at,
-            Confirmations { waits, asked_at, .. } if !waits.is_empty() => *asked_at + ASK_GAP,
-            _ => Time::NEVER,
+    /// When a question or an answer is worth a frame for these neighbours.
+    pub(super) fn confirmations_due(&self, listeners: NodeSet) -> Time {
+        let Confirmations { waits, asked_at, unasked, saved, .. } = &self.confirmations;
+        let question = match () {
+            () if waits.is_empty() || listeners.is_empty() => Time::NEVER,
+            () if (*unasked & listeners).is_empty() => *asked_at + ASK_GAP,
+            () => *asked_at,
+        };
+        let answers = saved.iter().filter(|(save, _)| listeners.contains(save.origin));
+        answers.map(|(_, at)| *at).fold(question, Time::min)
+    }
+
+    /// Adds what `audience` is owed. An origin that is no neighbour any more asks again when it is back.
+    pub(super) fn fill_confirmations(
+        &mut self,
+        now: Time,
+        links: &Links,
+        audience: NodeSet,
+        draft: &mut Draft,
+    ) {
+        self.confirmations.saved.retain(|&(Save { kind, origin, boot, seq }, _)| {
+            let is_told = audience.contains(origin) && draft.push(&Item::Saved { kind, origin, boot, seq });
+            !is_told && links.neighbours.contains(origin)
+        });
+        if self.confirmations.take_turn_to_ask(now, audience & links.neighbours, links.neighbours) {
+            self.fill_questions(now, draft);
         }
     }
 
-    pub(super) fn fill_confirmations(&mut self, now: Time, reach: rille_types::NodeSet, draft: &mut Draft) {
-        self.confirmations.saved.retain(|&Save { kind, origin, boot, seq }| {
-            reach.contains(origin) && !draft.push(&Item::Saved { kind, origin, boot, seq })
-        });
-        if self.confirmations.waits.is_empty() || now < self.confirmations.asked_at + ASK_GAP {
-            return;
-        }
-        self.confirmations.asked_at = now;
+    fn fill_questions(&mut self, now: Time, draft: &mut Draft) {
         let mut asked = Vec::new();
         for index in 0..self.confirmations.waits.len() {
             let receipt = &self.confirmations.waits[index].receipt;

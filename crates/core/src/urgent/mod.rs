@@ -200,10 +200,7 @@ impl Urgent {
 
     pub fn settle(&mut self, now: Time, staged: Staged) {
         staged.posts.into_iter().for_each(|record| self.post(now, record));
-        if self.confirmations.saved.is_empty() {
-            self.confirmations.saved_at = now;
-        }
-        self.confirmations.saved.extend(staged.saves);
+        self.confirmations.saved.extend(staged.saves.into_iter().map(|save| (save, now)));
     }
 
     /// Drops what has expired.

@@ -64,7 +64,7 @@ pub struct Due {
 impl Urgent {
     /// When a part is worth a frame for `audience`.
     pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Due {
-        let soon = self.confirmations_due(!(audience & links.neighbours).is_empty());
+        let soon = self.confirmations_due(audience & links.neighbours);
         let is_asked = self.questions.is_open(audience);
         let mut due = Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, is_asked };
         self.pick_own(now, links, audience, &mut |pick| {
@@ -218,9 +218,7 @@ impl Urgent {
         if left != Some(Reason::Repeat) {
             self.questions.ask(now, asked, left == Some(Reason::Backlog), draft);
         }
-        if !(audience & links.neighbours).is_empty() {
-            self.fill_confirmations(now, reach, draft);
-        }
+        self.fill_confirmations(now, links, audience, draft);
         left
     }
 

@@ -10,4 +10,5 @@ mod refill;
 mod retirement;
 mod rising;
 mod team;
+mod unicast;
 mod urgent;

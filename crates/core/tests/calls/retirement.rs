@@ -14,13 +14,6 @@ fn retiring() -> (Script, Receipt) {
     retire_in(Script::new(3, None))
 }
 
-fn without_broadcast() -> Script {
-    let mut team = Script::new(3, None);
-    team.team.radio.broadcast = false;
-    (0..3).for_each(|node| team.restart(node));
-    team
-}
-
 fn retire_in(mut team: Script) -> (Script, Receipt) {
     team.run(2);
     let receipt = team.write(RETIRED, ALL, "", &[1; 1_000_000]);
@@ -97,7 +90,8 @@ fn a_retired_node_is_not_told_that_a_gap_is_replicated() {
 fn a_retired_node_is_not_told_that_a_record_after_a_gap_is_replicated() {
     for case in 0..8 {
         let [restarts, waits_early, broadcast] = [1, 2, 4].map(|bit| case & bit != 0);
-        let (mut team, _) = if broadcast { retiring() } else { retire_in(without_broadcast()) };
+        let (mut team, _) =
+            if broadcast { retiring() } else { retire_in(Script::new(3, None).without_broadcast()) };
         if restarts {
             team.restart(RETIRED);
         }
@@ -183,7 +177,7 @@ fn a_retired_node_is_told_that_a_stream_without_gaps_is_replicated() {
 
 #[test]
 fn a_retired_node_stops_sending_on_a_radio_without_broadcast() {
-    let mut team = without_broadcast();
+    let mut team = Script::new(3, None).without_broadcast();
     team.run(2);
     team.in_range[RETIRED] = false;
     team.write(RETIRED, ALL, "", &[1; 100_000]);

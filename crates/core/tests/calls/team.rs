@@ -8,7 +8,9 @@ use rille_core::{
     Token, Values, Write,
 };
 use rille_log::{Commit, Disk, SimDisk};
-use rille_types::{BootId, NodeId, Policy, Radio, Team, TeamKey, Time, TypeDef, TypeId, Urgency};
+use rille_types::{
+    BootId, NodeId, Policy, Radio, Team, TeamKey, Time, TypeDef, TypeId, Urgency, UrgentLimits,
+};
 
 pub const ALL: TypeId = TypeId(0);
 pub const LATEST: TypeId = TypeId(1);
@@ -71,6 +73,28 @@ impl Script {
             script.nodes.push(node);
         }
         script
+    }
+
+    /// Restarts the team on a radio without broadcast.
+    pub fn without_broadcast(mut self) -> Self {
+        self.team.radio.broadcast = false;
+        (0..self.nodes.len()).for_each(|node| self.restart(node));
+        self
+    }
+
+    /// Restarts the team with one more type, which is time-sensitive.
+    pub fn add_urgent_type(&mut self, policy: Policy, expiry: Duration) -> TypeId {
+        let kind = TypeId(self.team.types.len() as u8);
+        self.team.types.push(TypeDef {
+            name: format!("urgent-{}", kind.0),
+            policy,
+            urgency: Urgency::TimeSensitive,
+            priority: 0,
+            limits: Some(UrgentLimits::new(expiry, None, None, &self.team.radio)),
+            compress: false,
+        });
+        (0..self.nodes.len()).for_each(|node| self.restart(node));
+        kind
     }
 
     fn open(&mut self, node: usize) -> Node {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_core::{Mark, Start, SubscriptionId, Token};
 use rille_log::SimDisk;
-use rille_types::{BootId, NodeId, Policy, Time, TypeDef, TypeId, Urgency, UrgentLimits};
+use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
 use crate::team::*;
 
@@ -13,15 +13,7 @@ const WARNING: TypeId = TypeId(3);
 /// A team that has not met yet, with warnings that live for two seconds. The last node subscribes to them.
 fn strangers(size: usize) -> (Script, SubscriptionId) {
     let mut script = Script::new(size, None);
-    script.team.types.push(TypeDef {
-        name: "warning".into(),
-        policy: Policy::All,
-        urgency: Urgency::TimeSensitive,
-        priority: 0,
-        limits: Some(UrgentLimits::new(Duration::from_secs(2), None, None, &script.team.radio)),
-        compress: false,
-    });
-    (0..size).for_each(|node| script.restart(node));
+    script.add_urgent_type(Policy::All, Duration::from_secs(2));
     script.in_range.fill(false);
     let (subscription, _) = script.subscribe(size - 1, WARNING, Start::Now);
     (script, subscription)

@@ -1,0 +1,61 @@
+//! Without broadcast, what is meant for one node must leave in a frame for that node.
+
+use std::time::Duration;
+
+use rille_core::Notice;
+use rille_types::{Policy, TypeId};
+
+use crate::team::*;
+
+/// Four nodes that have met, and a type whose records live for a second.
+fn team_with(policy: Policy) -> (Script, TypeId) {
+    let mut team = Script::new(4, None).without_broadcast();
+    let kind = team.add_urgent_type(policy, Duration::from_secs(1));
+    team.run(3);
+    (team, kind)
+}
+
+fn assert_replicated(team: &mut Script, node: usize, kind: TypeId) {
+    let receipt = team.write(node, kind, "key", b"value");
+    let call = team.nodes[node].wait_replicated(team.now, receipt).unwrap();
+    team.run(2);
+    assert_eq!(std::mem::take(&mut team.notices[node]), [Notice::Replicated(call)], "node {node}");
+}
+
+#[test]
+fn every_node_is_told_that_its_time_sensitive_record_is_replicated() {
+    for policy in [Policy::Latest, Policy::All] {
+        let (mut team, kind) = team_with(policy);
+        (0..4).for_each(|node| assert_replicated(&mut team, node, kind));
+    }
+}
+
+#[test]
+fn a_wait_turns_to_other_neighbours_if_the_first_has_just_left() {
+    let (mut team, kind) = team_with(Policy::All);
+    team.in_range[0] = false;
+    assert_replicated(&mut team, 1, kind);
+}
+
+#[test]
+fn an_answer_for_an_origin_that_has_left_costs_no_frames() {
+    let (mut team, kind) = team_with(Policy::All);
+    let frames_in_a_while = |team: &mut Script| {
+        team.run(20);
+        let before = team.nodes[0].counters().frames_sent;
+        team.run(10);
+        team.nodes[0].counters().frames_sent - before
+    };
+    team.in_range[3] = false;
+    let usual = frames_in_a_while(&mut team);
+    team.in_range[3] = true;
+    team.run(5);
+    let (receipt, commits) = (team.write(3, kind, "", b"warning"), team.nodes[0].counters().commits);
+    team.nodes[3].wait_replicated(team.now, receipt).unwrap();
+    assert!((0..500).any(|_| {
+        team.step();
+        team.nodes[0].counters().commits > commits
+    }));
+    team.in_range[3] = false;
+    assert!(frames_in_a_while(&mut team) < 2 * usual);
+}
