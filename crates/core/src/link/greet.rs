@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::Links;
 use super::Session;
@@ -139,16 +139,16 @@ impl Links {
         }
     }
 
-    /// Adds the lines of the type table that a peer has asked for.
-    pub fn fill_types(&mut self, draft: &mut Draft) {
+    /// Adds the lines of the type table that `audience` has asked for.
+    pub fn fill_types(&mut self, audience: NodeSet, draft: &mut Draft) {
         let count = self.schema.types.len() as u8;
-        while !self.types_to_send.is_empty() {
-            let kind = TypeId(self.types_to_send.start);
+        let lines = self.schema.ids().zip(&mut self.type_askers);
+        for (kind, askers) in lines.filter(|(_, askers)| !(**askers & audience).is_empty()) {
             let def = &self.schema[kind];
             if !draft.push(&Item::Type { kind, count, fingerprint: fingerprint(def), name: &def.name }) {
                 break;
             }
-            self.types_to_send.start += 1;
+            *askers -= audience;
         }
     }
 }

@@ -54,8 +54,8 @@ pub struct Links {
     unanswered: NodeSet,
     /// For each type, the nodes known to have it.
     sharing: Vec<NodeSet>,
-    /// The lines of the type table that a peer has asked for.
-    types_to_send: std::ops::Range<u8>,
+    /// For each line of the type table, the nodes that wait for it.
+    type_askers: Vec<NodeSet>,
 }
 
 #[derive(Default)]
@@ -97,6 +97,7 @@ impl Links {
         Self {
             peers: schema.team.nodes.iter().map(|_| Peer::default()).collect(),
             losses: Losses::new(&schema.team, tempo),
+            type_askers: vec![NodeSet::EMPTY; schema.types.len()],
             sharing: vec![NodeSet::EMPTY; schema.types.len()],
             echo_round: tempo.echo_round,
             pressed_gap: tempo.answer_gap.max(ms(20)),
@@ -110,7 +111,6 @@ impl Links {
             layout: Layout::default(),
             met_at: Time::ZERO,
             unanswered: NodeSet::EMPTY,
-            types_to_send: 0..0,
         }
     }
 
@@ -204,8 +204,8 @@ impl Links {
             self.peers[envelope.sender.index()].asked_until = now + PRESSED_TIME;
             self.unanswered.insert(envelope.sender);
         }
-        if echo.ask_types && self.types_to_send.is_empty() {
-            self.types_to_send = 0..self.schema.types.len() as u8;
+        if echo.ask_types && self.type_askers.iter().all(|askers| !askers.contains(envelope.sender)) {
+            self.type_askers.iter_mut().for_each(|askers| askers.insert(envelope.sender));
         }
     }
 

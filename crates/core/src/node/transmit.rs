@@ -46,7 +46,7 @@ impl Node {
         if !may_fill {
             draft.limit_room(TRICKLE_BYTES);
         }
-        self.links.fill_types(&mut draft);
+        self.links.fill_types(self.outlets[index].audience, &mut draft);
         if let Some(offers) = offers.filter(|_| may_fill || !insists && self.pacer.trickle_at() <= now) {
             self.fill_bulk(now, index, offers, &mut draft);
         }

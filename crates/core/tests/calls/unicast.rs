@@ -59,3 +59,17 @@ fn an_answer_for_an_origin_that_has_left_costs_no_frames() {
     team.in_range[3] = false;
     assert!(frames_in_a_while(&mut team) < 2 * usual);
 }
+
+#[test]
+fn nodes_whose_team_files_differ_tell_each_other_their_types() {
+    let mut team = Script::new(6, None).without_broadcast();
+    let mut extra = team.team.types[0].clone();
+    for node in 0..6 {
+        extra.name = format!("extra-{node}");
+        team.team.types.push(extra.clone());
+        team.restart(node);
+    }
+    (0..6).for_each(|node| drop(team.write(node, ALL, "", b"record")));
+    team.run(2);
+    assert_eq!([0, 1, 2, 3, 4, 5].map(|node| team.history(node, ALL).len()), [6; 6]);
+}
