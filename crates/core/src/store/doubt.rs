@@ -107,7 +107,7 @@ impl Store {
 
     /// Sends a value of a retired origin again for it. This boot's name gives the run a single writer.
     pub fn repeat_for(&mut self, origin: NodeId, kind: TypeId, content: &Content) {
-        let no = self.meet(RunName { kind, origin, boot: self.boot }, Ancestry::First);
+        let no = self.meet(RunName { kind, origin, boot: self.boot }, Ancestry::Proxy);
         self.append(no, content);
     }
 

@@ -122,6 +122,11 @@ impl Store {
         name.origin == self.me && name.boot == self.boot
     }
 
+    /// Whether some boot of this node wrote the run.
+    fn is_own_work(&self, no: RunNo) -> bool {
+        self[no].name.origin == self.me && self[no].ancestry != Ancestry::Proxy
+    }
+
     /// How much of a run is known to exist. That leaves out this boot's writes that are still on their way to the log.
     pub fn known_end(&self, no: RunNo) -> u64 {
         if self.is_current(no) { self[no].reached } else { self[no].end }
@@ -133,7 +138,7 @@ impl Store {
             self[no].end = end;
             // A hole can stand for many boots, and is news only in the first.
             let key = || table::key(table::HEARD_END, &no.to_be_bytes());
-            if self[no].name.origin == self.me && table::load(&self.log, &key()).unwrap_or(0u64) < end {
+            if self.is_own_work(no) && table::load(&self.log, &key()).unwrap_or(0u64) < end {
                 table::save(&mut self.log, &key(), &end);
                 self.saw_lost_past = true;
             }

@@ -100,6 +100,7 @@ impl Store {
     pub fn witness_for(&mut self, no: RunNo) -> Option<String> {
         let (name, is_tip) = (self[no].name, self[no].children.is_empty());
         let is_owed = is_tip
+            && self.is_own_work(no)
             && !self.is_current(no)
             && self.witnessed.insert(no)
             && self.head(name.kind).is_none_or(|head| !self.runs_up_to(head).contains(&no));

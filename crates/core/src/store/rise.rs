@@ -62,7 +62,7 @@ impl Store {
         let known_links = self.ancestors(found).count() as u32;
         let root_depth = self[found].depth.checked_sub(known_links).filter(|_| known_links > 0);
         let is_shallow = root_depth.is_some_and(|depth| depth <= self[write.run].depth);
-        self.root_ancestry(found) != Ancestry::First && !is_shallow
+        !matches!(self.root_ancestry(found), Ancestry::First | Ancestry::Proxy) && !is_shallow
     }
 
     /// Whether the disk had met a lost past before it took `write`.

@@ -8,6 +8,8 @@ use crate::codec::{Put, Take, varint_len};
 
 /// In a spelled label's first byte: its boots are left out, and are those last given for its origin in this frame.
 const SAME_BOOTS: u8 = 0x80;
+/// In its second byte, beside the type: the first run of a chain is an [`Ancestry::Proxy`].
+const PROXY: u8 = 0x80;
 
 /// A run is what one boot of one node wrote of one type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +30,8 @@ pub enum Ancestry {
     After { boot: BootId, len: u64 },
     /// Nobody knows any more, so it may follow any other run of its stream.
     Lost,
+    /// Nothing: it was on no disk of its origin. A teammate has written it, to send a retired node's values again.
+    Proxy,
 }
 
 impl Ancestry {
@@ -70,14 +74,15 @@ impl Label {
         let Some((name, ancestry)) = self.meaning else { return };
         let (form, parent) = match ancestry {
             Ancestry::Unknown => (0, None),
-            Ancestry::First => (1, None),
+            Ancestry::First | Ancestry::Proxy => (1, None),
             Ancestry::After { boot, .. } => (2, Some(boot)),
             Ancestry::Lost => (3, None),
         };
         let is_same = said
             .boots(name.origin)
             .is_some_and(|(boot, given)| boot == name.boot && (parent.is_none() || parent == given));
-        out.extend([if is_same { SAME_BOOTS } else { 0 } | form << 5 | name.origin.0, name.kind.0]);
+        out.push(if is_same { SAME_BOOTS } else { 0 } | form << 5 | name.origin.0);
+        out.push(if ancestry == Ancestry::Proxy { PROXY } else { 0 } | name.kind.0);
         if !is_same {
             out.extend([name.boot].into_iter().chain(parent).flat_map(|boot| boot.0));
             said.add_boots(name.origin, name.boot, parent);
@@ -94,14 +99,15 @@ impl Label {
         if word & 1 == 0 {
             return Some(Self { alias, meaning: None, depth: 0, was_lost: false });
         }
-        let (first, kind) = (input.byte()?, TypeId(input.byte()?));
-        let (origin, form) = (NodeId(first & 31), first >> 5 & 3);
+        let (first, second) = (input.byte()?, input.byte()?);
+        let (origin, form, kind) = (NodeId(first & 31), first >> 5 & 3, TypeId(second & !PROXY));
         if first & SAME_BOOTS == 0 {
             said.add_boots(origin, input.boot()?, if form == 2 { Some(input.boot()?) } else { None });
         }
         let (boot, parent) = said.boots(origin)?;
         let ancestry = match form {
             0 => Ancestry::Unknown,
+            1 if second & PROXY != 0 => Ancestry::Proxy,
             1 => Ancestry::First,
             2 => Ancestry::After { boot: parent?, len: take_offset(input)? },
             _ => Ancestry::Lost,

@@ -197,9 +197,14 @@ mod tests {
     /// Of few origins and boots, so that they recur within a frame.
     fn label(rng: &mut Pcg64) -> Label {
         let [boot, parent] = [(); 2].map(|()| BootId::from_u64(rng.random_range(0..2)));
-        let name = RunName { kind: TypeId(rng.random()), origin: NodeId(rng.random_range(30..32)), boot };
+        let name = RunName {
+            kind: TypeId(rng.random_range(0..128)),
+            origin: NodeId(rng.random_range(30..32)),
+            boot,
+        };
         let after = Ancestry::After { boot: parent, len: bytes(rng) };
-        let ancestry = [Ancestry::Unknown, Ancestry::First, Ancestry::Lost, after][rng.random_range(0..4)];
+        let ancestry = [Ancestry::Unknown, Ancestry::First, Ancestry::Lost, Ancestry::Proxy, after]
+            [rng.random_range(0..5)];
         let meaning = rng.random_bool(0.8).then_some((name, ancestry));
         let depth = if meaning == Some((name, after)) { rng.random_range(0..200) } else { 0 };
         Label { alias: rng.random_range(0..200), meaning, depth, was_lost: depth % 2 == 1 }

@@ -1,7 +1,7 @@
 //! Retiring a node, which may turn out to be running.
 
 use rille_claims::{Outcome, Request};
-use rille_core::{Keys, Notice, Receipt};
+use rille_core::{Keys, Notice, Read, Receipt};
 use rille_log::SimDisk;
 use rille_types::NodeId;
 
@@ -191,8 +191,8 @@ fn a_retired_node_stops_sending_on_a_radio_without_broadcast() {
     assert_eq!(team.nodes[RETIRED].counters().sent.bulk, sent);
 }
 
-#[test]
-fn a_value_that_was_skipped_for_a_successor_which_only_a_retired_node_had_reaches_everybody() {
+/// A team that has retired its last node, and sent a value of that node's again for it.
+fn repeating_for_the_retired() -> Script {
     let mut team = Script::new(3, None);
     team.write(RETIRED, LATEST, "key", b"kept");
     team.run(2);
@@ -209,6 +209,23 @@ fn a_value_that_was_skipped_for_a_successor_which_only_a_retired_node_had_reache
     team.in_range = vec![true, true, false];
     team.nodes[1].claim(team.now, Request::Retire(NodeId(RETIRED as u8))).unwrap();
     team.run(60);
+    team
+}
+
+#[test]
+fn a_retired_node_does_not_take_what_was_sent_again_for_it_for_a_lost_past() {
+    let mut team = repeating_for_the_retired();
+    team.in_range.fill(true);
+    let read = Read { kind: LATEST, keys: Keys::One("other".into()), each_origin: false, floors: Vec::new() };
+    for _ in 0..10_000 {
+        team.step();
+        team.nodes[RETIRED].read(team.now, &read).unwrap();
+    }
+}
+
+#[test]
+fn a_value_that_was_skipped_for_a_successor_which_only_a_retired_node_had_reaches_everybody() {
+    let mut team = repeating_for_the_retired();
     for node in 0..2 {
         let values = team.read(node, LATEST, Keys::One("key".into())).records;
         let values: Vec<_> =
