@@ -36,17 +36,15 @@ def check(history: History) -> Iterator[Finding]:
 
 
 def _index(history: History, inspection: Event) -> None:
-    """Adds when the disk's newest value of each key was written, and its oldest record of each stream."""
+    """Adds when the disk's newest value of each key was written."""
     writes = (history.writes[name] for name in inspection["held"] if name in history.writes)
     rising = sorted(writes, key=lambda write: write.called)
     inspection["newest"] = {(write.kind, write.origin, write.key): write.called for write in rising}
-    inspection["oldest"] = {(write.kind, write.origin): write.called for write in reversed(rising)}
 
 
 def _may_be_gone(inspection: Event, write: Write) -> bool:
-    """A time-sensitive record may have expired. A tight disk also drops all of them that it has, at once."""
-    oldest = inspection["oldest"].get((write.kind, write.origin), math.inf)
-    return team.is_urgent(write.kind) and bool(write.called < max(inspection["living since"], oldest))
+    """A time-sensitive record may have expired."""
+    return team.is_urgent(write.kind) and bool(write.called < inspection["living since"])
 
 
 def _accounts_for(history: History, inspection: Event, write: Write) -> bool:

@@ -37,8 +37,8 @@ def test_only_an_expired_write_may_leave_the_disk(
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize(("kind", "broken"), [(ALL, {"P1"}), (WARNING, set())])
-def test_time_sensitive_records_may_be_pruned_from_the_front(
+@pytest.mark.parametrize(("kind", "broken"), [(ALL, {"P1"}), (WARNING, {"P1"}), (POSE, set())])
+def test_a_living_record_may_be_pruned_only_if_it_is_superseded(
     story: Story, kind: str, broken: set[str]
 ) -> None:
     _, second = story.write("a", kind), story.write("a", kind)

@@ -97,6 +97,7 @@ impl Node {
         let Running { started, ranges, urgent, writes, notices } =
             self.commits.running.take().expect("a running commit");
         self.commits.rested_at = now + rest_after(now - started);
+        self.store.note_living(now, &ranges);
         let grown = self.store.settle(ranges);
         self.urgent.settle(now, urgent);
         for write in writes {

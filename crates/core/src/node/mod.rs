@@ -320,7 +320,7 @@ impl Node {
             // Without a budget the user has not agreed to lose any history, however full the disk is.
             None => 0,
         };
-        let pruned = self.store.prune(passed);
+        let pruned = self.store.prune(now, passed);
         if !pruned.is_empty() {
             self.commits.within(now, Duration::ZERO);
             self.wake_subscriptions(&pruned);

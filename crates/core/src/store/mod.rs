@@ -10,6 +10,7 @@ mod date;
 mod doubt;
 mod floor;
 pub mod hidden;
+mod living;
 mod loss;
 mod open;
 mod past;
@@ -38,6 +39,7 @@ pub use open::format;
 pub use review::Review;
 pub use run::Run;
 
+use self::living::Living;
 use self::loss::Losses;
 use self::pledge::Pledges;
 use crate::schema::Schema;
@@ -73,6 +75,7 @@ pub struct Store {
     pub relinked: BTreeSet<RunNo>,
     pledges: Pledges,
     losses: Losses,
+    living: BTreeMap<RunNo, Living>,
     unmet: floor::Unmet,
     /// The ends of the copies whose originals only one commit names so far.
     new_copies: Vec<(RunNo, u64)>,

@@ -31,6 +31,7 @@ impl Store {
             clock: table::load(&log, &[table::CLOCK]).unwrap_or(0),
             pledges: Pledges::load(&log),
             losses: Losses::default(),
+            living: BTreeMap::new(),
             unmet: BTreeMap::new(),
             new_copies: Vec::new(),
             log,

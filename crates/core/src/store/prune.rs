@@ -1,7 +1,7 @@
 //! Frees the room of records that nobody is owed.
 
 use rille_log::RunNo;
-use rille_types::Policy;
+use rille_types::{Policy, Time};
 
 use super::Store;
 use super::reader::{Reader, Step};
@@ -10,9 +10,9 @@ use super::reader::{Reader, Step};
 const STEP_BYTES: u64 = 4 << 20;
 
 impl Store {
-    /// Drops the oldest records that every teammate has acknowledged and that `passed` allows.
-    /// Returns the runs that it shortened.
-    pub fn prune(&mut self, passed: impl Fn(&Self, RunNo) -> u64) -> Vec<RunNo> {
+    /// Drops the oldest records that every teammate has acknowledged and that `passed` allows, and time-sensitive
+    /// ones that are expired or superseded. Returns the runs that it shortened.
+    pub fn prune(&mut self, now: Time, passed: impl Fn(&Self, RunNo) -> u64) -> Vec<RunNo> {
         let (mut left, mut shortened) = (STEP_BYTES, Vec::new());
         let mut runs: Vec<_> =
             self.runs().map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
@@ -20,14 +20,18 @@ impl Store {
         runs.sort_unstable();
         for (shared, no) in runs {
             let run = &self[no];
-            let policy = self.schema[run.name.kind].policy;
+            let (policy, is_urgent) =
+                (self.schema[run.name.kind].policy, self.schema.is_urgent(run.name.kind));
             let limit = match (shared, policy) {
-                _ if self.schema.is_urgent(run.name.kind) => run.durable(),
+                _ if is_urgent => self.expired_until(now, no),
                 (false, _) => passed(self, no).min(run.applied),
                 (true, Policy::All) => passed(self, no).min(self.acked_by_all(no)).min(run.durable()),
                 (true, _) => continue,
             };
-            let freed = self.prune_run(no, limit, left);
+            let mut freed = self.prune_run(no, limit, left);
+            if is_urgent && policy == Policy::Latest {
+                freed += self.void_superseded(no, left.saturating_sub(freed));
+            }
             shortened.extend((freed > 0).then_some(no));
             left = left.saturating_sub(freed);
         }

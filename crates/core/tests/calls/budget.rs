@@ -1,12 +1,15 @@
 //! Pruning under a disk budget.
 
-use rille_core::Start;
+use std::time::Duration;
+
+use rille_core::{Notice, Start};
 use rille_log::SimDisk;
+use rille_types::{Policy, TypeId};
 
 use crate::team::*;
 
 /// Writes three budgets' worth, waiting for room when it must.
-fn write_plenty(team: &mut Script, node: usize, kind: rille_types::TypeId) {
+fn write_plenty(team: &mut Script, node: usize, kind: TypeId) {
     for _ in 0..250 {
         let taken = (0..20).any(|_| {
             let is_taken = team.write_all(node, kind, &[("hot", &[1; 50_000])]).is_ok();
@@ -124,4 +127,42 @@ fn a_wiped_node_waits_a_little_for_a_teammate_that_has_pruned_less() {
         team.run(5);
         assert_eq!(team.history(1, ALL), [is_refilled.then(|| b"first".to_vec())]);
     }
+}
+
+#[test]
+fn time_sensitive_records_are_pruned_only_once_they_have_expired() {
+    let mut team = Script::new(2, BUDGET);
+    let kind = team.add_urgent_type(Policy::All, Duration::from_secs(60));
+    team.write(0, kind, "", b"old");
+    team.run(40);
+    let receipt = team.write(0, kind, "", b"young");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(1);
+    assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+    (0..2).for_each(|node| team.prune(node));
+    assert_eq!(team.export(0, kind), records(["old", "young"]));
+    assert_eq!(team.export(1, kind), records(["old", "young"]));
+
+    team.run(25);
+    team.prune(0);
+    assert_eq!(team.export(0, kind), [None, Some("young".into())]);
+    team.run(40);
+    (0..2).for_each(|node| team.prune(node));
+    assert_eq!([0, 1].map(|node| team.export(node, kind)), [[None], [None]]);
+}
+
+#[test]
+fn a_long_lived_value_is_pruned_once_it_is_superseded() {
+    let mut team = Script::new(2, BUDGET);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(3600));
+    team.write(0, kind, "cold", b"kept");
+    // Three budgets' worth.
+    for _ in 0..800 {
+        team.write(0, kind, "hot", &[1; 16_000]);
+        (0..20).for_each(|_| team.step());
+    }
+    team.write(0, kind, "hot", b"last");
+    team.prune(0);
+    team.run(6);
+    assert_eq!(team.export(0, kind), records(["kept", "last"]));
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_core::{
-    CallId, Config, Event, Keys, Node, Notice, Read, Receipt, Refusal, Start, Subscribe, SubscriptionId,
-    Token, Values, Write,
+    Archive, Archived, CallId, Config, Event, Keys, Node, Notice, Read, Receipt, Refusal, Start, Subscribe,
+    SubscriptionId, Token, Values, Write,
 };
 use rille_log::{Commit, Disk, SimDisk};
 use rille_types::{
@@ -243,6 +243,16 @@ impl Script {
         let events = self.drain(node, subscription);
         self.nodes[node].unsubscribe(subscription);
         events.into_iter().map(|event| event.record.map(|record| record.payload.into())).collect()
+    }
+
+    /// The payloads that a node's disk holds. `None` is a gap.
+    pub fn export(&self, node: usize, kind: TypeId) -> Vec<Option<Vec<u8>>> {
+        let (team, disk) = (Arc::new(self.team.clone()), Arc::new(self.disks[node].snapshot()));
+        let payload = |step: std::io::Result<_>| match step.unwrap() {
+            Archived::Record { record, .. } => Some(record.payload.into()),
+            Archived::Gap(_) => None,
+        };
+        Archive::open(team, NodeId(node as u8), disk, &[kind]).unwrap().map(payload).collect()
     }
 
     pub fn history(&mut self, node: usize, kind: TypeId) -> Vec<Option<Vec<u8>>> {
