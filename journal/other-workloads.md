@@ -76,6 +76,20 @@ target of 0.88 delivered. It was left out because it ruins the same radio under 
 change, and pairing it with a steeper discount for distance, moved along the same curve. What should decide is whether a
 listener will ever catch up, and I found no signal for that.
 
+A second attempt tried such signals, only where links change. The middle column is 36 variations of `patchy-short`, each in
+one respect, and the last is 48 random workloads with changing links. Picture / delivered:
+
+| rare first | `patchy-short`, 8 seeds | variations | random |
+| --- | --- | --- | --- |
+| never (chosen) | 0.891 / 0.860 | 0.829 / 0.698 | 0.518 / 0.575 |
+| always | 0.895 / 0.883 | 0.829 / 0.710 | 0.508 / 0.565 |
+| less, the more seconds of air the sender itself lacks | 0.894 / 0.882 | | 0.505 / 0.562 |
+| less, the more of all known bytes it lacks, and then common first | 0.893 / 0.882 | 0.829 / 0.705 | 0.513 / 0.571 |
+| less, the more of the run the listener lacks | 0.894 / 0.871 | 0.830 / 0.704 | 0.514 / 0.569 |
+
+Each would meet the target for `patchy-short`'s delivered share or come near it. But the picture, which is the headline, gains
+at most a tenth of a point on the variations and loses half a point or more on the random workloads.
+
 ## What did not help
 
 - **Finishing one large record at a time.** Bytes near a record's end counted up to 16 times as much as those at its
