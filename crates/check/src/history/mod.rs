@@ -35,6 +35,8 @@ pub struct Call {
 struct Era {
     power_cuts: u32,
     life: u32,
+    /// History and backlog may come from boots of their own, which end without a power cut.
+    is_setup: bool,
 }
 
 /// One origin's values of one `latest` key.
@@ -143,7 +145,7 @@ impl History {
             replicated: false,
         };
         self.calls_made += 1;
-        let era = self.eras[origin.index()];
+        let era = Era { is_setup: phase != Phase::Run, ..self.eras[origin.index()] };
         let call = Call { number: self.calls_made, origin, kind, write, era, turned_up: None };
         self.cut_off(name);
         self.open.insert(name, call.clone());
@@ -242,8 +244,11 @@ impl History {
         // Among equal records, prefer the oldest call that was made in that boot's time.
         // Damage starts a new life in the middle of a boot, so only power cuts tell boots apart.
         let boot_cuts = self.boots.get(&(id.origin, id.boot)).map(|era| era.power_cuts);
-        let is_taken =
-            |cuts| self.boots.iter().any(|(&(node, _), era)| (node, era.power_cuts) == (id.origin, cuts));
+        let is_taken = |cuts| {
+            self.boots
+                .iter()
+                .any(|(&(node, _), era)| (node, era.power_cuts) == (id.origin, cuts) && !era.is_setup)
+        };
         let now_cuts = self.eras[id.origin.index()].power_cuts;
         let misfit = |Era { power_cuts, .. }| match boot_cuts {
             Some(boot_cuts) => (power_cuts != boot_cuts, false),

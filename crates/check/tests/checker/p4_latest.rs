@@ -162,6 +162,21 @@ fn a_value_of_a_lost_disk_stands_for_a_newer_one_only_with_the_same_bytes_and_ve
 }
 
 #[test]
+fn an_unanswered_write_of_the_first_boot_is_not_taken_for_an_equal_one_from_before_the_run() {
+    let mut story = Story::unsettled();
+    let in_setup =
+        |record: Record| Record { id: RecordId { boot: BootId::from_u64(9), ..record.id }, ..record };
+    for payload in [EMPTY, Digest { bytes: 1, hash: 1 }] {
+        let record = in_setup(story.begin(A, TILE, "key", payload, Phase::Backlog));
+        story.save(&record);
+    }
+    let cut_off = story.at(1.0).begin(A, TILE, "key", EMPTY, Phase::Run);
+    story.at(2.0).restart(A, Some(NodeChange::Rollback(Time::ZERO)));
+    story.deliver(&cut_off, &[A]);
+    story.keeps_all();
+}
+
+#[test]
 fn an_unanswered_write_is_not_taken_for_an_equal_one_of_another_boot() {
     let mut story = Story::unsettled();
     story.at(1.0).begin(A, TILE, "key", EMPTY, Phase::Run);
