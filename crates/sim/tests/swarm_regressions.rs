@@ -13,6 +13,12 @@ const REGRESSIONS: [u64; 74] = [
     409223, 510885, 601343, 708695, 804171, 901465,
 ];
 
+/// The same for the cases with a focus on disks.
+const DISK_REGRESSIONS: [u64; 26] = [
+    469, 1485, 3720, 10329, 10486, 13196, 13528, 15810, 18286, 18988, 21299, 21970, 23291, 25180, 28996,
+    34663, 36791, 45088, 45974, 68282, 69773, 70396, 114439, 114623, 115221, 120752,
+];
+
 /// Of the first hundred seeds, these have late records. They are open faults.
 const STILL_LATE: [u64; 1] = [45];
 
@@ -25,6 +31,7 @@ fn the_first_hundred_seeds_keep_every_promise() {
 #[test]
 fn the_seeds_that_found_bugs_give_no_wrong_answer() {
     assert_clean(Focus::Everything, &REGRESSIONS, |_| true);
+    assert_clean(Focus::Disks, &DISK_REGRESSIONS, |_| true);
 }
 
 #[test]
