@@ -40,7 +40,7 @@ impl Store {
     }
 
     /// When this disk began the run, if its clock was set.
-    fn date(&self, no: RunNo) -> Option<u64> {
+    pub(super) fn date(&self, no: RunNo) -> Option<u64> {
         table::load(&self.log, &date_key(no))
     }
 

@@ -99,6 +99,10 @@ impl Review {
             return true;
         };
         if !self.is_later(store, own, found) {
+            if !self.is_level && store.awaits_date(own, found) {
+                self.is_held = true;
+                return false;
+            }
             if version > own.version {
                 self.overtaken.remove(key);
             }

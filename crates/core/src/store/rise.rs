@@ -34,6 +34,16 @@ impl Store {
         }
     }
 
+    /// Whether a scar that is still on its way could show `own` to be later than the run `found`.
+    pub(super) fn awaits_date(&mut self, own: Current, found: RunNo) -> bool {
+        self.original(own).is_some_and(|write| {
+            self.date(write.run).is_some()
+                && self.shows_second_fault(self[found].name.kind)
+                && !self.runs_up_to(found).contains(&write.run)
+                && self.is_dated_after(write.run, found).is_none()
+        })
+    }
+
     /// One fault starts at most one new chain, and leaves no scar that this disk lacks.
     fn shows_second_fault(&self, kind: TypeId) -> bool {
         let starts_chain = |no: &RunNo| self[*no].ancestry == Ancestry::First && self[*no].end > 0;

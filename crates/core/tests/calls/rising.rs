@@ -383,22 +383,27 @@ fn dates_show_that_a_value_written_on_a_backup_is_newer_than_an_emptied_disks() 
 
 #[test]
 fn a_value_is_weighed_by_the_date_that_lies_behind_its_rival() {
-    let mut team = Script::new(2, None);
-    team.wall_ms = TODAY_MS;
-    let backup = team.disks[0].snapshot();
-    // This boot's scar shows the second fault, but says nothing of the next boot.
-    team.replace_disk(0, SimDisk::new(9));
-    team.write(0, LATEST, "other", b"");
-    team.run(5);
-    team.restart(0);
-    let rival = write_rival(&mut team);
-    team.run(5);
-    team.wall_ms += 1000;
-    team.in_range[1] = false;
-    team.replace_disk(0, backup);
-    team.write(0, LATEST, "key", b"new");
-    team.restart(0);
-    assert_ends_with(&mut team, b"new", rival.version + 1);
+    for bytes_between in [0, 2_000_000] {
+        let mut team = Script::new(2, None);
+        team.wall_ms = TODAY_MS;
+        let backup = team.disks[0].snapshot();
+        // This boot's scar shows the second fault, but says nothing of the next boot.
+        team.replace_disk(0, SimDisk::new(9));
+        team.write(0, LATEST, "other", b"");
+        team.run(5);
+        team.restart(0);
+        let mut batch = vec![("key", &b"rival"[..]); 10];
+        let between = vec![1; bytes_between];
+        batch.push(("between", &between));
+        let rival = team.write_all(0, LATEST, &batch).unwrap().remove(9);
+        team.run(5);
+        team.wall_ms += 1000;
+        team.in_range[1] = false;
+        team.replace_disk(0, backup);
+        team.write(0, LATEST, "key", b"new");
+        team.restart(0);
+        assert_ends_with(&mut team, b"new", rival.version + 1);
+    }
 }
 
 #[test]
