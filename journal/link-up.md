@@ -99,3 +99,8 @@ None of these is proved impossible.
 - **Bursts of six frames or more** at a quarter of loss or more (910097).
 - **Twenty nodes or more below about 500 kbps, as they first meet** (901081, 905876). Echoes are quadratic, at 11 bytes
   each. Shorter ones would need a new proof against recordings.
+- **A backlog of warnings beside a bulk sender that is out of hearing** (seed 72). Its scenario is late with about half of
+  all seeds: 96 of 200 on an earlier build of 0.3.0, and 100 and 89 just before and after 23797a7. That commit changed a
+  byte of some labels, and so the jitter, which is drawn from the sealed frame. In the one trace that I read, a node that
+  heard neither end took most of the air, and was never told to make way. A larger flight of the backlog (91 and 99), one
+  that grows with the latency (93), and saying "more" in all its frames (97) gained nothing.

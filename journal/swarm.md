@@ -151,6 +151,30 @@ After these fixes, 16,000 new scripted cases answered 5.7 million waits, and thr
 mistake, and the other two are [below](#still-failing). A generator of dense scenarios for the simulator, with `all` types
 and claims, played 6,000 new ones before the last two fixes, and none failed.
 
+## A fifth round: the stated limits
+
+Each limit that the docs admitted was given a script, and all but the last were mended.
+
+| limit | what it took | fix |
+| --- | --- | --- |
+| A gap for a record that began over 1 MiB before a token. | No fault: a subscription from now, while the record was on its way. | A search backwards for the record's guarded head. It took 8 ms for 3 MB. |
+| A token passed over or repeated the boot before a regained link. | A wipe and a backup. | Labels say that a link was lost, so every disk distrusts it. Saying so in the token would have changed both clients. |
+| The values before a lost link stayed with a teammate's backup. | Two wipes and a backup. The origin's own backup sends them again anyway. | Links of `latest` runs are taken back too. |
+| "Expired" for a delivered record between two gaps. | Two gaps, pruning, and wipes of the origin and its neighbour. | A loss gives three holes exactly. A node that cannot tell keeps silent. |
+| A backup hands out bytes that are a gap elsewhere. | Two faults. | None. |
+
+The last cannot be mended on the backup itself:
+
+- A node writes `x` out of range and is switched off. It wakes alone.
+- It writes `x` and is backed up. Its disk is emptied, and the team gives `x` up. The backup is restored, and wakes alone.
+
+The disks are equal. In the first, P1 and P3 demand that its subscriber gets `x`, and in the second `x` is a gap elsewhere.
+
+A teammate `n` that has signed twice and then meets the backup sees the same in two histories too. In one, the emptied
+disk signed last beside a third node, which has told of the gap. In the other, it was lost before it signed, so `x` is owed to
+everybody. Only the third node can say which. `n` could wait for it, but then one absent node would hold up a stream that a
+neighbour offers whole, and the backup's own subscribers would still differ.
+
 ## Mistakes in the harness
 
 Each has a commit whose subject starts with "Correct the swarm".
@@ -178,14 +202,8 @@ stream). Beyond those:
 - If both disks of a team of two are lost, a token can repeat records (5 of 10,000 dense cases that allow it), and a
   client can hold a version above all that is left (3). `docs/promises.md` states both.
 - A backup can still hand bytes to a node that has signed twice and has not heard the outcome. `docs/promises.md` states it.
-- A token does not say whether a run's link was lost when it was read. On a disk that never knew it as lost, the token
-  passes for having read the runs before it (by reading). The reverse repeats records: one scripted case, in which a retired
-  node went through two wipes and four rollbacks.
-- A neighbour that has skipped pruned records between two gaps of a run cannot tell them from lost ones, so a wait for one
-  can end in "expired": one scripted case, with a retired origin and a neighbour that was rolled back.
 - Records that nobody had heard of can come back with a backup after later ones were delivered (by reading). The checker
   would object, although only dropping them could keep the order.
-- A lost link of a `latest` run is not taken back, so a backup may not send the runs before it (by reading).
 - A backup that was taken before its disk had met an earlier lost past still beats a later chain that has lost its
   link (by reading).
 - Under a budget the second place of a value may be pruned, and then cannot stand in for a damaged first (by reading).

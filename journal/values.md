@@ -94,18 +94,42 @@ two faults, and follows the rule above. Any other assumes one fault, and raises 
 I also tried to let a disk that has regained later writes raise a value against a boot that seems earlier, as 0.2.0 did.
 Without scars, 14 of those dense cases then rose instead of 3, and in 6 a client went back. So that sign of a backup stays.
 
+## The claim for one fault, checked
+
+A second throw-away generator drove the harness of `crates/core/tests/calls`: 2 to 4 nodes, two keys, a clock that stands
+still, no floors, and restarts, contacts of 2 ms to 16 s and backups around one disk fault. It demanded that all nodes end
+with one value, no older than the last that the writer's disk kept or a teammate showed, and that no open subscription goes
+back in version. The claim did not hold.
+
+| | before, 40,000 cases | after, 60,000 other cases |
+| --- | --- | --- |
+| Damage took the only copy of a value, and its node had none while teammates had the one before. | 111 | 0 |
+| Damage took the clock's entry but not a value's, so the next write was superseded at once. | 5 | 0 |
+| A backup's new value lost to a chain that had lost its link. | 10 | 5 |
+
+- **The value before.** Doubts list voids, but the origin may still hold the earlier value when it doubts, and void it
+  later. So it names the key, in a *want*. My first guard spared only subscriptions that had passed the lost value, and one
+  case went back from a value in between. Now all that were open when it was written are spared, so one that lagged can miss
+  the earlier value. Exact floors would cost every subscription memory for each key.
+- **The clock.** I first blamed the review for admitting this disk's own bytes unseen, and changed it to no effect.
+- **The lost link.** The rule compared the rival's depth, where the depth of the break decides. That mended 8 of the 10.
+  The rest is the single rollback [below](#what-is-left).
+
+Two scripts had been dropped when the checker stopped demanding raised values of backups. One expected the older value, and
+its opposite replaced it. The other expected a regained value to beat the disk before, which no longer holds. Raising after
+regained writes brings that back, but in the twin with one more, lost write it raises a value above a later one. With two
+faults it lost 44 of 6,000 cases instead of 45, and with three 112 instead of 116, so I left it.
+
 ## What is left
 
 - The second history under "No rule is always right", if the application was started afresh as well. The case in the
   table has eight disk faults on one node, and the only other one that I saw has six.
 - A twin in which the disk that wrote `r` never learnt of its fault, or whose scar reached nobody.
-- One history with a single rollback, as in 0.2.0: `x` is written on the backup, and `r` is in a deeper boot that has lost
-  its link. Its twin has a single rollback too: `x` was written before the backup was taken. The twin needs no wrong clock,
+- One history with a single rollback, as in 0.2.0: `x` is written on the backup, and `r` is in a chain that has lost
+  its link at a greater depth. Its twin has a single rollback too: `x` was written before the backup was taken. The twin needs no wrong clock,
   so it wins. To tell them apart, each run would have to name all its ancestors.
 - After two faults, values that were written on a backup that did not know that it was behind, or in a boot whose disk was
   damaged, are lost to an older one after a restart.
-- When damage takes a current value for good, the table keeps its version, and the node shows no older value although its
-  teammates do. Taking one would need a new kind of doubt, and would go back on an open subscription.
 
 ## Two suspicions
 
