@@ -11,9 +11,24 @@ use crate::store::table::{self, Current};
 use crate::wire::{Ancestry, RunName};
 use crate::{CallId, Notice, Receipt, Refusal};
 
-/// By run and end of the record. The value is the receipt that was given for it.
 #[derive(Default)]
-pub struct Waits(BTreeMap<(RunNo, u64, CallId), Receipt>);
+pub struct Waits {
+    /// By run and end of the record: the receipt that was given for it.
+    receipts: BTreeMap<(RunNo, u64, CallId), Receipt>,
+    places: BTreeMap<CallId, (RunNo, u64)>,
+}
+
+impl Waits {
+    fn insert(&mut self, call: CallId, (no, end): (RunNo, u64), receipt: Receipt) {
+        self.places.insert(call, (no, end));
+        self.receipts.insert((no, end, call), receipt);
+    }
+
+    fn remove(&mut self, call: CallId) -> Option<Receipt> {
+        let (no, end) = self.places.remove(&call)?;
+        self.receipts.remove(&(no, end, call))
+    }
+}
 
 impl Node {
     /// Answered by [`Notice::Replicated`], [`Notice::Expired`] or [`Notice::Retired`]. Works for receipts of earlier
@@ -33,8 +48,9 @@ impl Node {
         }
         if def.limits.is_some() {
             let call = self.next_call();
-            self.urgent.wait(now, call, receipt);
-            self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
+            if !self.urgent.wait(now, call, receipt) {
+                self.notices.push_back(Notice::Expired(call));
+            }
             return Ok(call);
         }
         let name = RunName { kind: id.kind, origin: id.origin, boot: id.boot };
@@ -44,21 +60,21 @@ impl Node {
         }
         let (no, call) = (self.store.meet(name, Ancestry::Unknown), self.next_call());
         self.store.learn_end(no, id.seq);
-        self.waits.0.insert((no, id.seq, call), receipt);
+        self.waits.insert(call, (no, id.seq), receipt);
         self.check_waits(now, &[no]);
         Ok(call)
     }
 
     /// Forgets a wait whose caller has gone.
     pub fn cancel_wait(&mut self, call: CallId) {
-        self.waits.0.retain(|(.., waiting), _| *waiting != call);
+        self.waits.remove(call);
         self.urgent.cancel_wait(call);
     }
 
     /// Answers the waits on the streams of runs that have grown or been acknowledged.
     pub(super) fn check_waits(&mut self, now: Time, changed: &[RunNo]) {
         let mut next = 0;
-        while let Some((&(no, ..), _)) = self.waits.0.range((next, 0, CallId(0))..).next() {
+        while let Some((&(no, ..), _)) = self.waits.receipts.range((next, 0, CallId(0))..).next() {
             next = no + 1;
             let stream = |run: &RunNo| (self.store[*run].name.kind, self.store[*run].name.origin);
             if !changed.iter().any(|run| stream(run) == stream(&no)) {
@@ -66,7 +82,7 @@ impl Node {
             }
             let mut from = (no, 0, CallId(0));
             let last = (no, replicated(&self.store, no).min(self.store[no].durable()), CallId(u64::MAX));
-            while let Some((&(_, end, call), receipt)) = self.waits.0.range(from..=last).next() {
+            while let Some((&(_, end, call), receipt)) = self.waits.receipts.range(from..=last).next() {
                 let verdict = self.judge(now, no, end, &receipt.clone());
                 from = (no, end, CallId(call.0 + 1));
                 match verdict {
@@ -74,14 +90,15 @@ impl Node {
                     Verdict::Lost => self.notices.push_back(Notice::Expired(call)),
                     Verdict::AfterGap => self.notices.push_back(Notice::Retired(call)),
                     Verdict::Moved(run, new_end) => {
-                        let receipt = self.waits.0[&(no, end, call)].clone();
-                        self.waits.0.insert((run, new_end, call), receipt);
+                        let receipt = self.waits.remove(call).expect("it was just found");
+                        self.waits.insert(call, (run, new_end), receipt);
                         next = if run < no { next.min(run) } else { next };
+                        continue;
                     }
                     Verdict::Overtaken => continue,
                     Verdict::Unvouched => break,
                 }
-                self.waits.0.remove(&(no, end, call));
+                self.waits.remove(call);
             }
         }
     }
@@ -124,10 +141,10 @@ impl Node {
     /// Asks neighbours about the first record of each run that waits only for their word.
     pub(super) fn ask_vouchers(&mut self) {
         let mut next = 0;
-        while let Some((&(no, ..), _)) = self.waits.0.range((next, 0, CallId(0))..).next() {
+        while let Some((&(no, ..), _)) = self.waits.receipts.range((next, 0, CallId(0))..).next() {
             next = no + 1;
             let acknowledged = (no, 0, CallId(0))..=(no, replicated(&self.store, no), CallId(u64::MAX));
-            let mut ends = self.waits.0.range(acknowledged).map(|(&(_, end, _), _)| end);
+            let mut ends = self.waits.receipts.range(acknowledged).map(|(&(_, end, _), _)| end);
             let is_open = |end: &u64| {
                 needs_voucher(&self.store, no, *end) && self.bulk.vouch.verdict(no, *end).is_none()
             };

@@ -86,6 +86,12 @@ impl Board {
         obsolete
     }
 
+    /// The newest record of a key and origin, until it is swept away.
+    pub fn current(&self, kind: TypeId, key: &str, origin: NodeId) -> Option<&Record> {
+        let slot = self.slots.get(&(kind, key.to_owned(), origin))?;
+        Some(&self.posts.get(&slot.post?)?.record)
+    }
+
     /// The unexpired current values of a type, from key `first` on.
     pub fn values(&self, now: Time, kind: TypeId, first: &str) -> impl Iterator<Item = &Record> {
         self.slots

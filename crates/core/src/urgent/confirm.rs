@@ -3,10 +3,12 @@
 //! Listeners do not normally write these records to disk: that would cost a commit for each pose. An origin whose
 //! application waits for replication asks them to.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
+use super::feed::Held;
 use super::{Urgent, assemble};
 use crate::link::Links;
 use crate::store::Store;
@@ -21,7 +23,7 @@ const ASK_GAP: Duration = ms(100);
 
 #[derive(Default)]
 pub struct Confirmations {
-    waits: Vec<Wait>,
+    waits: BTreeMap<CallId, Wait>,
     /// When the last round of questions began, and the neighbours that it has yet to reach.
     asked_at: Time,
     unasked: NodeSet,
@@ -38,7 +40,6 @@ pub struct Save {
 }
 
 struct Wait {
-    call: CallId,
     receipt: Receipt,
     /// No later than one lifetime from the call, or a wait on a key that keeps being rewritten would never end.
     ends: Time,
@@ -54,7 +55,7 @@ impl Confirmations {
         if self.waits.is_empty() {
             self.unasked = NodeSet::EMPTY;
         } else if now >= self.asked_at + ASK_GAP && !listeners.is_empty() {
-            let is_unanswered = self.waits.iter().any(|wait| !wait.asked.is_empty());
+            let is_unanswered = self.waits.values().any(|wait| !wait.asked.is_empty());
             (self.asked_at, self.unasked) = (now, if is_unanswered { neighbours } else { listeners });
         }
         let is_turn = !(self.unasked & listeners).is_empty();
@@ -64,36 +65,41 @@ impl Confirmations {
 }
 
 impl Urgent {
-    pub fn wait(&mut self, now: Time, call: CallId, receipt: Receipt) {
-        let ends = self.expires(receipt.id.kind, now.0 as i64);
-        self.confirmations.waits.push(Wait { call, receipt, ends, asked: Vec::new() });
+    /// Starts a wait. Returns false if its record has expired already.
+    pub fn wait(&mut self, now: Time, call: CallId, receipt: Receipt) -> bool {
+        let is_live = self.stand_in(now, &receipt).is_some();
+        if is_live {
+            let ends = self.expires(receipt.id.kind, now.0 as i64);
+            self.confirmations.waits.insert(call, Wait { receipt, ends, asked: Vec::new() });
+        }
+        is_live
     }
 
     pub fn cancel_wait(&mut self, call: CallId) {
-        self.confirmations.waits.retain(|wait| wait.call != call);
+        self.confirmations.waits.remove(&call);
     }
 
     /// The first part of the living own record that would answer a wait for `receipt`.
-    fn stand_in(&self, now: Time, receipt: &Receipt) -> Option<u64> {
-        let id = receipt.id;
+    fn stand_in(&self, now: Time, Receipt { id, key, .. }: &Receipt) -> Option<u64> {
         let own = &self.feeds[self.find_feed(id.kind, self.me, id.boot).ok()?];
-        let firsts = own.parts.iter().rev().filter(|part| part.index == 0 && part.is_live(now));
-        firsts.map(|part| part.seq).find(|&first| {
-            assemble(own, first).is_some_and(|record| match own.is_latest {
-                true => record.key == receipt.key,
-                false => record.id.seq == id.seq,
-            })
-        })
+        let seq_of = |part: &Held| Some(assemble(own, part.seq - part.index)?.id.seq);
+        let position = match own.is_latest {
+            true => own.position(self.board.current(id.kind, key, self.me)?.id.seq),
+            // Records are in order, after those that were sent again with higher versions.
+            false => own.parts.partition_point(|part| part.superseded || seq_of(part) < Some(id.seq)),
+        };
+        let part = own.parts.get(position).filter(|part| part.index == 0 && part.is_live(now))?;
+        let record = assemble(own, part.seq)?;
+        (if own.is_latest { record.key == *key } else { record.id.seq == id.seq }).then_some(part.seq)
     }
 
     /// Ends the waits whose records have expired.
     pub fn expire_waits(&mut self, now: Time, mut notify: impl FnMut(Notice)) {
-        for wait in std::mem::take(&mut self.confirmations.waits) {
-            match wait.ends > now && self.stand_in(now, &wait.receipt).is_some() {
-                true => self.confirmations.waits.push(wait),
-                false => notify(Notice::Expired(wait.call)),
-            }
-        }
+        let mut waits = std::mem::take(&mut self.confirmations.waits);
+        let has_ended =
+            |_: &CallId, wait: &mut Wait| wait.ends <= now || self.stand_in(now, &wait.receipt).is_none();
+        waits.extract_if(.., has_ended).for_each(|(call, _)| notify(Notice::Expired(call)));
+        self.confirmations.waits = waits;
     }
 
     /// When a question or an answer is worth a frame for these neighbours.
@@ -126,19 +132,18 @@ impl Urgent {
     }
 
     fn fill_questions(&mut self, now: Time, draft: &mut Draft) {
-        let mut asked = Vec::new();
-        for index in 0..self.confirmations.waits.len() {
-            let receipt = &self.confirmations.waits[index].receipt;
+        let (mut waits, mut asked) = (std::mem::take(&mut self.confirmations.waits), BTreeSet::new());
+        for wait in waits.values_mut() {
+            let receipt = &wait.receipt;
             let (kind, Some(seq)) = (receipt.id.kind, self.stand_in(now, receipt)) else { continue };
-            if !asked.contains(&(kind, seq)) && !draft.push(&Item::Save { kind, seq }) {
+            if asked.insert((kind, seq)) && !draft.push(&Item::Save { kind, seq }) {
                 break;
             }
-            asked.push((kind, seq));
-            let wait = &mut self.confirmations.waits[index];
             if wait.asked.last() != Some(&seq) {
                 wait.asked.push(seq);
             }
         }
+        self.confirmations.waits = waits;
     }
 
     /// Logs the sender's record that starts with part `seq`, and for `all` the living records before it.
@@ -167,10 +172,10 @@ impl Urgent {
 
     /// Takes a listener's word that it has fsynced the own record that starts with part `seq`.
     pub fn saved(&mut self, kind: Option<TypeId>, seq: u64, mut notify: impl FnMut(Notice)) {
-        self.confirmations.waits.retain(|wait| {
+        self.confirmations.waits.retain(|call, wait| {
             let answered = kind == Some(wait.receipt.id.kind) && wait.asked.contains(&seq);
             if answered {
-                notify(Notice::Replicated(wait.call));
+                notify(Notice::Replicated(*call));
             }
             !answered
         });
