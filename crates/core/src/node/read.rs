@@ -1,11 +1,13 @@
 //! Reads of current values (P4), subscriptions and named cursors.
 
+use std::collections::BTreeMap;
+
 use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
 use super::Node;
 use super::write::check_name;
-use crate::store::PAGE_BYTES;
 use crate::store::table::Current;
+use crate::store::{PAGE_BYTES, PAGE_KEYS};
 use crate::subscription::{Subscription, cursors};
 use crate::{
     CallId, Event, Floor, Giants, Keys, Notice, Read, Record, RecordId, Refusal, Start, Subscribe,
@@ -48,18 +50,24 @@ impl Node {
     }
 
     fn read_board(&self, now: Time, read: &Read, first: &str, wanted: impl Fn(&str) -> bool) -> Values {
-        let mut records: Vec<Record> = Vec::new();
+        let mut floors: BTreeMap<&str, Vec<&Floor>> = BTreeMap::new();
+        for floor in read.floors.iter().filter(|floor| floor.kind == read.kind) {
+            floors.entry(&floor.key).or_default().push(floor);
+        }
+        let (mut records, mut bytes, mut next) = (Vec::<Record>::new(), 0, None);
         for record in self.urgent.board.values(now, read.kind, first).take_while(|record| wanted(&record.key))
         {
+            let is_full = records.len() >= PAGE_KEYS || bytes >= PAGE_BYTES;
+            if is_full && records.last().is_some_and(|last| last.key != record.key) {
+                next = Some(record.key.clone());
+                break;
+            }
+            bytes += record.payload.len() as u64;
             let outranks = |floor: &Floor| match read.each_origin {
                 true => floor.origin == record.id.origin && floor.version > record.version,
                 false => (floor.version, floor.origin) > (record.version, record.id.origin),
             };
-            if read
-                .floors
-                .iter()
-                .any(|floor| floor.kind == read.kind && floor.key == record.key && outranks(floor))
-            {
+            if floors.get(&*record.key).is_some_and(|floors| floors.iter().copied().any(outranks)) {
                 continue;
             }
             match records.last_mut().filter(|last| !read.each_origin && last.key == record.key) {
@@ -68,7 +76,7 @@ impl Node {
                 None => records.push(record.clone()),
             }
         }
-        Values { records, next: None, in_step: self.counters.frames_received > 0 }
+        Values { records, next, in_step: self.counters.frames_received > 0 }
     }
 
     fn read_table(

@@ -12,7 +12,7 @@ use super::record::{self, Content, Decoded};
 use super::table::{self, Current};
 
 /// The keys in one page of a scan, and the bytes after which it ends early.
-const PAGE_KEYS: usize = 1000;
+pub const PAGE_KEYS: usize = 1000;
 pub const PAGE_BYTES: u64 = 1 << 20;
 /// How many copies of a value are followed. Damage to the table can make their list a ring.
 const MOST_SPARES: usize = 8;

@@ -34,7 +34,7 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
-pub use current::PAGE_BYTES;
+pub use current::{PAGE_BYTES, PAGE_KEYS};
 pub use open::format;
 pub use review::Review;
 pub use run::Run;
