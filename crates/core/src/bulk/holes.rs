@@ -43,7 +43,8 @@ impl Bulk {
     pub(super) fn chase_holes(&mut self, cx: &mut Context) {
         self.tend_inquiries(cx);
         self.moor_runs(cx);
-        let open = cx.store.bulk_runs().filter(|(no, run)| run.prefix() < cx.store.known_end(*no));
+        let watched = self.watched_runs(cx).into_iter().map(|no| (no, &cx.store[no]));
+        let open = watched.filter(|(no, run)| run.prefix() < cx.store.known_end(*no));
         let before = std::mem::take(&mut self.holes.stuck);
         let stuck = |no, prefix| {
             let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now };
@@ -79,7 +80,7 @@ impl Bulk {
     /// A run that has lost its link is read after the rest of its stream. It can be the first that a node hears of,
     /// so there must be time to hear of the rest.
     fn moor_runs(&mut self, cx: &mut Context) {
-        for (no, _) in cx.store.runs().filter(|(_, run)| run.is_adrift) {
+        for no in self.watched_runs(cx).into_iter().filter(|no| cx.store[*no].is_adrift) {
             self.holes.adrift.entry(no).or_insert(cx.now);
         }
         for (no, _) in self.holes.adrift.extract_if(.., |_, since| *since + PATIENCE <= cx.now) {

@@ -89,10 +89,11 @@ impl Bulk {
         if node == run.name.origin && session.is_some_and(|session| session.boot == run.name.boot) {
             view.spread.mark_done(0..u64::MAX, NodeSet::of(node));
             view.nodes[node.index()].prefix = u64::MAX;
-            view.known.insert(node);
-        } else if cx.store.is_current(no) && run.sent == 0 {
-            view.known.insert(node);
+        } else if !cx.store.is_current(no) || run.sent > 0 {
+            return;
         }
+        view.known.insert(node);
+        self.watch(cx, no);
     }
 
     /// Starts afresh with a new boot of `node`, whose disk may be old or empty.
@@ -134,8 +135,8 @@ impl Bulk {
             self.catch_up(cx, node);
         }
         self.inquiries.arrived(cx.now);
-        for (no, run) in cx.store.bulk_runs() {
-            let view = &self.views[no as usize];
+        for no in self.watched_runs(cx) {
+            let (run, view) = (&cx.store[no], &self.views[no as usize]);
             if (arrived & view.known).iter().any(|node| view.nodes[node.index()].prefix < run.end) {
                 self.wake(no);
             }
@@ -185,6 +186,7 @@ impl Bulk {
         node.limit = summary.limit;
         view.known.insert(from);
         self.wake(no);
+        self.watch(cx, no);
         self.acknowledge(cx, no, from, if prefix == u64::MAX { prefix } else { summary.durable });
         if summary.rooted {
             self.take_ancestors(cx, from, no);
@@ -197,6 +199,7 @@ impl Bulk {
             let view = &mut self.views[parent as usize];
             let node = &mut view.nodes[from.index()];
             if node.rooted && node.prefix >= len && cx.store[parent].acked[from.index()] >= len {
+                self.watched.insert(parent);
                 // The rest of the chain was marked with it, unless more of the chain has been learned since.
                 if cx.store[parent]
                     .parent
@@ -210,6 +213,8 @@ impl Bulk {
                 // If the run goes on beyond the fork, the node has yet to say what it has of that.
                 if cx.store[parent].end <= len {
                     view.known.insert(from);
+                } else {
+                    self.watched.insert(parent);
                 }
                 self.acknowledge(cx, parent, from, cx.store[parent].acked[from.index()].max(len));
             }

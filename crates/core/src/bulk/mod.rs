@@ -17,6 +17,7 @@ mod level;
 mod mix;
 mod names;
 mod offer;
+mod rest;
 mod shelf;
 mod spread;
 mod survey;
@@ -65,6 +66,8 @@ pub struct Bulk {
     views: Vec<View>,
     /// For each type, the runs of which a neighbour may lack something.
     active: Vec<BTreeSet<RunNo>>,
+    /// Beside those that the store has changed, the runs that may not be at [`rest`].
+    watched: BTreeSet<RunNo>,
     /// The neighbours as this module last saw them.
     neighbours: NodeSet,
     weights: Weights,
@@ -133,6 +136,7 @@ impl Bulk {
         Self {
             views: Vec::new(),
             active: vec![BTreeSet::new(); store.schema.types.len()],
+            watched: BTreeSet::new(),
             neighbours: NodeSet::EMPTY,
             weights: Weights::new(&store.schema, tempo.frame_bytes),
             names: Names::new(size),
@@ -172,6 +176,7 @@ impl Bulk {
                 reminded_at: None,
             });
             if cx.store.get(no).is_some_and(|run| cx.store.schema.is_bulk(run.name.kind)) {
+                self.watched.insert(no);
                 for node in team.everyone().iter() {
                     self.presume(cx, no, node);
                 }
@@ -237,6 +242,7 @@ impl Bulk {
         self.weights.update();
         self.chase_holes(cx);
         self.follow_up(cx);
+        self.let_rest(cx);
     }
 
     /// When news for the outlet is worth a frame, and when news of claims is.

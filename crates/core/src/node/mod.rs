@@ -185,6 +185,8 @@ impl Node {
         node.unconfirmed = Unconfirmed::of(&node.store);
         node.runs_grew(now, &runs);
         node.step_claims(now);
+        let (bulk, mut cx) = node.bulk(now);
+        bulk.let_rest(&mut cx);
         Ok(node)
     }
 

@@ -12,6 +12,7 @@ impl Store {
             let no = self.runs.len() as RunNo;
             self.runs.push(Some(Run::new(name, self.schema.team.nodes.len())));
             self.by_name.insert(name, no);
+            self.by_kind[name.kind.index()].push(no);
             self.save_run(no);
             no
         });

@@ -50,11 +50,11 @@ impl Store {
         let witnesses = self.witnesses(kind).into_iter().flat_map(|(_, values)| values);
         // A disk that has been rolled back within one run needs no witness, but forks that run.
         let is_fork = |run: &Run| run.parent.is_some_and(|(parent, len)| len < self[parent].end);
-        let forks = self.runs().filter(|(_, run)| run.name.kind == kind && is_fork(run)).map(|(no, _)| no);
+        let forks = self.runs_of(kind).filter(|(_, run)| is_fork(run)).map(|(no, _)| no);
         let after_loss: BTreeSet<_> = witnesses.map(|witness| witness.run).chain(forks).collect();
         let earlier = |run: RunNo| self.runs_up_to(run).into_iter().filter(move |no| *no != run);
-        let is_retired = |run: &Run| run.name.kind == kind && self.retired.contains(run.name.origin);
-        let retired = self.runs().filter(|(_, run)| is_retired(run)).map(|(no, _)| no);
+        let is_retired = |run: &Run| self.retired.contains(run.name.origin);
+        let retired = self.runs_of(kind).filter(|(_, run)| is_retired(run)).map(|(no, _)| no);
         let old: BTreeSet<_> = after_loss.into_iter().flat_map(earlier).chain(retired).collect();
         let origins: BTreeSet<_> = old.iter().map(|no| self[*no].name.origin).collect();
         origins.into_iter().filter_map(|origin| self.take_doubt(kind, origin, &old)).collect()

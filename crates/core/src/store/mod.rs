@@ -62,6 +62,9 @@ pub struct Store {
     /// `None` for the runs of a type that the team file no longer has.
     runs: Vec<Option<Run>>,
     by_name: BTreeMap<RunName, RunNo>,
+    /// For each type, its runs in order.
+    by_kind: Vec<Vec<RunNo>>,
+    changed: BTreeSet<RunNo>,
     /// For each type, its number on this disk.
     pub type_numbers: Vec<u16>,
     /// For each type, what this boot's run follows, and its depth.
@@ -107,6 +110,21 @@ impl Store {
 
     pub fn runs(&self) -> impl Iterator<Item = (RunNo, &Run)> {
         self.runs.iter().enumerate().filter_map(|(no, run)| Some((no as RunNo, run.as_ref()?)))
+    }
+
+    pub fn runs_of(&self, kind: TypeId) -> impl Iterator<Item = (RunNo, &Run)> {
+        self.by_kind[kind.index()].iter().map(|no| (*no, &self[*no]))
+    }
+
+    /// The runs that may have changed since [`forget_changes`](Self::forget_changes).
+    pub fn changed(&self) -> &BTreeSet<RunNo> {
+        &self.changed
+    }
+
+    pub fn forget_changes(&mut self) {
+        for no in std::mem::take(&mut self.changed) {
+            self.runs[no as usize].iter_mut().for_each(|run| run.is_changed = false);
+        }
     }
 
     /// The runs that teammates are owed.
@@ -318,8 +336,9 @@ impl Store {
     }
 
     pub fn set_acked(&mut self, no: RunNo, node: NodeId, acked: u64) -> bool {
-        let changed = std::mem::replace(&mut self[no].acked[node.index()], acked) != acked;
+        let changed = self[no].acked[node.index()] != acked;
         if changed {
+            self[no].acked[node.index()] = acked;
             self.unsaved_acks.insert(no);
         }
         changed
@@ -364,6 +383,9 @@ impl Store {
 
     /// Logs where every run stands, which is what explains a stream that is stuck.
     pub fn trace_runs(&self) {
+        if !tracing::enabled!(tracing::Level::TRACE) {
+            return;
+        }
         for (no, Run { name, ancestry, end, done, pruned, applied, acked, .. }) in self.runs() {
             let (kind, origin, boot) = (&self.schema[name.kind].name, name.origin.0, name.boot);
             let voids = self.log.voids(no);
@@ -389,6 +411,10 @@ impl Index<RunNo> for Store {
 
 impl IndexMut<RunNo> for Store {
     fn index_mut(&mut self, no: RunNo) -> &mut Run {
-        self.runs[no as usize].as_mut().expect("a run of a type in the team file")
+        let run = self.runs[no as usize].as_mut().expect("a run of a type in the team file");
+        if !std::mem::replace(&mut run.is_changed, true) {
+            self.changed.insert(no);
+        }
+        run
     }
 }

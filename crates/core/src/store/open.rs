@@ -32,6 +32,8 @@ impl Store {
             pledges: Pledges::load(&log),
             losses: Losses::default(),
             living: BTreeMap::new(),
+            by_kind: vec![Vec::new(); schema.types.len()],
+            changed: BTreeSet::new(),
             unmet: BTreeMap::new(),
             new_copies: Vec::new(),
             log,
@@ -90,6 +92,7 @@ impl Store {
                 table::load(&self.log, &table::key(table::ACKED, &no.to_be_bytes())).unwrap_or(run.acked);
             self.runs[no as usize] = Some(run);
             self.by_name.insert(name, no);
+            self.by_kind[kind.index()].push(no);
             let done = self.stored_ranges(no);
             let run = &mut self[no];
             (run.settled, run.done) = (done.clone(), done);

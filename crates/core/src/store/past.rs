@@ -60,9 +60,7 @@ impl Store {
 
     /// One origin's runs of a type.
     pub fn stream(&self, kind: TypeId, origin: NodeId) -> impl Iterator<Item = RunNo> {
-        self.runs()
-            .filter(move |(_, run)| (run.name.kind, run.name.origin) == (kind, origin))
-            .map(|(no, _)| no)
+        self.runs_of(kind).filter(move |(_, run)| run.name.origin == origin).map(|(no, _)| no)
     }
 
     /// The objection that this node owes when a teammate's value `new` meets `old`, if it owes one.

@@ -42,6 +42,8 @@ pub struct Run {
     pub searched: Range<u64>,
     /// The last record whose head was read without the rest.
     pub glimpsed: Range<u64>,
+    /// Whether the store lists it as [changed](super::Store::changed).
+    pub is_changed: bool,
 }
 
 impl Run {
@@ -68,6 +70,7 @@ impl Run {
             namings: 0,
             searched: 0..0,
             glimpsed: 0..0,
+            is_changed: false,
         }
     }
 
