@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rille_core::Link;
 
+use crate::boot::Boot;
 use crate::clock::Alarm;
 use crate::shared::Shared;
 
@@ -19,13 +20,15 @@ pub async fn report(shared: Arc<Shared>, mut alarm: Alarm) -> io::Result<()> {
     let mut links = vec![Link::Down; team.nodes.len()];
     let mut problems = BTreeMap::new();
     loop {
-        if let Ok(status) = shared.status() {
-            for peer in &status.peers {
-                if std::mem::replace(&mut links[peer.node.index()], peer.link) != peer.link {
-                    tracing::info!("{} {}", team.nodes[peer.node.index()], describe(peer.link));
+        let look = |boot: &mut Boot, now| (boot.node.links(now).collect::<Vec<_>>(), boot.node.problems(now));
+        if let Ok((peers, current)) = shared.with_boot(look) {
+            for (node, link) in peers {
+                if std::mem::replace(&mut links[node.index()], link) != link {
+                    tracing::info!("{} {}", team.nodes[node.index()], describe(link));
                 }
             }
-            let current = status.problems.into_iter().map(|problem| (gist(&problem), problem)).collect();
+            let current = shared.with_link_problems(current).into_iter();
+            let current = current.map(|problem| (gist(&problem), problem)).collect();
             log_changes(&problems, &current);
             problems = current;
         }

@@ -142,10 +142,13 @@ impl Shared {
         *lock(&self.link_problems) = problems;
     }
 
-    /// The node's status. The link's problems come first, since they tend to explain the others.
     pub fn status(&self) -> Result<Status, Down> {
-        let mut status = self.with_boot(|boot, now| boot.node.status(now))?;
-        status.problems.splice(..0, lock(&self.link_problems).iter().cloned());
-        Ok(status)
+        let status = self.with_boot(|boot, now| boot.node.status(now))?;
+        Ok(Status { problems: self.with_link_problems(status.problems), ..status })
+    }
+
+    /// The link's problems come before the node's, since they tend to explain them.
+    pub fn with_link_problems(&self, problems: Vec<String>) -> Vec<String> {
+        [lock(&self.link_problems).clone(), problems].concat()
     }
 }

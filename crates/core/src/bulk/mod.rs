@@ -33,7 +33,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 
 use self::ask::FollowUps;
 use self::dropped::{Dropped, Report};
@@ -221,19 +221,23 @@ impl Bulk {
         std::mem::take(&mut self.news)
     }
 
-    /// The bytes of a class that are held here and that `node` is not known to have.
-    pub fn owed(&self, store: &Store, node: NodeId, class: Class) -> u64 {
-        let runs = store.bulk_runs().filter(|(_, run)| Class::of(&store.schema, run.name.kind) == class);
-        let owed = |(no, run): (RunNo, &crate::store::Run)| -> u64 {
-            let unacked = run.acked[node.index()].min(run.top())..run.top();
-            let clip = |range: &Range<u64>| range.start.max(unacked.start)..range.end;
-            let lacking = |range: Range<u64>| match self.views.get(no as usize) {
-                Some(view) => view.spread.lacking(range, node),
-                None => range.end - range.start,
-            };
-            store.log.held(no).overlapping(&unacked).map(clip).map(lacking).sum()
-        };
-        runs.map(owed).sum()
+    /// For each node, the mission-critical and the key bytes that are held here and that it is not known to have.
+    pub fn owed(&self, store: &Store) -> [[u64; 2]; MAX_NODES] {
+        let (mut owed, teammates) = ([[0; 2]; MAX_NODES], store.teammates());
+        for (no, run) in store.bulk_runs().filter(|(_, run)| run.name.kind != store.schema.claims) {
+            for node in teammates.iter().filter(|node| run.acked[node.index()] < run.end) {
+                let unacked = run.acked[node.index()]..run.end;
+                let clip = |range: &Range<u64>| range.start.max(unacked.start)..range.end;
+                let lacking = |range: Range<u64>| match self.views.get(no as usize) {
+                    Some(view) => view.spread.lacking(range, node),
+                    None => range.end - range.start,
+                };
+                let is_key = Class::of(&store.schema, run.name.kind) == Class::Key;
+                owed[node.index()][usize::from(is_key)] +=
+                    store.log.held(no).overlapping(&unacked).map(clip).map(lacking).sum::<u64>();
+            }
+        }
+        owed
     }
 
     /// Once a second or so: follows up on what has gone unanswered.

@@ -17,16 +17,12 @@ const NAMESAKE_HEARD_WITHIN: Duration = Duration::from_secs(30);
 impl Node {
     /// A snapshot of links, debts and problems.
     pub fn status(&self, now: Time) -> Status {
-        let others = self.schema.team.everyone().iter().filter(|node| *node != self.store.me);
-        let peers: Vec<_> = others.map(|node| self.peer_status(now, node)).collect();
+        let owed = self.bulk.owed(&self.store);
+        let peers = self.links(now).map(|(node, link)| self.peer_status(now, node, link, owed[node.index()]));
         Status {
             boot: self.store.boot,
-            problems: peers
-                .iter()
-                .filter_map(|peer| self.peer_problem(now, peer))
-                .chain(self.own_problems(now))
-                .collect(),
-            peers,
+            problems: self.problems(now),
+            peers: peers.collect(),
             catching_up: self.bulk.level.catching_up().to_vec(),
             in_step: self.bulk.level.is_all_level() && self.counters.frames_received > 0,
             voting: self.claims.machine.recovered(),
@@ -49,16 +45,27 @@ impl Node {
         }
     }
 
-    fn peer_status(&self, now: Time, node: NodeId) -> PeerStatus {
-        let last_heard = self.links.last_heard(node).map(|at| now - at);
-        let link = match () {
+    /// The link to each other node. Unlike [`status`](Self::status), this takes no longer as the log grows.
+    pub fn links(&self, now: Time) -> impl Iterator<Item = (NodeId, Link)> {
+        let link = move |node| match () {
             () if self.store.retired.contains(node) => Link::Retired,
             () if self.links.neighbours.contains(node) => Link::Up,
             () if self.links.heard.contains(node) || self.links.is_calling(now, node) => Link::OneWay,
             () => Link::Down,
         };
-        let owed = |class| if link == Link::Retired { 0 } else { self.bulk.owed(&self.store, node, class) };
-        let (owed_mission_critical, owed_key) = (owed(Class::MissionCritical), owed(Class::Key));
+        let others = self.schema.team.everyone().iter().filter(|node| *node != self.store.me);
+        others.map(move |node| (node, link(node)))
+    }
+
+    /// [`Status::problems`] alone, which is as quick.
+    pub fn problems(&self, now: Time) -> Vec<String> {
+        let of_peers = self.links(now).filter_map(|(node, link)| self.peer_problem(now, node, link));
+        of_peers.chain(self.own_problems(now)).collect()
+    }
+
+    fn peer_status(&self, now: Time, node: NodeId, link: Link, owed: [u64; 2]) -> PeerStatus {
+        let last_heard = self.links.last_heard(node).map(|at| now - at);
+        let [owed_mission_critical, owed_key] = owed;
         let loss = self.links.losses.share(node);
         let frames = (owed_mission_critical + owed_key) as f64
             / (self.tempo.frame_bytes as f64 * 0.9 * (1.0 - loss).max(0.01));
@@ -76,8 +83,8 @@ impl Node {
         }
     }
 
-    fn peer_problem(&self, now: Time, status: &PeerStatus) -> Option<String> {
-        let (name, peer) = (&self.schema.team.nodes[status.node.index()], self.links.peer(status.node));
+    fn peer_problem(&self, now: Time, node: NodeId, link: Link) -> Option<String> {
+        let (name, peer) = (&self.schema.team.nodes[node.index()], self.links.peer(node));
         if peer.other_roster {
             return Some(format!(
                 "The team file of {name:?} has another list of nodes or another `disk_faults`, so nothing is \
@@ -92,12 +99,12 @@ impl Node {
                 differences.join("; ")
             ));
         }
-        if peer.full.is_some() && status.link == Link::Up {
+        if peer.full.is_some() && link == Link::Up {
             return Some(format!(
                 "The disk of {name:?} is full, so what it is owed waits here. See `rille status` there."
             ));
         }
-        (status.link == Link::OneWay && now - self.links.born > SILENCE).then(|| {
+        (link == Link::OneWay && now - self.links.born > SILENCE).then(|| {
             format!("This node hears {name:?}, which does not hear it. Check for blocked broadcast or a firewall on the way there.")
         })
     }
