@@ -10,6 +10,7 @@ use rille_types::{BootId, Team, Time};
 use tokio_stream::Stream;
 use tonic::{Request, Response, Result, Streaming};
 
+use super::turns::Turns;
 use super::writes::Writer;
 use super::{packing, replies, requests, status, streams};
 use crate::shared::Shared;
@@ -20,6 +21,9 @@ type Replies<T> = Pin<Box<dyn Stream<Item = Result<T>> + Send>>;
 pub struct Calls {
     shared: Arc<Shared>,
     writer: Writer,
+    /// Subscriptions to time-sensitive types alone do not wait for the others.
+    urgent_turns: Turns,
+    bulk_turns: Turns,
 }
 
 /// Lets the node forget a wait for replication when its caller leaves.
@@ -37,7 +41,8 @@ impl Drop for Wait<'_> {
 
 impl Calls {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { writer: Writer::new(shared.clone()), shared }
+        let turns = || Turns::new(shared.clone());
+        Self { writer: Writer::new(shared.clone()), urgent_turns: turns(), bulk_turns: turns(), shared }
     }
 
     fn team(&self) -> &Team {
@@ -123,7 +128,10 @@ impl node_server::Node for Calls {
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let until_caught_up = request.get_ref().until_caught_up;
         let request = requests::subscribe(self.team(), request.into_inner())?;
-        Ok(Response::new(Box::pin(streams::subscribe(self.shared.clone(), request, until_caught_up)?)))
+        let is_urgent = request.kinds.iter().all(|kind| self.team().types[kind.index()].limits.is_some());
+        let turns = if is_urgent { &self.urgent_turns } else { &self.bulk_turns };
+        let events = streams::subscribe(self.shared.clone(), turns.clone(), request, until_caught_up)?;
+        Ok(Response::new(Box::pin(events)))
     }
 
     async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<Empty> {

@@ -7,6 +7,7 @@ mod replies;
 mod requests;
 mod status;
 mod streams;
+mod turns;
 mod writes;
 
 use std::sync::Arc;

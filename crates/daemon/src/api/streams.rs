@@ -4,12 +4,13 @@
 use std::sync::Arc;
 
 use rille_client::proto::{self, Events};
-use rille_core::{Giants, Subscribe, SubscriptionId};
-use rille_types::BootId;
+use rille_core::{Event, Giants, Node, Subscribe, SubscriptionId};
+use rille_types::{BootId, Time};
 use tokio::sync::broadcast::error::RecvError;
 use tokio_stream::Stream;
 use tonic::Result;
 
+use super::turns::Turns;
 use super::{packing, replies};
 use crate::shared::Shared;
 
@@ -23,6 +24,38 @@ struct Subscription {
     shared: Arc<Shared>,
     boot: BootId,
     id: SubscriptionId,
+    turns: Turns,
+}
+
+/// The events of one message.
+#[derive(Default)]
+struct Batch {
+    events: Vec<Event>,
+    giants: Giants,
+    /// Without the giants.
+    bytes: usize,
+    /// Whether the node has no more for now.
+    dry: bool,
+}
+
+impl Batch {
+    fn read(node: &mut Node, now: Time, id: SubscriptionId) -> Self {
+        let mut batch = Self::default();
+        while batch.bytes() < BATCH_BYTES {
+            let Some(event) = node.next_event_deferring(now, id, &mut batch.giants) else {
+                return Self { dry: true, ..batch };
+            };
+            let content = event.record.as_ref().map_or(0, |record| record.key.len() + record.payload.len());
+            batch.bytes += content + EVENT_OVERHEAD_BYTES;
+            batch.events.push(event);
+        }
+        batch
+    }
+
+    /// A giant fills a message.
+    fn bytes(&self) -> usize {
+        if self.giants.is_empty() { self.bytes } else { BATCH_BYTES }
+    }
 }
 
 impl Drop for Subscription {
@@ -34,20 +67,13 @@ impl Drop for Subscription {
 impl Subscription {
     /// The next events, and whether the node has no more for now.
     async fn batch(&self) -> Result<(Vec<proto::Event>, bool)> {
-        let mut giants = Giants::default();
-        let (events, dry) = self.shared.with_same_boot(self.boot, |boot, now| {
-            let (mut events, mut bytes) = (Vec::new(), 0);
-            while bytes < BATCH_BYTES && giants.is_empty() {
-                let Some(event) = boot.node.next_event_deferring(now, self.id, &mut giants) else {
-                    return (events, true);
-                };
-                let content =
-                    event.record.as_ref().map_or(0, |record| record.key.len() + record.payload.len());
-                bytes += content + EVENT_OVERHEAD_BYTES;
-                events.push(event);
-            }
-            (events, false)
-        })?;
+        let (boot, id) = (self.boot, self.id);
+        let read = move |shared: &Shared| {
+            let batch = shared.with_same_boot(boot, |boot, now| Batch::read(&mut boot.node, now, id));
+            let bytes = batch.as_ref().map_or(0, Batch::bytes);
+            (batch, bytes)
+        };
+        let Batch { events, giants, dry, .. } = self.turns.take(read).await??;
         let fill = |giants: &Giants, events: Vec<_>| {
             events.into_iter().map(|each| giants.fill_event(each)).collect()
         };
@@ -58,6 +84,7 @@ impl Subscription {
 
 pub fn subscribe(
     shared: Arc<Shared>,
+    turns: Turns,
     request: Subscribe,
     until_caught_up: bool,
 ) -> Result<impl Stream<Item = Result<Events>>> {
@@ -66,7 +93,7 @@ pub fn subscribe(
         Result::<_>::Ok((boot.id, id, start, boot.readiness_of(id)))
     })??;
     let start = replies::token(shared.team(), start);
-    let subscription = Subscription { shared, boot, id };
+    let subscription = Subscription { shared, boot, id, turns };
     Ok(async_stream::try_stream! {
         yield Events { start: Some(start), events: Vec::new() };
         loop {
@@ -74,12 +101,9 @@ pub fn subscribe(
             if !events.is_empty() {
                 yield Events { start: None, events };
             }
-            if !dry {
-                // A long replay takes turns with the radio and the other clients.
-                subscription.shared.give_way().await;
-            } else if until_caught_up {
+            if dry && until_caught_up {
                 break;
-            } else {
+            } else if dry {
                 readiness.changed().await.map_err(|_| subscription.shared.why_ended())?;
             }
         }
