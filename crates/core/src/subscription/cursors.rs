@@ -1,5 +1,7 @@
 //! Named cursors: tokens that the node keeps, and that hold back pruning.
 
+use std::collections::BTreeSet;
+
 use rille_types::TypeId;
 
 use super::RunCursor;
@@ -32,7 +34,8 @@ pub fn save(store: &mut Store, name: &str, kinds: &[TypeId], token: &Token) {
         .iter()
         .map(|((kind, origin, boot), mark)| (number(kind), *origin, *boot, mark.seq, mark.version))
         .collect();
-    stored.marks.retain(|old| marks.iter().all(|new| (new.0, new.1) != (old.0, old.1)));
+    let moved: BTreeSet<_> = marks.iter().map(|mark| (mark.0, mark.1)).collect();
+    stored.marks.retain(|old| !moved.contains(&(old.0, old.1)));
     stored.types.extend(kinds.iter().map(number).chain(marks.iter().map(|mark| mark.0)));
     stored.types.sort_unstable();
     stored.types.dedup();

@@ -17,6 +17,8 @@ use crate::{Event, Giants, Mark, Record, RecordId, Token};
 
 /// No peer can tell the ancestry of a `none` type's runs after a rollback, so tokens keep this many of their marks.
 const LOCAL_MARKS: usize = 16;
+/// How far back a replay looks for marks to drop as it enters each run. The stream's last run looks all the way.
+const REPLAY_REACH: usize = 2 * LOCAL_MARKS;
 
 #[derive(Default)]
 pub struct RunCursor {
@@ -63,7 +65,8 @@ impl RunCursor {
             cursor.rootless.push(no);
         }
         cursor.trace_ancestors(store);
-        cursor.open = cursor.own_runs(store).collect();
+        let is_read = |no: &RunNo| cursor.passed.get(no) >= Some(&store[*no].end);
+        cursor.open = cursor.own_runs(store).filter(|no| !is_read(no)).collect();
         cursor
     }
 
@@ -83,7 +86,7 @@ impl RunCursor {
     }
 
     fn own_runs<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = RunNo> {
-        store.runs().filter(|(_, run)| self.kinds.contains(&run.name.kind)).map(|(no, _)| no)
+        self.kinds.iter().flat_map(|kind| store.runs_of(*kind)).map(|(no, _)| no)
     }
 
     /// How far a run has been read. All of it, if it is not of this subscriber's types.
@@ -311,9 +314,11 @@ impl RunCursor {
         if !self.marked.insert((kind, origin, no)) {
             return Vec::new();
         }
-        let mut unseen = self.marked.range((kind, origin, 0)..=(kind, origin, RunNo::MAX)).count() - 1;
+        let reach = if store[no].children.is_empty() { usize::MAX } else { REPLAY_REACH };
+        let marks = self.marked.range((kind, origin, 0)..=(kind, origin, RunNo::MAX));
+        let mut unseen = marks.skip(1).take(reach).count();
         let (mut anchored, mut replaced) = (is_widely_known(store, no), Vec::new());
-        for (depth, (run, len)) in store.ancestors(no).enumerate() {
+        for (depth, (run, len)) in store.ancestors(no).take(reach).enumerate() {
             if unseen == 0 {
                 break;
             }
