@@ -79,6 +79,7 @@ pub struct Store {
     pledges: Pledges,
     losses: Losses,
     living: BTreeMap<RunNo, Living>,
+    sweeps: BTreeMap<RunNo, prune::Sweep>,
     unmet: floor::Unmet,
     /// The ends of the copies whose originals only one commit names so far.
     new_copies: Vec<(RunNo, u64)>,

@@ -32,6 +32,7 @@ impl Store {
             pledges: Pledges::load(&log),
             losses: Losses::default(),
             living: BTreeMap::new(),
+            sweeps: BTreeMap::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
             changed: BTreeSet::new(),
             unmet: BTreeMap::new(),

@@ -1,73 +1,127 @@
 //! Frees the room of records that nobody is owed.
 
+use std::ops::Range;
+
+use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{Policy, Time};
 
 use super::Store;
 use super::reader::{Reader, Step};
+use super::table::Current;
 
 /// The most that one call reads, so that pruning does not hold up the protocol.
 const STEP_BYTES: u64 = 4 << 20;
+/// Finding that a value is current takes about as long as reading this much.
+const LOOK_UP_BYTES: u64 = 512;
+
+/// How far this boot has searched a run of a `none` type, whose current values stay.
+#[derive(Default)]
+pub struct Sweep {
+    end: u64,
+    /// The values before that which have been superseded since.
+    superseded: RangeSet<u64>,
+}
 
 impl Store {
     /// Drops the oldest records that every teammate has acknowledged and that `passed` allows, and time-sensitive
     /// ones that are expired or superseded. Returns the runs that it shortened.
     pub fn prune(&mut self, now: Time, passed: impl Fn(&Self, RunNo) -> u64) -> Vec<RunNo> {
         let (mut left, mut shortened) = (STEP_BYTES, Vec::new());
-        let mut runs: Vec<_> =
-            self.runs().map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
+        let kinds = self.schema.ids().filter(|kind| !self.schema.is_bulk_latest(*kind));
+        let unpruned = kinds.flat_map(|kind| self.runs_of(kind)).filter(|(_, run)| run.pruned < run.end);
+        let mut runs: Vec<_> = unpruned.map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
         // What only this node has any use for goes first.
-        runs.sort_unstable();
+        runs.sort();
         for (shared, no) in runs {
             let run = &self[no];
-            let (policy, is_urgent) =
-                (self.schema[run.name.kind].policy, self.schema.is_urgent(run.name.kind));
-            let limit = match (shared, policy) {
-                _ if is_urgent => self.expired_until(now, no),
-                (false, _) => passed(self, no).min(run.applied),
-                (true, Policy::All) => passed(self, no).min(self.acked_by_all(no)).min(run.durable()),
-                (true, _) => continue,
+            let has_freed = match shared {
+                _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, &mut left),
+                false => self.sweep_run(no, passed(self, no).min(run.applied), &mut left),
+                true => self.prune_run(
+                    no,
+                    passed(self, no).min(self.acked_by_all(no)).min(run.durable()),
+                    &mut left,
+                ),
             };
-            let mut freed = self.prune_run(no, limit, left);
-            if is_urgent && policy == Policy::Latest {
-                freed += self.void_superseded(no, left.saturating_sub(freed));
-            }
-            shortened.extend((freed > 0).then_some(no));
-            left = left.saturating_sub(freed);
+            shortened.extend(has_freed.then_some(no));
         }
         shortened
     }
 
-    /// Drops whole records before `limit`, and stops after about `most` bytes. Returns how many it freed.
-    fn prune_run(&mut self, no: RunNo, limit: u64, most: u64) -> u64 {
-        let name = self[no].name;
-        let tabled = self.schema.is_tabled(name.kind);
-        let (mut reader, mut offset, mut freed) = (Reader::default(), self[no].pruned, 0);
-        while offset < limit && freed < most {
+    /// Drops the whole records before `limit`. Returns whether there were any.
+    fn prune_run(&mut self, no: RunNo, limit: u64, left: &mut u64) -> bool {
+        let mut has_freed = false;
+        let end = self.walk(no, self[no].pruned..limit, left, |_, _, _| {
+            has_freed = true;
+            0
+        });
+        if end > self[no].pruned {
+            self.log.discard(no, 0..end);
+            self[no].pruned = end;
+            self.save_run(no);
+        }
+        has_freed
+    }
+
+    /// Drops the records that have expired, and superseded values. Returns whether there were any.
+    fn prune_urgent_run(&mut self, now: Time, no: RunNo, left: &mut u64) -> bool {
+        let has_freed = self.prune_run(no, self.expired_until(now, no), left);
+        let is_latest = self.schema[self[no].name.kind].policy == Policy::Latest;
+        let voided = if is_latest { self.void_superseded(no, *left) } else { 0 };
+        *left = left.saturating_sub(voided);
+        has_freed || voided > 0
+    }
+
+    /// Voids the superseded values before `limit`. Returns whether there were any.
+    fn sweep_run(&mut self, no: RunNo, limit: u64, left: &mut u64) -> bool {
+        let (name, mut sweep) = (self[no].name, self.sweeps.remove(&no).unwrap_or_default());
+        let mut dead: Vec<_> =
+            sweep.superseded.iter().take_while(|range| range.end <= limit).cloned().collect();
+        dead.iter().for_each(|range| sweep.superseded.remove(range.clone()));
+        sweep.end = self.walk(no, sweep.end..limit, left, |store, key, place| {
+            let current = store.current(name.kind, key, name.origin);
+            if current.is_some_and(|current| (current.run, current.end) == (no, place.end)) {
+                return LOOK_UP_BYTES;
+            }
+            dead.push(place);
+            0
+        });
+        self.sweeps.insert(no, sweep);
+        dead.iter().for_each(|range| self.log.void(no, range.clone()));
+        !dead.is_empty()
+    }
+
+    /// Notes that a value of a `none` type may be pruned.
+    pub(super) fn note_prunable(&mut self, value: Current) {
+        if let Some(sweep) = self.sweeps.get_mut(&value.run).filter(|sweep| value.start < sweep.end) {
+            sweep.superseded.insert(value.start..value.end);
+        }
+    }
+
+    /// Shows `visit` the key and place of each whole record in `range`, while bytes are `left` to read. It returns
+    /// what that has cost beside the reading. Returns how far it came.
+    fn walk(
+        &mut self,
+        no: RunNo,
+        range: Range<u64>,
+        left: &mut u64,
+        mut visit: impl FnMut(&Self, &str, Range<u64>) -> u64,
+    ) -> u64 {
+        let (mut reader, mut offset) = (Reader::default(), range.start);
+        while offset < range.end && *left > 0 {
             offset = match reader.next(self, no, offset) {
-                Step::Record { content, end } if end <= limit => {
-                    let current =
-                        tabled.then(|| self.current(name.kind, &content.key, name.origin)).flatten();
-                    if current.is_none_or(|current| (current.run, current.end) != (no, end)) {
-                        freed += end - offset;
-                        if tabled {
-                            self.log.void(no, offset..end);
-                        }
-                    }
+                Step::Record { content, end } if end <= range.end => {
+                    *left = left.saturating_sub(end - offset + visit(self, &content.key, offset..end));
                     end
                 }
-                Step::Gap { end } if end <= limit => {
+                Step::Gap { end } if end <= range.end => {
                     self.void_remnant(no, offset..end);
                     end
                 }
                 _ => break,
             };
         }
-        if !tabled && offset > self[no].pruned {
-            self.log.discard(no, 0..offset);
-            self[no].pruned = offset;
-            self.save_run(no);
-        }
-        freed
+        offset
     }
 }

@@ -17,7 +17,7 @@ impl Store {
     pub(super) fn supersede(&mut self, loser: Current, winner: Current) {
         let run = &self[loser.run];
         if self.schema[run.name.kind].policy != Policy::Latest {
-            return;
+            return self.note_prunable(loser);
         }
         let is_unsent = self.is_current(loser.run) && loser.start >= run.sent;
         if is_unsent {
