@@ -1,5 +1,6 @@
 //! Calls and histories that the swarm does not draw, or draws too seldom.
 
+mod aging;
 mod budget;
 mod damage;
 mod disks;

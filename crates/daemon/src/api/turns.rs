@@ -39,3 +39,38 @@ impl Turns {
         Ok(answered.await.map_err(|_| self.shared.why_ended())?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use rille_types::{NodeDir, NodeId, TeamKey};
+
+    use super::*;
+    use crate::clock::Clock;
+    use crate::directory::{Identity, create_node};
+
+    #[tokio::test]
+    async fn the_driver_has_a_turn_after_each_heavy_read() {
+        let scratch = tempfile::tempdir().unwrap();
+        let dir = NodeDir::new(scratch.path());
+        let team = "format = 1\nname = 'test'\nnode = [{ name = 'a' }, { name = 'b' }]";
+        create_node(&dir, team, &TeamKey([7; 32]), NodeId(0)).unwrap();
+        let shared =
+            Arc::new(Shared::new(Identity::read(&dir).unwrap(), dir, Clock::start(Default::default())));
+        shared.start_boot().await.unwrap();
+
+        let (turns, reads) = (Turns::new(shared.clone()), Arc::new(AtomicUsize::new(0)));
+        for bytes in [LIGHT_BYTES, LIGHT_BYTES + 1].repeat(100) {
+            let (turns, reads) = (turns.clone(), reads.clone());
+            tokio::spawn(
+                async move { turns.take(move |_| (reads.fetch_add(1, Ordering::Relaxed), bytes)).await },
+            );
+        }
+        for turn in 1..=100 {
+            shared.input_given().await;
+            assert_eq!(reads.load(Ordering::Relaxed), 2 * turn);
+            shared.end_turn();
+        }
+    }
+}
