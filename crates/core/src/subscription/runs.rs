@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rille_log::RunNo;
 use rille_types::{BootId, NodeId, Policy, TypeId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::store::Store;
 use crate::store::hidden::HIDDEN;
@@ -24,9 +25,9 @@ const REPLAY_REACH: usize = 2 * LOCAL_MARKS;
 pub struct RunCursor {
     kinds: Vec<TypeId>,
     /// The runs that have been started, and how far each has been read.
-    passed: BTreeMap<RunNo, u64>,
+    passed: FxHashMap<RunNo, u64>,
     /// How far the subscriber's token had passed each run.
-    resumed: BTreeMap<RunNo, u64>,
+    resumed: FxHashMap<RunNo, u64>,
     /// The token's marks that reading has yet to pass. One that a gap has set may lie inside a record.
     unpassed: BTreeMap<RunNo, u64>,
     /// The runs that the subscriber's token lists.
@@ -34,7 +35,7 @@ pub struct RunCursor {
     /// Started runs whose ancestry is unknown here. Any other run of their streams may be one that was read.
     rootless: Vec<RunNo>,
     /// The runs whose parents count as read because they do.
-    traced: BTreeSet<RunNo>,
+    traced: FxHashSet<RunNo>,
     /// The runs that may have something to read.
     open: BTreeSet<RunNo>,
     /// Runs whose ancestry is or was lost, which wait for the other chains of their streams.
