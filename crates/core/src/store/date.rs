@@ -55,8 +55,12 @@ impl Store {
                 continue;
             };
             match date.cmp(&own_date) {
-                Ordering::Greater if up_to_found.contains(&scar.run) => return Some(false),
-                Ordering::Less if self.runs_up_to(scar.run).contains(&found) => verdict = Some(true),
+                // The clock has been set back.
+                _ if date > self.wall_ms => return None,
+                Ordering::Greater if up_to_found.contains(&scar.run) => verdict = Some(false),
+                Ordering::Less if self.runs_up_to(scar.run).contains(&found) => {
+                    verdict = verdict.or(Some(true))
+                }
                 _ => {}
             }
         }

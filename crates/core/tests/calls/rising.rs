@@ -451,3 +451,18 @@ fn a_copy_is_no_newer_when_damage_takes_the_commit_that_wrote_it() {
     team.run(2);
     assert_ends_with(&mut team, b"rival", rival.version);
 }
+
+#[test]
+fn a_date_that_lies_ahead_shows_only_that_the_clock_was_set_back() {
+    let mut team = Script::new(2, None);
+    team.wall_ms = TODAY_MS;
+    team.replace_disk(0, SimDisk::new(8));
+    let rival = write_rival(&mut team);
+    team.run(5);
+    team.wall_ms -= 1000;
+    team.in_range[1] = false;
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, LATEST, "key", b"new");
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}
