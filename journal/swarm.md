@@ -133,6 +133,9 @@ cases are marked "scripted". Each bug has a script that fails without its fix, e
 | by reading | A node that was away took records that were a gap to the rest. | A backup had no hole, so it dropped the news of the inquiry. A restart did that on any node. | Complete inquiries are kept on disk, and holders tell them on too. |
 | scripted | A gap for a record that a teammate held. | Its only holder handed it to a node that had signed, lost its disk, and signed. | Teammates sign twice. |
 | 323021 | Earlier records came after later ones. In a script they never came. | A backup brought back a link that the others kept as lost. It also took their "I have all before this run" at its word. | The link is taken back, and the run waits for its parent. |
+| 100209 | A second gap, or nothing, for a record that the node held whole. | A gap ends where its hole does, which may be inside a record. Backups then brought the record back. | A token inside a record is given that record. |
+| 30885 | A replicated value gave way to an older one after one more lost disk. | The teammate had acknowledged it and dropped it at once for a higher version of the origin's lost past. The origin had not raised it yet. | No value counts as replicated while a lost past may have overtaken it. |
+| 1328 | Nothing moved after a partition, under a budget. | Senders did not know what a full disk refuses. They resent it for ever, and never got to the hole that held everybody up. | A summary gives the offset from which there is no room (`other-workloads.md`). |
 
 Choices that were not obvious:
 
@@ -175,6 +178,43 @@ disk signed last beside a third node, which has told of the gap. In the other, i
 everybody. Only the third node can say which. `n` could wait for it, but then one absent node would hold up a stream that a
 neighbour offers whole, and the backup's own subscribers would still differ.
 
+## A sixth round: the focus on disks
+
+The dense generator is now `rille sim --swarm --focus disks`, and this section's seeds are its own. Of the first 30,000,
+19 gave a wrong answer, 18 of them in a bulk `latest` type. About 150,000 were played in all while the code changed. So
+were 85,000 draws cut down to claims, or to one family of types, with more damage. Each fix has a script that fails without it.
+
+| seeds | how it showed | cause | fix |
+| --- | --- | --- | --- |
+| 10329, 13528, 18286, 21970 | A client never got a key's newest value, nor would it get later ones. | It had seen a higher version, which two lost disks then took. Nothing told the origin how high that was. | A level node tells of a floor that it cannot meet (`store/floor.rs`). |
+| 1485, 10486, 13196, 28996; 469, 3720 | A backup's value rose above a newer one; a newer one was not raised. | After two faults the origin could only guess (`values.md`). | A scar has the date of its run (`store/date.rs`). An undated rival waits until the node is level. |
+| 31673, 84316, 1007779 | A newer value was not raised. | My first version of that believed a clock that had been set back. | Dates are ignored once one lies ahead of the clock. |
+| 100209 of the usual swarm | An old value rose, despite the client's floor. | The scar that showed the second fault was lost with its disk. | A third chain shows it too. |
+| 114439 | An old value rose above its successor. | Damage took the one commit that named a copy's original, and a teammate returned the copy. | The original is named in two commits. |
+| 114439, earlier | A panic. | The table listed a superseded value in a run whose name damage had taken. | Such places are passed over, for originals and spares too. No script pins the spares. |
+| 45974 | A subscriber got no more values of one origin. | It waited at the rest of a damaged value. That was superseded, which wakes nobody, so it never started the next boot. | A void counts as read there. |
+| 70396 | An origin had no value, although it held a copy. | The table kept one spare place, and damage took the first two. | It keeps a list. |
+| 69773 | One node had no value of a key, for good. | Damage took its only copy of a value that the origin had lost too. Only origins asked for the value before. | Any node writes a want. |
+| 21299 | No gap was told for missed warnings. | A boot's first number followed from the version before it, and two disks had given out that version. | It follows from the boot too. |
+
+A claim that was never answered, in a case of the lost generator, did not come back: not in these seeds, and not in 20,000
+scripted cases that aimed damage at the newest claim messages. The script that had been written for it passes, and fails if
+holes are sought only below the last byte that is left. So I take it for that bug of the fourth round.
+
+Choices that were not obvious:
+
+- **A floor raises only a value of the present boot.** It names no boot, so for any other value it may be the version of a
+  successor. Seed 16719 still fails for that, though the next write to its key would arrive.
+- **Dates count only after the sign of a second fault.** Before that, a backup looks like one fault and a clock that was
+  set back, which is what a robot without a battery does after each repair.
+- **Letting a backup that lacks later writes raise a value that is proved or dated newer** took the wrong answers in seeds
+  110,001 to 130,000 from 10 to 18: clients that had seen the lost successor went back.
+- **Counting forks as faults too**, and not only chains, lost 469 and 3720 again and gained nothing.
+
+What is left are values of a node with at least two disk faults, as `docs/promises.md` states. Its clock is before 2020 (27368,
+27638, 38983, 48452), or the rival's scar was never written (3126, 46570) or never arrived (72707, 101663, 110888, 2012526), or
+a backup lacks later writes (111210, 2001340). In 54558 a backup raised a value above its own lost successor.
+
 ## Mistakes in the harness
 
 Each has a commit whose subject starts with "Correct the swarm".
@@ -190,6 +230,9 @@ Each has a commit whose subject starts with "Correct the swarm".
 | 2078 | A value that came again under its own version was taken for another write. |
 | 103516, 122764, 122910, dense | Payloads of a few bytes are often equal, and a record was taken for a write of another boot. My first correction took damage for a new boot, which the two later seeds showed. The three commits start with "Correct the checker". |
 | 404799 with `--seed 315`, on 3082b4f | A backup raised its empty value above those of a later disk, which could not have heard of it: that run had never left the node. The checker took it for an empty value of the later disk, and saw a regression within one life. The nodes did what `docs/promises.md` says. To them, this history looks like new writes on an emptied disk, which must win. The commit starts with "Correct the checker". |
+| disk seeds 114623, 115221, 115784, 120752 | A backup had to raise a value whose successor it had lost, and was faulted if it did. |
+| disk seeds 45088, 68282 | A client that had a value was owed another with the same key, bytes and version. |
+| a cut-down disk case | A write that a crash cut off was taken for a raised copy of an equal value in the history. These three commits start with "Correct the checker". |
 
 ## Still failing
 

@@ -40,7 +40,7 @@ ordinary events, and it then undoes saved writes. I chose the fourth. Its one gu
 without that function it is the third.
 
 The node's own wall clock would tell the two histories apart more often. It was not built: a clock that is set back is
-the other common reason for a low version.
+the other common reason for a low version. It was built later, for nodes with a second fault only (`swarm.md`, the sixth round).
 
 ## What changed with it
 
