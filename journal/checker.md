@@ -75,7 +75,7 @@ in 1,116 further seeds with budgets or named cursors.
 
 | commit | verdict |
 | --- | --- |
-| 0ca6385 | Looser, and dbda3d4 still excused a value that a second fault had left on the disk. c672a8a demands it again, with no new failure in 8,000 disk cases. 1263f7a then rightly excepted a value with a lost successor, whose raising is forbidden. `values.md` has the two dropped scripts. |
+| 0ca6385 | Looser, and dbda3d4 still excused a value that a second fault had left on the disk. c672a8a demands it again, and objects to disk seed 6005599, which has 17 disk faults. 1263f7a then rightly excepted a value with a lost successor, whose raising is forbidden. `values.md` has the two dropped scripts. |
 | 11db2b6 | As strict. The script still fails when a complete inquiry is forgotten once the neighbours have heard it. |
 | fac6626 | Looser. e5539d6 brought the workload back, beside the easier one. |
 | cbe5ff1 | Stricter, except that a retirement could come 2 ms after the wait that it excused. 81a3d3a took that out. |

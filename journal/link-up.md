@@ -103,4 +103,6 @@ None of these is proved impossible.
   all seeds: 96 of 200 on an earlier build of 0.3.0, and 100 and 89 just before and after 23797a7. That commit changed a
   byte of some labels, and so the jitter, which is drawn from the sealed frame. In the one trace that I read, a node that
   heard neither end took most of the air, and was never told to make way. A larger flight of the backlog (91 and 99), one
-  that grows with the latency (93), and saying "more" in all its frames (97) gained nothing.
+  that grows with the latency (93), and saying "more" in all its frames (97) gained nothing. Having listeners pass
+  "more" on to nodes that the origin cannot reach gave 62, or 56 with a pause of 200 ms. Seed 72 stayed late with both, and
+  their cost to bulk was not measured, so neither was kept.
