@@ -8,9 +8,8 @@ use rille_log::RunNo;
 use rille_types::Time;
 
 use super::Node;
+use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
-use crate::store::payload::Payload;
-use crate::store::record::Content;
 use crate::store::{Store, table};
 use crate::subscription::{RunCursor, cursors};
 use crate::{CallId, Giants, Notice, Refusal, Token};
@@ -18,6 +17,7 @@ use crate::{CallId, Giants, Notice, Refusal, Token};
 pub struct ClaimsHost {
     pub machine: Claims,
     inbox: RunCursor,
+    pieces: Pieces,
     /// How far the machine has read. It is saved in the same commit as the machine's state.
     token: Token,
 }
@@ -42,7 +42,7 @@ impl ClaimsHost {
         let machine = Claims::new(config, table::tagged(&store.log, table::CLAIMS), now);
         let (kind, (_, token)) = (store.schema.claims, cursors::load(store, cursors::CLAIMS));
         cursors::save(store, cursors::CLAIMS, &[kind], &token);
-        Self { machine, inbox: RunCursor::new(store, vec![kind], &token), token }
+        Self { machine, inbox: RunCursor::new(store, vec![kind], &token), pieces: Pieces::default(), token }
     }
 
     pub fn poll_at(&self) -> Time {
@@ -78,15 +78,17 @@ impl Node {
 
     /// Gives the machine the messages in `grown`, and does what it then asks.
     pub(super) fn run_claims(&mut self, now: Time, grown: &[RunNo]) {
-        let ClaimsHost { machine, inbox, token } = &mut self.claims;
+        let ClaimsHost { machine, inbox, pieces, token } = &mut self.claims;
         let has_mail = grown.iter().filter(|no| inbox.grown(&self.store, **no)).count() > 0;
         if has_mail {
             while let Some(event) = inbox.next(&mut self.store, &mut Giants::default(), |_| true) {
                 let (from, boot) = (event.place.origin, event.place.boot);
-                match &event.record {
+                match pieces.join(&event) {
+                    // The token stays before it, so that a restart reads it again from its start.
+                    Mail::Unfinished => continue,
                     _ if (from, boot) == (self.store.me, self.store.boot) => {}
-                    Some(record) => machine.receive(now, from, boot, &record.payload),
-                    None => machine.missed(now, from),
+                    Mail::Message(message) => machine.receive(now, from, boot, &message),
+                    Mail::Missed => machine.missed(now, from),
                 }
                 token.advance(&event);
             }
@@ -107,10 +109,7 @@ impl Node {
                 Output::Save(key, None) => self.store.log.delete(&table::key(table::CLAIMS, &key)),
                 Output::Broadcast(message) => {
                     let no = self.store.own_run(self.schema.claims);
-                    self.store.append(
-                        no,
-                        &Content { key: String::new(), version: 0, payload: Payload::plain(message.into()) },
-                    );
+                    pieces::cut(message.into()).for_each(|piece| self.store.append(no, &piece));
                     self.commits.within(now, Duration::ZERO);
                 }
                 Output::Answer(call, outcome) => {

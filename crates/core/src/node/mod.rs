@@ -3,6 +3,7 @@
 mod claims;
 mod commit;
 mod outlet;
+mod pieces;
 mod ration;
 mod read;
 mod receive;

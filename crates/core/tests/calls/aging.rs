@@ -1,10 +1,12 @@
 //! What a node does again and again takes no longer as boots, keys and waits pile up.
 //!
-//! Each test compares the quickest of several tries, which a busy machine hardly changes.
+//! A test of time compares the quickest of several tries, which a busy machine hardly changes.
 
 use std::time::{Duration, Instant};
 
+use rille_claims::{Outcome, Request};
 use rille_core::{Keys, Notice, Start, Write};
+use rille_log::SimDisk;
 use rille_types::{Policy, TypeDef, TypeId, Urgency, UrgentLimits};
 
 use crate::team::*;
@@ -149,4 +151,25 @@ fn a_scan_of_time_sensitive_values_comes_in_pages() {
         from = page.next;
     }
     assert_eq!(keys, written);
+}
+
+#[test]
+fn a_new_disk_claims_after_more_tasks_than_fit_in_a_record() {
+    let mut script = Script::new(2, None);
+    let claim_all = |script: &mut Script, node: usize, tasks: std::ops::Range<usize>| {
+        for task in tasks.clone() {
+            script.nodes[node].claim(script.now, Request::Claim(format!("{task:0255}"))).unwrap();
+        }
+        let is_grant = |notice: &Notice| matches!(notice, Notice::Claim(_, Outcome::Granted { .. }));
+        let (mut granted, deadline) = (0, script.now + Duration::from_secs(300));
+        while granted < tasks.len() {
+            assert!(script.now < deadline, "{granted} of {tasks:?} are granted");
+            script.step();
+            granted += script.notices[node].drain(..).filter(is_grant).count();
+        }
+    };
+    claim_all(&mut script, 0, 0..66_000);
+    script.replace_disk(1, SimDisk::new(9));
+    claim_all(&mut script, 1, 66_000..66_001);
+    assert_eq!(script.nodes[1].tasks().len(), 66_001);
 }
