@@ -30,6 +30,12 @@ impl Store {
         self.head(self[no].name.kind).is_some_and(|head| self.precedes((no, end), (head, u64::MAX)))
     }
 
+    /// The runs of that chain, each with how much of it lies there.
+    pub fn written_here(&self, kind: TypeId) -> BTreeMap<RunNo, u64> {
+        let chain = |head| std::iter::once((head, u64::MAX)).chain(self.ancestors(head));
+        self.head(kind).into_iter().flat_map(chain).collect()
+    }
+
     /// Whether a place, a run and an offset, comes no later than another on one chain.
     pub fn precedes(&self, (no, offset): (RunNo, u64), later: (RunNo, u64)) -> bool {
         std::iter::once(later).chain(self.ancestors(later.0)).any(|(run, len)| run == no && offset <= len)

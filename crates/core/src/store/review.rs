@@ -9,7 +9,6 @@ use super::Store;
 use super::hidden::{HIDDEN, OBJECTION, RESCUE};
 use super::record::Content;
 use super::table::Current;
-use crate::wire::Ancestry;
 
 /// One look at this node's earlier runs of a type.
 pub struct Review {
@@ -38,15 +37,16 @@ impl Review {
     /// with its [original](Store::original).
     pub fn run(&mut self, store: &mut Store, past: &mut [RunNo]) -> Vec<(Content, Option<Current>)> {
         // What this disk wrote goes first, so that it is there to be overtaken.
+        let written = store.written_here(self.kind);
         past.sort_by_cached_key(|no| {
-            (!store.is_of_this_disk(*no, 0), !store.is_of_this_disk(*no, store[*no].end))
+            written.get(no).map_or((true, true), |len| (false, *len < store[*no].end))
         });
         // Then all that is beyond doubt.
-        self.apply(store, past);
+        self.apply(store, past, &written);
         self.is_whole = past.iter().all(|no| store[*no].is_whole());
         if self.is_whole {
             past.iter().filter(|_| self.is_level).for_each(|no| store.enter_witnesses(*no));
-            self.apply(store, past);
+            self.apply(store, past, &written);
         }
         for (key, no, objection) in store.named_values(self.kind, OBJECTION) {
             self.admits(store, &key, store.current(self.kind, &key, store.me), no, objection.version);
@@ -62,12 +62,13 @@ impl Review {
         rescued.into_iter().map(|value| (value, None)).chain(raised).collect()
     }
 
-    fn apply(&mut self, store: &mut Store, past: &[RunNo]) {
+    fn apply(&mut self, store: &mut Store, past: &[RunNo], written: &BTreeMap<RunNo, u64>) {
+        let rootless = store.rootless_among(past);
         for &no in past {
-            if store[no].applied < store[no].durable() && store.root_ancestry(no) != Ancestry::Unknown {
+            if store[no].applied < store[no].durable() && !rootless.contains(&no) {
                 store.apply_while(no, |store, content, new, old| {
                     content.key.starts_with(HIDDEN)
-                        || store.is_of_this_disk(no, new.end)
+                        || written.get(&no) >= Some(&new.end)
                         || old.is_some_and(|old| store.is_copy(old, content))
                         || self.admits(store, &content.key, old, no, new.version)
                 });
