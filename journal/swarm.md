@@ -194,6 +194,7 @@ were 85,000 draws cut down to claims, or to one family of types, with more damag
 | 114439, earlier | A panic. | The table listed a superseded value in a run whose name damage had taken. | Such places are passed over, for originals and spares too. No script pins the spares. |
 | 45974 | A subscriber got no more values of one origin. | It waited at the rest of a damaged value. That was superseded, which wakes nobody, so it never started the next boot. | A void counts as read there. |
 | 70396 | An origin had no value, although it held a copy. | The table kept one spare place, and damage took the first two. | It keeps a list. |
+| 3014244 | A node held a value and never showed it. | Damage took its entry in the table. The boot that found that was to read the run anew, but waited at a hole, and the next boot did not know. | That a run must be read anew is saved. |
 | 69773 | One node had no value of a key, for good. | Damage took its only copy of a value that the origin had lost too. Only origins asked for the value before. | Any node writes a want. |
 | 21299 | No gap was told for missed warnings. | A boot's first number followed from the version before it, and two disks had given out that version. | It follows from the boot too. |
 

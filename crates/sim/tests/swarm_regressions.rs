@@ -14,9 +14,9 @@ const REGRESSIONS: [u64; 74] = [
 ];
 
 /// The same for the cases with a focus on disks.
-const DISK_REGRESSIONS: [u64; 26] = [
+const DISK_REGRESSIONS: [u64; 27] = [
     469, 1485, 3720, 10329, 10486, 13196, 13528, 15810, 18286, 18988, 21299, 21970, 23291, 25180, 28996,
-    34663, 36791, 45088, 45974, 68282, 69773, 70396, 114439, 114623, 115221, 120752,
+    34663, 36791, 45088, 45974, 68282, 69773, 70396, 114439, 114623, 115221, 120752, 3014244,
 ];
 
 /// Of the first hundred seeds, these have late records. They are open faults.

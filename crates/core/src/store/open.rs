@@ -104,6 +104,10 @@ impl Store {
         }
         for (no, ancestry) in links {
             self.link(no, ancestry);
+            // The next boot must read the run anew too, if a hole keeps this one from it.
+            if damaged && self.schema.is_tabled(self[no].name.kind) {
+                self.save_run(no);
+            }
         }
     }
 

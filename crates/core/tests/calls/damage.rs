@@ -90,3 +90,24 @@ fn a_superseded_value_may_lose_its_run_to_damage() {
     team.run(20);
     assert_eq!(team.get(1, LATEST, "key").unwrap(), b"current");
 }
+
+#[test]
+fn a_value_behind_a_hole_regains_its_lost_entry_after_a_second_restart() {
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "first", b"a hole");
+    team.write(0, LATEST, "key", b"value");
+    // A value enters the table with the commit after its own.
+    team.write(0, NONE, "", b"beside the entry");
+    team.write(0, LATEST, "last", b"");
+    team.run(10);
+    team.in_range[1] = false;
+    team.damage_first(0, b"a hole");
+    team.damage_first(0, b"beside the entry");
+    for _ in 0..2 {
+        team.restart(0);
+        team.run(10);
+    }
+    team.in_range[1] = true;
+    team.run(20);
+    assert_eq!(team.get(0, LATEST, "key").as_deref(), Some(&b"value"[..]));
+}
