@@ -119,6 +119,11 @@ impl Claims {
                 Step::Finish(outcome) => {
                     let (goal, call) = (job.goal, job.call);
                     queue.pop_front();
+                    // An application that keeps giving up and asking again must not cost a round trip for each try.
+                    if queue.len() > 1 && !queue[1].has_barrier() {
+                        let barrier = self.barriers.request();
+                        queue.iter_mut().for_each(|job| job.share_barrier(barrier));
+                    }
                     self.calls.answers.extend(call.map(|call| Output::Answer(call, outcome)));
                     self.confirm(task, goal);
                 }

@@ -99,6 +99,15 @@ impl Job {
         Self { floor: Some(register.promised), ..Self::new(Goal::Confirm, None) }
     }
 
+    pub fn has_barrier(&self) -> bool {
+        self.barrier.is_some()
+    }
+
+    /// Takes a barrier that goes up after its call, while it waits behind other jobs.
+    pub fn share_barrier(&mut self, barrier: u32) {
+        self.barrier.get_or_insert(barrier);
+    }
+
     /// Takes a fact that a recovered teammate said in an unbroken chain.
     pub fn hear_vote(&mut self, from: NodeId, boot: BootId, fact: Fact) {
         let Some(round) = self.round.as_mut().filter(|round| round.ballot == fact.ballot()) else { return };

@@ -173,3 +173,23 @@ fn a_new_disk_claims_after_more_tasks_than_fit_in_a_record() {
     claim_all(&mut script, 1, 66_000..66_001);
     assert_eq!(script.nodes[1].tasks().len(), 66_001);
 }
+
+/// An application that gives up and asks again leaves each call behind.
+#[test]
+fn calls_that_have_piled_up_on_one_task_share_a_round_trip() {
+    let mut script = Script::new(2, None);
+    script.in_range.fill(false);
+    for request in [Request::Claim("task".into()), Request::Complete("task".into())] {
+        (0..500).for_each(|_| _ = script.nodes[0].claim(script.now, request.clone()).unwrap());
+    }
+    script.in_range.fill(true);
+    script.run(3);
+    let outcomes = script.notices[0].iter().filter_map(|notice| match notice {
+        Notice::Claim(_, outcome) => Some(outcome),
+        _ => None,
+    });
+    let outcomes: Vec<_> = outcomes.collect();
+    assert_eq!(outcomes.len(), 1000);
+    assert!(outcomes[..500].iter().all(|outcome| **outcome == Outcome::Granted { fence: 1 }));
+    assert!(outcomes[500..].iter().all(|outcome| **outcome == Outcome::Done));
+}
