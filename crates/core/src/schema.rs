@@ -12,7 +12,7 @@ pub struct Schema {
     pub claims: TypeId,
     /// Covers the node names in order, and the disk faults that claims survive.
     pub roster_digest: u32,
-    /// Covers the type names in order, with their fingerprints.
+    /// Covers the type names in order with their fingerprints, and the radio.
     pub types_digest: u32,
 }
 
@@ -31,7 +31,7 @@ impl Schema {
         Self {
             claims: TypeId(team.types.len() as u8),
             roster_digest: digest(&(&team.nodes, team.disk_faults)),
-            types_digest: digest(&listed),
+            types_digest: digest(&(listed, team.radio.rate_bps, team.radio.mtu, team.radio.broadcast)),
             types,
             team,
         }

@@ -69,7 +69,7 @@ impl Team {
 }
 
 /// What nodes are told about the channel.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Radio {
     /// The nominal rate. The real one may be lower.
     pub rate_bps: u64,

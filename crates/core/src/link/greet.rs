@@ -145,7 +145,9 @@ impl Links {
         let lines = self.schema.ids().zip(&mut self.type_askers);
         for (kind, askers) in lines.filter(|(_, askers)| !(**askers & audience).is_empty()) {
             let def = &self.schema[kind];
-            if !draft.push(&Item::Type { kind, count, fingerprint: fingerprint(def), name: &def.name }) {
+            let radio = (kind.0 + 1 == count).then_some(self.schema.team.radio);
+            if !draft.push(&Item::Type { kind, count, fingerprint: fingerprint(def), name: &def.name, radio })
+            {
                 break;
             }
             *askers -= audience;

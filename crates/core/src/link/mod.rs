@@ -19,7 +19,7 @@ mod turns;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Radio, Time, TypeId};
 
 use self::greet::{GREETINGS, PRESSED_TIME};
 pub use self::kinds::Kinds;
@@ -260,6 +260,12 @@ impl Links {
             session.kinds.learn(&self.schema, kind, count, fingerprint, name);
         }
         self.update_sharing(from);
+    }
+
+    pub fn learn_radio(&mut self, from: NodeId, radio: Option<Radio>) {
+        if let Some(session) = &mut self.peers[from.index()].session {
+            session.radio = radio.or(session.radio);
+        }
     }
 
     /// Notes the first class that `node` has no room for. Returns whether that has changed.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{BootId, NodeSet, Time};
+use rille_types::{BootId, NodeSet, Radio, Time};
 
 use super::Kinds;
 use super::clock::{Anchor, LagMeter};
@@ -26,6 +26,8 @@ const OUTAGE_SILENCE: Duration = ms(700);
 pub struct Session {
     pub boot: BootId,
     pub kinds: Kinds,
+    /// What its team file says of the radio. It is told only if the files differ.
+    pub radio: Option<Radio>,
     pub anchor: Anchor,
     /// The newest of our stamps that it has echoed.
     pub(super) echoed: Time,
@@ -59,6 +61,7 @@ impl Session {
         Self {
             boot: envelope.boot,
             kinds,
+            radio: None,
             anchor: anchor(envelope, echo, born),
             echoed: echo.stamp,
             echoed_at: now,

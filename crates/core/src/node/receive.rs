@@ -104,7 +104,8 @@ impl Node {
             Item::Echo(echo) if (echo.node, echo.boot) == (me, self.store.boot) && echo.version > 0 => {
                 self.urgent.outrank(now, &mut self.store, echo.version);
             }
-            Item::Type { kind, count, fingerprint, name } => {
+            Item::Type { kind, count, fingerprint, name, radio } => {
+                self.links.learn_radio(from, radio);
                 self.links.learn_type(from, kind, count, fingerprint, name);
                 self.bulk.meet_again(from);
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, Time};
+use rille_types::{NodeId, Radio, Time};
 
 use super::Node;
 use crate::subscription::cursors;
@@ -59,8 +59,10 @@ impl Node {
 
     /// [`Status::problems`] alone, which is as quick.
     pub fn problems(&self, now: Time) -> Vec<String> {
-        let of_peers = self.links(now).filter_map(|(node, link)| self.peer_problem(now, node, link));
-        of_peers.chain(self.own_problems(now)).collect()
+        let of_peers = self
+            .links(now)
+            .flat_map(|(node, link)| [self.radio_problem(node), self.peer_problem(now, node, link)]);
+        of_peers.flatten().chain(self.own_problems(now)).collect()
     }
 
     fn peer_status(&self, now: Time, node: NodeId, link: Link, owed: [u64; 2]) -> PeerStatus {
@@ -81,6 +83,29 @@ impl Node {
             owed_time_sensitive: self.urgent.owed(now, node),
             drain: self.tempo.full_frame.mul_f64(frames / share),
         }
+    }
+
+    fn radio_problem(&self, node: NodeId) -> Option<String> {
+        let settings = |radio: Radio| {
+            [
+                ("rate_bps", radio.rate_bps.to_string()),
+                ("mtu", radio.mtu.to_string()),
+                ("broadcast", radio.broadcast.to_string()),
+            ]
+        };
+        let theirs = settings(self.links.peer(node).session.as_ref()?.radio?);
+        let differences: Vec<_> = (theirs.into_iter().zip(settings(self.schema.team.radio)))
+            .filter(|(theirs, ours)| theirs != ours)
+            .map(|((setting, theirs), (_, ours))| format!("`{setting}` is {theirs} there and {ours} here"))
+            .collect();
+        (!differences.is_empty()).then(|| {
+            format!(
+                "The team file of {:?} differs: {}. Records may be late or stuck until every node has the same radio \
+                 settings.",
+                self.schema.team.nodes[node.index()],
+                differences.join("; ")
+            )
+        })
     }
 
     fn peer_problem(&self, now: Time, node: NodeId, link: Link) -> Option<String> {

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use rille_types::{BootId, NodeId, NodeSet, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Radio, TypeId};
 
 use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_offset, take_range};
 use super::said::Said;
@@ -21,6 +21,8 @@ pub enum Item<'a> {
         count: u8,
         fingerprint: u32,
         name: &'a str,
+        /// What that file says of the radio. Only the last line has it.
+        radio: Option<Radio>,
     },
     /// The frames of `node` have lately waited this long for the channel.
     Wait {
@@ -110,10 +112,15 @@ impl<'a> Item<'a> {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
         match self {
             Self::Echo(echo) => echo.encode(out, said),
-            Self::Type { kind, count, fingerprint, name } => {
-                out.extend([tag::TYPE, kind.0, *count]);
+            Self::Type { kind, count, fingerprint, name, radio } => {
+                let flags = [radio.is_some(), radio.is_some_and(|radio| radio.broadcast)];
+                out.extend([tagged(tag::TYPE, &flags), kind.0, *count]);
                 out.extend(fingerprint.to_le_bytes());
                 out.put_sized(name.as_bytes());
+                if let Some(radio) = radio {
+                    out.put_varint(radio.rate_bps);
+                    out.put_varint(radio.mtu as u64);
+                }
             }
             Self::Wait { node, millis } => {
                 out.extend([tag::WAIT, node.0]);
@@ -196,6 +203,14 @@ impl<'a> Item<'a> {
                 count: input.byte()?,
                 fingerprint: input.u32()?,
                 name: input.text()?,
+                radio: match flags[0] {
+                    true => Some(Radio {
+                        rate_bps: input.varint()?,
+                        mtu: input.varint()?.try_into().ok()?,
+                        broadcast: flags[1],
+                    }),
+                    false => None,
+                },
             },
             tag::WAIT => Self::Wait { node: take_node(input)?, millis: input.varint()? },
             tag::PART => Self::Part(Part::decode(input, flags)?),

@@ -10,6 +10,7 @@ mod reading;
 mod refill;
 mod retirement;
 mod rising;
+mod status;
 mod team;
 mod unicast;
 mod urgent;
