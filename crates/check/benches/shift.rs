@@ -67,6 +67,7 @@ fn setup() -> Setup {
         duration: DURATION,
         settle: DURATION,
         deadline_is_possible: true,
+        is_calm: true,
         named_cursors: rille_types::NodeSet::EMPTY,
         applications_may_lag: false,
     }

@@ -5,6 +5,7 @@ use rille_types::{NodeId, Policy, Time, TypeId};
 use crate::facts::Facts;
 use crate::figures::{self, Air, Shares, Tally, Usage};
 use crate::history::{Call, Entry, Match};
+use crate::promises::needless::{self, Refusals};
 use crate::promises::p3_order::Order;
 use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
@@ -22,6 +23,7 @@ pub struct Checker {
     latest: Latest,
     deadline: Deadline,
     claims: Claims,
+    refusals: Refusals,
     shares: Shares,
     air: Air,
     usage: Usage,
@@ -37,6 +39,7 @@ impl Checker {
             latest: Latest::default(),
             deadline: Deadline::default(),
             claims: Claims::default(),
+            refusals: Refusals::default(),
             shares: Shares::new(&facts),
             air: Air::default(),
             usage: Usage::default(),
@@ -53,6 +56,7 @@ impl Checker {
                 self.write_called(&call);
             }
             Observation::WriteSaved { call, id, version } => self.write_saved(at, call, id, version),
+            Observation::NoRoom(node) => self.refusals.no_room(&self.facts, &mut self.violations, at, node),
             Observation::WriteRefused { call, reason, expected } => {
                 self.write_refused(at, call, &reason, expected)
             }
@@ -67,6 +71,7 @@ impl Checker {
             Observation::Expired(id) => {
                 if let Some(entry) = self.facts.history.find(id) {
                     p2_replicated::expired(&self.facts, &mut self.violations, at, &entry);
+                    needless::expired(&self.facts, &mut self.violations, at, &entry);
                 }
             }
             Observation::Delivered { node, record } => {
@@ -87,6 +92,9 @@ impl Checker {
             }
             Observation::Read { node, called, kind, key, each_origin, records } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
+            }
+            Observation::CatchingUp { node, kind, for_floors } => {
+                self.refusals.catching_up(&self.facts, &mut self.violations, at, (node, kind), for_floors);
             }
             Observation::ClaimCalled { call, node, request } => {
                 if let Request::Retire(dead) = request {
@@ -213,10 +221,12 @@ impl Checker {
         } else {
             self.shares.delivered(&self.facts, at, node, entry);
         }
+        self.refusals.delivered(&self.facts, at, entry);
         self.facts.history.mark_given(entry, node);
     }
 
     fn read(&mut self, at: Time, read: &Read, records: &[Record]) {
+        self.refusals.caught_up(read.node, read.kind);
         let mut values = Vec::new();
         for record in records {
             if (record.id.kind, record.key.as_str()) != (read.kind, read.key) {
@@ -236,6 +246,7 @@ impl Checker {
         if matches!(change, NodeChange::PowerOff | NodeChange::Retire) {
             self.facts.history.power_off(node);
             self.claims.cut_off_all(at, node);
+            self.refusals.power_off(node);
         }
         match change {
             NodeChange::Wipe => {
@@ -258,6 +269,7 @@ impl Checker {
         self.facts.world.advance(now);
         self.facts.history.open.is_empty()
             && self.claims.is_settled()
+            && self.refusals.is_settled()
             && self.order.is_settled(&self.facts)
             && self.latest.is_settled(&self.facts)
     }
@@ -279,12 +291,14 @@ impl Checker {
             self.order.demand_all(&self.facts, &mut self.violations, end);
             self.latest.demand_all(&self.facts, &mut self.violations, end);
             self.claims.demand_all(&mut self.violations, end);
+            self.refusals.demand_all(&self.facts, &mut self.violations, end);
             for call in std::mem::take(&mut self.facts.history.open).values() {
                 self.object_to_call(Promise::Service, end, call, "it was never answered");
             }
         }
         let Self { facts, mut violations, deadline, claims, shares, air, usage, .. } = self;
         claims.judge_refusals(&facts, &mut violations);
+        needless::slow_claims(&facts, &mut violations, &claims.calls, end);
         let urgent = deadline.finish(&facts, &mut violations, end);
         violations.listed.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let (team, types) = shares.finish(&facts, end, violations.counts.values().sum());

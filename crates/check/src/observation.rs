@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use rille_claims::{Outcome, Request};
-use rille_scenario::Scenario;
+use rille_scenario::{FaultKind, Scenario, Trouble};
 use rille_types::{BootId, NodeId, NodeSet, Team, Time, TypeId};
+
+/// On a calm radio, no more than this share of frames is lost, held up or damaged, even within a burst.
+const CALM_LOSS: f64 = 0.15;
 
 /// What is known before a run.
 #[derive(Clone, Debug)]
@@ -21,6 +24,8 @@ pub struct Setup {
     pub settle: Duration,
     /// False if the radio makes 500 ms physically impossible. Late records are then only counted.
     pub deadline_is_possible: bool,
+    /// Whether the radio and the disks leave no excuse for a slow answer between awake neighbours.
+    pub is_calm: bool,
     /// The nodes whose application subscribes with a named cursor, which holds back pruning.
     pub named_cursors: NodeSet,
     /// Whether an application that is reading can still fall behind its node, as a real process can.
@@ -37,10 +42,22 @@ impl Setup {
             duration: scenario.duration,
             settle: scenario.settle,
             deadline_is_possible: scenario.check_deadline,
+            is_calm: is_calm(scenario),
             named_cursors: scenario.node_ids().filter(|node| scenario.nodes[node.index()].cursor).collect(),
             applications_may_lag: false,
         }
     }
+}
+
+fn is_calm(scenario: &Scenario) -> bool {
+    let radio = &scenario.radio;
+    let links = scenario.topology.iter().flat_map(|entry| entry.loss.iter().flatten().flatten());
+    let loss = links.copied().fold(radio.loss, f64::max);
+    let in_burst = if loss > 0.0 { loss.max(1.0 - 1.0 / radio.loss_burst) } else { 0.0 };
+    let mut faults = scenario.faults.iter().map(|fault| fault.kind);
+    scenario.check_deadline
+        && in_burst + radio.mischief.delay + scenario.frame_damage <= CALM_LOSS
+        && !faults.any(|kind| matches!(kind, FaultKind::Trouble(Trouble::FullDisk(_))))
 }
 
 /// One fact about a run.
@@ -73,6 +90,8 @@ pub enum Observation {
         /// The version in the receipt.
         version: u64,
     },
+    /// A node lacks the room for a write. [`WriteRefused`](Self::WriteRefused) follows.
+    NoRoom(NodeId),
     /// The write was refused, so its record must never turn up.
     WriteRefused {
         /// The call.
@@ -114,7 +133,7 @@ pub enum Observation {
         /// The stream, and the place in it that the gap reaches.
         place: RecordId,
     },
-    /// A read of one key was answered. Refusals ("catching up") need no observation.
+    /// A read of one key was answered.
     Read {
         /// The reader.
         node: NodeId,
@@ -128,6 +147,15 @@ pub enum Observation {
         each_origin: bool,
         /// The answer.
         records: Vec<Record>,
+    },
+    /// A read was refused with "catching up".
+    CatchingUp {
+        /// The reader.
+        node: NodeId,
+        /// The type.
+        kind: TypeId,
+        /// Whether its floors may be the only cause, which can last. If not, the driver must read that type again.
+        for_floors: bool,
     },
     /// An application is about to claim, release or complete a task, ask which are its own, or retire a node.
     ClaimCalled {

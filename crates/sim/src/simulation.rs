@@ -175,8 +175,21 @@ impl Simulation {
         while self.now < deadline && !self.is_settled() {
             self.run_until(deadline.min(self.now + SETTLE_STEP));
         }
+        if !self.scenario.settle.is_zero() {
+            self.demand_waits();
+        }
         self.record_counters();
         Outcome { paths: self.paths(), report: self.judge.finish(self.now) }
+    }
+
+    fn demand_waits(&mut self) {
+        for node in self.alive().iter() {
+            self.crew.with(node, |machine| {
+                for receipt in machine.application.awaited() {
+                    machine.recorder.fail(self.now, node, format!("never ended the wait for {receipt:?}"));
+                }
+            });
+        }
     }
 
     fn record_counters(&mut self) {
@@ -202,7 +215,10 @@ impl Simulation {
     }
 
     fn is_settled(&mut self) -> bool {
-        let is_idle = |node| self.crew.look(node).application.tasks.is_idle(self.now);
+        let is_idle = |node| {
+            let application = &self.crew.look(node).application;
+            application.tasks.is_idle(self.now) && application.awaited().next().is_none()
+        };
         self.alive().iter().all(is_idle) && self.judge.catch_up().is_settled(self.now)
     }
 

@@ -1,5 +1,6 @@
-//! One file for each promise, and one for what may be pruned.
+//! One file for each promise, one for what may be pruned, and one for needless negative answers.
 
+pub mod needless;
 pub mod p1_saved;
 pub mod p2_replicated;
 pub mod p3_order;

@@ -2,6 +2,7 @@
 
 mod figures;
 mod integrity;
+mod needless;
 mod p1_saved;
 mod p2_replicated;
 mod p3_order;

@@ -42,6 +42,7 @@ pub fn setup() -> Setup {
         duration,
         settle: duration,
         deadline_is_possible: true,
+        is_calm: true,
         named_cursors: NodeSet::EMPTY,
         applications_may_lag: false,
     }

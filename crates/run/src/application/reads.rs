@@ -51,7 +51,10 @@ impl Session<'_> {
             let called = recorder.clock.now();
             let values =
                 match self.client.get_each_origin(&recorder.team.types[kind.index()].name, &key).await {
-                    Err(Error::CatchingUp(_)) => continue,
+                    Err(Error::CatchingUp(_)) => {
+                        recorder.observe(Observation::CatchingUp { node, kind, for_floors: true });
+                        continue;
+                    }
                     answer => answer.context("it refused a read")?,
                 };
             let records = values.records.into_iter().map(|record| recorder.record(record));

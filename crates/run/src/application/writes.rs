@@ -68,6 +68,9 @@ impl Session<'_> {
             Ok(receipt) => return self.saved(call, &receipt).map(|()| Some((kind, receipt))),
             Err(Error::OutcomeUnknown(_)) => self.recorder.observe(Observation::WriteCutOff { call }),
             Err(refusal) => {
+                if matches!(refusal, Error::DiskFull(_)) {
+                    self.recorder.observe(Observation::NoRoom(self.node));
+                }
                 let expected = self.scenario_sets_limit(kind, &refusal);
                 self.recorder.observe(Observation::WriteRefused {
                     call,

@@ -139,6 +139,11 @@ impl Application {
         self.subscriber.forget_acknowledgements();
     }
 
+    /// The records whose replication it is waiting for.
+    pub fn awaited(&self) -> impl Iterator<Item = &Receipt> {
+        self.open_waits.values().chain(&self.cut_waits)
+    }
+
     /// When [`act`](Self::act) next has something to do. That may be in the past.
     pub fn poll_at(&mut self) -> Time {
         let write = self.writes.peek().map_or(Time::NEVER, |write| write.at);
@@ -218,6 +223,9 @@ impl Application {
             Refusal::DiskFull(_) if cx.may_be_full => Some(Path::WriteRefusedForRoom),
             _ => None,
         };
+        if matches!(refusal, Refusal::DiskFull(_)) {
+            cx.observe(Observation::NoRoom(cx.me));
+        }
         fair.into_iter().for_each(|path| cx.recorder.count(path));
         cx.observe(Observation::WriteRefused { call, reason: refusal.to_string(), expected: fair.is_some() });
     }
@@ -246,7 +254,6 @@ impl Application {
     fn wait_replicated(&mut self, receipt: Receipt, cx: &mut Context) {
         match cx.node.wait_replicated(cx.local, receipt.clone()) {
             Ok(call) => drop(self.open_waits.insert(call, receipt)),
-            Err(Refusal::CatchingUp(_)) => {}
             Err(refusal) => cx.refused("to wait for replication", &refusal),
         }
     }
@@ -256,7 +263,8 @@ impl Application {
         let Some(kind) = cx.team.type_ids().filter(has_values).choose(&mut self.rng) else { return };
         let Some(key) = self.memory.draw_key(kind, &mut self.rng).map(str::to_owned) else { return };
         let (each_origin, floors) = (self.rng.random(), self.memory.read_floors(kind, &key));
-        match cx.node.read(cx.local, &Read { kind, keys: Keys::One(key.clone()), each_origin, floors }) {
+        let read = Read { kind, keys: Keys::One(key.clone()), each_origin, floors };
+        match cx.node.read(cx.local, &read) {
             Ok(values) => {
                 cx.recorder.add(Path::ReadNotInStep, u64::from(!values.in_step));
                 for record in &values.records {
@@ -272,7 +280,11 @@ impl Application {
                     records,
                 });
             }
-            Err(Refusal::CatchingUp(_)) => cx.recorder.count(Path::ReadWhileCatchingUp),
+            Err(Refusal::CatchingUp(_)) => {
+                cx.recorder.count(Path::ReadWhileCatchingUp);
+                let for_floors = cx.node.read(cx.local, &Read { floors: Vec::new(), ..read }).is_ok();
+                cx.observe(Observation::CatchingUp { node: cx.me, kind, for_floors });
+            }
             Err(refusal) => cx.refused("a read", &refusal),
         }
     }

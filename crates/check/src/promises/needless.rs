@@ -1,0 +1,166 @@
+//! A negative answer needs a reason. A node that always said "expired" or "catching up" would break no other promise.
+//!
+//! No promise bounds these times, so the limits here are far above what a healthy team takes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::{NodeId, Policy, Time, TypeId};
+
+use super::p7_claims::Call;
+use crate::facts::Facts;
+use crate::history::Entry;
+use crate::violation::{Violations, seconds};
+use crate::world::Moment;
+use crate::{NodeChange, Promise};
+
+/// Time enough for a record to reach a neighbour, and for several questions whether it is saved there.
+const CONFIRMATION_TIME: Duration = Duration::from_millis(1500);
+/// A node allows for a slow clock, so it may take a record for expired at this share of its lifetime.
+const LEAST_LIFE: f64 = 0.99;
+/// Time enough for a team that is together to decide a claim, although a lost disk costs it up to 10 s.
+const CLAIM_TIME: Duration = Duration::from_secs(20);
+/// Time enough for it to acknowledge and prune a record.
+const PRUNING_TIME: Duration = Duration::from_secs(10);
+const COUNT_GAP: Duration = Duration::from_secs(1);
+/// A budget also holds reserves and partly used segments. With less than this share in records, it is not full.
+const SPARE_BUDGET_DIVISOR: u64 = 4;
+/// About what a record takes on a disk beside its payload.
+const RECORD_OVERHEAD_BYTES: u64 = 64;
+
+/// The refusals that may yet turn out to be needless.
+#[derive(Default)]
+pub struct Refusals {
+    /// For each type that a running node refuses to read, since when.
+    catching_up: BTreeMap<(NodeId, TypeId), Time>,
+    /// When a bulk `all` record was last handed over, if it was older than [`PRUNING_TIME`] by then.
+    backlog_moved: Time,
+    /// Adding up the records is slow, so refusals for room are judged only now and then.
+    next_count: Time,
+}
+
+/// A wait for a time-sensitive record ended in "expired".
+pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
+    let Some(expiry) = facts.expiry(entry.kind) else { return };
+    let (origin, called) = (entry.origin, entry.write.called);
+    if facts.world.last(origin, NodeChange::PowerOff) >= Some(called) {
+        return;
+    }
+    let life = facts.world.during(called, called + expiry);
+    let neighbours = life.iter().map(|moment| moment.places[origin.index()].neighbours);
+    let at_hand = neighbours.reduce(|all, these| all & these).and_then(|nodes| nodes.iter().next());
+    let objection = match at_hand {
+        _ if at < called + expiry.mul_f64(LEAST_LIFE) => "it is still alive".to_owned(),
+        Some(node) if facts.setup.is_calm && expiry >= CONFIRMATION_TIME => {
+            format!("{} was a neighbour all its life", facts.name(node))
+        }
+        _ => return,
+    };
+    violations.add(Promise::Service, at, origin, || {
+        format!("was told that {} has expired unreplicated, but {objection}", facts.describe(entry))
+    });
+}
+
+/// Objects to the calls about tasks that stayed open while the whole team was together.
+pub fn slow_claims(facts: &Facts, violations: &mut Violations, calls: &[Call], end: Time) {
+    if !facts.setup.is_calm {
+        return;
+    }
+    let spans = facts.world.spans(end, |moment| is_together(facts, moment));
+    // One that is never answered breaks P7.
+    for call in calls.iter().filter(|call| call.ended != Time::NEVER) {
+        let mut overlaps = spans.iter().map(|&(from, until)| (from.max(call.called), until.min(call.ended)));
+        if let Some((from, until)) = overlaps.find(|&(from, until)| until > from + CLAIM_TIME) {
+            violations.add(Promise::Service, until, call.node, || {
+                let (request, from) = (&call.request, seconds(from));
+                format!("has had no answer to {request:?} since {from:.3} s, though the team was together")
+            });
+        }
+    }
+}
+
+/// Whether all nodes are awake and each other's neighbours.
+fn is_together(facts: &Facts, moment: &Moment) -> bool {
+    let team = facts.setup.team.everyone();
+    team.iter().all(|node| moment.places[node.index()].neighbours.len() + 1 == team.len())
+}
+
+impl Refusals {
+    /// A read was refused with "catching up".
+    pub fn catching_up(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        (node, kind): (NodeId, TypeId),
+        for_floors: bool,
+    ) {
+        if facts.history.life(node) == 0 {
+            violations.add(Promise::Service, at, node, || {
+                format!("is catching up on {}, though its disk is intact", facts.def(kind).name)
+            });
+        } else if for_floors {
+            self.caught_up(node, kind);
+        } else {
+            self.catching_up.entry((node, kind)).or_insert(at);
+        }
+    }
+
+    pub fn caught_up(&mut self, node: NodeId, kind: TypeId) {
+        self.catching_up.remove(&(node, kind));
+    }
+
+    /// Its next boot may never read that type.
+    pub fn power_off(&mut self, node: NodeId) {
+        self.catching_up.retain(|(refuser, _), _| *refuser != node);
+    }
+
+    pub fn delivered(&mut self, facts: &Facts, at: Time, entry: &Entry) {
+        if is_pruned_when_delivered(facts, entry.kind) && at > entry.write.called + PRUNING_TIME {
+            self.backlog_moved = at;
+        }
+    }
+
+    /// A write that is still open is being refused for want of room.
+    pub fn no_room(&mut self, facts: &Facts, violations: &mut Violations, at: Time, node: NodeId) {
+        let Some(budget) = facts.setup.team.disk_budget.filter(|_| facts.setup.is_calm) else { return };
+        if at < self.next_count.max(self.backlog_moved + PRUNING_TIME)
+            || !facts.world.during(at - PRUNING_TIME, at).iter().all(|moment| is_together(facts, moment))
+        {
+            return;
+        }
+        self.next_count = at + COUNT_GAP;
+        let may_be_held = |entry: &Entry| {
+            !is_pruned_when_delivered(facts, entry.kind)
+                || at < entry.write.called + PRUNING_TIME * 2
+                || !entry.write.given.covers(facts.audience(entry.origin, entry.kind))
+        };
+        let held = facts.history.streams.iter().flat_map(|stream| stream.entries()).filter(may_be_held);
+        let writes = held.map(|entry| entry.write).chain(facts.history.open.values().map(|call| call.write));
+        let bytes = writes
+            .map(|write| u64::from(write.bytes) + RECORD_OVERHEAD_BYTES)
+            .try_fold(0, |sum, bytes| Some(sum + bytes).filter(|sum| *sum < budget / SPARE_BUDGET_DIVISOR));
+        if let Some(bytes) = bytes {
+            violations.add(Promise::Service, at, node, || {
+                format!("refused a write for want of room, though it needs at most {bytes} of {budget} bytes")
+            });
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.catching_up.is_empty()
+    }
+
+    /// The time to settle is over.
+    pub fn demand_all(&self, facts: &Facts, violations: &mut Violations, end: Time) {
+        for (&(node, kind), &since) in &self.catching_up {
+            violations.add(Promise::Service, end, node, || {
+                format!("has been catching up on {} since {:.3} s", facts.def(kind).name, seconds(since))
+            });
+        }
+    }
+}
+
+fn is_pruned_when_delivered(facts: &Facts, kind: TypeId) -> bool {
+    facts.def(kind).policy == Policy::All && facts.expiry(kind).is_none()
+}

@@ -1,0 +1,81 @@
+use std::time::Duration;
+
+use rille_check::{Observation, Outcome, Phase, Promise, Request, Setup};
+
+use crate::story::*;
+
+/// A's warning reaches everybody, and its wait ends in "expired" at `end`.
+fn expire(mut story: Story, end: f64, meanwhile: impl Fn(&mut Story)) -> Story {
+    let warning = story.at(1.0).write(A, WARNING);
+    story.deliver(&warning, &[A, B, C]);
+    meanwhile(story.at(2.0));
+    story.at(end).observe(Observation::Expired(warning.id));
+    story
+}
+
+#[test]
+fn a_wait_may_expire_only_without_a_lasting_neighbour_on_a_calm_radio() {
+    expire(Story::new(), 3.0, |story| story.link(&[(A, C)])).breaks(Promise::Service, "c was a neighbour");
+    expire(Story::new(), 3.0, |story| story.link(&[(B, C)])).keeps_all();
+    expire(Story::with(Setup { is_calm: false, ..setup() }), 3.0, |_| {}).keeps_all();
+}
+
+#[test]
+fn a_wait_may_expire_early_only_after_a_restart() {
+    expire(Story::new(), 2.5, |story| story.link(&[])).breaks(Promise::Service, "still alive");
+    expire(Story::new(), 2.5, |story| story.restart(A, None)).keeps_all();
+}
+
+#[test]
+fn objects_to_catching_up_on_an_intact_disk() {
+    let mut story = Story::new();
+    story.restart(A, None);
+    story.observe(Observation::CatchingUp { node: A, kind: TILE, for_floors: true });
+    story.breaks(Promise::Service, "its disk is intact");
+}
+
+#[test]
+fn catching_up_must_end_unless_it_is_for_floors() {
+    let wiped = |for_floors| {
+        let mut story = Story::new();
+        story.wipe(A);
+        story.observe(Observation::CatchingUp { node: A, kind: TILE, for_floors });
+        story
+    };
+    wiped(true).keeps_all();
+    wiped(false).breaks(Promise::Service, "has been catching up");
+    let mut story = wiped(false);
+    assert!(!story.is_settled());
+    story.read(A, TILE, false, &[]);
+    story.keeps_all();
+}
+
+#[test]
+fn a_claim_may_be_slow_only_while_the_team_is_apart() {
+    let granted_after = |reunion| {
+        let mut story = Story::new();
+        story.link(&[(A, B)]);
+        let call = story.ask(A, Request::Claim("task".into()));
+        story.at(reunion).link(&[(A, B), (A, C), (B, C)]);
+        story.at(50.0).answer(call, Outcome::Granted { fence: 1 });
+        story
+    };
+    granted_after(40.0).keeps_all();
+    granted_after(20.0).breaks(Promise::Service, "the team was together");
+}
+
+#[test]
+fn a_disk_may_be_full_only_of_records_that_are_new_or_owed() {
+    let refused = |at, receivers: &[_]| {
+        let mut setup = Setup { settle: Duration::ZERO, ..setup() };
+        setup.team.disk_budget = Some(4 << 20);
+        let mut story = Story::with(setup);
+        let record = story.write_sized(A, FINDING, 3 << 20, Phase::Run);
+        story.deliver(&record, receivers);
+        story.at(at).observe(Observation::NoRoom(A));
+        story
+    };
+    refused(15.0, &[A, B, C]).keeps_all();
+    refused(30.0, &[A, B]).keeps_all();
+    refused(30.0, &[A, B, C]).breaks(Promise::Service, "for want of room");
+}
