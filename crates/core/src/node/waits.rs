@@ -132,7 +132,8 @@ impl Node {
                 self.repeat(now, value).map_or(Verdict::Unvouched, |(run, end)| Verdict::Moved(run, end))
             }
             Some(value) if replaces(store, value, own) => Verdict::Moved(value.run, value.end),
-            _ if store.is_wanted(kind, &receipt.key, origin, receipt.version) => Verdict::Lost,
+            // Damage has taken the value, or the one that it was dropped for.
+            _ if store.wanted(kind, &receipt.key, origin) >= Some(receipt.version) => Verdict::Lost,
             _ if is_latest && store.is_of_this_disk(no, end) => Verdict::Overtaken,
             _ => Verdict::Lost,
         }

@@ -26,7 +26,8 @@ impl Store {
     pub fn wants(&self, kind: TypeId) -> Vec<Content> {
         let want = |(key, value): (&str, Current)| {
             let origin = self[value.run].name.origin;
-            let is_owed = self.standing(value).is_none() && !self.is_wanted(kind, key, origin, value.version);
+            let is_owed =
+                self.standing(value).is_none() && self.wanted(kind, key, origin) != Some(value.version);
             is_owed.then(|| Content {
                 key: want_key(origin, key),
                 version: value.version,
@@ -36,9 +37,9 @@ impl Store {
         self.shown_entries(kind).filter_map(want).collect()
     }
 
-    /// Whether this is the last version of an origin's key that damage has taken from this node for good.
-    pub fn is_wanted(&self, kind: TypeId, key: &str, origin: NodeId, version: u64) -> bool {
-        self.current(kind, &want_key(origin, key), self.me).is_some_and(|want| want.version == version)
+    /// The last version of an origin's key that damage has taken from this node for good.
+    pub fn wanted(&self, kind: TypeId, key: &str, origin: NodeId) -> Option<u64> {
+        self.current(kind, &want_key(origin, key), self.me).map(|want| want.version)
     }
 
     /// The current values here that teammates want, each once. The caller must have them sent again.

@@ -111,3 +111,18 @@ fn a_value_behind_a_hole_regains_its_lost_entry_after_a_second_restart() {
     team.run(20);
     assert_eq!(team.get(0, LATEST, "key").as_deref(), Some(&b"value"[..]));
 }
+
+#[test]
+fn a_wait_ends_when_damage_takes_the_value_that_had_superseded_its_own() {
+    let mut team = Script::new(2, None);
+    team.in_range[0] = false;
+    let receipt = team.write(0, LATEST, "key", b"superseded");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.write(0, LATEST, "key", b"damaged");
+    team.write(0, LATEST, "other", b"kept");
+    team.damage_first(0, b"damaged");
+    team.in_range[0] = true;
+    team.run(30);
+    assert_eq!(team.get(1, LATEST, "key"), None);
+    assert_eq!(team.notices[0], [Notice::Expired(call)]);
+}
