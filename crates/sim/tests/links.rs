@@ -3,6 +3,7 @@
 mod common;
 
 use common::*;
+use rille_types::NodeId;
 
 #[test]
 fn a_radio_that_is_missing_at_the_start_and_again_later() {
@@ -120,4 +121,24 @@ fn new_warnings_are_on_time_behind_those_that_outlived_a_one_way_cut() {
           { at = "28s" },
         ]"#;
     assert!(play(&scenario("abcd", body)).urgent.count > 5000);
+}
+
+#[test]
+fn acknowledgements_cross_a_hub_as_fast_without_broadcast() {
+    let settled_after = |broadcast: bool| {
+        let body = format!(
+            r#"duration = "20m"
+            radio = {{ broadcast = {broadcast} }}
+            topology = [{{ at = "0s", groups = [["a", "b"], ["a", "c"], ["a", "d"], ["a", "e"], ["a", "f"]] }}]
+            load = [{{ type = "finding", nodes = ["a", "b", "c", "d", "e", "f"], every = "1s", bytes = 100, until = "10s" }}]"#
+        );
+        let mut simulation = start(&scenario("abcdef", &body));
+        (10..1200).find(|&second| {
+            simulation.run_until(seconds(second));
+            let mut peers = (0..6).flat_map(|node| simulation.status(NodeId(node)).unwrap().peers);
+            peers.all(|peer| peer.owed_mission_critical == 0)
+        })
+    };
+    let (with, without) = (settled_after(true).unwrap(), settled_after(false));
+    assert!(without.is_some_and(|seconds| seconds <= 2 * with), "{without:?} s against {with} s");
 }

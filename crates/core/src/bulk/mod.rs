@@ -142,7 +142,7 @@ impl Bulk {
             names: Names::new(size),
             teller: Teller::new(audiences, size),
             follow_ups: FollowUps::new(size),
-            hearsay: Hearsay::default(),
+            hearsay: Hearsay::new(audiences.len()),
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
             shelf: Shelf::default(),
@@ -265,7 +265,7 @@ impl Bulk {
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
         self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
         self.level.fill(cx, listeners, draft);
-        self.fill_hearsay(cx, listeners, draft);
+        self.fill_hearsay(cx, outlet, listeners, draft);
     }
 }
 
