@@ -92,7 +92,7 @@ impl Node {
                     Verdict::Moved(run, new_end) => {
                         let receipt = self.waits.remove(call).expect("it was just found");
                         self.waits.insert(call, (run, new_end), receipt);
-                        next = if run < no { next.min(run) } else { next };
+                        next = if (run, new_end) < (no, end) { next.min(run) } else { next };
                         continue;
                     }
                     Verdict::Overtaken => continue,

@@ -343,3 +343,35 @@ fn a_record_between_two_gaps_is_not_called_lost_by_a_neighbour_that_skipped_it_a
         assert_eq!(team.notices[0], expected);
     }
 }
+
+#[test]
+fn a_wait_ends_when_its_value_is_sent_again_just_behind_a_newer_write() {
+    let waiting = || {
+        let mut team = Script::new(2, None);
+        team.in_range[1] = false;
+        let receipt = team.write(0, LATEST, "key", b"given up");
+        let backup = team.disks[0].snapshot();
+        team.in_range[1] = true;
+        lose(&mut team, &receipt, 9);
+        team.run(15);
+        team.replace_disk(0, backup);
+        team.run(5);
+        team.slow_commits = true;
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        (team, call)
+    };
+    let (mut team, _) = waiting();
+    let commits = |_: &u32| {
+        let before = team.nodes[0].counters().commits;
+        team.step();
+        team.nodes[0].counters().commits > before
+    };
+    // One of these commits saves the copy.
+    for steps in (0..2000).filter(commits).flat_map(|step| step.saturating_sub(3)..step) {
+        let (mut team, call) = waiting();
+        (0..steps).for_each(|_| team.step());
+        team.write(0, LATEST, "key", b"newer");
+        team.run(5);
+        assert_eq!(team.notices[0], [Notice::Replicated(call)], "after {steps} steps");
+    }
+}
