@@ -216,6 +216,11 @@ What is left are values of a node with at least two disk faults, as `docs/promis
 27638, 38983, 48452), or the rival's scar was never written (3126, 46570) or never arrived (72707, 101663, 110888, 2012526), or
 a backup lacks later writes (111210, 2001340). In 54558 a backup raised a value above its own lost successor.
 
+On the final code, seeds 4,000,001 to 4,030,000 gave 15 wrong answers, and 47 more were late (P6). That is little better than
+the first 19, though the checker now demands more, and the 30,000 before the last fix gave 11. All 15 are `latest` values of an
+origin with at least three disk faults, a rollback among them, and nine of those origins have a clock before 1970. Nine rose
+and six were lost. I traced only 4005078 and 4023357. Seeds 4,000,001 to 4,001,000 of the usual swarm gave no wrong answer.
+
 ## Mistakes in the harness
 
 Each has a commit whose subject starts with "Correct the swarm".
