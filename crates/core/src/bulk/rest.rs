@@ -1,4 +1,4 @@
-//! Keeps old runs out of the chores. Every boot leaves runs behind, and a year's worth would take each tick 50 ms.
+//! Keeps old runs out of the chores. Every boot leaves runs behind, and a team makes 250,000 in a year.
 //!
 //! A run is *at rest* once it is whole, has a successor, and leaves nothing to ask of any teammate. It is watched again
 //! when the store changes it, or a teammate says something of it.

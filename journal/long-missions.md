@@ -1,0 +1,79 @@
+# What grows on a long mission
+
+## The problem
+
+`hot-values.md` tells of a fault that no scenario showed, because none lasts long enough. So the core was read for every
+collection that only grows and every loop over one, and each suspect was then measured on real nodes.
+
+A second client called `get` every 5 ms throughout. Its longest wait is the *pause*: what a pose would have waited too.
+The machine was busy, so pauses under 20 ms are noise. Most figures are from one run each.
+
+A year of boots cannot be played, because each start opens all the runs before it. Its logs were written through `Store`
+instead: 5,840 boots of each node, with one small record in each run. That leaves out the claims' own list of boots, and
+the records that a real year would have.
+
+## What was found
+
+| Case | Pause before | After | Cause |
+| --- | --- | --- | --- |
+| 300 waits beside 30,000 living time-sensitive records | 8,200 ms | 6 | Each new wait searched all records for every open wait. |
+| A client leaves with 30,000 waits | 5,800 | 17 | Each cancellation searched all waits. |
+| 30 subscribers and a 16 MiB record | 1,900 | 28 | All read before the driver's next turn. |
+| 1,000 subscribers and a batch of 2,000 | 660 | 17 | The same. |
+| A year of eight nodes, idle | 350 | 7 | The log of problems asked for the whole status every 2 s. Each tick went through all runs three times. |
+| The same, `status` | 530 | 35–50 | Two passes over all runs for each teammate. |
+| The same, short of room, with a cursor | 610 | 95 | The cursor's places are built anew at each tick, and were in trees. This "before" has the other fixes. |
+| A year of three nodes with one dead, replay | 520 | 21 | No mark can be dropped, and each run looked back at all of them. |
+| Short of room, with 280,000 `none` keys | 200 | 7 | Each tick read every current value again. |
+| A scan of 30,000 time-sensitive keys | 120 | 2 | No pages, and every key met every floor. |
+
+The idle node's CPU fell from 18% to 3–4% of a core, of which the probe takes 2 to 3.
+
+Two faults were not about speed:
+
+- **A snapshot of the claims above 16 MiB** was written as one record, which no reader accepts. With 66,000 names of 255
+  bytes, a node with a new disk had no grant after 200 s. It now has one after 40 s at 20 Mbps.
+- **Claims that time out stay queued,** and each then took its own round trip: 500 held the next one for 10 s on loopback.
+  They now share a barrier. Merging them into one job was the other way, but two releases do not have one answer.
+
+Nothing grew with 80,000 ever-new time-sensitive keys (20 MB throughout), or with 1,000 subscribers that came and went. With
+32 nodes and 100 types, status takes 0.25 ms and metrics 1 ms. A million `latest` keys scan in 3 s of the node's time with
+pauses of 6 ms, and a rewrite of them all in random order pauses for up to 100 ms. `check` takes 2.4 s on the year's log, and
+`export` 3.4 s.
+
+## Runs at rest
+
+The chores could have gone through a slice of the runs at each tick, but that changes when questions are asked. Instead
+they keep to a set of watched runs, which holds every run on which they could act. `Store` reports each run that was
+borrowed mutably, so no caller can forget to. The reports of 245 scenarios and swarm cases were the same to the byte
+before and after.
+
+## The three known faults
+
+- **A deleted log.** Each sync is followed by a `stat` of the file's name, which takes 2 µs beside an fsync of 260. A
+  write's CPU time varied from 200 to 275 µs both with and without it. Copying *onto* the open segment keeps its inode and
+  is not noticed, but later commits survive that, and the next start finds the damage.
+- **Radio settings** joined the types' digest, and ride on the type table. Any new digest changes each frame's tag, and so
+  the jitter of every simulated run. That made seed 3 of `frames_sent_in_vain_do_not_pile_up_while_the_mesh_is_down` late
+  once, at 526 ms, on the code of that hour. The scenario has a late record in 4 of 100 fresh seeds without the change and
+  5 with it, so the fault is the search's and is still there. Swarm seed 72 passes since this change for the same reason,
+  and is not fixed either.
+- **No types.** The node refuses it, so every client does. `rille sub` without types means all, as before.
+
+## Tried and not kept
+
+A refill learns a chain from its end, and each new link has all the later runs looked at again. Skipping that until the
+chain's start is known cut the node's CPU from 4.5 to 3.2 s a minute after six minutes, and the gap widens. But of 1,500 disk
+cases, seed 901450 then broke P4. That may be an old fault under new timing. It was not diagnosed, so the change stayed out.
+
+## What is left
+
+`docs/architecture.md` has the figures. Nearly all of it comes from keeping a run for each boot for ever, at 2.6 KB where the
+docs had guessed 1. The cure is to forget a chain's start once every teammate has acknowledged it and it is pruned, and to
+keep only its length. Tokens and restored backups name those runs, so that needs a design of its own. Short of that:
+
+- A run at rest could give up its view, by estimate a third of its memory. A teammate's restart would then not touch it.
+- An answer to an empty disk could name many ancestors at once. Today each costs a question.
+- A retired node still counts when a token decides whether enough disks know a chain. Leaving it out would keep tokens
+  small in a team of three, but would weaken what P3 assumes.
+- The list of tasks is one message, made in one go.
