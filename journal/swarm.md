@@ -17,7 +17,7 @@ They no longer take the same path, so `crates/core/tests/calls` scripts several 
 | 496 | "Expired" for a record that everybody had pruned. | That new question was put to a wiped peer. | A pruned record needs no answer. |
 | 813 | Later records overtook earlier ones. | A wholly lost run was taken for the first of its stream. | `Ancestry::Lost`, which is read after the other chains. |
 | 300, 1157 | The team never got a `latest` value that its origin had. | Peers had been told to skip it for a successor that was then lost. One rollback is enough. | A disk that learns that it is old sends its unconfirmed values again, under their own versions. A higher version would have beaten a successor that survived. |
-| 411, 1154, 1395, 2229 | An old value came back above a newer one. | A restored backup took a later chain for a lost past, and stamped its values above it. | Boots are ordered by ancestry and by witness records (`store/past.rs`), and nothing is stamped until the known past is here. |
+| 411, 1154, 1395, 2229 | An old value came back above a newer one. | A restored backup took a later chain for a lost past, and stamped its values above it. | Boots are ordered by ancestry and by witness records (`store/values/past.rs`), and nothing is stamped until the known past is here. |
 | 1005, 1474 | A read gave nothing, despite the client's floor. | The table still listed a value that damage had taken. | Such a value is left out, so the floor refuses the read. |
 | 83 | A time-sensitive value regressed after a wipe. | A write in flight was stamped above the write after it. | Those after it are stamped too. |
 | 979, 1451 | The same, in version only. | The board forgets a key soon after it expires. | A subscription keeps the highest version of a stream's other boots. |
@@ -52,7 +52,7 @@ its fix, except where the table says otherwise.
 | dense | "Replicated" for a value that no peer had. | Only `all` records of earlier boots were vouched for. | Values are too, and are sent again if the neighbour lacks them. |
 | 496, 100789 | "Expired" for a replaced value. | My first version of that followed only successors on one chain. | Any current value with no lower version stands in. Only the seeds pin this. |
 | 112121 | A neighbour denied a record that it held. | Its search stopped at a fragment that looked like the start of a longer record. | It looks on. A unit test in `store/reader.rs`. |
-| 100209, dense | Nodes disagreed on a key for good. | One had skipped the value for a successor that was lost on two disks. This was a stated limit, but it came up in the first 300 fresh seeds. | *Doubts* and *rescues* (`store/doubt.rs`). |
+| 100209, dense | Nodes disagreed on a key for good. | One had skipped the value for a successor that was lost on two disks. This was a stated limit, but it came up in the first 300 fresh seeds. | *Doubts* and *rescues* (`store/values/doubt.rs`). |
 | 110338 | Only the origin had a saved value. | It had voided the value for an unsent successor, and was rolled back to between the two. Nothing showed it that. | A writer's void says how far the run goes. |
 | 8907 | Later records came first. | Two pieces of a chain had each lost a link. | Each run says how many precede it. The seed had stopped failing, so the script was written from its faults. |
 | dense | A gap came before earlier records. | An inquiry ended in the first frames of a contact, before the rest of the stream was known. | A run of unknown ancestry is signed for after 4 s. No script pins this. |
@@ -186,8 +186,8 @@ were 85,000 draws cut down to claims, or to one family of types, with more damag
 
 | seeds | how it showed | cause | fix |
 | --- | --- | --- | --- |
-| 10329, 13528, 18286, 21970 | A client never got a key's newest value, nor would it get later ones. | It had seen a higher version, which two lost disks then took. Nothing told the origin how high that was. | A level node tells of a floor that it cannot meet (`store/floor.rs`). |
-| 1485, 10486, 13196, 28996; 469, 3720 | A backup's value rose above a newer one; a newer one was not raised. | After two faults the origin could only guess (`values.md`). | A scar has the date of its run (`store/date.rs`). An undated rival waits until the node is level. |
+| 10329, 13528, 18286, 21970 | A client never got a key's newest value, nor would it get later ones. | It had seen a higher version, which two lost disks then took. Nothing told the origin how high that was. | A level node tells of a floor that it cannot meet (`store/values/floor.rs`). |
+| 1485, 10486, 13196, 28996; 469, 3720 | A backup's value rose above a newer one; a newer one was not raised. | After two faults the origin could only guess (`values.md`). | A scar has the date of its run (`store/values/date.rs`). An undated rival waits until the node is level. |
 | 31673, 84316, 1007779 | A newer value was not raised. | My first version of that believed a clock that had been set back. | Dates are ignored once one lies ahead of the clock. |
 | 100209 of the usual swarm | An old value rose, despite the client's floor. | The scar that showed the second fault was lost with its disk. | A third chain shows it too. |
 | 114439 | An old value rose above its successor. | Damage took the one commit that named a copy's original, and a teammate returned the copy. | The original is named in two commits. |

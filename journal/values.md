@@ -36,7 +36,7 @@ the checker demanded that write whenever its origin still had it.
 | the same, but only against a chain with another first run | 0, 0 | 1, 6 |
 
 The second row would need no witnesses to order boots, and no wait to be level. But one lost disk and one sleep are
-ordinary events, and it then undoes saved writes. I chose the fourth. Its one guess is `knew_of_loss` in `store/rise.rs`;
+ordinary events, and it then undoes saved writes. I chose the fourth. Its one guess is `knew_of_loss` in `store/values/rise.rs`;
 without that function it is the third.
 
 The node's own wall clock would tell the two histories apart more often. It was not built: a clock that is set back is

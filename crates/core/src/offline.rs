@@ -10,8 +10,8 @@ use rille_types::{BootId, NodeId, Policy, Team, TypeId};
 
 use crate::schema::Schema;
 use crate::store::Store;
-use crate::store::hidden::HIDDEN;
 use crate::store::reader::{Reader, Step};
+use crate::store::values::hidden::HIDDEN;
 use crate::{OpenError, Record, RecordId};
 
 /// How far commit times are looked up in one go, which spares small records a read each.

@@ -7,10 +7,11 @@ use rille_log::RunNo;
 use rille_types::{Time, TypeId};
 
 use super::Node;
-use crate::store::hidden::{FLOOR, NOTE, RESCUE};
+use crate::store::Store;
 use crate::store::record::Content;
 use crate::store::table::Current;
-use crate::store::{Review, Store};
+use crate::store::values::Review;
+use crate::store::values::hidden::{FLOOR, NOTE, RESCUE};
 use crate::subscription::Subscription;
 use crate::tempo::Class;
 use crate::wire::RunName;

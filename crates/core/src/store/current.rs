@@ -6,10 +6,10 @@ use rille_log::RunNo;
 use rille_types::{NodeId, TypeId};
 
 use super::Store;
-use super::hidden::HIDDEN;
 use super::reader::{Reader, Step};
 use super::record::{self, Content, Decoded};
 use super::table::{self, Current};
+use super::values::hidden::HIDDEN;
 
 /// The keys in one page of a scan, and the bytes after which it ends early.
 pub const PAGE_KEYS: usize = 1000;

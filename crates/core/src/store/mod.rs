@@ -6,26 +6,19 @@
 
 mod chain;
 mod current;
-mod date;
-mod doubt;
-mod floor;
-pub mod hidden;
 mod living;
 mod loss;
 mod open;
-mod past;
 pub mod payload;
 mod pledge;
 mod prune;
 pub mod reader;
 pub mod record;
-mod review;
-mod rise;
 mod room;
 mod run;
 mod stale;
 pub mod table;
-mod want;
+pub mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, Range};
@@ -36,7 +29,6 @@ use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
 pub use current::{PAGE_BYTES, PAGE_KEYS};
 pub use open::format;
-pub use review::Review;
 pub use run::Run;
 
 use self::living::Living;
@@ -80,7 +72,7 @@ pub struct Store {
     losses: Losses,
     living: BTreeMap<RunNo, Living>,
     sweeps: BTreeMap<RunNo, prune::Sweep>,
-    unmet: floor::Unmet,
+    unmet: values::Unmet,
     /// The ends of the copies whose originals only one commit names so far.
     new_copies: Vec<(RunNo, u64)>,
     /// The highest version given out or seen.

@@ -10,9 +10,9 @@ use rille_types::{BootId, NodeId, Policy, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::store::Store;
-use crate::store::hidden::HIDDEN;
 use crate::store::reader::{Reader, Step};
 use crate::store::record::Content;
+use crate::store::values::hidden::HIDDEN;
 use crate::wire::{Ancestry, RunName};
 use crate::{Event, Giants, Mark, Record, RecordId, Token};
 

@@ -12,11 +12,11 @@ use bytes::Bytes;
 use rille_log::RunNo;
 use rille_types::{NodeId, TypeId};
 
-use super::Store;
 use super::hidden::{HIDDEN, OBJECTION};
-use super::payload::Payload;
-use super::record::Content;
-use super::table::{self, Current};
+use crate::store::Store;
+use crate::store::payload::Payload;
+use crate::store::record::Content;
+use crate::store::table::{self, Current};
 use crate::wire::{Ancestry, RunName};
 
 impl Store {

@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rille_types::{NodeId, TypeId};
 
-use super::Store;
 use super::hidden::FLOOR;
-use super::payload::Payload;
-use super::record::Content;
 use crate::Floor;
+use crate::store::Store;
+use crate::store::payload::Payload;
+use crate::store::record::Content;
 
 /// The highest unmet floor of each type, origin and key.
 pub type Unmet = BTreeMap<(TypeId, NodeId, String), u64>;

@@ -7,10 +7,10 @@
 use rille_log::RunNo;
 use rille_types::TypeId;
 
-use super::Store;
 use super::hidden::SCAR;
-use super::table::{self, Current};
 use crate::Floor;
+use crate::store::Store;
+use crate::store::table::{self, Current};
 use crate::wire::Ancestry;
 
 impl Store {
@@ -113,7 +113,7 @@ impl Store {
 
     /// Names the originals of newly durable copies in a second commit. Without that, damage to the first would let a copy
     /// that comes back from a teammate pass for a new write.
-    pub(super) fn repeat_originals(&mut self) {
+    pub fn repeat_originals(&mut self) {
         for (no, end) in std::mem::take(&mut self.new_copies) {
             match self[no].settled.contains(&(end - 1)) {
                 true => self.log.repeat(&original_key(no, end)),

@@ -9,16 +9,16 @@ use bytes::Bytes;
 use rille_log::RunNo;
 
 use super::hidden::SCAR;
-use super::payload::Payload;
-use super::record::Content;
-use super::{Store, table};
+use crate::store::payload::Payload;
+use crate::store::record::Content;
+use crate::store::{Store, table};
 
 /// The start of 2020. A clock that shows less has not been set since it got power.
 const EARLIEST_WALL_MS: u64 = 1_577_836_800_000;
 
 impl Store {
     /// Dates a run of this boot, in the commit that has its first bytes.
-    pub(super) fn save_date(&mut self, no: RunNo) {
+    pub fn save_date(&mut self, no: RunNo) {
         if self.schema.is_bulk_latest(self[no].name.kind)
             && self.date(no).is_none()
             && self.wall_ms >= EARLIEST_WALL_MS

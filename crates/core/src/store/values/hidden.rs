@@ -5,8 +5,8 @@
 
 use rille_types::TypeId;
 
-use super::Store;
-use super::table::Current;
+use crate::store::Store;
+use crate::store::table::Current;
 
 /// What every hidden key starts with. In a witness, its boot and the boot that it has heard of follow.
 pub const HIDDEN: &str = "\0";

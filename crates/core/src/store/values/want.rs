@@ -7,11 +7,11 @@ use bytes::Bytes;
 use rille_log::RunNo;
 use rille_types::{NodeId, TypeId};
 
-use super::Store;
 use super::hidden::{HIDDEN, WANT};
-use super::payload::Payload;
-use super::record::Content;
-use super::table::{self, Current};
+use crate::store::Store;
+use crate::store::payload::Payload;
+use crate::store::record::Content;
+use crate::store::table::{self, Current};
 
 impl Store {
     /// The current values in a run that this disk cannot read, with their keys.

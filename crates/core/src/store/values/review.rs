@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rille_log::RunNo;
 use rille_types::TypeId;
 
-use super::Store;
 use super::hidden::{HIDDEN, OBJECTION, RESCUE};
-use super::record::Content;
-use super::table::Current;
+use crate::store::Store;
+use crate::store::record::Content;
+use crate::store::table::Current;
 
 /// One look at this node's earlier runs of a type.
 pub struct Review {

@@ -14,9 +14,9 @@ use rille_types::{BootId, NodeId, TypeId};
 use serde::{Deserialize, Serialize};
 
 use super::hidden::DOUBT;
-use super::record::Content;
-use super::table::{self, Current};
-use super::{Run, Store};
+use crate::store::record::Content;
+use crate::store::table::{self, Current};
+use crate::store::{Run, Store};
 use crate::wire::{Ancestry, RunName};
 
 /// What a doubt says of each run of the stream.
@@ -38,7 +38,7 @@ impl Store {
     }
 
     /// Notes that a run has become void where this node had nothing.
-    pub(super) fn reopen_doubt(&mut self, no: RunNo) {
+    pub fn reopen_doubt(&mut self, no: RunNo) {
         let RunName { kind, origin, .. } = self[no].name;
         if self.schema.is_bulk_latest(kind) && self.doubted(kind, origin).contains(&no) {
             self.log.delete(&self.stream_key(table::DOUBTED, kind, &[origin]));
