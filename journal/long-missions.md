@@ -62,9 +62,17 @@ before and after.
 
 ## Tried and not kept
 
-A refill learns a chain from its end, and each new link has all the later runs looked at again. Skipping that until the
-chain's start is known cut the node's CPU from 4.5 to 3.2 s a minute after six minutes, and the gap widens. But of 1,500 disk
-cases, seed 901450 then broke P4. That may be an old fault under new timing. It was not diagnosed, so the change stayed out.
+A refill learns a chain from its end, so its cost grows with the part that it has. Side by side, 25 minutes into the refill
+of a team of three:
+
+| | CPU | Pause |
+| --- | --- | --- |
+| At first | 25% | 126 ms |
+| **The review of a node's own runs walks their chain once** | 18% | 85 ms |
+| Also, a new link has the later runs looked at again only once the chain's start is known | 10% | 16 ms |
+
+With the last, seed 901450 of 1,500 disk cases broke P4. That may be an old fault under new timing. It was not diagnosed, so
+the change stayed out. Seed 901377 breaks P1 with and without all of these changes.
 
 ## What is left
 
