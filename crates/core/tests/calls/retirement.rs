@@ -17,6 +17,12 @@ fn retiring() -> (Script, Receipt) {
 fn retire_in(mut team: Script) -> (Script, Receipt) {
     team.run(2);
     let receipt = team.write(RETIRED, ALL, "", &[1; 1_000_000]);
+    if !team.team.radio.broadcast {
+        // Here each teammate misses other bytes, so they may have no hole in common. A new boot is told where the run
+        // ends, which makes one of all that has not come.
+        team.restart(0);
+        team.run(1);
+    }
     for in_range in [true, false, true, false] {
         team.in_range[RETIRED] = in_range;
         (0..5).for_each(|_| team.step());
