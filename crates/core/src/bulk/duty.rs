@@ -2,6 +2,9 @@
 //!
 //! All who hold a byte see the same summary, and would answer it together. So for each listener, each stripe of a
 //! run falls to one of the holders that it hears, by a lottery that every node can work out alone.
+//!
+//! Without broadcast, holders do not hear each other send, and disagree for longer on who holds what. There the run's
+//! origin goes first, wherever it reaches the listener.
 
 use std::time::Duration;
 
@@ -18,6 +21,8 @@ const UNSURE_SHARE: f32 = 0.9;
 const THEIR_SHARE: f32 = 0.3;
 /// An owner that is heard trying is given this many times the usual patience.
 const VAIN_PATIENCE: u32 = 12;
+/// An origin that goes first has all its runs to send to everybody, and is given this many times.
+const ORIGIN_PATIENCE: u32 = 8;
 
 /// The end of the stripe that `offset` is in.
 pub fn stripe_end(offset: u64) -> u64 {
@@ -50,6 +55,8 @@ pub struct Lottery<'a> {
     cx: &'a Context<'a>,
     view: &'a View,
     seed: u64,
+    /// The node that goes before all others, if any.
+    first: Option<NodeId>,
     /// Nobody else can have the bytes from here on.
     unsent: u64,
     /// How long a listener waits for a stripe's owner before the others step in.
@@ -66,7 +73,9 @@ impl<'a> Lottery<'a> {
         let seed = run.name.boot.to_u64() ^ u64::from(run.name.kind.0) << 56;
         let unsent = if cx.store.is_current(no) { run.sent } else { u64::MAX };
         let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
-        Self { cx, view, seed, unsent, patience, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
+        let first = Some(run.name.origin)
+            .filter(|origin| !cx.store.schema.team.radio.broadcast && !cx.store.retired.contains(*origin));
+        Self { cx, view, seed, first, unsent, patience, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
     }
 
     /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
@@ -84,8 +93,14 @@ impl<'a> Lottery<'a> {
         let mut duties = Duties::default();
         for node in want.iter() {
             let rivals = winners & links.session(node).hears;
-            if !(rivals & holders).is_empty() {
-                if !self.is_stalled(node, span, offset) {
+            if self.first == Some(self.cx.store.me) {
+                duties.mine.insert(node);
+            } else if self.first.is_some_and(|first| holders.contains(first) && links.are_linked(first, node))
+                && !self.is_stalled(node, span, offset, self.patience * ORIGIN_PATIENCE)
+            {
+                duties.theirs.insert(node);
+            } else if !(rivals & holders).is_empty() {
+                if !self.is_stalled(node, span, offset, self.patience) {
                     duties.theirs.insert(node);
                 }
             } else if (rivals - links.heard).is_empty() {
@@ -110,12 +125,11 @@ impl<'a> Lottery<'a> {
 
     /// Whether `node` has long been held up by this stripe. Then its owner knows something else than this node does,
     /// or keeps sending in vain.
-    fn is_stalled(&self, node: NodeId, span: &Span, offset: u64) -> bool {
+    fn is_stalled(&self, node: NodeId, span: &Span, offset: u64, patience: Duration) -> bool {
         let (since, node) = (self.cx.links.session(node).since, &self.view.nodes[node.index()]);
         let waited = self.cx.now - node.moved_at.max(since);
         node.prefix / STRIPE_BYTES == offset / STRIPE_BYTES
-            && (waited.min(self.cx.now - span.flown) > self.patience
-                || waited > self.patience * VAIN_PATIENCE)
+            && (waited.min(self.cx.now - span.flown) > patience || waited > patience * VAIN_PATIENCE)
     }
 }
 

@@ -132,6 +132,11 @@ impl Links {
         self.sharing[kind.index()] & self.neighbours
     }
 
+    /// Whether two nodes that have been heard say that they hear each other.
+    pub fn are_linked(&self, a: NodeId, b: NodeId) -> bool {
+        self.session(a).hears.contains(b) && self.session(b).hears.contains(a)
+    }
+
     /// The neighbours that have probably heard a frame of `sender` which this node heard.
     pub fn earshot(&self, sender: NodeId) -> NodeSet {
         if !self.schema.team.radio.broadcast {
