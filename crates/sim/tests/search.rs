@@ -40,3 +40,13 @@ fn a_burst_of_loss_that_passes_for_an_outage() {
         load = [{ type = "warning", nodes = ["a", "b", "c"], every = "500ms", bytes = 30 }]"#;
     is_on_time("abcdefgh", body, 1000);
 }
+
+#[test]
+fn chasing_nodes_that_have_left_leaves_air_to_find_those_that_have_come() {
+    let body = r#"
+        duration = "60s"
+        radio = { broadcast = false, rate_bps = 10_000_000, unicast_retries = 4 }
+        outages = { scope = "link", up = 0.5, mean_up = "1s" }
+        load = [{ type = "warning", nodes = ["a", "b", "c"], every = "150ms", bytes = 30 }]"#;
+    is_on_time("abcdefg", body, 1000);
+}

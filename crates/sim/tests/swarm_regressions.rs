@@ -19,30 +19,27 @@ const DISK_REGRESSIONS: [u64; 27] = [
     34663, 36791, 45088, 45974, 68282, 69773, 70396, 114439, 114623, 115221, 120752, 3014244,
 ];
 
-/// Of the first hundred seeds, these have late records. They are open faults.
-const STILL_LATE: [u64; 1] = [45];
-
 #[test]
 fn the_first_hundred_seeds_keep_every_promise() {
     let seeds: Vec<_> = (1..=100).collect();
-    assert_clean(Focus::Everything, &seeds, |seed| STILL_LATE.contains(&seed));
+    assert_clean(Focus::Everything, &seeds, false);
 }
 
 #[test]
 fn the_seeds_that_found_bugs_give_no_wrong_answer() {
-    assert_clean(Focus::Everything, &REGRESSIONS, |_| true);
-    assert_clean(Focus::Disks, &DISK_REGRESSIONS, |_| true);
+    assert_clean(Focus::Everything, &REGRESSIONS, true);
+    assert_clean(Focus::Disks, &DISK_REGRESSIONS, true);
 }
 
 #[test]
 fn the_first_four_hundred_disk_cases_give_no_wrong_answer() {
-    assert_clean(Focus::Disks, &Vec::from_iter(1..=400), |_| true);
+    assert_clean(Focus::Disks, &Vec::from_iter(1..=400), true);
 }
 
-fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: fn(u64) -> bool) {
+fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: bool) {
     let play = |&seed: &u64| {
         let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;
-        let is_wrong = |evidence: &String| !(evidence.starts_with("P6") && may_be_late(seed));
+        let is_wrong = |evidence: &String| !(evidence.starts_with("P6") && may_be_late);
         let wrong = failures.into_iter().filter(|failure| failure.evidence.iter().any(is_wrong));
         wrong.map(|failure| failure.to_string()).collect::<String>()
     };

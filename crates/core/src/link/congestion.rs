@@ -22,6 +22,10 @@ const ROUND_SHARE: f64 = 0.08;
 const TARGET_IN_EARSHOT: f64 = 2.4;
 const TARGET_WITH_HIDDEN: f64 = 1.4;
 const TARGET_UNICAST: f64 = 1.6;
+/// Without broadcast a record's frames wait one after another. Where it takes more than this many the target shrinks in
+/// proportion, down to this share. Beacons alone would exceed a lower one.
+const TARGET_COPIES: f64 = 7.0;
+const LEAST_COPIES_SCALE: f64 = 0.3;
 
 /// As time-sensitive records grow from the first share of the air to the second, the target falls to a half. Their
 /// writers then need many frames, and the radio gives each node one at a time.
@@ -80,6 +84,8 @@ pub struct Surroundings {
     pub unknown: f64,
     /// The share of the team that is heard here, or heard of.
     pub known: f64,
+    /// Without broadcast, the frames that a time-sensitive record may take to reach everybody.
+    pub copies: f64,
 }
 
 pub struct Congestion {
@@ -200,7 +206,7 @@ impl Congestion {
         let uneven = if around.unknown > 0.0 { 1.0 } else { self.hidden.max(self.slack.min(1.0)) };
         let units = match self.broadcast {
             true => TARGET_IN_EARSHOT + (TARGET_WITH_HIDDEN - TARGET_IN_EARSHOT) * uneven,
-            false => TARGET_UNICAST,
+            false => TARGET_UNICAST * (TARGET_COPIES / around.copies).clamp(LEAST_COPIES_SCALE, 1.0),
         };
         let [light, heavy] = URGENT_SHARES;
         let pressure = ((self.urgent - light) / (heavy - light)).clamp(0.0, 1.0);

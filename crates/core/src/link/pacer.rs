@@ -54,6 +54,9 @@ const LONGEST_HALT: f64 = 0.5;
 const TRICKLE_SHARE: f64 = 0.2;
 const TRICKLE_BURST: f64 = 0.004;
 
+/// Each copy of a record is allowed this many more frames, times the risk that a try fails.
+const RISK_COPIES: f64 = 8.0;
+
 pub struct Pacer {
     full_frame: f64,
     broadcast: bool,
@@ -206,6 +209,11 @@ impl Pacer {
         }
     }
 
+    /// Notes how long a frame of this node's waited for the channel, as its addressee saw it.
+    pub fn note_receipt(&mut self, wait: Duration) {
+        self.congestion.note_wait(wait.as_secs_f64());
+    }
+
     /// Notes the airtime of a time-sensitive part that was heard.
     pub fn note_urgent(&mut self, airtime: Duration) {
         self.congestion.note_urgent(airtime.as_secs_f64());
@@ -250,6 +258,7 @@ impl Pacer {
             let around = Surroundings {
                 has_demand: self.hungry || is_waiting || self.turns.has_rivals(),
                 known: 1.0 - unknown / (self.teammates.len() + 1) as f64,
+                copies: self.copies(links),
                 has_hidden: links.layout.has_hidden,
                 distant: distant / self.turns.crowd(),
                 unknown: unknown / (self.turns.crowd() + distant),
@@ -269,6 +278,12 @@ impl Pacer {
         let unheard = self.teammates - links.neighbours;
         let shares = self.rumours.bids(now, unheard).map(|worth| self.turns.share_of(worth));
         shares.fold((0.0, unheard.len() as f64), |(distant, unknown), share| (distant + share, unknown - 1.0))
+    }
+
+    /// Without broadcast, the frames that a time-sensitive record may take to reach everybody.
+    fn copies(&self, links: &Links) -> f64 {
+        let listeners = if links.schema.has_urgent() { self.teammates.len() } else { 0 };
+        listeners as f64 * (1.0 + RISK_COPIES * links.losses.radio_risk())
     }
 
     /// When bulk is worth a frame of its own.

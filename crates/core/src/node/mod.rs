@@ -13,6 +13,7 @@ mod search;
 mod transmit;
 mod values;
 mod waits;
+mod window;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,6 +30,7 @@ use self::outlet::Outlet;
 use self::search::Search;
 use self::values::Unconfirmed;
 use self::waits::Waits;
+use self::window::Window;
 use self::write::Writer;
 use crate::bulk::{Bulk, Context};
 use crate::link::Links;
@@ -110,6 +112,7 @@ pub struct Node {
     held_pasts: BTreeSet<TypeId>,
     outlets: Vec<Outlet>,
     search: Search,
+    window: Option<Window>,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
     notices: VecDeque<Notice>,
     /// The last number given to a call or a subscription.
@@ -161,6 +164,7 @@ impl Node {
             held_pasts: BTreeSet::new(),
             outlets,
             search: Search::new(&tempo, now),
+            window: Window::new(&schema, &tempo),
             subscriptions: BTreeMap::new(),
             notices: VecDeque::new(),
             last_id: 0,

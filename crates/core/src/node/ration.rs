@@ -51,8 +51,9 @@ pub struct Ration {
     deposits: [Option<Deposit>; MAX_NODES],
     /// When the radio will probably have sent this node's frames.
     busy_until: Time,
-    /// When a frame last came, and when an echo did with this round trip.
-    heard_at: Time,
+    /// When a frame last came.
+    pub heard_at: Time,
+    /// When an echo last came, and its round trip.
     trip: (Time, Duration),
     /// How long a greeting holds the channel. The radio's overhead may be far below the guess.
     greeting_air: Duration,

@@ -72,7 +72,7 @@ impl Node {
         self.counters.frames_received += 1;
         tracing::trace!(from = from.0, ?wait, "heard");
         self.pacer.observe(now, from, self.tempo.airtime(size), wait, preamble.bid);
-        self.make_way_for_copies(now, wait);
+        self.follow_window(now, from, preamble.count, wait, items);
         let (bulk, cx) = self.bulk(now);
         if first {
             bulk.new_session(&cx, from);
@@ -116,6 +116,7 @@ impl Node {
                 self.pacer.note_urgent(self.tempo.bytes_time(part.bytes.len()));
                 if self.urgent.receive(now, &mut self.store, &self.links, envelope, &part) {
                     self.links.doubt(now, from);
+                    self.answer_at_once(from);
                 }
             }
             Item::Save { kind, seq } if self.store.log.room() > self.store.room_kept_from_urgent() => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::outlet::Outlet;
-use super::transmit::Cargo;
+use super::transmit::{Cargo, TRICKLE_BYTES};
 use super::{Node, Transmit};
 use crate::bulk::Offers;
 use crate::tempo::ms;
@@ -53,6 +53,8 @@ const GATHER_FRAMES: u64 = 4;
 const GATHER_TIME: Duration = ms(1000);
 /// The least gap between turns that do not fill a frame.
 const SCRAP_GAP: Duration = ms(125);
+/// An outlet that must first ask for a receipt, which costs two frames, lets the others go first for this long.
+const ASK_HANDICAP: Duration = ms(1000);
 
 impl Node {
     /// The frame to send now, if any.
@@ -90,6 +92,9 @@ impl Node {
     /// When something needs a frame, whatever the pacer says.
     pub(super) fn due(&self, now: Time, index: usize) -> Time {
         let outlet = &self.outlets[index];
+        if self.owes_receipt(outlet) {
+            return now;
+        }
         let mut beacon = match outlet.to.filter(|node| !self.links.heard.contains(*node)) {
             Some(_) => Time::NEVER,
             None => outlet.promised.min(outlet.about(self.pace(now))),
@@ -229,11 +234,13 @@ impl Node {
     /// Whether a frame that leaves anyway may take a turn. The outlets that have waited longest come first.
     fn may_ride(&self, now: Time, index: usize) -> bool {
         let outlet = &self.outlets[index];
+        let is_ready =
+            |outlet: &Outlet| self.is_open(now, outlet) && self.closed_window(now, outlet).is_none();
         let is_before = |other: &&Outlet| {
-            other.last_turn < outlet.last_turn && other.quiet_until <= now && self.is_open(now, other)
+            other.last_turn < outlet.last_turn && other.quiet_until <= now && is_ready(other)
         };
         self.pacer.may_ride(now)
-            && self.is_open(now, outlet)
+            && is_ready(outlet)
             && self.outlets.iter().filter(is_before).count() <= self.outlets.len() / 2
     }
 
@@ -242,17 +249,28 @@ impl Node {
         let turn = self.pacer.ready_at().max(now);
         loop {
             let open = self.outlets.iter().enumerate().filter(|(_, outlet)| self.is_open(now, outlet));
-            let (at, last_turn, index) =
-                open.map(|(index, outlet)| (outlet.quiet_until.max(turn), outlet.last_turn, index)).min()?;
+            let places = open.map(|(index, outlet)| {
+                let (at, closed) = (outlet.quiet_until.max(turn), self.closed_window(now, outlet));
+                match closed {
+                    None => (at, outlet.last_turn, index, false),
+                    Some(ask_at) => (at.max(ask_at), outlet.last_turn + ASK_HANDICAP, index, true),
+                }
+            });
+            let (at, _, index, is_closed) = places.min()?;
             if at > now {
                 self.frame_at = self.frame_at.min(at);
                 return None;
             }
             let offers = self.look_for_bulk(now, index);
-            let scraps_at = self.gathered_at(index).max(last_turn + SCRAP_GAP);
+            let scraps_at = self.gathered_at(index).max(self.outlets[index].last_turn + SCRAP_GAP);
             self.outlets[index].quiet_until = match offers.size() {
                 0 => now + self.tempo.brisk_beacon,
                 _ if !self.pacer.is_hungry() && now < scraps_at => scraps_at,
+                // A scrap costs no more than the question would.
+                size if is_closed && size > TRICKLE_BYTES as u64 => {
+                    let claims = self.offers(now, index, true);
+                    return Some(self.transmit(now, index, Cargo::Question(claims)));
+                }
                 _ => return Some(self.transmit(now, index, Cargo::Turn(offers))),
             };
         }

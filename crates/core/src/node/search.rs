@@ -39,14 +39,15 @@ const ONE_WAY_FRAMES: Range<u32> = 2..40;
 /// One that was heard this lately gets the rest of a backlog, whatever else is in doubt.
 const ANSWERING: Duration = ms(100);
 
+/// All neighbours are in doubt once none has been heard for this long, and their paces would have brought this many frames.
+const CUT_OFF_FRAMES: f64 = 3.0;
+const LEAST_CUT_OFF: Duration = ms(100);
+
 /// The least gap between frames that no record waits for: to a node that is heard or greeted, to the others after a
 /// meeting, and otherwise.
 const GREET_GAP: Duration = ms(100);
 const HINT_GAP: Duration = ms(50);
 const IDLE_GAP: Duration = ms(400);
-
-/// Bulk stops for what a frame's wait exceeds this by.
-const BEARABLE_WAIT: Duration = ms(35);
 
 /// Why a frame goes to a node that is sought, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,13 +126,6 @@ fn chase_gap(tries: u32) -> Duration {
 }
 
 impl Node {
-    /// Stops bulk after a long wait. A record needs a frame for each teammate, and they wait one after another.
-    pub(super) fn make_way_for_copies(&mut self, now: Time, wait: Duration) {
-        if !self.schema.team.radio.broadcast && self.schema.has_urgent() {
-            self.pacer.make_way(now, wait.saturating_sub(BEARABLE_WAIT));
-        }
-    }
-
     /// The outlet's one addressee, if a frame for it may be in vain. Only the search then sends it any.
     pub(super) fn sought(&self, now: Time, outlet: &Outlet) -> Option<NodeId> {
         let node = outlet.to?;
@@ -141,8 +135,18 @@ impl Node {
         let session = self.links.session(node);
         let is_doubtful = !self.links.neighbours.contains(node)
             || self.search.pursuits[node.index()].asked_at.is_some()
-            || session.is_overdue(now - self.pacer.delay());
+            || session.is_overdue(now - self.pacer.delay())
+            || self.is_cut_off(now);
         (is_doubtful && !(outlet.has_more_urgent && now < session.heard_at + ANSWERING)).then_some(node)
+    }
+
+    /// Whether every link may have failed at once. Each would otherwise be sent several frames before it was missed,
+    /// and the radio would still be repeating them when the links returned.
+    fn is_cut_off(&self, now: Time) -> bool {
+        let silence = (now - self.search.ration.heard_at).saturating_sub(self.pacer.delay());
+        let sessions = self.links.neighbours.iter().map(|node| self.links.session(node));
+        let missed = sessions.map(|session| silence.div_duration_f64(session.expected_by - session.heard_at));
+        silence > LEAST_CUT_OFF && missed.sum::<f64>() > CUT_OFF_FRAMES
     }
 
     /// The next frame of the search: when it may leave, why, and by which outlet.
@@ -152,10 +156,15 @@ impl Node {
             let Some(node) = self.sought(now, outlet) else { continue };
             self.list_errands(now, index, node, |errand, due| {
                 let paid = errand.purse().map_or(now, |purse| self.search.ration.open_at(purse));
-                errands.push((due.max(paid).max(now), errand, outlet.last_sent, index));
+                // Chases come far more often than probes, and would take the whole ration if they always went first.
+                let place = match errand {
+                    Errand::Chase | Errand::Probe => (Errand::Chase, due.max(outlet.after(Duration::ZERO))),
+                    _ => (errand, outlet.after(Duration::ZERO)),
+                };
+                errands.push((due.max(paid).max(now), place, errand, index));
             });
         }
-        errands.into_iter().min().map(|(at, errand, _, index)| (at, errand, index))
+        errands.into_iter().min().map(|(at, _, errand, index)| (at, errand, index))
     }
 
     /// Lists every reason to send to `node`, with its time.
@@ -184,7 +193,7 @@ impl Node {
             }
             // Only this node can see that its replies are being lost.
             if ONE_WAY_FRAMES.contains(&pursuit.unheard) && now < called + CALL_TIME {
-                list(Errand::Chase, after(chase_gap(pursuit.tries.1)));
+                list(Errand::Chase, after(chase_gap(pursuit.unheard)));
             }
         }
 

@@ -13,7 +13,7 @@ use crate::urgent::Reason;
 use crate::wire::{Draft, Envelope, Item, Preamble, TICK_MICROS};
 
 /// The most that a frame carries for claims and summaries when it is not this node's turn.
-const TRICKLE_BYTES: usize = 150;
+pub const TRICKLE_BYTES: usize = 150;
 
 /// The bulk that a frame may carry.
 pub enum Cargo {
@@ -23,6 +23,8 @@ pub enum Cargo {
     Ride(Offers),
     /// It is not this node's turn.
     Trickle(Offers),
+    /// The same, and the frame asks for the receipt that bulk waits for.
+    Question(Offers),
     /// None, since the frame may be in vain.
     Search(Errand),
 }
@@ -30,16 +32,19 @@ pub enum Cargo {
 impl Node {
     pub(super) fn transmit(&mut self, now: Time, index: usize, cargo: Cargo) -> Transmit {
         let errand = if let Cargo::Search(errand) = cargo { Some(errand) } else { None };
+        let must_ask = matches!(cargo, Cargo::Question(_));
         let (may_fill, takes_turn, offers) = match cargo {
             Cargo::Turn(offers) => (true, true, Some(offers)),
             Cargo::Ride(offers) => (true, offers.size() > TRICKLE_BYTES as u64, Some(offers)),
-            Cargo::Trickle(offers) => (false, false, Some(offers)),
+            Cargo::Trickle(offers) | Cargo::Question(offers) => (false, false, Some(offers)),
             Cargo::Search(_) => (false, false, None),
         };
         self.pacer.begin_frame(now, takes_turn);
         let pace = self.pace(now);
         let insists = self.insists(now, &self.outlets[index], errand);
         let mut draft = self.start_draft(now, index, pace, insists);
+        let bulk = offers.as_ref().filter(|_| takes_turn).map_or(0, Offers::size);
+        let asks = self.fill_receipt(index, must_ask, bulk, &mut draft);
 
         // All the rest is rationed, or the links' return would bring a storm that makes warnings late.
         let essential = draft.bytes.total();
@@ -57,6 +62,7 @@ impl Node {
         if insists || !takes_turn {
             self.note_try(now, index, frame.len(), errand, insists);
         }
+        self.enter_window(now, index, frame.len(), asks);
         let outlet = &mut self.outlets[index];
         outlet.sent(now, &frame, pace);
         outlet.own_air = self.pacer.real_airtime(self.tempo.airtime(essential as usize));

@@ -29,6 +29,9 @@ pub enum Item<'a> {
         node: NodeId,
         millis: u64,
     },
+    Receipt(Receipt),
+    /// The addressee is to send a frame at once, for the sake of its receipt.
+    AskReceipt,
     Part(Part<'a>),
     Feedback(Feedback),
     /// Asks listeners to fsync the sender's time-sensitive record that starts with part `seq`.
@@ -126,6 +129,11 @@ impl<'a> Item<'a> {
                 out.extend([tag::WAIT, node.0]);
                 out.put_varint(*millis);
             }
+            Self::Receipt(Receipt { count, millis }) => {
+                out.extend([tagged(tag::WAIT, &[true]), *count]);
+                out.put_varint(*millis);
+            }
+            Self::AskReceipt => out.push(tagged(tag::WAIT, &[false, true])),
             Self::Part(part) => part.encode(out),
             Self::Feedback(feedback) => feedback.encode(out),
             Self::Save { kind, seq } => {
@@ -212,6 +220,8 @@ impl<'a> Item<'a> {
                     false => None,
                 },
             },
+            tag::WAIT if flags[0] => Self::Receipt(Receipt { count: input.byte()?, millis: input.varint()? }),
+            tag::WAIT if flags[1] => Self::AskReceipt,
             tag::WAIT => Self::Wait { node: take_node(input)?, millis: input.varint()? },
             tag::PART => Self::Part(Part::decode(input, flags)?),
             tag::FEEDBACK => Self::Feedback(Feedback::decode(input, flags)?),
@@ -272,6 +282,15 @@ impl<'a> Item<'a> {
             tag::FULL.. => Self::Full { mission_critical: flags[0] },
         })
     }
+}
+
+/// Tells a frame's one addressee which of its own frames came last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The count in that frame's preamble.
+    pub count: u8,
+    /// How long it waited for the channel.
+    pub millis: u64,
 }
 
 /// What the signatures of an inquiry are given for.

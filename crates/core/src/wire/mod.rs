@@ -10,10 +10,10 @@ mod said;
 mod seal;
 mod urgent;
 
-pub use item::{Item, Terms};
+pub use item::{Item, Receipt, Terms};
 pub use label::{Ancestry, Label, RunName};
 pub use loss::Loss;
-pub use preamble::{Bid, Preamble, Rumour};
+pub use preamble::{Bid, COUNT_MASK, Preamble, Rumour};
 pub use runs::*;
 pub use seal::{Envelope, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use urgent::*;

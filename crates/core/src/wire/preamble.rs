@@ -8,7 +8,8 @@ use rille_types::{NodeId, NodeSet};
 use crate::codec::Take;
 use crate::tempo::ms;
 
-const COUNT_MASK: u8 = 0x7f;
+/// The bits of a frame's count that are sent.
+pub const COUNT_MASK: u8 = 0x7f;
 
 /// The paces that a frame can give, in steps of an eighth from 140 ms to 5.4 s.
 static PACES: LazyLock<[Duration; 32]> =

@@ -1,0 +1,44 @@
+//! Without broadcast, bulk uses the channel well and makes no time-sensitive record late.
+
+mod common;
+
+use common::*;
+
+#[test]
+fn bulk_for_a_node_that_has_left_does_not_pile_up_in_the_radio() {
+    let body = r#"
+        duration = "60s"
+        radio = { broadcast = false, rate_bps = 2_000_000, unicast_retries = 4 }
+        outages = { scope = "link", up = 0.7, mean_up = "5s" }
+        load = [
+          { type = "warning", nodes = ["a", "b"], every = "500ms", bytes = 30 },
+          { type = "tile", nodes = ["a"], backlog = 500, bytes = 20_000 },
+        ]"#;
+    for seed in 1..=10 {
+        assert!(play(&scenario("abcde", &format!("seed = {seed}\n{body}"))).urgent.count > 400);
+    }
+}
+
+#[test]
+fn teammates_do_not_repeat_what_the_origin_sends() {
+    let body = r#"
+        duration = "60s"
+        radio = { broadcast = false }
+        load = [{ type = "tile", nodes = ["a", "b"], backlog = 200, bytes = 20_000 }]"#;
+    let account = play(&scenario("abcdef", body)).air.account;
+    assert!(account.duplicate < 0.01 && account.useful > 0.6, "{account:?}");
+}
+
+#[test]
+fn bulk_leaves_time_for_the_many_copies_of_a_record() {
+    let body = r#"
+        duration = "60s"
+        radio = { broadcast = false, damage = 0.1 }
+        load = [
+          { type = "warning", nodes = ["a"], every = "1s", bytes = 30 },
+          { type = "tile", nodes = ["b", "c"], backlog = 100, bytes = 20_000 },
+        ]"#;
+    for seed in 1..=4 {
+        assert!(play(&scenario("abcdefghij", &format!("seed = {seed}\n{body}"))).urgent.count > 300);
+    }
+}
