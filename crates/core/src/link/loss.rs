@@ -8,6 +8,8 @@ use crate::tempo::{Tempo, ms};
 
 /// The share of lost frames covers about this many frames.
 const SHARE_FRAMES: f64 = 100.0;
+/// Without broadcast a boot takes long to hear so many, so its first guess counts as only this many.
+const FIRST_FRAMES: f64 = 15.0;
 /// The chance that a burst goes on covers about this many losses.
 const BURST_LOSSES: f64 = 1000.0;
 /// A burst is followed this far. A longer one may be an outage.
@@ -41,8 +43,8 @@ pub struct Losses {
 impl Losses {
     pub fn new(team: &Team, tempo: &Tempo) -> Self {
         // A radio repeats a frame that has one addressee.
-        let share = if team.radio.broadcast { 0.1 } else { 0.002 };
-        let radio = Tally { share, losses: 0.0, followed: 0.0, wariness: 1.0 };
+        let (share, frames) = if team.radio.broadcast { (0.1, SHARE_FRAMES) } else { (0.002, FIRST_FRAMES) };
+        let radio = Tally { share, frames, losses: 0.0, followed: 0.0, wariness: 1.0 };
         let speed = WARY_ROUND
             .div_duration_f64(tempo.beacon_round)
             .min(WARY_FRAME.div_duration_f64(tempo.full_frame));
@@ -88,6 +90,8 @@ impl Losses {
 #[derive(Clone, Copy)]
 struct Tally {
     share: f64,
+    /// How many frames the share covers.
+    frames: f64,
     /// The recent losses, and those of them that another followed.
     losses: f64,
     followed: f64,
@@ -98,7 +102,8 @@ struct Tally {
 impl Tally {
     fn note(&mut self, missed: u8, wary_frames: f64) {
         self.wariness -= self.wariness / wary_frames;
-        let kept = 1.0 - 1.0 / SHARE_FRAMES;
+        let kept = 1.0 - 1.0 / self.frames;
+        self.frames = (self.frames + 1.0 + f64::from(missed)).min(SHARE_FRAMES);
         self.share = (1.0 - (1.0 - self.share) * kept.powi(missed.into())) * kept;
         if missed > 0 {
             let losses = f64::from(missed.min(LONGEST_BURST));
