@@ -183,3 +183,44 @@ its wipe. That record is gone. In the new run the replaced host has none, and de
 record gives 107, so the explanation fits. A start without a log is now recorded as a wipe, whatever the launcher says.
 
 On the seven hosts the retired node now owed nothing and fell quiet.
+
+## Fixing the three faults
+
+**Waits on unicast.** Answers now stay until a frame leaves for their origin, are due only for that outlet, and go when
+the origin does. The question had the same flaw: it always left in the first outlet's frame. Asking every neighbour would
+cost two frames each, so one is asked first, and all after 100 ms without an answer. That saving was not measured.
+
+**The retired node.** Skipping the test on a node that knows of its retirement would leave a race, because the run can
+arrive before the claims. A pattern in the boot's 48 bits would have made two writers of one run too likely. So the run has
+an ancestry of its own, in a spare bit of the label.
+
+**Pruning.** The disk holds no ages, so the store notes when each sixteenth of a lifetime began in each run. Sparing all that
+lives would have let a pose with an expiry of an hour fill the budget, so superseded values are still voided.
+
+On `de1e1a0`, seeds 68 (unicast) and 70 passed once each, at a load average of 24 to 34, without the excuse for pruning.
+
+### Siblings
+
+Every `fill` of the core was read for state that one outlet can use up for another. Two more had it:
+
+- The type table left in the next frame, for anybody. Six nodes with different team files had 3 or 4 of 6 streams after 2 s.
+- Hearsay had one timer and one list of news. In a star of six, debts stood after 20 minutes, and now clear in 36 s.
+  With broadcast they take 336 s in that test. The guess is that a lost item comes again only in the slow rotation.
+
+### Why the checker missed them
+
+It judged only what was delivered. Any `expired` of a time-sensitive record was accepted, "catching up" was never reported
+to it, any budget excused any refusal for room, and nothing asked that a wait ends. It now asks for
+[reasons](../docs/report.md#needless-answers). It would still miss two of the faults: a retired node never runs again in the
+simulator, and nothing there reads a disk's time-sensitive records. It finds the first in 1 of seeds 1 to 200, because only
+one such write in a hundred waits. Raising that share would change the timing of every regression seed.
+
+The new checks found two waits that never ended:
+
+- Disk case 4050: a value was dropped for a successor that damage then took. Only a loss of the same version ended a wait.
+- Seed 31440: a wait moved to a copy, and from there back to a newer write that the search had passed.
+
+With both fixed, they objected in none of swarm seeds 2001 to 3000 and disk cases 20001 to 23000. An experiment with tighter
+limits and thirty times the waits, over 700 seeds and 3,000 disk cases, had no needless expiry or refusal. About 65 cases had a
+claim open for 4 to 10 s. The two that were traced waited out the 4 s patience for holes after a disk fault, once or twice, so
+the limit is 20 s.
