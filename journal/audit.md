@@ -221,6 +221,6 @@ The new checks found two waits that never ended:
 - Seed 31440: a wait moved to a copy, and from there back to a newer write that the search had passed.
 
 With both fixed, they objected in none of swarm seeds 2001 to 3000 and disk cases 20001 to 23000. An experiment with tighter
-limits and thirty times the waits, over 700 seeds and 3,000 disk cases, had no needless expiry or refusal. About 65 cases had a
+limits and thirty times the waits, over 700 seeds and 3,000 disk cases, had no needless expiry or refusal. Sixty cases had a
 claim open for 4 to 10 s. The two that were traced waited out the 4 s patience for holes after a disk fault, once or twice, so
 the limit is 20 s.
