@@ -327,8 +327,10 @@ impl History {
     fn insert(&mut self, call: &Call, id: RecordId, version: u64) -> u64 {
         let index = self.stream_index(id.origin, id.kind);
         let stream = &mut self.streams[index];
+        let era = self.boots.entry((id.origin, id.boot)).or_insert(call.era);
+        era.is_setup &= call.era.is_setup;
+        let life = era.life;
         let run = stream.run_of(id.boot).unwrap_or_else(|| {
-            let life = self.boots.entry((id.origin, id.boot)).or_insert(call.era).life;
             let writes = Vec::new();
             stream.runs.push(Run {
                 boot: id.boot,

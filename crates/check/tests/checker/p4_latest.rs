@@ -192,6 +192,21 @@ fn an_unanswered_write_is_not_taken_for_an_equal_one_of_another_boot() {
 }
 
 #[test]
+fn a_value_stamped_again_is_not_excused_by_an_unanswered_write_of_a_boot_that_also_wrote_the_backlog() {
+    let mut story = Story::unsettled();
+    for payload in [EMPTY, Digest { bytes: 1, hash: 1 }] {
+        let record = story.begin(A, TILE, "key", payload, Phase::Backlog);
+        story.save(&record);
+    }
+    story.at(1.0).write(A, FINDING);
+    let cut_off = story.begin(A, TILE, "key", EMPTY, Phase::Run);
+    story.at(2.0).restart(A, Some(NodeChange::Rollback(Time::ZERO)));
+    let id = RecordId { boot: BootId::from_u64(9), ..cut_off.id };
+    story.deliver(&Record { id, version: 901, ..cut_off }, &[A]);
+    story.breaks(Promise::P4, "stamped with version 901");
+}
+
+#[test]
 fn a_value_may_be_stamped_with_the_version_of_an_equal_one_that_is_lost() {
     let mut story = Story::new();
     let old = story.write_version(A, 900);
