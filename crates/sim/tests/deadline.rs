@@ -94,3 +94,56 @@ fn a_crowd_that_writes_poses_does_not_jam_the_channel() {
     let urgent = play(&scenario(nodes, &body)).urgent;
     assert!(urgent.late * 1000 < urgent.count, "{urgent:?}");
 }
+
+/// The late deliveries in all `seeds`, where luck alone makes a few. Every other promise must hold.
+fn late_deliveries(nodes: &str, seeds: u64, body: &str) -> u64 {
+    let late = |seed| {
+        let urgent = play(&scenario(nodes, &format!("seed = {seed}\ncheck_deadline = false\n{body}"))).urgent;
+        assert!(urgent.count > 0);
+        urgent.late
+    };
+    (1..=seeds).map(late).sum()
+}
+
+#[test]
+fn others_rescue_a_neighbour_whose_link_to_the_origin_is_nearly_dead_however_busy_they_are() {
+    let body = r#"
+        duration = "60s"
+        radio = { rate_bps = 500_000, loss = 0.0 }
+        topology = [{ loss = [{ between = ["a", "b"], loss = 0.8 }] }]
+        load = [
+          { type = "warning", nodes = ["a"], from = "5s", every = "500ms", bytes = 56 },
+          { type = "pose", nodes = ["c", "d", "e"], every = "100ms", arrivals = "periodic", bytes = 700 },
+        ]"#;
+    let late = late_deliveries("abcde", 8, body);
+    assert!(late < 20, "{late}");
+}
+
+#[test]
+fn the_last_repeats_do_not_back_off_behind_bulk() {
+    let body = r#"
+        duration = "3m"
+        radio = { rate_bps = 250_000, loss = 0.4 }
+        topology = [{ groups = [["a", "b"], ["b", "c"], ["c", "d"]] }]
+        load = [
+          { type = "pose", nodes = ["a", "b", "c", "d"], every = "200ms", bytes = 56 },
+          { type = "tile", nodes = ["a", "b", "c", "d"], every = "1s", bytes = 20000 },
+        ]"#;
+    let late = late_deliveries("abcd", 16, body);
+    assert!(late < 9, "{late}");
+}
+
+#[test]
+fn bulk_moves_although_a_slow_disk_puts_every_record_in_danger() {
+    let body = r#"
+        duration = "30s"
+        check_deadline = false
+        radio = { loss = 0.3, loss_burst = 1.4 }
+        disk = { sync = "150ms" }
+        load = [
+          { type = "pose", nodes = ["a", "b", "c", "d"], every = "200ms", arrivals = "periodic", bytes = 56 },
+          { type = "tile", nodes = ["a", "b"], every = "1s", bytes = 20000 },
+        ]"#;
+    let report = play(&scenario("abcd", body));
+    assert!(report.delivered_share > 0.7 && report.urgent.late * 500 < report.urgent.count, "{report}");
+}

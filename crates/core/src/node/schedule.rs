@@ -30,6 +30,8 @@ const CROWDED_SPACING: Duration = ms(250);
 
 /// It always leaves the time of this many.
 const LEAST_FRAMES: u32 = 3;
+/// Or of this many, to save a record from being late.
+const HASTY_FRAMES: u32 = 2;
 /// Beside bulk senders it leaves two full frames, but no more than this.
 const BULK_SPACING: Duration = ms(25);
 /// At most, a node backs off for this many frames like its last from every node.
@@ -136,7 +138,10 @@ impl Node {
                 urgent.repeat.max(backed_off).max(self.drained_at),
             ),
         };
-        due.max(backed_off).max(self.drained_at).min(fresh).min(repeat)
+        // As fast as the radio serves this node, and no faster.
+        let served = outlet.after(delay.max(outlet.own_air * HASTY_FRAMES)).min(backed_off);
+        let hasty = urgent.hasty.max(served).max(self.drained_at);
+        due.max(backed_off).max(self.drained_at).min(fresh).min(repeat).min(hasty)
     }
 
     /// In a crowd, frames at [`LONGEST_SPACING`] would be more than the channel carries, and the jam would never end.
@@ -157,11 +162,11 @@ impl Node {
         }
     }
 
-    /// Holds back all that can wait, while an origin works through the parts that its neighbours lack.
+    /// Holds back all that can wait, while an origin works through a backlog or saves a record from being late.
     pub(super) fn make_way(&mut self, now: Time) {
         let time = self.tempo.full_frame * 3 + self.pacer.delay().min(LONGEST_SPACING) * 2 + WAY_MARGIN;
         self.pacer.make_way(now, time);
-        self.urgent.make_way(now + time);
+        self.urgent.make_way(now, now + time);
     }
 
     /// How often to broadcast in case a link has come up unnoticed. Beacons do that well enough, unless losses persist.

@@ -9,7 +9,6 @@ use super::{Node, Transmit};
 use crate::FrameBytes;
 use crate::bulk::Offers;
 use crate::tempo::{Class, ms};
-use crate::urgent::Reason;
 use crate::wire::{Draft, Envelope, Item, Preamble, TICK_MICROS};
 
 /// The most that a frame carries for claims and summaries when it is not this node's turn.
@@ -107,9 +106,9 @@ impl Node {
         self.links.fill(now, audience, echo_gap, self.urgent.is_racing(now), &mut draft, |node, boot| {
             self.urgent.past_version(node, boot)
         });
-        let more = self.urgent.fill(now, &self.links, audience, insists, &mut draft);
-        self.outlets[index].has_more_urgent = more.is_some();
-        if more == Some(Reason::Backlog) {
+        let filled = self.urgent.fill(now, &self.links, audience, insists, &mut draft);
+        self.outlets[index].has_more_urgent = filled.has_more;
+        if filled.needs_way {
             self.make_way(now);
         }
         if let Some((node, wait)) = self.pacer.take_complaint(audience) {

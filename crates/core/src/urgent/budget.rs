@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_types::{Team, Time};
 
-use super::Reason;
+use super::send::Reason;
 use crate::bucket::Bucket;
 use crate::tempo::{Tempo, ms};
 
@@ -29,6 +29,15 @@ const JAMMED: Duration = ms(130);
 const HEAVY_LOAD: f64 = 0.15;
 const LOAD_TIME: Duration = ms(100);
 
+/// Bulk pauses for records in danger for about this share of the time at most, and for this many seconds at once. Where
+/// nearly every record is in danger, as behind a slow disk, it would otherwise never move.
+const PAUSE_SHARE: f64 = 0.25;
+const PAUSE_BURST: f64 = 0.5;
+/// A backlog pauses bulk for as long as it takes, but no more than this must be made up for afterwards.
+const PAUSE_DEBT: Duration = ms(2000);
+/// While frames take longer than this, repeats that ignore the back-off would only keep the channel jammed.
+const HASTE_LATENCY: Duration = ms(160);
+
 pub struct Budget {
     tempo: Tempo,
     broadcast: bool,
@@ -37,6 +46,9 @@ pub struct Budget {
     /// The same over a moment, so that a link that fails does not have every origin fill the channel.
     spurts: Bucket,
     spare: Bucket,
+    /// The time for which bulk makes way, and when the last pause ends.
+    pauses: Bucket,
+    paused_until: Time,
     /// Until then spare parts make way.
     quiet_until: Time,
     heard_at: Time,
@@ -55,6 +67,8 @@ impl Budget {
             guesses: Bucket::new(0.4, 1.0, now),
             spurts: Bucket::new(1.6, 0.05, now),
             spare: Bucket::new(SPARE_SHARE / size, SPARE_BURST / size, now),
+            pauses: Bucket::new(PAUSE_SHARE, PAUSE_BURST, now),
+            paused_until: Time::ZERO,
             quiet_until: Time::ZERO,
             heard_at: now,
             load: (0.0, now),
@@ -66,7 +80,7 @@ impl Budget {
     pub fn hear(&mut self, now: Time, latency: Duration) {
         (self.heard_at, self.latency) = (now, latency);
         if latency > JAMMED {
-            self.make_way(now + latency);
+            self.quiet_until = self.quiet_until.max(now + latency);
         }
     }
 
@@ -83,14 +97,28 @@ impl Budget {
         since + LOAD_TIME.mul_f64((load / HEAVY_LOAD).max(1.0).ln())
     }
 
-    pub fn make_way(&mut self, until: Time) {
-        self.quiet_until = self.quiet_until.max(until);
+    /// Notes that bulk and spare parts make way.
+    pub fn pause(&mut self, now: Time, until: Time) {
+        if self.pauses.solvent_at() < now + PAUSE_DEBT {
+            self.pauses.spend(now, (until - self.paused_until.max(now)).as_secs_f64());
+        }
+        (self.paused_until, self.quiet_until) = (self.paused_until.max(until), self.quiet_until.max(until));
+    }
+
+    /// Whether bulk may be told to make way for a record in danger.
+    pub fn may_pause(&self, now: Time) -> bool {
+        self.pauses.solvent_at() <= now
+    }
+
+    /// Whether repeats may ignore the back-off.
+    pub fn allows_haste(&self) -> bool {
+        self.latency < HASTE_LATENCY
     }
 
     /// From when there is air for parts that are sent for this reason.
     pub fn open_at(&self, reason: Reason) -> Time {
         match reason {
-            Reason::Fresh | Reason::Repeat | Reason::Backlog => Time::ZERO,
+            Reason::Fresh | Reason::Repeat | Reason::Backlog | Reason::Rescue => Time::ZERO,
             Reason::Guess => self.guesses.solvent_at().max(self.spurts.solvent_at()),
             Reason::Help => (self.spare.solvent_at() - HELP_CREDIT).max(self.light_at()),
             Reason::Spare => self.spare.solvent_at().max(self.light_at()).max(self.quiet_until),
@@ -122,7 +150,7 @@ impl Budget {
                 let share_of_frame = bytes as f64 / self.tempo.frame_bytes as f64;
                 self.spare.spend(now, share_of_frame * self.tempo.full_frame.as_secs_f64());
             }
-            Reason::Repeat | Reason::Backlog => {}
+            Reason::Repeat | Reason::Backlog | Reason::Rescue => {}
         }
     }
 }

@@ -62,6 +62,8 @@ pub struct Held {
     pub doubt: Duration,
     pub expires: Time,
     pub arrived: Time,
+    /// When a copy was first sent or heard.
+    pub aired: Time,
     /// The same for all versions of a key.
     pub line: u64,
     pub superseded: bool,
@@ -171,6 +173,7 @@ impl Feed {
     pub fn note_sent(&mut self, seq: u64, listeners: NodeSet, now: Time) {
         listeners.iter().for_each(|node| self.sent[node.index()] = now);
         if let Some(part) = self.get_mut(seq) {
+            part.aired = part.aired.min(now);
             listeners.iter().for_each(|node| part.sent[node.index()] = now);
         }
     }

@@ -2,8 +2,8 @@
 //! a record of unknown age is expired.
 //!
 //! A record is cut into *parts*, which a [`Feed`] numbers and holds. `send` puts them in frames, once for everybody
-//! and then as `repeat` and `relay` ask, going by the listeners' `feedback` and within the `budget`. `receive` joins
-//! them again and puts the records on the [`Board`], which applications read.
+//! and then as `repeat`, `relay` and `rescue` ask, going by the listeners' `feedback` and within the `budget`.
+//! `receive` joins them again and puts the records on the [`Board`], which applications read.
 
 mod board;
 mod budget;
@@ -14,6 +14,7 @@ mod floors;
 mod receive;
 mod relay;
 mod repeat;
+mod rescue;
 mod send;
 mod versions;
 
@@ -28,7 +29,6 @@ use self::budget::Budget;
 use self::confirm::Confirmations;
 use self::feed::{Feed, Held};
 use self::feedback::Questions;
-pub use self::send::Reason;
 use self::versions::Versions;
 pub use self::versions::{save_last, seq_after};
 use crate::codec::{Put, Take};
@@ -142,6 +142,7 @@ impl Urgent {
                     doubt: Duration::ZERO,
                     expires: record.expires.unwrap_or(now),
                     arrived: now,
+                    aired: Time::NEVER,
                     line: first,
                     superseded: false,
                     saved: true,

@@ -73,6 +73,7 @@ impl Urgent {
             doubt: Duration::from_micros((arrived - least_age.max(0) - born).max(0) as u64),
             expires: self.expires(self.feeds[feed].kind, born),
             arrived: now,
+            aired: now,
             line: part.first(),
             superseded: part.superseded,
             saved: false,

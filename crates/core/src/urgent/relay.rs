@@ -35,14 +35,21 @@ impl Urgent {
         audience: NodeSet,
         pick: &mut impl FnMut(Pick),
     ) {
+        let has_air = self.budget.open_at(Reason::Help) <= now;
         for (feed_index, feed) in self.active_feeds().filter(|(_, feed)| feed.origin != self.me) {
             let listeners = (audience & links.neighbours) - NodeSet::of(feed.origin);
             for node in listeners.iter().filter(|node| feed.acks[node.index()].frontier < feed.top()) {
                 let session = links.session(node);
+                if !session.kinds.shares(feed.kind) {
+                    continue;
+                }
+                if let Some(rescue) = self.pick_rescue(now, feed_index, node, session) {
+                    pick(rescue);
+                }
                 // A node that has just come into range may not have heard the origin yet.
                 let direct =
                     session.hears.contains(feed.origin) || now < session.since + self.tempo.brisk_beacon;
-                if !session.kinds.shares(feed.kind) || direct && !self.needs_help(now, feed, node, session) {
+                if !has_air || direct && !self.needs_help(now, feed, node, session) {
                     continue;
                 }
                 let wanted = feed.lacking(node).filter(|(_, part)| part.is_live(now));

@@ -36,6 +36,10 @@ const LEAST_DANGER_SCALE: f64 = 0.5;
 const DANGER_SILENCE: f64 = 0.5;
 /// Its repeats then come at this gap, as far as the radio allows.
 const DANGER_GAP: Duration = ms(5);
+/// They ignore the back-off if the neighbour still lacked the record this long after it was first sent.
+const MISSED_AFTER: Duration = ms(190);
+/// After this long it has missed the first copy, and the record rides in every frame that leaves anyway.
+const DOUBTED_AFTER: Duration = ms(80);
 /// A link is poor where a silence says less than this.
 const POOR_SUSPICION: f64 = 0.8;
 /// There, bulk makes way for a part in danger that is this old. The versions of a busy key never are.
@@ -68,6 +72,8 @@ struct Alarms {
     /// It has said that it lacks a value and all the versions since. These were tries too, so there is more time.
     denied_versions: Duration,
     silent_versions: Duration,
+    /// It has said nothing, and a frame leaves anyway.
+    rides: Duration,
     least_gap: Duration,
     /// How far each promised frame that fails to come speaks for a link that is down.
     suspicion: f64,
@@ -78,11 +84,13 @@ impl Alarms {
     fn new(risk: f64, broadcast: bool, helpers: usize) -> Self {
         if !broadcast && risk < 0.03 {
             // The radio retries each frame, so two tries are as good as nine.
+            let silent_versions = if risk < 0.003 { DEADLINE } else { ms(380) };
             return Self {
                 denied: ms(150),
                 silent: ms(300),
                 denied_versions: ms(300),
-                silent_versions: if risk < 0.003 { DEADLINE } else { ms(380) },
+                silent_versions,
+                rides: silent_versions * 4 / 5,
                 least_gap: ms(100),
                 suspicion: 1.0,
             };
@@ -91,11 +99,14 @@ impl Alarms {
         let scale =
             if !broadcast || helpers < ENOUGH_HELPERS { suspicion * UNHELPED_SCALE } else { suspicion };
         let age = |millis| ms(millis).mul_f64(scale.max(LEAST_AGE_SCALE));
+        // With broadcast many frames leave anyway. Early rides in them let frames of their own come later.
+        let [denied, denied_versions, rides] = if broadcast { [170, 280, 130] } else { [120, 240, 264] };
         Self {
-            denied: age(120),
+            denied: age(denied),
             silent: age(250),
-            denied_versions: age(240),
+            denied_versions: age(denied_versions),
             silent_versions: age(if helpers >= CROWD { 480 } else { 330 }),
+            rides: age(if helpers >= CROWD { 384 } else { rides }),
             least_gap: ms(25).mul_f64(scale),
             suspicion,
         }
@@ -111,6 +122,8 @@ struct Lag {
     alarm: Time,
     /// How many versions it has denied.
     denials: u32,
+    /// When that record was first sent.
+    aired: Time,
 }
 
 /// One neighbour's need of one of this node's feeds.
@@ -131,6 +144,9 @@ struct Need<'a> {
     budget: &'a Budget,
     /// Whether the stream or key at hand is in danger of being late.
     is_in_danger: bool,
+    /// Whether the neighbour has spoken well after the oldest record at hand was sent, and lacked it.
+    has_missed: bool,
+    broadcast: bool,
     /// The bytes of the undenied parts so far.
     silent_bytes: usize,
 }
@@ -163,6 +179,8 @@ impl Urgent {
             mutual_at: self.mutual_at[node.index()],
             budget: &self.budget,
             is_in_danger: false,
+            has_missed: false,
+            broadcast: self.schema.team.radio.broadcast,
             silent_bytes: 0,
         };
         match feed.is_latest {
@@ -180,9 +198,11 @@ impl Need<'_> {
         let young = feed.parts.partition_point(|part| !part.is_young(now));
         let lag = feed.parts.get(waiting.max(young)).map(|part| {
             let since = part.born_at();
-            Lag { since, alarm: if waiting < young { since } else { since + self.alarms.silent }, denials: 0 }
+            let alarm = if waiting < young { since } else { since + self.alarms.silent };
+            Lag { since, alarm, denials: 0, aired: part.aired }
         });
         self.is_in_danger = lag.is_some_and(|lag| self.endangers(lag));
+        self.has_missed = waiting >= young && lag.is_some_and(|lag| self.lacked(lag, MISSED_AFTER));
         let living = feed.lacking(node).filter(|(_, part)| part.is_live(now));
         let wanted: Vec<_> = feed.closing(now, node).chain(living).take(WINDOW).collect();
         let on_the_way = wanted.iter().filter(|(_, part)| !self.is_denied(part));
@@ -229,12 +249,13 @@ impl Need<'_> {
         for (&(index, part), lacking) in records.flat_map(|parts| parts.iter().rev().zip(repeat(parts.len())))
         {
             let place = lags.iter().rposition(|(line, _)| *line == part.line).unwrap_or_else(|| {
-                lags.push((part.line, Lag { since: part.born_at(), alarm: Time::NEVER, denials: 0 }));
+                let lag = Lag { since: part.born_at(), alarm: Time::NEVER, denials: 0, aired: part.aired };
+                lags.push((part.line, lag));
                 lags.len() - 1
             });
             let lag = self.add_version(lags[place].1, part);
             lags[place].1 = lag;
-            self.is_in_danger = self.endangers(lag);
+            (self.is_in_danger, self.has_missed) = (self.endangers(lag), self.lacked(lag, MISSED_AFTER));
             // A replaced version that is nearly whole is far quicker to finish than the new one.
             let is_nearly_whole = lacking as u64 * NEARLY_WHOLE <= part.count && now < part.expires;
             if !(part.is_live(now) || is_nearly_whole && now >= lag.since + self.alarms.denied_versions) {
@@ -267,7 +288,7 @@ impl Need<'_> {
         };
         let denials = lag.denials + u32::from(denied && part.index == 0);
         let alarm = if denials >= 2 { lag.since + alarms.denied_versions } else { Time::NEVER };
-        Lag { since: lag.since, alarm: alarm.min(lag.alarm).min(born + age), denials }
+        Lag { alarm: alarm.min(lag.alarm).min(born + age), denials, ..lag }
     }
 
     /// Whether the usual repeats have failed, though the link seems to be up and has had time for them.
@@ -278,6 +299,12 @@ impl Need<'_> {
             && self.now >= lag.since + DANGER_AGE.mul_f64(scale)
             && self.now >= self.session.since + DANGER_LINK_AGE.mul_f64(scale)
             && unheard * self.alarms.suspicion < DANGER_SILENCE
+    }
+
+    /// Whether the neighbour still lacked the oldest record this long `after` it was first sent. Without broadcast
+    /// a frame may be in the radio for far longer, behind those for others.
+    fn lacked(&self, lag: Lag, after: Duration) -> bool {
+        self.broadcast && self.session.spoke_at - after > lag.aired
     }
 
     fn is_answering(&self) -> bool {
@@ -314,7 +341,10 @@ impl Need<'_> {
         self.silent_bytes += part.bytes.len();
         let (sent, gap) = (part.sent[self.node.index()] + patience, self.repeat_gap(lag));
         // A place in a frame that leaves anyway costs far less, so it is taken sooner and more often.
-        let rides_at = (sent + gap / 2).max(lag.alarm.min(lag.since + self.alarms.silent_versions * 4 / 5));
+        let rides_at = match self.lacked(lag, DOUBTED_AFTER) {
+            true => sent,
+            false => (sent + gap / 2).max(lag.alarm.min(lag.since + self.alarms.rides)),
+        };
         let worth_at = (sent + gap).max(lag.alarm);
         let open_at =
             if self.is_in_danger { self.budget.spurt_at() } else { self.budget.open_at(Reason::Guess) };
@@ -324,8 +354,10 @@ impl Need<'_> {
     /// Offers a part to frames that leave from `at` on, and asks for a frame at `worth_at`.
     fn offer(&self, pick: &mut impl FnMut(Pick), reason: Reason, part: usize, at: Time, worth_at: Time) {
         let held = &self.feed.parts[part];
+        let is_hasty = self.is_in_danger && self.has_missed && self.budget.allows_haste();
         // An answer costs a frame too, so it pays only where it may spare several.
         let is_dear = self.alarms.suspicion < ASK_SUSPICION
+            || is_hasty
             || !self.is_neighbour
             || held.count > 1
             || !held.is_young(self.now);
@@ -333,6 +365,7 @@ impl Need<'_> {
             worth_at: if self.has_hope { worth_at } else { Time::NEVER },
             asks: if is_dear || reason == Reason::Backlog { NodeSet::of(self.node) } else { NodeSet::EMPTY },
             needs_way: self.is_in_straits() && self.now >= held.born_at() + WAY_AGE,
+            is_hasty,
             ..Pick::new(reason, self.feed_index, part, at)
         });
     }

@@ -1,6 +1,6 @@
 //! Chooses the time-sensitive parts for a frame, and says when they need one (P6).
 //!
-//! A part goes once to everybody. For those who miss it there are `repeat` and `relay`.
+//! A part goes once to everybody. For those who miss it there are `repeat`, `relay` and `rescue`.
 
 use rille_types::{NodeSet, Time};
 
@@ -24,6 +24,8 @@ pub enum Reason {
     Backlog,
     /// A neighbour has not said whether it arrived.
     Guess,
+    /// It is another origin's, and a neighbour of both is about to get it late.
+    Rescue,
     /// It is another origin's, and a neighbour of both is falling behind.
     Help,
     /// P6 does not cover it: it is relayed, or an old value.
@@ -41,12 +43,23 @@ pub struct Pick {
     pub asks: NodeSet,
     /// Whether its neighbour is in such danger of getting it late that bulk should make way.
     pub needs_way: bool,
+    /// Whether its frame should not wait for the usual back-off.
+    pub is_hasty: bool,
 }
 
 impl Pick {
     /// One that asks for no frame as a repeat.
     pub fn new(reason: Reason, feed: usize, part: usize, at: Time) -> Self {
-        Self { reason, feed, part, at, worth_at: Time::NEVER, asks: NodeSet::EMPTY, needs_way: false }
+        Self {
+            reason,
+            feed,
+            part,
+            at,
+            worth_at: Time::NEVER,
+            asks: NodeSet::EMPTY,
+            needs_way: false,
+            is_hasty: false,
+        }
     }
 }
 
@@ -57,8 +70,18 @@ pub struct Due {
     /// For a new `all` record.
     pub fresh: Time,
     pub repeat: Time,
+    /// For a repeat to a neighbour that is there, has missed the record and is running out of time.
+    pub hasty: Time,
     /// Whether a sender waits to be told what this node has.
     pub is_asked: bool,
+}
+
+/// What a frame's parts ask of those that follow.
+pub struct Filled {
+    /// Whether pressing parts did not fit.
+    pub has_more: bool,
+    /// Whether the frame tells bulk to make way.
+    pub needs_way: bool,
 }
 
 impl Urgent {
@@ -66,7 +89,7 @@ impl Urgent {
     pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Due {
         let soon = self.confirmations_due(audience & links.neighbours);
         let is_asked = self.questions.is_open(audience);
-        let mut due = Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, is_asked };
+        let mut due = Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked };
         self.pick_own(now, links, audience, &mut |pick| {
             let feed = &self.feeds[pick.feed];
             match pick.reason {
@@ -74,6 +97,7 @@ impl Urgent {
                     due.soon = due.soon.min(pick.at);
                 }
                 Reason::Fresh => due.fresh = due.fresh.min(pick.at),
+                _ if pick.is_hasty => due.hasty = due.hasty.min(pick.worth_at),
                 _ => due.repeat = due.repeat.min(pick.worth_at),
             }
         });
@@ -95,9 +119,9 @@ impl Urgent {
         (self.feeds.iter().map(|feed| feed.origin).collect::<NodeSet>() | NodeSet::of(self.me)).len()
     }
 
-    /// Keeps the parts that P6 does not cover out of frames for a while.
-    pub fn make_way(&mut self, until: Time) {
-        self.budget.make_way(until);
+    /// Notes a pause of bulk, and keeps the parts that P6 does not cover out of frames as long.
+    pub fn make_way(&mut self, now: Time, until: Time) {
+        self.budget.pause(now, until);
     }
 
     fn pick_own(&self, now: Time, links: &Links, audience: NodeSet, pick: &mut impl FnMut(Pick)) {
@@ -134,7 +158,7 @@ impl Urgent {
         listeners.iter().filter(|&node| links.losses.share(node) * part.count as f64 > 0.7).collect()
     }
 
-    /// Adds feedback, and the parts that `audience` should get now. Returns why another frame should follow, if so.
+    /// Adds feedback, and the parts that `audience` should get now.
     /// `insists`: whether to repeat all that is in doubt, and ask for an answer.
     pub fn fill(
         &mut self,
@@ -143,15 +167,13 @@ impl Urgent {
         audience: NodeSet,
         insists: bool,
         draft: &mut Draft,
-    ) -> Option<Reason> {
+    ) -> Filled {
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
         let is_due = |pick: &Pick| pick.at <= now || insists && pick.reason == Reason::Guess;
         let mut keep = |pick| picks.extend(Some(pick).filter(is_due));
         self.pick_own(now, links, audience, &mut keep);
-        if self.budget.open_at(Reason::Help) <= now {
-            self.pick_relays(now, links, audience, &mut keep);
-        }
+        self.pick_relays(now, links, audience, &mut keep);
         picks.sort_by_key(|pick| {
             (pick.reason, self.feeds[pick.feed].parts[pick.part].born, pick.feed, pick.part)
         });
@@ -169,7 +191,7 @@ impl Urgent {
                 draft,
             );
         }
-        let needs_way = picks.iter().any(|pick| pick.needs_way);
+        let needs_way = self.budget.may_pause(now) && picks.iter().any(|pick| pick.needs_way);
         let (mut sent, mut asked, mut left) =
             (Vec::new(), if insists { audience } else { NodeSet::EMPTY }, None);
         for Pick { reason, feed, part, worth_at, asks, .. } in picks {
@@ -212,14 +234,15 @@ impl Urgent {
         if let Some(holdings) = holdings {
             self.fill_feedback(audience, holdings, ASK_BYTES, draft);
         }
-        if left == Some(Reason::Backlog) || needs_way {
+        let needs_way = needs_way || left == Some(Reason::Backlog);
+        if needs_way {
             draft.push(&Item::Feedback(Feedback::More));
         }
         if left != Some(Reason::Repeat) {
             self.questions.ask(now, asked, left == Some(Reason::Backlog), draft);
         }
         self.fill_confirmations(now, links, audience, draft);
-        left
+        Filled { has_more: left.is_some(), needs_way }
     }
 
     fn part(&self, now: Time, feed: usize, index: usize) -> Part<'_> {
