@@ -134,6 +134,16 @@ fn the_last_repeats_do_not_back_off_behind_bulk() {
 }
 
 #[test]
+fn a_writer_that_meets_a_large_team_echoes_until_it_is_heard() {
+    let body = r#"
+        duration = "1s"
+        radio = { rate_bps = 250_000, loss = 0.25 }
+        load = [{ type = "pose", nodes = ["a"], until = "100ms", every = "60ms", arrivals = "periodic", bytes = 20 }]"#;
+    let late = late_deliveries("abcdefghijklmnop", 200, body);
+    assert!(late < 25, "{late}");
+}
+
+#[test]
 fn bulk_moves_although_a_slow_disk_puts_every_record_in_danger() {
     let body = r#"
         duration = "30s"

@@ -129,7 +129,9 @@ impl Links {
             if draft.push(&Item::Echo(echo)) {
                 peer.echo_sent = now;
                 // On a poor link its next question may be long in getting through, so it is answered until it hears.
-                if now >= peer.asked_until || self.neighbours.contains(node) || self.echo_round > LONG_ROUND {
+                // A large team has air for that only where a record waits.
+                let persists = self.echo_round <= LONG_ROUND || is_racing && self.schema.team.radio.broadcast;
+                if now >= peer.asked_until || self.neighbours.contains(node) || !persists {
                     self.unanswered.remove(node);
                 }
             }
