@@ -157,3 +157,18 @@ fn bulk_moves_although_a_slow_disk_puts_every_record_in_danger() {
     let report = play(&scenario("abcd", body));
     assert!(report.delivered_share > 0.7 && report.urgent.late * 500 < report.urgent.count, "{report}");
 }
+
+#[test]
+fn a_backlog_goes_first_to_the_neighbour_that_returned_first() {
+    let body = r#"
+        duration = "8s"
+        radio = { loss = 0.0 }
+        topology = [
+          { at = "3s", groups = [] },
+          { at = "6s", groups = [["a", "b"]] },
+          { at = "6200ms", groups = [["a", "b"], ["a", "c"]] },
+          { at = "6400ms", groups = [["a", "b"], ["a", "c"], ["a", "d"]] },
+        ]
+        load = [{ type = "warning", nodes = ["a"], every = "50ms", arrivals = "periodic", bytes = 700 }]"#;
+    assert_eq!(late_deliveries("abcd", 4, body), 0);
+}

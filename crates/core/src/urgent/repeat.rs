@@ -366,6 +366,7 @@ impl Need<'_> {
             asks: if is_dear || reason == Reason::Backlog { NodeSet::of(self.node) } else { NodeSet::EMPTY },
             needs_way: self.is_in_straits() && self.now >= held.born_at() + WAY_AGE,
             is_hasty,
+            waits_since: if reason == Reason::Backlog { self.session.since } else { Time::ZERO },
             ..Pick::new(reason, self.feed_index, part, at)
         });
     }

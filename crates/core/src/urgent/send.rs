@@ -45,6 +45,8 @@ pub struct Pick {
     pub needs_way: bool,
     /// Whether its frame should not wait for the usual back-off.
     pub is_hasty: bool,
+    /// For a backlog, since when its neighbour has been one. The first to return is the first to run out of time.
+    pub waits_since: Time,
 }
 
 impl Pick {
@@ -59,6 +61,7 @@ impl Pick {
             asks: NodeSet::EMPTY,
             needs_way: false,
             is_hasty: false,
+            waits_since: Time::ZERO,
         }
     }
 }
@@ -175,7 +178,7 @@ impl Urgent {
         self.pick_own(now, links, audience, &mut keep);
         self.pick_relays(now, links, audience, &mut keep);
         picks.sort_by_key(|pick| {
-            (pick.reason, self.feeds[pick.feed].parts[pick.part].born, pick.feed, pick.part)
+            (pick.reason, pick.waits_since, self.feeds[pick.feed].parts[pick.part].born, pick.feed, pick.part)
         });
 
         // Feedback goes ahead of pressing parts only when it is asked for. Otherwise a little room is kept for it.
