@@ -33,6 +33,8 @@ struct Model {
     opening: Vec<Move>,
     /// What the applications ask, each in its own order.
     scripts: Vec<(NodeId, Vec<Request>)>,
+    /// How many open calls an application may have on the task.
+    pile: usize,
     /// Restarts, wipes and rollbacks, of any node.
     faults: usize,
     /// Whole groups move at once. That has fewer orders, and reaches deeper.
@@ -60,7 +62,8 @@ impl Search {
         let (world, team) = (&state.world, state.world.team());
         let mut moves = Vec::new();
         for (index, (node, script)) in self.model.scripts.iter().enumerate() {
-            if script.get(state.asked[index]).is_some_and(|request| world.oracle.may_ask(*node, request)) {
+            let may_ask = |request| world.oracle.may_ask(*node, request, self.model.pile);
+            if script.get(state.asked[index]).is_some_and(may_ask) {
                 moves.push(Move::Ask(index));
             }
         }
@@ -171,7 +174,23 @@ fn contest(size: usize, disk_faults: usize) -> Model {
         (NodeId(0), vec![Request::Claim(task()), Request::Mine, Request::Release(task())]),
         (NodeId(size as u8 - 1), vec![Request::Claim(task())]),
     ];
-    Model { size, disk_faults, opening: Vec::new(), scripts, faults: disk_faults, by_groups: true, depth: 0 }
+    let (opening, faults) = (Vec::new(), disk_faults);
+    Model { size, disk_faults, opening, scripts, pile: 1, faults, by_groups: true, depth: 0 }
+}
+
+/// Three nodes. The first has two claims open and goes on asking, while the last is releasing the task. An echo from
+/// before that release is still on its way.
+fn piled_calls(depth: usize) -> Model {
+    let [claim, release] = [Request::Claim, Request::Release].map(|request| request("task".into()));
+    let scripts = vec![
+        (NodeId(0), vec![claim.clone(), claim.clone(), claim.clone(), release.clone(), claim.clone()]),
+        (NodeId(2), vec![claim.clone(), release, claim]),
+    ];
+    let (all, rest) = (NodeSet(0b111), NodeSet(0b110));
+    let grant = [Move::Ask(1), Move::Settle(all)];
+    let echo = [Move::Ask(0), Move::Ask(0), Move::Deliver(NodeId(1), (NodeId(0), 1))];
+    let opening = [&grant[..], &echo, &[Move::Ask(1), Move::Trip(rest), Move::Trip(rest)]].concat();
+    Model { opening, scripts, pile: 5, by_groups: false, depth, ..contest(3, 1) }
 }
 
 /// Five nodes, where the first has a majority's promises and one other node has voted for its proposal.
@@ -215,6 +234,17 @@ fn three_nodes_by_groups() {
 #[test]
 fn five_nodes_with_a_forgotten_vote() {
     assert_safe("5 nodes, forgotten vote", vote_forgotten(3));
+}
+
+#[test]
+fn three_nodes_with_piled_calls() {
+    assert_safe("3 nodes, piled calls", piled_calls(5));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_three_nodes_with_piled_calls() {
+    assert_safe("3 nodes, piled calls", piled_calls(8));
 }
 
 #[test]

@@ -11,9 +11,9 @@ pub type Verdict = Result<(), String>;
 
 #[derive(Clone, Debug, Default, Hash)]
 struct Task {
-    /// From a grant until the call to release or complete.
+    /// From a grant until a call to release or complete has its turn.
     certain: Option<NodeId>,
-    /// From a call to claim until an answer says that the node does not hold the task.
+    /// From the turn of a call to claim until an answer says that the node does not hold the task.
     possible: NodeSet,
     newest_grant: Option<(u64, NodeId)>,
     finishers: NodeSet,
@@ -26,11 +26,13 @@ struct Call {
     request: Request,
     /// The nodes that possibly held the task at some moment of the call.
     holders: NodeSet,
-    held_at_start: bool,
+    /// Whether its node's earlier calls on the task have been answered.
+    has_turn: bool,
+    held_at_turn: bool,
     retired_at_start: NodeSet,
 }
 
-/// Expects at most one open call for each node and task, and none beside a `Mine`.
+/// Expects no open call of a node beside its `Mine`, and rising numbers for each node's calls.
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Oracle {
     tasks: BTreeMap<String, Task>,
@@ -56,10 +58,16 @@ impl Oracle {
         self.calls.values().map(|call| (call.node, &call.request))
     }
 
-    pub fn may_ask(&self, node: NodeId, request: &Request) -> bool {
-        let clashes =
-            |open: &Request| [open, request].contains(&&Request::Mine) || task_of(open) == task_of(request);
-        !self.open_calls().any(|(caller, open)| caller == node && clashes(open))
+    /// Whether the call can be judged, and leaves its node with at most `pile` open calls on the task.
+    pub fn may_ask(&self, node: NodeId, request: &Request, pile: usize) -> bool {
+        let is_clash = |(caller, open)| caller == node && [open, request].contains(&&Request::Mine);
+        !self.open_calls().any(is_clash) && self.queue(node, request).count() < pile
+    }
+
+    /// The numbers of the node's open calls on the task of `request`, in order.
+    pub fn queue(&self, node: NodeId, request: &Request) -> impl Iterator<Item = u64> {
+        let is_fellow = move |call: &Call| call.node == node && task_of(&call.request) == task_of(request);
+        self.calls.iter().filter(move |(_, call)| is_fellow(call)).map(|(number, _)| *number)
     }
 
     pub fn held_by(&self, node: NodeId) -> Vec<String> {
@@ -71,38 +79,50 @@ impl Oracle {
     }
 
     pub fn asked(&mut self, number: u64, node: NodeId, request: Request) {
-        let (mut holders, mut held_at_start) = (NodeSet::EMPTY, false);
         if let Request::Retire(dead) = request {
             self.leaving.insert(dead);
         }
-        if let Some(name) = task_of(&request) {
-            let task = self.tasks.entry(name.clone()).or_default();
-            if let Request::Claim(_) = request {
-                task.possible.insert(node);
-                self.calls
-                    .values_mut()
-                    .filter(|call| call.request == request)
-                    .for_each(|call| call.holders.insert(node));
-            } else {
-                held_at_start = task.certain.take_if(|holder| *holder == node).is_some();
-            }
-            if let Request::Complete(_) = request {
-                task.finishers.insert(node);
-            }
-            holders = task.possible;
+        let task = task_of(&request).map(|name| self.tasks.entry(name.clone()).or_default());
+        let (holders, retired_at_start) = (task.map_or(NodeSet::EMPTY, |task| task.possible), self.retired);
+        let is_first = self.queue(node, &request).next().is_none();
+        let call = Call { node, request, holders, has_turn: false, held_at_turn: false, retired_at_start };
+        self.calls.insert(number, call);
+        if is_first {
+            self.give_turn(number);
         }
-        self.calls
-            .insert(number, Call { node, request, holders, held_at_start, retired_at_start: self.retired });
     }
 
-    /// The node's open calls get no answer, and may still take effect.
+    /// From now on the call may take effect.
+    fn give_turn(&mut self, number: u64) {
+        let call = self.calls.get_mut(&number).expect("an open call");
+        let (node, request) = (call.node, call.request.clone());
+        call.has_turn = true;
+        let Some(task) = task_of(&request).and_then(|name| self.tasks.get_mut(name)) else { return };
+        if let Request::Claim(_) = request {
+            task.possible.insert(node);
+            let claims = self.calls.values_mut().filter(|call| call.request == request);
+            return claims.for_each(|call| call.holders.insert(node));
+        }
+        call.held_at_turn = task.certain.take_if(|holder| *holder == node).is_some();
+        if let Request::Complete(_) = request {
+            task.finishers.insert(node);
+        }
+    }
+
+    /// The node's open calls get no answer, and may still take effect. So may those behind an answer that was lost.
     pub fn crashed(&mut self, node: NodeId) {
+        let waiting = self.calls.iter().filter(|(_, call)| call.node == node && !call.has_turn);
+        let waiting: Vec<u64> = waiting.map(|(number, _)| *number).collect();
+        waiting.into_iter().for_each(|number| self.give_turn(number));
         self.calls.retain(|_, call| call.node != node);
     }
 
     pub fn answered(&mut self, number: u64, outcome: &Outcome) -> Verdict {
         let call = self.calls.remove(&number).ok_or("an answer to no open call")?;
-        self.judge(&call, outcome).map_err(|complaint| format!("{complaint}: {call:?} got {outcome:?}"))
+        let verdict = require(call.has_turn, "an answer out of turn").and(self.judge(&call, outcome));
+        let next = self.queue(call.node, &call.request).next();
+        next.into_iter().for_each(|next| self.give_turn(next));
+        verdict.map_err(|complaint| format!("{complaint}: {call:?} got {outcome:?}"))
     }
 
     fn judge(&mut self, call: &Call, outcome: &Outcome) -> Verdict {
@@ -142,13 +162,13 @@ impl Task {
                 require(!call.retired_at_start.contains(holder), "a refusal names a retired node")?;
             }
             (Request::Claim(_) | Request::Complete(_), &Outcome::AlreadyCompleted { by }) => {
-                require(self.finishers.contains(by) && !call.held_at_start, "a completion that never was")?;
+                require(self.finishers.contains(by) && !call.held_at_turn, "a completion that never was")?;
                 self.completed = true;
             }
             (Request::Complete(_), Outcome::Done) => self.completed = true,
             (Request::Release(_), Outcome::Done) => {}
             (Request::Release(_) | Request::Complete(_), Outcome::NotHolder) => {
-                require(!call.held_at_start, "a holder was told that it is none")?;
+                require(!call.held_at_turn, "a holder was told that it is none")?;
             }
             _ => return Err("a wrong kind of answer".into()),
         }

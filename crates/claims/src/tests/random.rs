@@ -15,6 +15,8 @@ use crate::{Outcome, Request};
 struct Counts {
     runs: u64,
     calls: u64,
+    /// Made behind two or more open calls on their task, so that they may share a barrier.
+    piled_calls: u64,
     crashes: u64,
     wipes: u64,
     rollbacks: u64,
@@ -29,7 +31,9 @@ struct Run<'a> {
     world: World,
     tasks: Vec<String>,
     /// Weights of the actions in [`Run::step`].
-    weights: [u32; 11],
+    weights: [u32; 12],
+    /// How many open calls an application may have on one task.
+    pile: usize,
     /// The nodes that hear each other.
     group: NodeSet,
     old_disks: Vec<(NodeId, Disk)>,
@@ -62,8 +66,10 @@ impl<'a> Run<'a> {
             draw(&[0, 0, 0, 1]),
             draw(&[0, 10, 40]),
             draw(&[0, 5, 20]),
+            draw(&[0, 0, 10]),
         ];
-        Self { random, group: world.team(), world, tasks, weights, old_disks: Vec::new(), counts }
+        let pile = draw(&[1, 1, 4, 8]) as usize;
+        Self { random, group: world.team(), world, tasks, weights, pile, old_disks: Vec::new(), counts }
     }
 
     fn step(&mut self) {
@@ -71,7 +77,7 @@ impl<'a> Run<'a> {
         if !self.world.is_up(node) {
             return self.world.boot(node);
         }
-        let actions: [usize; 11] = std::array::from_fn(|action| action);
+        let actions: [usize; 12] = std::array::from_fn(|action| action);
         match actions.choose_weighted(&mut self.random, |&action| self.weights[action]).unwrap() {
             0 => self.deliver_some(node),
             1 => drop(self.world.trip(self.group)),
@@ -83,7 +89,8 @@ impl<'a> Run<'a> {
             7 => self.prune(node),
             8 => self.retire(node),
             9 => self.world.settle(self.group),
-            _ => self.defect(node),
+            10 => self.defect(node),
+            _ => self.lag(node),
         }
         if self.random.random_bool(0.1) {
             self.old_disks.push((node, self.world.machine(node).disk.clone()));
@@ -103,6 +110,12 @@ impl<'a> Run<'a> {
 
     fn ask(&mut self, node: NodeId) {
         let task = self.tasks.choose(&mut self.random).unwrap().clone();
+        for _ in 0..self.random.random_range(1..=self.pile.div_ceil(2)) {
+            self.ask_about(node, task.clone());
+        }
+    }
+
+    fn ask_about(&mut self, node: NodeId, task: String) {
         let held = self.world.oracle.held_by(node).contains(&task);
         let request = match self.random.random_range(0..100) {
             0 => Request::Complete(task),
@@ -115,8 +128,9 @@ impl<'a> Run<'a> {
     }
 
     fn try_ask(&mut self, node: NodeId, request: Request) {
-        if self.world.is_up(node) && self.world.oracle.may_ask(node, &request) {
+        if self.world.is_up(node) && self.world.oracle.may_ask(node, &request, self.pile) {
             self.counts.calls += 1;
+            self.counts.piled_calls += u64::from(self.world.oracle.queue(node, &request).count() >= 2);
             self.world.ask(node, request);
         }
     }
@@ -154,6 +168,31 @@ impl<'a> Run<'a> {
         self.world.settle(NodeSet::of(first) | NodeSet::of(bystander));
     }
 
+    /// The worst case for barriers: a node hears echoes from before a release, and has asked again since.
+    fn lag(&mut self, node: NodeId) {
+        let others = self.group - NodeSet::of(node);
+        let Some(holder) = others.iter().choose(&mut self.random) else { return };
+        let task = self.tasks.choose(&mut self.random).unwrap().clone();
+        let claim = Request::Claim(task.clone());
+        self.try_ask(holder, claim.clone());
+        self.world.settle(self.group);
+        (0..2).for_each(|_| self.try_ask(node, claim.clone()));
+        for listener in others.iter() {
+            self.deliver_each(listener, NodeSet::of(node), usize::MAX);
+        }
+        self.try_ask(holder, Request::Release(task));
+        self.world.settle(others);
+        self.try_ask(node, claim);
+        self.deliver_each(node, others, 1);
+    }
+
+    fn deliver_each(&mut self, node: NodeId, origins: NodeSet, count: usize) {
+        for (stream, _) in self.world.unread(node, origins) {
+            self.world.deliver(node, stream, count);
+        }
+        self.world.run(node);
+    }
+
     /// Often halfway through its outputs.
     fn crash(&mut self, node: NodeId) {
         self.counts.crashes += 1;
@@ -189,7 +228,7 @@ impl<'a> Run<'a> {
         let dead = self.world.team().iter().choose(&mut self.random).unwrap();
         let request = Request::Retire(dead);
         if self.can_spare(self.world.oracle.leaving | NodeSet::of(dead))
-            && self.world.oracle.may_ask(node, &request)
+            && self.world.oracle.may_ask(node, &request, 1)
         {
             self.counts.retirements += 1;
             self.world.ask(node, request);
@@ -297,6 +336,7 @@ fn random_faults_break_no_promise() {
     let counts = check_seeds(0..1000);
     let faults = [counts.crashes, counts.wipes, counts.rollbacks, counts.prunings, counts.retirements];
     assert!(faults.iter().all(|&count| count > 50), "a kind of fault is too rare: {counts:?}");
+    assert!(counts.piled_calls > 1000, "calls hardly pile up: {counts:?}");
 }
 
 #[test]

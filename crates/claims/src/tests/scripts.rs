@@ -154,7 +154,7 @@ fn a_dead_boots_bid_that_arrives_late_is_not_taken() {
     world.boot(A);
     let late_bid = (A, 1);
     while world.answers[A.index()].is_none() {
-        if world.oracle.may_ask(A, &Request::Mine) {
+        if world.oracle.may_ask(A, &Request::Mine, 1) {
             world.ask(A, Request::Mine);
         }
         for node in world.team().iter() {
