@@ -141,8 +141,7 @@ impl Claims {
             self.calls.confirmed.remove(task);
         }
         // An inventory's confirmation may be queued behind other calls, and the last one covers all.
-        let more = self.calls.jobs[task].iter().any(|job| job.goal == Goal::Confirm);
-        if goal == Goal::Confirm && !more {
+        if goal == Goal::Confirm && self.calls.jobs[task].iter().all(|job| job.goal != Goal::Confirm) {
             for unconfirmed in self.calls.inventories.iter_mut().filter_map(|each| each.unconfirmed.as_mut())
             {
                 unconfirmed.remove(task);

@@ -193,3 +193,25 @@ fn calls_that_have_piled_up_on_one_task_share_a_round_trip() {
     assert!(outcomes[..500].iter().all(|outcome| **outcome == Outcome::Granted { fence: 1 }));
     assert!(outcomes[500..].iter().all(|outcome| **outcome == Outcome::Done));
 }
+
+/// They are all answered in one step of the node.
+#[test]
+fn an_answer_among_many_piled_calls() {
+    let [few, many] = [1000, 40_000].map(|calls| {
+        let mut script = Script::new(2, None);
+        script.run(2);
+        let pile_up = |_| {
+            for _ in 0..calls {
+                script.nodes[0].claim(script.now, Request::Release("task".into())).unwrap();
+            }
+            let start = Instant::now();
+            while script.notices[0].len() < calls as usize {
+                script.step();
+            }
+            script.notices[0].clear();
+            start.elapsed() / calls
+        };
+        (0..3).map(pile_up).min().unwrap()
+    });
+    assert_alike(few, many);
+}
