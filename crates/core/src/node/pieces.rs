@@ -61,3 +61,53 @@ impl Pieces {
         Mail::Unfinished
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rille_types::TypeId;
+
+    use super::*;
+    use crate::{Record, RecordId};
+
+    /// What a node makes of events, each a sender's boot with a key and a byte, or a gap. `None` is a missed message.
+    fn read(events: &[(u64, Option<(&str, u8)>)]) -> Vec<Option<Vec<u8>>> {
+        let mut pieces = Pieces::default();
+        let mail = events.iter().filter_map(|&(boot, piece)| {
+            let id = RecordId { kind: TypeId(0), origin: NodeId(0), boot: BootId::from_u64(boot), seq: 1 };
+            let record = piece.map(|(key, byte)| Record {
+                id,
+                key: key.into(),
+                version: 0,
+                payload: vec![byte].into(),
+                expires: None,
+            });
+            match pieces.join(&Event { place: id, replaces: Vec::new(), record }) {
+                Mail::Message(message) => Some(Some(message.into())),
+                Mail::Missed => Some(None),
+                Mail::Unfinished => None,
+            }
+        });
+        mail.collect()
+    }
+
+    #[test]
+    fn a_message_is_cut_only_beyond_the_size_of_a_record() {
+        let keys = |size| cut(vec![0; size].into()).map(|piece| piece.key).collect::<Vec<_>>();
+        assert_eq!(keys(MAX_RECORD_BYTES), [WHOLE]);
+        assert_eq!(keys(MAX_RECORD_BYTES + 1), [FIRST, LAST]);
+        assert_eq!(keys(2 * MAX_RECORD_BYTES + 1), [FIRST, MIDDLE, LAST]);
+    }
+
+    #[test]
+    fn the_pieces_of_two_boots_stay_apart() {
+        let events = [(1, FIRST, 1), (2, FIRST, 4), (1, MIDDLE, 2), (2, LAST, 5), (1, LAST, 3)];
+        let events = events.map(|(boot, key, byte)| (boot, Some((key, byte))));
+        assert_eq!(read(&events), [Some(vec![4, 5]), Some(vec![1, 2, 3])]);
+    }
+
+    #[test]
+    fn no_message_is_joined_across_a_gap() {
+        let events = [Some((FIRST, 1)), None, Some((MIDDLE, 2)), Some((LAST, 3)), Some((WHOLE, 4))];
+        assert_eq!(read(&events.map(|piece| (1, piece))), [None, None, None, Some(vec![4])]);
+    }
+}
