@@ -166,3 +166,15 @@ fn a_long_lived_value_is_pruned_once_it_is_superseded() {
     team.run(6);
     assert_eq!(team.export(0, kind), records(["kept", "last"]));
 }
+
+#[test]
+fn a_local_value_that_pruning_has_passed_over_is_freed_once_it_is_superseded() {
+    let mut team = Script::new(2, BUDGET);
+    let keys = ["a", "b", "c"];
+    keys.iter().for_each(|key| _ = team.write(0, NONE, key, key.as_bytes()));
+    team.prune(0);
+    assert_eq!(team.history(0, NONE), records(keys));
+    team.write(0, NONE, "b", b"new");
+    team.prune(0);
+    assert_eq!(team.history(0, NONE), [Some("a".into()), None, Some("c".into()), Some("new".into())]);
+}

@@ -1,6 +1,6 @@
 //! Reads, subscriptions and waits.
 
-use rille_core::{Keys, Notice, Start};
+use rille_core::{Keys, Notice, Start, Token};
 use rille_types::TypeId;
 
 use crate::team::*;
@@ -177,5 +177,30 @@ fn a_token_inside_a_record_that_has_come_back_is_given_that_record() {
             sizes.extend(events.map(|event| Some(event.record?.payload.len())));
         }
         assert_eq!(sizes, payloads[1..].iter().map(|payload| Some(payload.len())).collect::<Vec<_>>());
+    }
+}
+
+/// With a teammate away a token keeps a mark for each boot. Otherwise its last marks stand for the boots before.
+#[test]
+fn a_token_from_any_of_many_boots_gives_just_the_rest() {
+    for is_team_whole in [true, false] {
+        let mut team = Script::new(3, None);
+        team.in_range[2] = is_team_whole;
+        let payloads: Vec<_> = (0..80).map(|number| Some(vec![number])).collect();
+        for boot in payloads.chunks(2) {
+            boot.iter().flatten().for_each(|payload| _ = team.write(0, ALL, "", payload));
+            team.restart(0);
+        }
+        // The chain is learned from its end, a link at each tick.
+        team.run(30);
+        let (subscription, mut token) = team.subscribe(1, ALL, Start::Token(Token::default()));
+        let events = team.drain(1, subscription);
+        assert_eq!(events.len(), payloads.len());
+        team.restart(1);
+        for (index, event) in events.iter().enumerate() {
+            token.advance(event);
+            assert_eq!(team.events(1, ALL, Start::Token(token.clone())), payloads[index + 1..]);
+        }
+        assert_eq!(token.0.len() <= 2, is_team_whole, "{token:?}");
     }
 }

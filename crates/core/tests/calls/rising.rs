@@ -466,3 +466,23 @@ fn a_date_that_lies_ahead_shows_only_that_the_clock_was_set_back() {
     team.restart(0);
     assert_ends_with(&mut team, b"new", rival.version + 1);
 }
+
+/// A refill learns a chain from its end. Until it reaches the start, nothing says how that relates to this disk's.
+#[test]
+fn a_value_written_on_a_backup_beats_the_end_of_a_long_chain() {
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "other", b"");
+    let backup = team.disks[0].snapshot();
+    for _ in 0..10 {
+        team.restart(0);
+        team.write(0, LATEST, "other", b"");
+        team.run(1);
+    }
+    let rival = write_rival(&mut team);
+    team.run(2);
+    team.in_range[1] = false;
+    team.replace_disk(0, backup);
+    team.write(0, LATEST, "key", b"new");
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}

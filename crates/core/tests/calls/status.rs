@@ -1,6 +1,7 @@
-//! The problems that status names.
+//! The problems and debts that status names.
 
-use rille_types::Radio;
+use rille_claims::Request;
+use rille_types::{NodeId, Radio, Urgency};
 
 use crate::team::*;
 
@@ -27,4 +28,37 @@ fn another_radio_in_a_team_file_is_named_on_both_sides() {
         script.run(5);
         assert!(problems(&script, 0).is_empty() && problems(&script, 1).is_empty());
     }
+}
+
+#[test]
+fn each_teammate_is_owed_what_it_lacks_of_each_class_until_it_is_retired() {
+    let mut script = Script::new(4, None);
+    script.team.types[LATEST.index()].urgency = Urgency::MissionCritical;
+    (0..4).for_each(|node| script.restart(node));
+    // In thousands of bytes, which leaves out the records' headers.
+    let owed = |script: &Script| -> Vec<_> {
+        let peers = script.nodes[0].status(script.now).peers;
+        peers.iter().map(|peer| [peer.owed_mission_critical / 1000, peer.owed_key / 1000]).collect()
+    };
+    script.in_range[3] = false;
+    script.write(0, ALL, "", &[1; 10_000]);
+    script.write(1, LATEST, "relayed", &[2; 3000]);
+    script.write(0, NONE, "local", &[3; 50_000]);
+    script.restart(0);
+    script.run(5);
+    assert_eq!(owed(&script), [[0, 0], [0, 0], [3, 10]]);
+
+    script.in_range[2] = false;
+    script.write(0, ALL, "", &[4; 20_000]);
+    script.write(0, LATEST, "own", &[5; 4000]);
+    for task in 0..20 {
+        script.nodes[0].claim(script.now, Request::Claim(format!("{task:0255}"))).unwrap();
+    }
+    script.run(5);
+    assert_eq!(owed(&script), [[0, 0], [4, 20], [7, 30]]);
+
+    script.in_range[2] = true;
+    script.nodes[0].claim(script.now, Request::Retire(NodeId(3))).unwrap();
+    script.run(10);
+    assert_eq!(owed(&script), [[0, 0]; 3]);
 }
