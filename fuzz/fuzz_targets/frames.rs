@@ -63,8 +63,9 @@ impl Change {
     }
 }
 
-fuzz_target!(|changes: [Change; 128]| {
-    let (mut pair, mut changes) = (Pair::new(1), changes.iter());
+fuzz_target!(|input: (bool, [Change; 128])| {
+    let (broadcast, changes) = input;
+    let (mut pair, mut changes) = (Pair::new(1, broadcast), changes.iter());
     for size in [10, 700, 55] {
         pair.work(size);
         pair.run(400, |frame| changes.next().unwrap_or(&Change::Keep).apply(&frame));

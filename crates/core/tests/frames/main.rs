@@ -8,7 +8,7 @@ use rille_types::NodeId;
 
 /// Plays a few seconds of work over `link`.
 fn play(boot: u64, mut link: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>) -> Pair {
-    let mut pair = Pair::new(boot);
+    let mut pair = Pair::new(boot, true);
     for size in [0, 10, 700, 2000, 55] {
         pair.work(size);
         pair.run(600, &mut link);
@@ -55,7 +55,7 @@ fn a_recording_delivers_nothing_to_a_later_boot() {
 
 #[test]
 fn status_names_a_second_robot_that_runs_the_same_node() {
-    let (mut original, mut copy) = (Pair::new(1), Pair::new(2));
+    let (mut original, mut copy) = (Pair::new(1, true), Pair::new(2, true));
     let mut is_named_after = |seconds, in_range| {
         for _ in 0..seconds {
             original.run(1000, |frame| vec![frame]);

@@ -22,8 +22,8 @@ pub struct Pair {
     subscription: SubscriptionId,
 }
 
-fn team() -> Team {
-    let radio = Radio { rate_bps: 1_000_000, mtu: 500, broadcast: true };
+fn team(broadcast: bool) -> Team {
+    let radio = Radio { rate_bps: 1_000_000, mtu: 500, broadcast };
     let kinds = [Policy::Latest, Policy::All]
         .map(|policy| [Urgency::TimeSensitive, Urgency::Key].map(|urgency| (policy, urgency)));
     let limits = UrgentLimits::new(Duration::from_secs(2), None, None, &radio);
@@ -42,8 +42,8 @@ fn team() -> Team {
 
 impl Pair {
     /// `boot` tells one pair's boots from another's.
-    pub fn new(boot: u64) -> Self {
-        let team = Arc::new(team());
+    pub fn new(boot: u64, broadcast: bool) -> Self {
+        let team = Arc::new(team(broadcast));
         let mut nodes = [0, 1].map(|index| {
             let (me, boot) = (NodeId(index), BootId::from_u64(boot * 2 + u64::from(index)));
             let config = Config { team: team.clone(), key: TeamKey(KEY), me, boot };
