@@ -158,7 +158,7 @@ queue no longer adds up the error in the guessed overhead, which held new record
 | the cures above | 17 | 38 | 361 | 0.706 |
 | with spacing | 13 | 32 | 290 | 0.710 |
 
-Spacing was measured apart, and seed 26 has a late record with it.
+Spacing was measured apart, and is now in the product.
 
 So the large failures shrank, and the share of cases that fail did not measurably change. Many cases fail in one seed of ten or
 a hundred, and any change only draws other ones. What is left: large or slow teams that meet, bursts of loss on radios with
@@ -196,6 +196,49 @@ Shares of the air in the first 100 s of `patchy-short`, at 0.2.0's encoding:
 None of these savings was built, and the figures are estimates from that table: a short version in place of 6 bytes, 0.35%; a
 short boot in relayed parts, 0.15%; the XOR of two relayed poses, about 0.6%, since each keeps its 17 bytes of header. The
 frames of new poses cost more than all of them together.
+
+## Too few tries on slow and lossy radios
+
+Of the saturated workloads 1001 to 1200 (`bench/workloads`), 12 had late records. Nearly all traces showed the same thing: the record
+got four to ten tries in 500 ms, on a link where a third to a half of them fail. Every repeat waited for the back-off of three waits,
+frames left without the part, and helpers had used up their share. The method was again pairs of runs with opposite random constants,
+180 to 530 pairs a round, on the 30 workloads and 66 swarm cases that had a delivery over 400 ms.
+
+| cause | cure |
+| --- | --- |
+| Frames left without a part that their listener was known to lack | It rides in every one. Rides also start at 130 ms in place of 264, and frames of their own for denied parts start 40 to 50 ms later to pay for that |
+| The back-off held the last repeats 60 to 110 ms apart | For a neighbour that is heard and still lacked the record 190 ms after it was sent, they are one wait apart |
+| Help stops while parts take 15% of the air, which on a slow radio is often. Helpers also took records for up to 90 ms older than they were | *Rescue* has no budget, starts at 230 ms and goes by the latest possible birth. Over a link that loses 80%, 16 runs had 244 late deliveries and now have 6 |
+| In a large team one lost echo left a listener deaf to every repeat | A writer echoes until it is heard. Late in 6 of 200 meetings of 16 nodes with one writer, against 30 |
+| A neighbour that returned later started the backlog over, ahead of one whose time was running out | The first to return is served first. Late in 0 of 36 staggered returns, against 15 |
+| With an fsync of 150 ms every record was in danger when it left, so bulk always paused | Such pauses take about a quarter of the time at most. At 30% loss in runs, `delivered_share` rose from 0.03 to 0.41 and 0.46 |
+
+| runs with a late record, and mean `delivered_share` | before | after |
+| --- | --- | --- |
+| workloads 1001 to 1200, which were tuned on | 12, 0.641 | 2, 0.640 |
+| the 30 harshest of them, two fresh seeds each | 17, 0.445 | 5, 0.438 |
+| fresh workloads 1601 to 1900, before the rule for backlogs | 12, 0.671 | 6, 0.670 |
+| 1,836 fresh swarm cases with broadcast and a possible deadline, from seed 3000000, without settling | 32, 0.711 | 30, 0.711 |
+
+In eight seeds each, `kestrel-short`, `patchy-short` and `tube-short` lost 0.2 to 0.3 points of `delivered_share` and at most 0.1 of
+`picture_share`, and their deliveries over 300 ms halved. `lossy` gained 0.8 points and `bursty` lost 0.2.
+
+The swarm did not measurably gain. The failures that were traced there are mostly overload, where more tries do harm: backlogs that
+nearly fill the 500 ms, and large teams whose echoes do. Seed 72 is of the first kind, and its scenario fails with 15 of 42 other seeds
+(22 before). Around a hub the cause is the radio's queue, which no repeat can pass.
+
+What failed:
+
+- **Haste towards a silent neighbour, without a budget or a limit on the wait.** In a large team silence is usual. Sixteen nodes on
+  250 kbps jammed for a minute, with 1,002 late deliveries.
+- **A controller that rides early only for 20 s after a near miss.** It saved nothing in `kestrel-short`, and the harsh cases were no better.
+- **A shorter target for the queue.** A quarter less did as much as haste, for 2.1 points in place of 1.3. Halting bulk at a shorter
+  wait cost the stock scenarios 0.8%.
+- **Pausing bulk for any missed record of 350 ms.** It cost a point, and the tail stayed.
+- **Pausing only for a record that the neighbour is known to have missed.** Behind the slow disk it delivered 0.52 in place of 0.42,
+  with twice the deliveries over 400 ms.
+- **A listener that speaks up when others show what it lacks,** and **rescue in frames of its own:** within the noise.
+- **Repeating young parts for nodes without a session.** It tripled the late deliveries when 16 nodes meet.
 
 ## Still late with 0.2.0
 
