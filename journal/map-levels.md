@@ -71,8 +71,20 @@ I took 0.4. On seeds 1 to 100, three points of the gain came from the weights an
 memory (2,000 or 8,000 frames) made no difference. Kestrel gains nothing, because its priorities already follow its volumes.
 That is also why the larger of the two factors counts, and not their product, which would be a step of 2.5 in the first table.
 
-Counting the bytes on the air, and not those that are written, is what ends starvation: two backlogs one priority apart
-settle at about 3 to 1.
+That first version (63b2573) counted only the bytes on the air, and I liked that it ended all starvation: two backlogs one
+priority apart settled at about 3 to 1. But on a channel that cannot even carry the medium tiles, it took the fine ones for
+light. None of the scenarios that I had tried was that overloaded, and the loss showed in work on unicast. A type's backlog
+now counts as well, so a *heavy* type of a lower priority waits its turn again. `picture_share`:
+
+| | uneven, 80 seeds | `unicast` | `kestrel-short` at 300 kbps | `tube-short` |
+| --- | --- | --- | --- | --- |
+| fixed weights | 0.646 | 0.548 | 0.517 | 0.696 |
+| by the air | 0.683 | 0.531 | 0.502 | 0.694 |
+| by the air and the backlog (chosen) | 0.686 | 0.548 | 0.517 | 0.697 |
+| the backlog five times over | 0.688 | 0.547 | 0.524 | 0.702 |
+
+Each step costs delivered share: `tube-short` has 0.442, 0.446, 0.439 and 0.434, and `patchy-short` with a backlog of fine
+tiles 0.351, 0.349, 0.331 and 0.329.
 
 Raising a hole's worth with the time that its listener has been stuck gained 0.2 points, which is within the noise, and so
 did discounting the bytes beyond it.

@@ -106,6 +106,15 @@ struct View {
     reminded_at: Option<Time>,
 }
 
+impl View {
+    /// How far the neighbours are from the end of its run, on average.
+    fn mean_lag(&self, cx: &Context, no: RunNo) -> u64 {
+        let nodes = cx.sharing(no) & self.known;
+        let lags = nodes.iter().map(|node| cx.store[no].end.saturating_sub(self.nodes[node.index()].prefix));
+        lags.sum::<u64>() / nodes.len().max(1) as u64
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct NodeView {
     /// The first byte that it needs.
@@ -243,7 +252,8 @@ impl Bulk {
     /// Once a second or so: follows up on what has gone unanswered.
     pub fn tick(&mut self, cx: &mut Context) {
         self.add_views(cx);
-        self.weights.update();
+        let waiting = |no: &RunNo| self.views[*no as usize].mean_lag(cx, *no);
+        self.weights.update(|kind| self.active[kind.index()].iter().map(waiting).sum());
         self.chase_holes(cx);
         self.follow_up(cx);
         self.let_rest(cx);

@@ -1,7 +1,8 @@
 //! What a byte of each type is worth to one listener.
 //!
 //! Classes are far enough apart to be strict. Within one, a type counts for more if it has a higher priority, or if it
-//! takes little of the air. So a heavy type neither holds up a light one nor starves one of a lower priority.
+//! is *light*: it takes little of the air, and has little waiting. So a heavy type holds up no light one, whatever their
+//! priorities.
 
 use rille_types::TypeId;
 
@@ -13,31 +14,35 @@ const PRIORITY_STEP: f32 = 1.5;
 /// Priorities beyond this many count as the highest, so that no class reaches the next.
 const PRIORITY_STEPS: usize = 7;
 
-/// A type's worth follows this power of how many times less air it takes than the heaviest of its class.
+/// A type's worth follows this power of how many times lighter it is than the heaviest of its class.
 const LIGHTNESS_POWER: f32 = 0.4;
 const MOST_LIGHTNESS: f32 = 5.0;
 /// The types' shares of the air are taken over about this many frames.
-const MEMORY_FRAMES: usize = 2000;
+const MEMORY_FRAMES: f32 = 2000.0;
 
 pub struct Weights {
     types: Vec<TypeWeight>,
     frame_bytes: f32,
 }
 
+#[derive(Clone, Copy)]
 struct TypeWeight {
+    id: TypeId,
     class: Class,
     /// What its class and priority make it worth.
     declared: f32,
     /// The frames that it has lately filled.
     aired: f32,
+    /// Those, and the frames that its backlog would fill.
+    load: f32,
     weight: f32,
 }
 
 impl Weights {
     pub fn new(schema: &Schema, frame_bytes: usize) -> Self {
-        let weigh = |kind| {
-            let declared = declared(schema, kind);
-            TypeWeight { class: Class::of(schema, kind), declared, aired: 0.0, weight: declared }
+        let weigh = |id| {
+            let declared = declared(schema, id);
+            TypeWeight { id, class: Class::of(schema, id), declared, aired: 0.0, load: 1.0, weight: declared }
         };
         Self { types: schema.ids().map(weigh).collect(), frame_bytes: frame_bytes as f32 }
     }
@@ -51,22 +56,20 @@ impl Weights {
         self.types[kind.index()].aired += bytes as f32 / self.frame_bytes;
     }
 
-    /// Works the weights out again from what has been noted.
-    pub fn update(&mut self) {
-        let kept = (MEMORY_FRAMES as f32 / self.types.iter().map(|kind| kind.aired).sum::<f32>()).min(1.0);
-        self.types.iter_mut().for_each(|kind| kind.aired *= kept);
+    /// Works the weights out again. `waiting`: the bytes of a type that a neighbour typically lacks.
+    pub fn update(&mut self, waiting: impl Fn(TypeId) -> u64) {
+        let kept = (MEMORY_FRAMES / self.types.iter().map(|kind| kind.aired).sum::<f32>()).min(1.0);
+        for kind in &mut self.types {
+            kind.aired *= kept;
+            kind.load = 1.0 + kind.aired + waiting(kind.id) as f32 / self.frame_bytes;
+        }
         for class in [Class::MissionCritical, Class::Key] {
             let members = self.types.iter().filter(|kind| kind.class == class);
-            let Some(&TypeWeight { declared, aired, .. }) =
-                members.max_by(|a, b| a.aired.total_cmp(&b.aired))
-            else {
-                continue;
-            };
+            let Some(&heaviest) = members.max_by(|a, b| a.load.total_cmp(&b.load)) else { continue };
             for kind in self.types.iter_mut().filter(|kind| kind.class == class) {
-                let lightness =
-                    ((aired + 1.0) / (kind.aired + 1.0)).powf(LIGHTNESS_POWER).min(MOST_LIGHTNESS);
+                let lightness = (heaviest.load / kind.load).powf(LIGHTNESS_POWER).min(MOST_LIGHTNESS);
                 // A higher priority is usually given because the type is light, so the two do not multiply.
-                kind.weight = kind.declared.max(kind.declared.min(declared) * lightness);
+                kind.weight = kind.declared.max(kind.declared.min(heaviest.declared) * lightness);
             }
         }
     }
