@@ -8,6 +8,7 @@ mod pair;
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
 use pair::{KEY, Pair, rewrite};
+use rille_types::BootId;
 
 #[derive(Arbitrary, Debug)]
 enum Change {
@@ -17,7 +18,31 @@ enum Change {
     Insert(u16, Vec<u8>),
     Append(Vec<u8>),
     /// Adds one item of any kind, also those that two healthy nodes never send.
-    Item(u8, [Field; 16]),
+    Item(u8, Option<Label>, [Field; 16]),
+}
+
+/// Spells out the name of a run and what precedes it. That is too long to come about by chance.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+struct Label {
+    alias: u8,
+    origin: u8,
+    ancestry: u8,
+    kind: u8,
+    is_proxy: bool,
+    /// Its own and its parent's. The two nodes' boots are small numbers too.
+    boots: [u8; 2],
+}
+
+impl Label {
+    /// Without the parent's length and the depth, which the item's fields give.
+    fn bytes(self) -> Vec<u8> {
+        const AFTER: u8 = 2;
+        let ancestry = self.ancestry % 4;
+        let kind = self.kind % 8 | u8::from(self.is_proxy) << 7;
+        let boots = &self.boots[..if ancestry == AFTER { 2 } else { 1 }];
+        let boots = boots.iter().flat_map(|boot| BootId::from_u64(u64::from(boot % 8)).0);
+        [(self.alias % 16) << 1 | 1, ancestry << 5 | self.origin % 4, kind].into_iter().chain(boots).collect()
+    }
 }
 
 /// A byte of an item. Nodes, types, aliases and counts mean something only when they are small.
@@ -54,10 +79,11 @@ impl Change {
                 body.splice(at..at, bytes.iter().copied());
             })],
             Self::Append(ref bytes) => vec![append(bytes)],
-            // Every length is tried, and the peer takes the first that is well formed. So this needs no grammar.
-            Self::Item(tag, fields) => {
-                let item: Vec<u8> = [tag].into_iter().chain(fields.map(Field::byte)).collect();
-                (1..=item.len()).map(|length| append(&item[..length])).collect()
+            // Every length is tried, and the peer takes the first that is well formed. So items need no grammar.
+            Self::Item(tag, label, fields) => {
+                let head = [vec![tag], label.map_or(Vec::new(), Label::bytes)].concat();
+                let item = [&head[..], &fields.map(Field::byte)].concat();
+                (head.len()..=item.len()).map(|length| append(&item[..length])).collect()
             }
         }
     }
