@@ -86,7 +86,9 @@ impl Claims {
     }
 
     pub(crate) fn answer_retirements(&mut self) {
-        let done = |&mut (_, node): &mut (u64, NodeId)| self.retired.iter().any(|retired| retired == node);
+        let done = |&mut (_, node): &mut (u64, NodeId)| {
+            self.retirements.witnesses(&self.config, node, &self.peers).len() >= self.config.majority()
+        };
         let calls = self.calls.retirements.extract_if(.., done);
         self.calls.answers.extend(calls.map(|(call, _)| Output::Answer(call, Outcome::Done)));
     }

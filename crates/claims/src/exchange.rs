@@ -42,7 +42,12 @@ impl Claims {
                 Item::Echo(node, echoed, number) if votes && (node, echoed) == (me, self.config.boot) => {
                     self.barriers.hear_echo(from, boot, number);
                 }
-                Item::Retire(node, voters) => self.retirements.agree(&self.config, node, voters),
+                Item::Retire(node, voters) => {
+                    self.retirements.agree(&self.config, node, voters);
+                    if linked {
+                        self.retirements.hear_witness(node, from, boot);
+                    }
+                }
                 Item::Resend(nodes) => self.snapshot_wanted |= nodes.contains(me),
                 Item::Echo(..) | Item::Boot(..) => {}
             }
@@ -72,7 +77,7 @@ impl Claims {
             self.tasks.say_all(&mut items);
         }
         self.peers.say(snapshot, &mut items);
-        self.retirements.say(snapshot, &mut items);
+        self.retirements.say(&mut items);
         if self.recovered {
             self.barriers.say_echoes(snapshot, &self.peers, &mut items);
         }

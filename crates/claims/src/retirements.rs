@@ -1,13 +1,15 @@
 //! Retiring dead nodes.
 //!
 //! Retirements never conflict and are never undone, so they need no ballots. Whoever hears of one agrees to it, and
-//! it takes effect once a majority has.
+//! it takes effect once a majority has. An agreement can be lost with a disk, so the call waits for a majority of
+//! *witnesses*, whose present boots have agreed. Only then does every later majority know of it.
 
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use rille_types::{NodeId, NodeSet};
+use rille_types::{BootId, NodeId, NodeSet};
 
+use crate::peers::{Peers, Votes};
 use crate::saved::Key;
 use crate::wire::Item;
 use crate::{Config, Output};
@@ -15,6 +17,7 @@ use crate::{Config, Output};
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Retirements {
     voters: BTreeMap<NodeId, NodeSet>,
+    witnesses: BTreeMap<NodeId, Votes>,
     unsaid: NodeSet,
     unsaved: NodeSet,
 }
@@ -38,6 +41,17 @@ impl Retirements {
         }
     }
 
+    /// Takes an agreement that a teammate said itself, in an unbroken chain.
+    pub fn hear_witness(&mut self, node: NodeId, from: NodeId, boot: BootId) {
+        self.witnesses.entry(node).or_default().insert(from, boot);
+    }
+
+    /// The nodes whose present boots are known to agree, this one included.
+    pub fn witnesses(&self, config: &Config, node: NodeId, peers: &Peers) -> NodeSet {
+        let teammates = self.witnesses.get(&node).map_or(NodeSet::EMPTY, |votes| votes.voters(peers));
+        self.voters(node) & (teammates | NodeSet::of(config.me))
+    }
+
     pub fn voters(&self, node: NodeId) -> NodeSet {
         self.voters.get(&node).copied().unwrap_or_default()
     }
@@ -57,9 +71,12 @@ impl Retirements {
         config.declares(node) && (!remaining.contains(node) || remaining.len() > config.majority())
     }
 
-    pub fn say(&mut self, snapshot: bool, items: &mut Vec<Item>) {
+    /// Repeats every agreement in a message that names a boot, as a snapshot does: that boot has yet to be a witness,
+    /// and to hear any.
+    pub fn say(&mut self, items: &mut Vec<Item>) {
         let unsaid = take(&mut self.unsaid);
-        let nodes = if snapshot { self.proposed() } else { unsaid };
+        let nodes =
+            if items.iter().any(|item| matches!(item, Item::Boot(..))) { self.proposed() } else { unsaid };
         items.extend(nodes.iter().map(|node| Item::Retire(node, self.voters(node))));
     }
 

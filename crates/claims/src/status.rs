@@ -73,7 +73,7 @@ impl Claims {
     }
 
     fn explain_retirement(&self, node: NodeId) -> Pending {
-        let voters = self.retirements.voters(node);
+        let voters = self.retirements.witnesses(&self.config, node, &self.peers);
         let (reason, waiting_for) = if !self.config.declares(node) {
             ("the team has no such node".into(), NodeSet::EMPTY)
         } else if voters.is_empty() {

@@ -291,3 +291,29 @@ fn unreadable_saved_state_counts_as_a_lost_disk() {
     assert_eq!(claims.poll(), Some(Output::Save(vec![9, 0], None)));
     assert!(!claims.recovered());
 }
+
+#[test]
+fn a_retirement_is_not_done_by_an_agreement_that_a_lost_disk_has_taken() {
+    let mut world = World::settled(5, 1, None);
+    call(&mut world, E, claim());
+    assert_eq!(call_within(&mut world, group([A, D]), D, Request::Retire(E)), None);
+    world.swap_disk(A, Disk::default());
+    world.boot(A);
+    world.lose_past(A, group([A, B, C, E]));
+    world.settle(group([A, B, C, E]));
+    world.settle(group([C, D]));
+    // A, B and E are a majority that has not heard of it.
+    assert_eq!(world.answers[D.index()], None);
+    assert_eq!(call_within(&mut world, group([A, B, E]), A, claim()), Some(Outcome::Refused { holder: E }));
+    world.settle(group([B, C, D]));
+    assert_eq!(world.answers[D.index()], Some(Outcome::Done));
+}
+
+#[test]
+fn nodes_that_cannot_recover_still_retire_the_dead_and_say_so_after_each_restart() {
+    let mut world = World::settled(3, 1, None);
+    for restarted in [A, B, A] {
+        world.boot(restarted);
+        assert_eq!(call_within(&mut world, group([A, B]), A, Request::Retire(C)), Some(Outcome::Done));
+    }
+}
