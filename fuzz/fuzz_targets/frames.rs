@@ -31,17 +31,18 @@ struct Label {
     is_proxy: bool,
     /// Its own and its parent's. The two nodes' boots are small numbers too.
     boots: [u8; 2],
+    /// The parent's length, and the depth with the bit for a link that was lost.
+    link: [u8; 2],
 }
 
 impl Label {
-    /// Without the parent's length and the depth, which the item's fields give.
     fn bytes(self) -> Vec<u8> {
         const AFTER: u8 = 2;
-        let ancestry = self.ancestry % 4;
-        let kind = self.kind % 8 | u8::from(self.is_proxy) << 7;
-        let boots = &self.boots[..if ancestry == AFTER { 2 } else { 1 }];
-        let boots = boots.iter().flat_map(|boot| BootId::from_u64(u64::from(boot % 8)).0);
-        [(self.alias % 16) << 1 | 1, ancestry << 5 | self.origin % 4, kind].into_iter().chain(boots).collect()
+        let (ancestry, kind) = (self.ancestry % 4, (self.kind % 8) | u8::from(self.is_proxy) << 7);
+        let [boot, parent] = self.boots.map(|boot| BootId::from_u64(u64::from(boot % 8)).0);
+        let head = [(self.alias % 16) << 1 | 1, ancestry << 5 | (self.origin % 4), kind];
+        let link = [&parent[..], &self.link.map(|varint| varint % 128)].concat();
+        [&head[..], &boot, if ancestry == AFTER { &link } else { &[] }].concat()
     }
 }
 
