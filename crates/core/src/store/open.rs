@@ -109,6 +109,20 @@ impl Store {
                 self.save_run(no);
             }
         }
+        self.extend_runs_to_values();
+    }
+
+    /// Damage may have taken the end of a run. A value there needs a hole, so that it is fetched again or given up.
+    fn extend_runs_to_values(&mut self) {
+        let entries =
+            [table::CURRENT, table::SPARE].into_iter().flat_map(|tag| table::tagged(&self.log, tag));
+        let values = entries.map(|(_, value)| table::decode::<Current>(value));
+        let is_beyond = |value: &Current| {
+            self.get(value.run).is_some_and(|run| self.schema.is_bulk(run.name.kind) && run.end < value.end)
+        };
+        for value in values.filter(is_beyond).collect::<Vec<_>>() {
+            self.learn_end(value.run, value.end);
+        }
     }
 
     /// Frees the bytes of runs whose entries damage has taken. Peers send them again under their names.

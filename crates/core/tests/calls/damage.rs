@@ -126,3 +126,23 @@ fn a_wait_ends_when_damage_takes_the_value_that_had_superseded_its_own() {
     assert_eq!(team.get(1, LATEST, "key"), None);
     assert_eq!(team.notices[0], [Notice::Expired(call)]);
 }
+
+#[test]
+fn a_damaged_last_value_is_given_up_although_its_origin_restarts_twice() {
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "key", b"before");
+    team.run(2);
+    team.in_range[1] = false;
+    team.write(0, LATEST, "key", &[0xa5; 1000]);
+    // A later commit enters it in the table.
+    team.run(10);
+    team.write(0, NONE, "", b"");
+    team.damage_first(0, &[0xa5; 100]);
+    for _ in 0..2 {
+        team.restart(0);
+        team.run(10);
+    }
+    team.in_range[1] = true;
+    team.run(20);
+    assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key").unwrap()), [b"before"; 2]);
+}
