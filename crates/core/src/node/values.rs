@@ -1,4 +1,6 @@
 //! Keeps the table of current values, and makes the team agree on this node's after a lost or restored disk (P4).
+//!
+//! [`crate::store::values`] explains the mechanism, and decides what this file writes.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,5 @@
 //! Links each run to the one before it in its stream.
 
-use std::collections::BTreeSet;
-
 use rille_log::RunNo;
 
 use super::{Run, Store, table};
@@ -96,13 +94,6 @@ impl Store {
     /// What precedes the first known run of the chain that `no` is on.
     pub fn root_ancestry(&self, no: RunNo) -> Ancestry {
         self[self.root(no)].ancestry
-    }
-
-    /// Those of `runs` whose ancestry is unknown, and all that follow them.
-    pub fn rootless_among(&self, runs: &[RunNo]) -> BTreeSet<RunNo> {
-        let mut open: Vec<_> =
-            runs.iter().copied().filter(|no| self[*no].ancestry == Ancestry::Unknown).collect();
-        std::iter::from_fn(|| open.pop().inspect(|no| open.extend(&self[*no].children))).collect()
     }
 
     /// Whether saying that a child is rooted says all that there is to say about this run.

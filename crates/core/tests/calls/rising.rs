@@ -311,6 +311,53 @@ fn a_value_written_on_a_backup_beats_a_chain_whose_lost_link_is_too_early_to_lea
     assert_ends_with(&mut team, b"new", rival.version + 1);
 }
 
+/// Brings node 0 into range until `receiver` has taken more than `bytes`.
+fn meet_briefly(team: &mut Script, receiver: usize, bytes: u64) {
+    team.in_range[0] = true;
+    let step = |_| {
+        team.step();
+        team.nodes[receiver].counters().bulk_useful > bytes
+    };
+    assert!((0..5000).any(step));
+    team.in_range[0] = false;
+}
+
+#[test]
+fn a_value_that_was_saved_just_before_a_restart_beats_a_past_that_came_before_it() {
+    for bytes in [0, 500, 1000] {
+        let mut team = Script::new(2, None);
+        let rival = team.write_all(0, LATEST, &[("key", &[2; 1000][..]); 10]).unwrap().remove(9);
+        team.run(2);
+        team.replace_disk(0, SimDisk::new(9));
+        meet_briefly(&mut team, 0, bytes);
+        let version = team.write(0, LATEST, "key", b"new").version;
+        team.restart(0);
+        assert_ends_with(&mut team, b"new", version.max(rival.version + 1));
+    }
+}
+
+#[test]
+fn a_witness_proves_a_backups_new_value_later_than_a_chain_that_may_go_on_from_it() {
+    let mut team = Script::new(2, None);
+    team.in_range[0] = false;
+    team.write(0, LATEST, "other", b"");
+    let backup = team.disks[0].snapshot();
+    for _ in 0..4 {
+        team.restart(0);
+        team.write(0, LATEST, "other", &[1; 100]);
+    }
+    team.restart(0);
+    let rival = team.write(0, LATEST, "key", &[2; 5000]);
+    meet_briefly(&mut team, 1, 5000);
+    team.replace_disk(0, backup);
+    team.write(0, LATEST, "key", b"new");
+    // The backup hears of the rival's boot, and restarts before it has the rival.
+    meet_briefly(&mut team, 0, 0);
+    team.run(1);
+    team.restart(0);
+    assert_ends_with(&mut team, b"new", rival.version + 1);
+}
+
 /// Both nodes lose their disks, and with them a version that a client of `reader` has seen. Returns that client's read.
 fn lose_a_seen_version(team: &mut Script, reader: usize) -> Read {
     let version = write_rival(team).version;

@@ -7,11 +7,13 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use rille_log::RunNo;
+use rille_types::TypeId;
 
 use super::hidden::SCAR;
+use crate::store::Store;
 use crate::store::payload::Payload;
 use crate::store::record::Content;
-use crate::store::{Store, table};
+use crate::store::table::{self, Current};
 
 /// The start of 2020. A clock that shows less has not been set since it got power.
 const EARLIEST_WALL_MS: u64 = 1_577_836_800_000;
@@ -39,8 +41,14 @@ impl Store {
         })
     }
 
+    /// The scars of this node's boots, on whichever disk.
+    pub(super) fn own_scars(&self, kind: TypeId) -> Vec<Current> {
+        let scars = self.notes(kind, SCAR).into_iter().flat_map(|(_, scars)| scars);
+        scars.filter(|scar| self[scar.run].name.origin == self.me).collect()
+    }
+
     /// When this disk began the run, if its clock was set.
-    pub(super) fn date(&self, no: RunNo) -> Option<u64> {
+    fn date(&self, no: RunNo) -> Option<u64> {
         table::load(&self.log, &date_key(no))
     }
 
@@ -48,9 +56,8 @@ impl Store {
     pub(super) fn is_dated_after(&mut self, own: RunNo, found: RunNo) -> Option<bool> {
         let (own_date, up_to_found) = (self.date(own)?, self.runs_up_to(found));
         let mut verdict = None;
-        for scar in self.notes(self[own].name.kind, SCAR).into_iter().flat_map(|(_, scars)| scars) {
-            let is_own = self[scar.run].name.origin == self.me;
-            let payload = is_own.then(|| self.fetch(scar)?.payload.open()).flatten();
+        for scar in self.own_scars(self[own].name.kind) {
+            let payload = self.fetch(scar).and_then(|scar| scar.payload.open());
             let Some(date) = payload.and_then(|date| postcard::from_bytes::<u64>(&date).ok()) else {
                 continue;
             };

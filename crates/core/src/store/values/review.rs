@@ -1,6 +1,6 @@
 //! Weighs the values that come back from an origin's lost past against those that it has written since (P4).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rille_log::RunNo;
 use rille_types::TypeId;
@@ -21,16 +21,13 @@ pub struct Review {
     is_level: bool,
     /// The values to write again, with their new versions.
     overtaken: BTreeMap<String, (Current, Content)>,
-    /// The runs whose hidden records have been entered ahead of their values.
-    previewed: BTreeSet<RunNo>,
     /// Whether a value waits for a commit or to be level, and not for more of the past.
     pub is_held: bool,
 }
 
 impl Review {
     pub fn new(kind: TypeId, in_flight: BTreeMap<String, u64>, is_level: bool) -> Self {
-        let (overtaken, previewed) = Default::default();
-        Self { kind, in_flight, is_whole: false, is_level, overtaken, previewed, is_held: false }
+        Self { kind, in_flight, is_whole: false, is_level, overtaken: BTreeMap::new(), is_held: false }
     }
 
     /// Enters what can be judged of the runs in the table. Returns the values that this node must write, each
@@ -63,9 +60,8 @@ impl Review {
     }
 
     fn apply(&mut self, store: &mut Store, past: &[RunNo], written: &BTreeMap<RunNo, u64>) {
-        let rootless = store.rootless_among(past);
         for &no in past {
-            if store[no].applied < store[no].durable() && !rootless.contains(&no) {
+            if store[no].applied < store[no].durable() {
                 store.apply_while(no, |store, content, new, old| {
                     content.key.starts_with(HIDDEN)
                         || written.get(&no) >= Some(&new.end)
@@ -99,33 +95,21 @@ impl Review {
         let Some(own) = again.map(|(own, _)| own).or(own).filter(|own| own.version <= version) else {
             return true;
         };
-        if !self.is_later(store, own, found) {
-            if !self.is_level && store.awaits_date(own, found) {
-                self.is_held = true;
-                return false;
-            }
-            if version > own.version {
-                self.overtaken.remove(key);
-            }
-            return true;
-        } else if again.is_some_and(|(_, again)| again > version) {
-            return true;
-        }
-        // The rest of the past may hold a witness, or a successor of the value that is here.
-        if !(self.is_whole && self.is_level || store.is_fresh(own)) {
+        // The rest of the past may hold a witness, a scar, or a successor of the value that is here.
+        if !(self.is_whole && self.is_level || store.is_fresh(own) || store.must_yield(own, found)) {
             self.is_held |= self.is_whole;
             return false;
         }
-        self.raise(store, key, own, version);
-        true
-    }
-
-    /// Whether `own` counts as written after the run `found`, whose scar may lie behind the value that is being weighed.
-    fn is_later(&mut self, store: &mut Store, own: Current, found: RunNo) -> bool {
-        if !store.written_after(own, found) && self.previewed.insert(found) {
-            store.enter_witnesses(found);
+        let is_later = store.written_after(own, found);
+        tracing::trace!(kind = ?self.kind, key, ?own, found, version, is_later, "weighed");
+        if !is_later {
+            if version > own.version {
+                self.overtaken.remove(key);
+            }
+        } else if again.is_none_or(|(_, again)| again <= version) {
+            self.raise(store, key, own, version);
         }
-        store.written_after(own, found)
+        true
     }
 
     /// Raises a value of this boot above a client's floor. The floor names no boot, so any other value may be the older.

@@ -1,61 +1,47 @@
 //! Which of its values an origin may stamp above a higher version from another boot of its own (P4).
 //!
-//! What an application wrote in this boot is newer than all else. A value of an earlier boot is in doubt, because
-//! the disk may be a backup. Where one disk fault explains all that is known, the value is judged as that history
-//! demands. After a sign of a second fault it needs a reason to rise.
+//! The [module above](super) has the rules as a table.
 
 use rille_log::RunNo;
 use rille_types::TypeId;
 
-use super::hidden::SCAR;
 use crate::Floor;
 use crate::store::Store;
 use crate::store::table::{self, Current};
 use crate::wire::Ancestry;
 
 impl Store {
+    /// Whether the value `own` must not be stamped above the run `found`, whatever else turns up.
+    pub(super) fn must_yield(&self, own: Current, found: RunNo) -> bool {
+        self.original(own).is_none_or(|write| {
+            self.runs_up_to(found).contains(&write.run) || self.has_lacked_from(write.run, |end| end > 0)
+        })
+    }
+
     /// Whether the value `own` counts as written after the run `found`, so that it may be stamped above its values.
     pub fn written_after(&mut self, own: Current, found: RunNo) -> bool {
-        let Some(write) = self.original(own) else { return false };
-        if self.runs_up_to(found).contains(&write.run) {
-            return false;
-        } else if self.is_current(write.run) {
+        let Some(write) = self.original(own).filter(|_| !self.must_yield(own, found)) else { return false };
+        if self.is_current(write.run) {
             return true;
         }
         let is_proved = self.runs_up_to(write.run).contains(&found);
-        let (knew_of_loss, may_precede) = (self.knew_of_loss(write), self.may_go_on_from(write, found));
-        if self.shows_second_fault(self[found].name.kind) {
-            let guess = knew_of_loss && !(may_precede && self.had_met_lost_past(write));
-            let is_likely = self.is_dated_after(write.run, found).unwrap_or(guess);
-            (is_proved || is_likely) && !self.has_lacked_from(write.run, |_| true)
-        } else {
-            // A floor says nothing here: it may be a version of the one lost past.
-            (is_proved || knew_of_loss || !may_precede) && !self.has_lacked_from(write.run, |end| end > 0)
+        let (knew_of_loss, is_apart) = (self.knew_of_loss(write), !self.may_go_on_from(write, found));
+        let is_second = self.shows_second_fault(self[found].name.kind);
+        tracing::trace!(?write, found, is_proved, knew_of_loss, is_apart, is_second, "reasons");
+        if !is_second {
+            return is_proved || knew_of_loss || is_apart;
         }
-    }
-
-    /// Whether a scar that is still on its way could show `own` to be later than the run `found`.
-    pub(super) fn awaits_date(&mut self, own: Current, found: RunNo) -> bool {
-        self.original(own).is_some_and(|write| {
-            self.date(write.run).is_some()
-                && self.shows_second_fault(self[found].name.kind)
-                && !self.runs_up_to(found).contains(&write.run)
-                && self.is_dated_after(write.run, found).is_none()
-        })
+        let is_likely = self.is_dated_after(write.run, found).unwrap_or(knew_of_loss && is_apart);
+        // Only now does a client's floor count. After one fault, it may be a version of the one lost past.
+        (is_proved || is_likely) && !self.has_lacked_from(write.run, |_| true)
     }
 
     /// One fault starts at most one new chain, and leaves no scar that this disk lacks.
     fn shows_second_fault(&self, kind: TypeId) -> bool {
         let starts_chain = |no: &RunNo| self[*no].ancestry == Ancestry::First && self[*no].end > 0;
-        self.stream(kind, self.me).filter(starts_chain).count() > 2 || self.lacked_a_scarred_boot(kind)
-    }
-
-    /// Whether this disk lacked a boot that had itself come after a disk fault.
-    fn lacked_a_scarred_boot(&self, kind: TypeId) -> bool {
-        let signs = self.witnesses(kind).into_iter().chain(self.notes(kind, SCAR));
-        signs
-            .flat_map(|(_, values)| values)
-            .any(|sign| self[sign.run].name.origin == self.me && !self.is_of_this_disk(sign.run, sign.end))
+        let is_lacked = |scar: &Current| !self.is_of_this_disk(scar.run, scar.end);
+        self.stream(kind, self.me).filter(starts_chain).count() > 2
+            || self.own_scars(kind).iter().any(is_lacked)
     }
 
     pub(super) fn first_loss(&self) -> Option<u64> {
@@ -73,13 +59,6 @@ impl Store {
         let root_depth = self[found].depth.checked_sub(known_links).filter(|_| known_links > 0);
         let is_shallow = root_depth.is_some_and(|depth| depth <= self[write.run].depth);
         !matches!(self.root_ancestry(found), Ancestry::First | Ancestry::Proxy) && !is_shallow
-    }
-
-    /// Whether the disk had met a lost past before it took `write`.
-    fn had_met_lost_past(&self, write: Current) -> bool {
-        let witnesses = self.witnesses(self[write.run].name.kind);
-        let mut witnesses = witnesses.into_iter().flat_map(|(_, values)| values);
-        witnesses.any(|witness| self.precedes((witness.run, witness.end), (write.run, write.end)))
     }
 
     /// Whether this disk has lacked a part of an own run, or of one that is known to be later, with a
