@@ -219,7 +219,7 @@ a backup lacks later writes (111210, 2001340). In 54558 a backup raised a value 
 On the final code, seeds 4,000,001 to 4,030,000 gave 15 wrong answers, and 47 more were late (P6). That is little better than
 the first 19, though the checker now demands more, and the 30,000 before the last fix gave 11. All 15 are `latest` values of an
 origin with at least three disk faults, a rollback among them, and nine of those origins have a clock before 1970. Nine rose
-and six were lost. I traced only 4005078 and 4023357. Seeds 4,000,001 to 4,001,000 of the usual swarm gave no wrong answer.
+and six were lost. `values.md` sorts them by history. Seeds 4,000,001 to 4,001,000 of the usual swarm gave no wrong answer.
 
 ## Mistakes in the harness
 
@@ -239,6 +239,7 @@ Each has a commit whose subject starts with "Correct the swarm".
 | disk seeds 114623, 115221, 115784, 120752 | A backup had to raise a value whose successor it had lost, and was faulted if it did. |
 | disk seeds 45088, 68282 | A client that had a value was owed another with the same key, bytes and version. |
 | a cut-down disk case | A write that a crash cut off was taken for a raised copy of an equal value in the history. These three commits start with "Correct the checker". |
+| by reading | That last correction also excused a boot that wrote both the backlog and in the run. It was narrowed. |
 
 ## Still failing
 

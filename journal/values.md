@@ -120,6 +120,68 @@ its opposite replaced it. The other expected a regained value to beat the disk b
 regained writes brings that back, but in the twin with one more, lost write it raises a value above a later one. With two
 faults it lost 44 of 6,000 cases instead of 45, and with three 112 instead of 116, so I left it.
 
+## Which rules earn their place
+
+Each rule was switched off in turn, on 106 disk seeds that had once failed and 15,221 new ones. A seed was replayed only if the
+rule had decided something in it, and at most 250 were (1,200 to 2,800 for the rules marked *). The old seeds were chosen
+by failure, so the counts are not rates.
+
+| without | seeds worse | better | scripts that fail | |
+| --- | --- | --- | --- | --- |
+| never rising above a later boot | 102 | 0 | 0 | |
+| waiting for the whole past | 52 | 2 | 5 | |
+| scars as a sign of a second fault | 31 | 1 | 4 | |
+| yielding on a disk that lacks later writes: two faults, one | 18, 7 | 5, 3 | 3, 0 | |
+| dates; ignoring those ahead of the clock | 14; 3 | 0 | 3; 1 | |
+| the guess where there are no dates | 13 | 12 | 1 | |
+| a floor as a sign of a backup; as a reason to rise | 6; 6 | 0 | 2; 1 | |
+| rescues; wants; doubts | 5; 4; 1 | 0 | 2; 2; 1 | |
+| entering hidden records first; objections to an equal version | 3; 1 | 0 | 1; 1 | |
+| naming originals twice*; barring older values* | 1; 1 | 0 | 1; 1 | |
+| objections*; repeating unconfirmed values* | 0; 0 | 1; 3 | 1; 4 | |
+| a third chain as a sign; the depth of a lost link | 0 | 0 | 1; 1 | |
+| proof by a witness; this disk's runs first* | 0 | 0 | 0 | kept, see below |
+| assuming one fault first | 2 | 19 | 5 | kept, see below |
+| waiting for a date; looking ahead for it; waiting for a link* | 2; 1; 1 | 0 | 1; 1; 0 | merged |
+| a witness as a sign of a second fault | 0 | 0 | 0 | removed |
+| asking whether the disk had met a lost past | 0 | 0 | 0 | removed |
+
+The three waits became part of the wait for the whole past, which now holds every value that could still rise. No hidden record
+could go.
+
+The swarm's clients keep their floors, so it hardly tests one fault. A throw-away generator of scripts with a single fault,
+brief contacts and no floors did. Without proof by a witness it lost 2 more of 15,000 cases, and without reading this disk's
+runs first 14 more, so both stay and now have scripts. The same 36 cases failed before and after the removals. 31 are the first
+row of the table in `docs/promises.md`: they pass if a chain with a lost link never counts as later. The other 5 were a bug.
+Damage took a run's last bytes, a second restart forgot that they had existed, and reads of the value there were refused for
+good. My first fix lengthened the run without noting that the disk lacks those bytes, and seed 70396 showed it.
+
+Assuming one fault first is the dearest rule. In 14 of the 37 wrong answers below, a client's floor had shown the disk to be old,
+and was ignored. It could equally have come from a reader that last saw the one lost past, so I left it.
+
+## The wrong answers, by history
+
+Each was traced to the decision that caused it. The rows are those of `docs/promises.md`.
+
+| history | the 18 seeds that were known | 7,000,001 to 7,015,221 | 8,000,001 to 8,030,000 |
+| --- | --- | --- | --- |
+| one rollback and a lost link | 0 | 0 | 0 |
+| the newer is on a backup that lacks later writes | 4 | 2 | 1 |
+| the newer was written on a backup that knew nothing | 2 | 0 | 3 |
+| the older is on a backup of a disk that had had a fault, without dates | 3 | 1 | 4 |
+| the boots in between left no word of a fault | 4 | 2 | 5 |
+| the newer reached only a client | 2 | 0 | 4 |
+| no longer fail, since other changes moved their timing | 3 | | |
+
+The last history was missing from the table. It needs only a wipe and a rollback (8002235, 8014602). Seeds 4021409, 4023357 and
+4025491 could not be traced. Switching off dates makes the first fail again, and switching off scars the second.
+
+## Voiding a value once a teammate has its successor
+
+I looked for a history in which `store/stale.rs` loses a replicated value with one fault, by reading, and found none. A teammate
+can acknowledge a successor that it does not hold in three ways. The origin voided it, and then the origin keeps the value before.
+A relay voided it, and then the relay has a later one. Or it lost to a lost past, and then the origin still has it to raise.
+
 ## What is left
 
 - The second history under "No rule is always right", if the application was started afresh as well. The case in the
