@@ -74,6 +74,36 @@ of a team of three:
 With the last, seed 901450 of 1,500 disk cases broke P4. That may be an old fault under new timing. It was not diagnosed, so
 the change stayed out. Seed 901377 breaks P1 with and without all of these changes.
 
+## A second look
+
+**The shared barrier** is sound: it goes up after each call that takes it, and a job still sets its floor when its turn comes.
+But no check reached it, because the oracle allowed one open call for each node and task. The oracle now gives calls their
+turns. To test the checks, the barrier was made one too old. A model of groups missed that, and so did 20,000 random runs:
+a node must hear an echo and not the release behind it. A model of single messages finds it in four moves, and the random
+runs at seed 5 now that they have a step for that order.
+
+Sharing did bring a pause. Each answer searched the queue behind it, and all now came in one step: 0.7 s for 40,000 calls.
+
+**An old fault in retirement** came up at seed 46384 of the changed runs. A node agreed, lost its disk, and recovered from
+teammates that had not heard of it. Its agreement still counted, so the call was done while a majority knew nothing. Votes
+have the check of boots, and agreements had none. A barrier before the answer would have been less code, but only recovered
+nodes echo, and the two survivors of a team of three must be able to retire the third after a restart. So agreements got
+the check of boots, and are repeated with each announcement of a boot. A retirement takes effect as early as before.
+150,000 seeds pass, and 50,000 more with 17 times the requests to retire.
+
+**The other shortcuts** gave no wrong answer. A build asserted three of them against the slow way, over 600 disk cases and
+300 general ones: that each unwatched run is at rest, a wait's record, and which runs are rootless. None fired. Three disk
+cases were late for P6 (910097, 910401, 910447), and were not diagnosed. Leaving the descendants out of the rootless runs
+loses a newer value, which no test of values noticed, so one has been added.
+
+**Seed 901377** is the third history in the table of `docs/promises.md`. Its node has five disk faults and a clock before
+2020, so it has no dates. The newer values were written on a backup, and the older after earlier damage. The case fails with
+60 of 60 seeds, always in that way, and with none of 60 once the clock is only 20 s behind.
+
+**The fuzzer of frames** counts inputs that are too short to run, which come by the 100,000 in its first seconds. The manual's
+figure now leaves them out. It never used a radio without broadcast, and never spelled out a proxy's label. It does both now.
+No run made a label of a link that was lost, even with a grammar for it, and only one of three made a Loss with holes.
+
 ## What is left
 
 `docs/architecture.md` has the figures. Nearly all of it comes from keeping a run for each boot for ever, at 2.6 KB where the
