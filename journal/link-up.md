@@ -179,4 +179,7 @@ None of these is proved impossible.
   heard neither end took most of the air, and was never told to make way. A larger flight of the backlog (91 and 99), one
   that grows with the latency (93), and saying "more" in all its frames (97) gained nothing. Having listeners pass
   "more" on to nodes that the origin cannot reach gave 62, or 56 with a pause of 200 ms. Seed 72 stayed late with both, and
-  their cost to bulk was not measured, so neither was kept.
+  their cost to bulk was not measured, so neither was kept then. Later traces showed a second cause: the origin spaced its
+  frames by the wait, which only left the air to that sender. It now leaves a frame for each *other* origin at most, and
+  answers pass "more" on. Of 150 seeds, 41 were late before, 26 and 29 with one cure, and 14 with both; of 150 fresh ones, 49
+  and 12. Bulk lost at most 0.3 points, on a bursty radio. The swarm as a whole did not move: 18 of 3,000 seeds either way.

@@ -129,9 +129,7 @@ impl Node {
         let (fresh, repeat) = match outlet.has_more_urgent {
             true => (
                 urgent.fresh.min(urgent.soon).max(self.drained_at - frame * FRESH_FRAMES),
-                urgent
-                    .repeat
-                    .max(self.drained_at + (delay.saturating_sub(frame * 2) / 2).min(LONGEST_SPACING)),
+                urgent.repeat.max(self.drained_at + self.backlog_gap()),
             ),
             false => (
                 urgent.fresh.min(held(urgent.soon, HOLD_VALUE)).max(spaced),
@@ -142,6 +140,13 @@ impl Node {
         let served = outlet.after(delay.max(outlet.own_air * HASTY_FRAMES)).min(backed_off);
         let hasty = urgent.hasty.max(served).max(self.drained_at);
         due.max(backed_off).max(self.drained_at).min(fresh).min(repeat).min(hasty)
+    }
+
+    /// What a backlog leaves of a busy channel for the other origins. Any more would only go to bulk senders that are
+    /// out of hearing.
+    fn backlog_gap(&self) -> Duration {
+        let (frame, others) = (self.tempo.full_frame, self.urgent.origins() as u32 - 1);
+        (self.pacer.delay().saturating_sub(frame * 2) / 2).min(frame * others).min(LONGEST_SPACING)
     }
 
     /// In a crowd, frames at [`LONGEST_SPACING`] would be more than the channel carries, and the jam would never end.

@@ -31,6 +31,8 @@ pub type Holdings = Vec<(TypeId, Holding)>;
 pub struct Questions {
     /// Who waits for an answer, and the stamp of its last question.
     open: Vec<(NodeId, Time)>,
+    /// Those of them that asked for the way too. The answer passes that on to bulk senders that they cannot reach.
+    need_way: NodeSet,
     /// The nodes that this one has asked in the middle of a backlog since they last answered.
     asked: NodeSet,
     asked_at: [Time; MAX_NODES],
@@ -85,6 +87,11 @@ impl Urgent {
                 Feedback::Ask(nodes) if nodes.contains(self.me) => {
                     self.questions.open.retain(|(node, _)| *node != from);
                     self.questions.open.push((from, envelope.stamp));
+                    // In an answer it may have been passed on already, and would then go back and forth.
+                    let is_first_hand = !feedback.clone().any(|item| matches!(item, Feedback::Answer { .. }));
+                    if is_first_hand && feedback.clone().any(|item| matches!(item, Feedback::More)) {
+                        self.questions.need_way.insert(from);
+                    }
                 }
                 Feedback::Answer { node, stamp } if node == self.me => {
                     if links.born.0 + stamp.0 + TICK_MICROS >= self.questions.asked_at[from.index()].0 {
@@ -176,6 +183,11 @@ impl Urgent {
             !(audience - untold).contains(node)
                 || !draft.push(&Item::Feedback(Feedback::Answer { node, stamp }))
         });
+        let answered = askers - self.questions.askers(audience);
+        if !(answered & self.questions.need_way).is_empty() {
+            self.questions.need_way -= answered;
+            draft.push(&Item::Feedback(Feedback::More));
+        }
     }
 }
 
