@@ -176,6 +176,14 @@ Each was traced to the decision that caused it. The rows are those of `docs/prom
 The last history was missing from the table. It needs only a wipe and a rollback (8002235, 8014602). Seeds 4021409, 4023357 and
 4025491 could not be traced. Switching off dates makes the first fail again, and switching off scars the second.
 
+On the final code, seeds 9,100,001 to 9,120,000 gave 15 wrong answers, which were not traced: 14 `latest` values, and one `all`
+record that came twice (9113877). All 15 fail without the removals too, as do the 17 of the last column. Of 6,000 new scripts
+with one fault, 18 failed, and before these changes those and 2 more.
+
+An unfinished run showed one more kind (9004534, 9005238). Disks of two nodes took a version that a client had seen, and the
+origin restarted before the floor reached it. `docs/promises.md` states that. Three seeds left a call unanswered, with or without
+these changes: a claim call in 8010219 and 8017145, and a wait in 9009841. They were not traced.
+
 ## Voiding a value once a teammate has its successor
 
 I looked for a history in which `store/stale.rs` loses a replicated value with one fault, by reading, and found none. A teammate
