@@ -252,8 +252,11 @@ impl Bulk {
     /// Once a second or so: follows up on what has gone unanswered.
     pub fn tick(&mut self, cx: &mut Context) {
         self.add_views(cx);
-        let waiting = |no: &RunNo| self.views[*no as usize].mean_lag(cx, *no);
-        self.weights.update(|kind| self.active[kind.index()].iter().map(waiting).sum());
+        // A node that is alone may have thousands of active runs, and no use for weights.
+        if !cx.links.neighbours.is_empty() {
+            let waiting = |no: &RunNo| self.views[*no as usize].mean_lag(cx, *no);
+            self.weights.update(|kind| self.active[kind.index()].iter().map(waiting).sum());
+        }
         self.chase_holes(cx);
         self.follow_up(cx);
         self.let_rest(cx);
