@@ -6,6 +6,7 @@ mod damage;
 mod disks;
 mod gaps;
 mod links;
+mod piles;
 mod reading;
 mod refill;
 mod retirement;

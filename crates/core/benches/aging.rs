@@ -1,0 +1,107 @@
+//! What a node does again and again should take no longer as boots, keys and waits pile up.
+//!
+//! `cargo bench -p rille-core --bench aging` times each thing on a small and a large pile, and fails if one has grown.
+
+#![allow(dead_code, reason = "the tests use the rest of these modules")]
+
+#[path = "../tests/calls/piles.rs"]
+mod piles;
+#[path = "../tests/calls/team.rs"]
+mod team;
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use rille_claims::Request;
+use rille_core::{Start, Write};
+use rille_types::{TypeDef, TypeId};
+
+use self::piles::*;
+use self::team::*;
+
+const MOST_GROWTH: u32 = 8;
+
+fn main() -> ExitCode {
+    let times = [
+        ("a tick after 1 and 300 boots", [1, 300].map(tick_after_boots)),
+        ("replaying a boot of 30 and 1,000", [30, 1000].map(replay)),
+        ("saving a cursor, for each boot", [30, 1000].map(save_cursor)),
+        ("a full node's tick, 10 and 10,000 keys", [10, 10_000].map(|keys| tick(full_with_local_keys(keys)))),
+        ("a wait among 200 and 20,000", [20, 2000].map(|records| wait(ALL, records, 10))),
+        ("a wait among 20 and 2,000 sightings", [20, 2000].map(|records| wait(SIGHTING, records, 1))),
+        ("a wait among 20 and 2,000 alarms", [20, 2000].map(|records| wait(ALARM, records, 1))),
+        ("an answer among 1,000 and 40,000 calls", [1000, 40_000].map(answer)),
+    ];
+    for (name, [small, large]) in times {
+        println!("{name:40} {small:>10.1?} {large:>10.1?}");
+    }
+    ExitCode::from(u8::from(times.iter().any(|(_, [small, large])| *large >= *small * MOST_GROWTH)))
+}
+
+fn quickest(mut work: impl FnMut()) -> Duration {
+    let time = |_| {
+        let start = Instant::now();
+        work();
+        start.elapsed()
+    };
+    (0..10).map(time).min().unwrap()
+}
+
+/// The time that node 0 takes over a tick, with the frame that it then sends.
+fn tick(mut script: Script) -> Duration {
+    quickest(|| {
+        script.now += Duration::from_millis(500);
+        while script.nodes[0].poll_frame(script.now).is_some() {}
+    })
+}
+
+fn tick_after_boots(boots: u32) -> Duration {
+    let mut script = Script::new(2, None);
+    let like_all = |number| TypeDef { name: format!("t{number}"), ..script.team.types[0].clone() };
+    script.team.types = (0..20).map(like_all).collect();
+    script.in_range.fill(false);
+    for _ in 0..boots {
+        script.restart(0);
+        let write = |kind| Write { kind, key: String::new(), payload: "record".into(), after: 0 };
+        script.nodes[0].write(script.now, 1, script.team.type_ids().map(write).collect()).unwrap();
+        script.step();
+    }
+    tick(script)
+}
+
+fn replay(boots: u32) -> Duration {
+    let mut script = after_boots(boots);
+    quickest(|| _ = script.history(0, ALL)) / boots
+}
+
+fn save_cursor(boots: u32) -> Duration {
+    let mut script = after_boots(boots);
+    let (_, token) = script.subscribe(0, ALL, Start::Now);
+    quickest(|| _ = script.nodes[0].set_cursor(script.now, "reader", Some(&token)).unwrap()) / boots
+}
+
+fn wait(kind: TypeId, records: usize, calls: usize) -> Duration {
+    let (mut script, receipt) = with_waits(kind, records, calls);
+    quickest(|| {
+        let call = script.nodes[0].wait_replicated(script.now, receipt.clone()).unwrap();
+        script.nodes[0].cancel_wait(call);
+    })
+}
+
+/// Calls that have piled up on one task are all answered in one step of the node.
+fn answer(calls: u32) -> Duration {
+    let mut script = Script::new(2, None);
+    script.run(2);
+    let pile_up = |_| {
+        for _ in 0..calls {
+            script.nodes[0].claim(script.now, Request::Release("task".into())).unwrap();
+        }
+        let start = Instant::now();
+        while script.notices[0].len() < calls as usize {
+            script.step();
+        }
+        script.notices[0].clear();
+        start.elapsed() / calls
+    };
+    (0..3).map(pile_up).min().unwrap()
+}
