@@ -197,6 +197,8 @@ were 85,000 draws cut down to claims, or to one family of types, with more damag
 | 3014244 | A node held a value and never showed it. | Damage took its entry in the table. The boot that found that was to read the run anew, but waited at a hole, and the next boot did not know. | That a run must be read anew is saved. |
 | 69773 | One node had no value of a key, for good. | Damage took its only copy of a value that the origin had lost too. Only origins asked for the value before. | Any node writes a want. |
 | 21299 | No gap was told for missed warnings. | A boot's first number followed from the version before it, and two disks had given out that version. | It follows from the boot too. |
+| 9113877 | A cursor on a backup got a record after later ones. Its case failed with 56 of 200 seeds, and now with none. | The record's start had been skipped as pruned. Its rest ended the boot, so no next record was found, and the gap stopped short. The subscriber went on to the next boot with its mark inside the record. | A gap for that rest comes before the next boot. |
+| 9009841 | A wait for a value never ended. | A lost past had overtaken the value, so the wait was for its raised copy. Damage had taken its only bytes, so none was written. No want was written either, because the key had a value. | The wait ends in `expired` if no copy is on its way. |
 
 A claim that was never answered, in a case of the lost generator, did not come back: not in these seeds, and not in 20,000
 scripted cases that aimed damage at the newest claim messages. The script that had been written for it passes, and fails if

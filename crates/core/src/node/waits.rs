@@ -134,6 +134,14 @@ impl Node {
             Some(value) if replaces(store, value, own) => Verdict::Moved(value.run, value.end),
             // Damage has taken the value, or the one that it was dropped for.
             _ if store.wanted(kind, &receipt.key, origin) >= Some(receipt.version) => Verdict::Lost,
+            // A value is raised as soon as it is overtaken, unless damage has taken it.
+            Some(value)
+                if !is_kept
+                    && value.version > receipt.version
+                    && !self.writer.versions_in_flight(kind).contains_key(&receipt.key) =>
+            {
+                Verdict::Lost
+            }
             _ if is_latest && store.is_of_this_disk(no, end) => Verdict::Overtaken,
             _ => Verdict::Lost,
         }

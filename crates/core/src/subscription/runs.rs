@@ -171,6 +171,9 @@ impl RunCursor {
                 }
                 continue;
             };
+            if let Some(gap) = self.pass_remnant_before(store, no) {
+                return Some(gap);
+            }
             let RunName { kind, origin, boot } = store[no].name;
             let is_latest = store.schema[kind].policy == Policy::Latest;
             // Until a record is in the table, it cannot be told whether it is current.
@@ -209,6 +212,24 @@ impl RunCursor {
                 return Some(Event { place, replaces: self.mark(store, no), record });
             }
         }
+    }
+
+    /// The gap for the rest of a lost `all` record that ends the parent of `no`, a run that is about to be started.
+    /// A mark that stayed inside that record would be given it by a backup, after the records of `no`.
+    fn pass_remnant_before(&mut self, store: &Store, no: RunNo) -> Option<Event> {
+        let (parent, len) = store[no].parent.filter(|_| !self.passed.contains_key(&no))?;
+        let passed = *self.passed.get(&parent)?;
+        let is_remnant = (1..len).contains(&passed)
+            && len == store[parent].end
+            && store.is_ordered(parent)
+            && store.log.voids(parent).contains(&(passed - 1))
+            && store[parent].glimpsed.start != passed;
+        is_remnant.then(|| {
+            self.passed.insert(parent, len);
+            let RunName { kind, origin, boot } = store[parent].name;
+            let place = RecordId { kind, origin, boot, seq: len };
+            Event { place, replaces: self.mark(store, parent), record: None }
+        })
     }
 
     /// Whether `offset` is a mark inside a record, whose start may have come back since the subscriber had its gap.

@@ -2,6 +2,7 @@
 
 use rille_claims::{Outcome, Request};
 use rille_core::{Notice, Start, Token};
+use rille_log::SimDisk;
 
 use crate::team::*;
 
@@ -145,4 +146,42 @@ fn a_damaged_last_value_is_given_up_although_its_origin_restarts_twice() {
     team.in_range[1] = true;
     team.run(20);
     assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key").unwrap()), [b"before"; 2]);
+}
+
+#[test]
+fn a_wait_ends_when_a_lost_past_overtakes_a_value_that_is_too_damaged_to_be_raised() {
+    let mut team = Script::new(2, None);
+    for _ in 0..5 {
+        team.write(0, LATEST, "key", b"before");
+    }
+    team.run(2);
+    team.in_range[0] = false;
+    team.replace_disk(0, SimDisk::new(9));
+    let receipt = team.write(0, LATEST, "key", b"damaged");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(2);
+    team.damage_first(0, b"damaged");
+    team.in_range[0] = true;
+    team.run(30);
+    assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key").unwrap()), [b"before"; 2]);
+    assert_eq!(team.notices[0], [Notice::Expired(call)]);
+}
+
+#[test]
+fn a_token_that_has_gone_on_to_the_next_boot_is_not_given_the_damaged_record_before_it() {
+    let mut team = Script::new(2, None);
+    team.in_range[1] = false;
+    team.write(0, ALL, "", &[&b"damaged"[..], &[1; 500_000]].concat());
+    team.restart(0);
+    team.write(0, ALL, "", b"next");
+    let backup = team.disks[0].snapshot();
+    team.damage_first(0, b"damaged");
+    team.in_range[1] = true;
+    team.run(20);
+    let (subscription, mut token) = team.subscribe(0, ALL, Start::Token(Token::default()));
+    let events = team.drain(0, subscription);
+    events.iter().for_each(|event| token.advance(event));
+    assert_eq!(events.into_iter().filter_map(|event| event.record).count(), 1);
+    team.replace_disk(0, backup);
+    assert_eq!(team.events(0, ALL, Start::Token(token)).len(), 0);
 }
