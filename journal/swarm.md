@@ -223,6 +223,23 @@ the first 19, though the checker now demands more, and the 30,000 before the las
 origin with at least three disk faults, a rollback among them, and nine of those origins have a clock before 1970. Nine rose
 and six were lost. `values.md` sorts them by history. Seeds 4,000,001 to 4,001,000 of the usual swarm gave no wrong answer.
 
+### Two slow claims, traced and not fixed
+
+Both calls are answered, but later than the 20 s that the checker allows a team that is together. Both radios are slow and have
+no broadcast. The counts are runs with a slow call when the printed case is played with seeds 1 to 150, on 2467c89.
+
+| seeds | how it showed | cause | fix |
+| --- | --- | --- | --- |
+| 8017145 | Calls waited over 20 s in 143 runs, and in 130 with every fault removed. | A node had booted ten times, mostly out of range. Its claim messages are read from the first boot on, but its chain is learned from the last boot back. Each link waits for a follow-up, and each answer restarts the quiet that the next follow-up waits for (`bulk/ask.rs`). That took about 3 s a boot. | Not made. Asking about a claim run's parent as soon as a first summary is not `rooted` gave 0 runs, and 0 against 96 of 100 fresh seeds. It changes frames wherever a node restarts, and came too late for the final measurements. |
+| 8010219 | Calls waited over 20 s in 79 runs, and in none with the disk faults turned into kills or removed. | After six disk faults, summaries took most of the 76 kbps for 12 s, and some claim messages took 6 s to reach a neighbour. Recovery needed several such trips and took 17 s. Three calls then contended for a task. 3b30289, which holds bulk back by receipts, took it from 0 of 40 runs to 17. | None. The change above does not help. Nor does dropping the requests that snapshots repeat, although nodes answered each other with a snapshot every 2 s (76 runs). |
+
+### A retirement that is done too early
+
+Found by reading, and confirmed by a script with five nodes and f = 1. D asks to retire E, and A agrees. A is wiped, and recovers
+from B, C and E. C is then wiped, and meets only D. It has forgotten A's new boot, so D counts A, C and itself, and answers *done*.
+A, B and E know nothing of it, and refuse a claim in E's name. Counting only recovered witnesses should close this, but a team
+that cannot recover could then never finish retiring its dead. `docs/claims.md` states the limit.
+
 ## Mistakes in the harness
 
 Each has a commit whose subject starts with "Correct the swarm".

@@ -182,7 +182,7 @@ with one fault, 18 failed, and before these changes those and 2 more.
 
 An unfinished run showed one more kind (9004534, 9005238). Disks of two nodes took a version that a client had seen, and the
 origin restarted before the floor reached it. `docs/promises.md` states that. Three seeds left a call unanswered, with or without
-these changes: a claim call in 8010219 and 8017145, and a wait in 9009841. They were not traced.
+these changes: a claim call in 8010219 and 8017145, and a wait in 9009841. `swarm.md` traces the first two.
 
 ## Voiding a value once a teammate has its successor
 
