@@ -12,6 +12,8 @@ use rille_types::{NodeId, NodeSet, Time};
 use super::holes::PATIENCE;
 use super::{Bulk, Context, View};
 use crate::bucket::Bucket;
+use crate::tempo::Class;
+use crate::wire::Ancestry;
 
 /// The share of the air that the whole team's follow-ups and their answers may take.
 const SHARE: f64 = 0.2;
@@ -69,6 +71,18 @@ impl Bulk {
         if self.views[no as usize].reminded_at.is_none_or(|at| at + gap <= cx.now) {
             self.views[no as usize].reminded_at = Some(cx.now);
             self.remind(no);
+        }
+    }
+
+    /// Asks a node that lacks some of what precedes a run of claim messages about the run before it.
+    ///
+    /// Calls wait for the whole chain. A follow-up would wait for quiet, which takes seconds for each boot.
+    pub(super) fn ask_about_parent(&mut self, cx: &Context, no: RunNo, node: NodeId) {
+        let Some((parent, _)) = cx.store[no].parent.filter(|_| cx.class(no) == Class::Claims) else { return };
+        if cx.store[parent].ancestry != Ancestry::Unknown && !self.views[parent as usize].known.contains(node)
+        {
+            self.names.retell_run(node, parent);
+            self.teller.follow_up(cx.now, parent, NodeSet::of(node), NodeSet::of(node));
         }
     }
 

@@ -179,7 +179,8 @@ impl Bulk {
         if prefix != node.prefix || !view.known.contains(from) {
             node.moved_at = cx.now;
         }
-        if !view.known.contains(from) {
+        let is_first = !view.known.contains(from);
+        if is_first {
             self.follow_ups.note_introduction(cx.now, from);
         }
         (node.prefix, node.rooted, node.told_at) = (prefix, summary.rooted, cx.links.session(from).spoke_at);
@@ -190,6 +191,8 @@ impl Bulk {
         self.acknowledge(cx, no, from, if prefix == u64::MAX { prefix } else { summary.durable });
         if summary.rooted {
             self.take_ancestors(cx, from, no);
+        } else if is_first {
+            self.ask_about_parent(cx, no, from);
         }
     }
 

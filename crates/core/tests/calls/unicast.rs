@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rille_claims::{Outcome, Request};
 use rille_core::Notice;
 use rille_types::{Policy, TypeId};
 
@@ -72,4 +73,19 @@ fn nodes_whose_team_files_differ_tell_each_other_their_types() {
     (0..6).for_each(|node| drop(team.write(node, ALL, "", b"record")));
     team.run(2);
     assert_eq!([0, 1, 2, 3, 4, 5].map(|node| team.history(node, ALL).len()), [6; 6]);
+}
+
+#[test]
+fn a_claim_does_not_wait_seconds_for_each_boot_that_a_teammate_had_out_of_range() {
+    let mut team = Script::new(2, None).without_broadcast();
+    team.run(2);
+    team.in_range[1] = false;
+    for _ in 0..20 {
+        team.restart(1);
+        team.step();
+    }
+    team.in_range[1] = true;
+    let call = team.nodes[0].claim(team.now, Request::Claim("task".into())).unwrap();
+    team.run(3);
+    assert!(team.notices[0].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
 }
