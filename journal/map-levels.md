@@ -69,7 +69,7 @@ that from the frames that it hears. Means of uneven seeds 201 to 300, and of see
 
 I took 0.4. On seeds 1 to 100, three points of the gain came from the weights and one from the tenth. The cap (3 to 10) and the
 memory (2,000 or 8,000 frames) made no difference. Kestrel gains nothing, because its priorities already follow its volumes.
-That is also why the larger of the two factors counts, and not their product, which would be a step of 2.5 in the first table.
+Multiplying the two factors there would be a step of 2.5 in the first table.
 
 That first version (63b2573) counted only the bytes on the air, and I liked that it ended all starvation: two backlogs one
 priority apart settled at about 3 to 1. But on a channel that cannot even carry the medium tiles, it took the fine ones for
@@ -80,11 +80,17 @@ now counts as well, so a *heavy* type of a lower priority waits its turn again. 
 | --- | --- | --- | --- | --- |
 | fixed weights | 0.646 | 0.548 | 0.517 | 0.696 |
 | by the air | 0.683 | 0.531 | 0.502 | 0.694 |
-| by the air and the backlog (chosen) | 0.686 | 0.548 | 0.517 | 0.697 |
+| by the air and the backlog | 0.686 | 0.548 | 0.517 | 0.697 |
 | the backlog five times over | 0.688 | 0.547 | 0.524 | 0.702 |
 
 Each step costs delivered share: `tube-short` has 0.442, 0.446, 0.439 and 0.434, and `patchy-short` with a backlog of fine
 tiles 0.351, 0.349, 0.331 and 0.329.
+
+That last pair was a warning, and I passed over it. Over eight hours the backlog of fine tiles grows so large that every other
+type seems as light as can be, which is the strict priority of the first table. The median of `kestrel` fell to 0.897 / 0.740
+and that of `patchy` to 0.948 / 0.905. A cut of 100 minutes showed a fifth of that loss. In the rule that stayed, a type must
+be light by both measures, and one of a higher priority than the heaviest gains nothing. Seed 1 of the three shifts is then
+within half a point of fixed weights, and 100 uneven workloads have 0.682 / 0.641 against 0.648 / 0.641.
 
 Raising a hole's worth with the time that its listener has been stuck gained 0.2 points, which is within the noise, and so
 did discounting the bytes beyond it.

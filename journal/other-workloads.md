@@ -69,7 +69,7 @@ holes. Worth was multiplied by a power of the number of known holders. `delivere
 | no such factor | 0.860 | 0.684 | 0.45 |
 | rare first, a power of −0.25 to −0.3 | 0.877 | 0.672 | 0.29 |
 | common first, 0.25 to 0.3 | 0.811 | 0.669 | 0.52 |
-| no factor, and bytes far beyond a listener's first hole worth 0.15, not 0.5 (chosen) | unchanged | unchanged | 0.46 |
+| no factor, and bytes far beyond a listener's first hole worth 0.15, not 0.5 | unchanged | unchanged | 0.46 |
 
 Rare first raised the useful air in every scenario, by up to three points, and would have taken `patchy-short` to its
 target of 0.88 delivered. It was left out because it ruins the same radio under more load. Applying it only where links
@@ -89,6 +89,18 @@ one respect, and the last is 48 random workloads with changing links. Picture / 
 
 Each would meet the target for `patchy-short`'s delivered share or come near it. But the picture, which is the headline, gains
 at most a tenth of a point on the variations and loses half a point or more on the random workloads.
+
+The steeper discount was kept for a while, because the short shifts did not mind. Nobody is far behind in those. After a sleep of
+20 minutes a rover is, and the discount kept it out of the mixes. `delivered_share`, seed 1:
+
+| far bytes are worth | `kestrel` | `patchy` | `tube` | 200 random workloads |
+| --- | --- | --- | --- | --- |
+| 0.15 | 0.768 | 0.945 | 0.471 | 0.661 |
+| 0.3 | 0.773 | 0.950 | 0.466 | 0.660 |
+| 0.5 | 0.784 | 0.961 | 0.469 | 0.659 |
+| 0.7 (chosen) | 0.789 | 0.968 | 0.475 | not run |
+
+A change to any worth needs a run of the full shifts.
 
 ## What did not help
 

@@ -65,13 +65,24 @@ impl Weights {
         }
         for class in [Class::MissionCritical, Class::Key] {
             let members = self.types.iter().filter(|kind| kind.class == class);
-            let Some(&heaviest) = members.max_by(|a, b| a.load.total_cmp(&b.load)) else { continue };
+            let Some(&heaviest) = members.max_by(|a, b| a.aired.total_cmp(&b.aired)) else { continue };
             for kind in self.types.iter_mut().filter(|kind| kind.class == class) {
-                let lightness = (heaviest.load / kind.load).powf(LIGHTNESS_POWER).min(MOST_LIGHTNESS);
-                // A higher priority is usually given because the type is light, so the two do not multiply.
-                kind.weight = kind.declared.max(kind.declared.min(heaviest.declared) * lightness);
+                kind.weight = kind.declared * kind.lightness(&heaviest);
             }
         }
+    }
+}
+
+impl TypeWeight {
+    /// How much more it counts for beside the `heaviest` type of its class.
+    fn lightness(&self, heaviest: &Self) -> f32 {
+        // It goes first already, and a larger step would forgo most mixes.
+        if self.declared > heaviest.declared {
+            return 1.0;
+        }
+        // By the air alone a starved type would pass for light, and by the load alone any type that keeps up.
+        let ratio = ((heaviest.aired + 1.0) / (self.aired + 1.0)).min(heaviest.load / self.load);
+        ratio.powf(LIGHTNESS_POWER).clamp(1.0, MOST_LIGHTNESS)
     }
 }
 

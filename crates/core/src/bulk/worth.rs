@@ -6,7 +6,7 @@ use super::{Context, NodeView};
 
 /// Bytes this far beyond a listener's first hole are halfway between full worth and [`FAR_WORTH`].
 const NEAR_BYTES: f32 = 400_000.0;
-const FAR_WORTH: f32 = 0.15;
+const FAR_WORTH: f32 = 0.7;
 /// The worth of a run whose listener still lacks part of an earlier run of the stream.
 const UNROOTED_WORTH: f32 = 0.27;
 
