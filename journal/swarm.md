@@ -230,7 +230,7 @@ no broadcast. The counts are runs with a slow call when the printed case is play
 
 | seeds | how it showed | cause | fix |
 | --- | --- | --- | --- |
-| 8017145 | Calls waited over 20 s in 143 runs, and in 130 with every fault removed. | A node had booted ten times, mostly out of range. Its claim messages are read from the first boot on, but its chain is learned from the last boot back. Each link waits for a follow-up, and each answer restarts the quiet that the next follow-up waits for (`bulk/ask.rs`). That took about 3 s a boot. | Not made. Asking about a claim run's parent as soon as a first summary is not `rooted` gave 0 runs, and 0 against 96 of 100 fresh seeds. It changes frames wherever a node restarts, and came too late for the final measurements. |
+| 8017145 | Calls waited over 20 s in 143 runs, and in 130 with every fault removed. | A node had booted ten times, mostly out of range. Its claim messages are read from the first boot on, but its chain is learned from the last boot back. Each link waits for a follow-up, and each answer restarts the quiet that the next follow-up waits for (`bulk/ask.rs`). That took about 3 s a boot. | A node asks about a claim run's parent as soon as a first summary is not `rooted`. That gave 0 runs, and 0 against 96 of 100 fresh seeds. |
 | 8010219 | Calls waited over 20 s in 78 runs, and in none with the disk faults turned into kills or removed. | In the run that I traced, after seven disk faults, summaries took most of the 76 kbps for 12 s, and some claim messages took 6 s to reach a neighbour. Recovery needed several such trips and took 17 s. Three calls then contended for a task. 3b30289, which holds bulk back by receipts, took it from 0 of 40 runs to 17. | None. The change above does not help. Nor does dropping the requests that snapshots repeat, although nodes answered each other with a snapshot every 2 s (76 runs). |
 
 ### A retirement that is done too early

@@ -223,6 +223,10 @@ frames left without the part, and helpers had used up their share. The method wa
 In eight seeds each, `kestrel-short`, `patchy-short` and `tube-short` lost 0.2 to 0.3 points of `delivered_share` and at most 0.1 of
 `picture_share`, and their deliveries over 300 ms halved. `lossy` gained 0.8 points and `bursty` lost 0.2.
 
+Rescue at first had no limit on the team's size. With 24 of 32 nodes writing poses it jammed the channel in half of 24 seeds, with up to
+2,600 late deliveries, and the test of that crowd passed only by its seed. It now stops above 20 neighbours, and the worst seed has 34.
+Teams of 16 and 21 that all write poses have none in 24 seeds.
+
 The swarm did not measurably gain. The failures that were traced there are mostly overload, where more tries do harm: backlogs that
 nearly fill the 500 ms, and large teams whose echoes do. Seed 72 is of the first kind, and its scenario fails with 15 of 42 other seeds
 (22 before). Around a hub the cause is the radio's queue, which no repeat can pass.

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use rille_types::{NodeId, Time};
 
-use super::Urgent;
 use super::feed::Held;
 use super::send::{Pick, Reason};
+use super::{CROWD, Urgent};
 use crate::link::Session;
 use crate::tempo::ms;
 
@@ -32,6 +32,10 @@ impl Urgent {
         let feed = &self.feeds[feed_index];
         // Only with broadcast can others see what a neighbour of the origin lacks.
         if !self.schema.team.radio.broadcast || !session.hears.contains(feed.origin) {
+            return None;
+        }
+        // So many rescuers would lengthen the queue, and so make more records seem missed, until the channel jams.
+        if session.hears.len() > CROWD {
             return None;
         }
         // The doubt is mostly the slack of a clock's bound, so the latest possible birth is the likeliest.
