@@ -224,3 +224,31 @@ With both fixed, they objected in none of swarm seeds 2001 to 3000 and disk case
 limits and thirty times the waits, over 700 seeds and 3,000 disk cases, had no needless expiry or refusal. Sixty cases had a
 claim open for 4 to 10 s. The two that were traced waited out the 4 s patience for holes after a disk fault, once or twice, so
 the limit is 20 s.
+
+## The runs on 0.3.0
+
+Three runs of `64d5019`, once each and with the checks unchanged, had no finding: the whole plan of faults on seven hosts,
+and seeds 81 and 82 (unicast) at a load average of 51 to 63. They had 152,907 saved writes, and none of 217,664 deliveries
+was late. [The audit's page](../docs/audit.md#results) has the table.
+
+The three faults of `562b5a1` did not show:
+
+| fault | on `562b5a1` | on `64d5019` |
+| --- | --- | --- |
+| Waits that expired with a neighbour at hand | 5,281 of 8,459 on seven hosts, and 403 of 1,686 in seed 68 | 0 of 8,887, and 0 of 1,561 in seed 82. Four idle nodes say `replicated` 16 times of 16. |
+| A retired node that catches up | 11 reads in seed 70 | None. That is weak evidence: only one earlier run met the case, and seed 70 was not repeated. |
+| Pruning of living records | excused | None of 2,183 looked for was missing, without the excuse. The lone node's export has its warning. |
+
+The hosts' record was also read for the answers that the checks allow:
+
+- All 8 waits that expired were on `rover-1`, while it was cut off from the rest.
+- All 98 reads that said "catching up" were on the node that was rolled back and the two that were wiped, within 7 s of
+  their start.
+- All 1,874 writes that were refused for room came between 46 s after `rover-5` went down to be replaced and 6 s after it
+  was back. That fits records being kept for it. No check asks for the cause of such a refusal, and the list of unchecked
+  promises now says so.
+
+In seed 81 the retired node made no write after it had heard of its retirement, so only the other two runs show that refusal.
+
+The hosts' delays were longer than on `562b5a1`: median, p99 and longest were 5, 29 and 113 ms, against 3, 15 and 47 ms. One
+run each, on different hosts, cannot tell whether the code is the cause.
