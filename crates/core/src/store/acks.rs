@@ -1,0 +1,40 @@
+//! How much of each run the teammates have said that they have fsynced.
+
+use rille_log::RunNo;
+use rille_types::NodeId;
+
+use super::{Store, table};
+
+impl Store {
+    pub fn set_acked(&mut self, no: RunNo, node: NodeId, acked: u64) -> bool {
+        let changed = self[no].acked[node.index()] != acked;
+        if changed {
+            self[no].acked[node.index()] = acked;
+            self.unsaved_acks.insert(no);
+        }
+        changed
+    }
+
+    /// Acknowledgements are only a memory aid after a restart, so they are saved now and then.
+    pub fn save_acks(&mut self) {
+        for no in std::mem::take(&mut self.unsaved_acks) {
+            let acked = table::encode(&self[no].acked);
+            self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &acked);
+            if self.is_current(no) {
+                let prefix = self.acked_by_any(no).min(self.loss(no).forfeit.unwrap_or(u64::MAX));
+                let key = table::key(table::REPLICATED, &no.to_be_bytes());
+                table::save(&mut self.log, &key, &prefix);
+            }
+        }
+    }
+
+    /// The prefix of a run that every teammate has acknowledged.
+    pub fn acked_by_all(&self, no: RunNo) -> u64 {
+        self.teammates().iter().map(|node| self[no].acked[node.index()]).min().unwrap_or(u64::MAX)
+    }
+
+    /// The longest prefix of a run that a teammate has acknowledged.
+    pub(super) fn acked_by_any(&self, no: RunNo) -> u64 {
+        self.teammates().iter().map(|node| self[no].acked[node.index()]).max().unwrap_or(0)
+    }
+}

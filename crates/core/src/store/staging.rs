@@ -1,0 +1,155 @@
+//! Stores and reads the bytes of runs, and follows which of them are durable or damaged.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rille_log::RunNo;
+
+use super::{Staged, Store, table};
+use crate::tempo::Class;
+use crate::wire::{Ancestry, Loss};
+
+/// In how many commits a teammate's run is named, so that one may be damaged.
+const NAMINGS: u8 = 2;
+
+impl Store {
+    /// Stores bytes that this node needs.
+    pub fn put(&mut self, no: RunNo, offset: u64, bytes: &[u8]) {
+        self.log.insert(no, offset, bytes);
+        self.stage(no, offset..offset + bytes.len() as u64);
+    }
+
+    /// Gives up the bytes of `range` that this node needs. Returns whether there were any.
+    pub fn put_void(&mut self, no: RunNo, range: &Range<u64>) -> bool {
+        let needed: Vec<_> = self[no].done.gaps(range).collect();
+        for gap in &needed {
+            self.log.void(no, gap.clone());
+            self.stage(no, gap.clone());
+        }
+        if !needed.is_empty() {
+            self.reopen_doubt(no);
+            if self.is_ordered(no) {
+                // Without an entry, a restart would take these bytes for lost.
+                self.learn_loss(no, &Loss::default());
+            }
+        }
+        !needed.is_empty()
+    }
+
+    fn stage(&mut self, no: RunNo, range: Range<u64>) {
+        self.learn_end(no, range.end);
+        self[no].reached = self[no].reached.max(range.end);
+        self[no].done.insert(range.clone());
+        match self.staged.last_mut() {
+            Some((last, before)) if *last == no && before.end == range.start => before.end = range.end,
+            _ => self.staged.push((no, range)),
+        }
+    }
+
+    /// What the commit that starts now will make durable.
+    pub fn take_staged(&mut self) -> Staged {
+        // These bytes must not depend on an older commit for their name, because it may be damaged already.
+        let written = self.staged.iter().filter(|(_, range)| !range.is_empty());
+        for no in written.map(|(no, _)| *no).collect::<BTreeSet<_>>() {
+            let kind = self[no].name.kind;
+            let is_only_copy = self.is_current(no) && !self.schema.is_urgent(kind);
+            if is_only_copy {
+                self.log.repeat(&self.type_key(table::HEAD, kind));
+                self.log.repeat(&[table::FIRST_LOSS]);
+                self.save_date(no);
+            }
+            if is_only_copy || self[no].namings < NAMINGS {
+                self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));
+                self[no].namings = NAMINGS.min(self[no].namings + 1);
+            }
+        }
+        self.pledges.begin_commit();
+        std::mem::take(&mut self.staged)
+    }
+
+    /// The most pressing class that waits for a commit.
+    pub fn staged_class(&self) -> Option<Class> {
+        self.staged.iter().map(|(no, _)| Class::of(&self.schema, self[*no].name.kind)).min()
+    }
+
+    /// Marks a commit's ranges as durable. Returns the runs that grew.
+    pub fn settle(&mut self, staged: Staged) -> Vec<RunNo> {
+        self.pledges.finish_commit();
+        let mut grown = Vec::with_capacity(staged.len());
+        for (no, range) in staged {
+            if !range.is_empty() {
+                self[no].settled.insert(range);
+            }
+            grown.push(no);
+        }
+        grown.sort_unstable();
+        grown.dedup();
+        for &no in &grown {
+            if !self[no].children.is_empty() {
+                self.update_rooted(no);
+            }
+        }
+        self.repeat_originals();
+        self.note_damage();
+        grown
+    }
+
+    /// If the byte at `offset` is durably void or pruned, the end of that range.
+    pub(super) fn gone_until(&self, no: RunNo, offset: u64) -> Option<u64> {
+        let run = &self[no];
+        if offset < run.pruned {
+            return Some(run.pruned);
+        }
+        Some(self.log.voids(no).get(&offset)?.end.min(run.settled.get(&offset)?.end))
+    }
+
+    /// The end of the durable bytes that are held from `offset` on.
+    pub(super) fn readable_until(&self, no: RunNo, offset: u64) -> u64 {
+        let ends = self.log.held(no).get(&offset).zip(self[no].settled.get(&offset));
+        ends.map_or(offset, |(held, settled)| held.end.min(settled.end))
+    }
+
+    pub fn holds(&self, no: RunNo, range: &Range<u64>) -> bool {
+        self.log.held(no).get(&range.start).is_some_and(|held| held.end >= range.end)
+    }
+
+    /// Bytes of a run, unless some are not held or turn out to be damaged.
+    pub fn read(&mut self, no: RunNo, range: Range<u64>) -> Option<Vec<u8>> {
+        if !self.holds(no, &range) {
+            return None;
+        }
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        let outcome = self.log.read(no, range, &mut bytes);
+        self.note_damage();
+        outcome.ok().map(|()| bytes)
+    }
+
+    /// Makes damaged bytes needed again.
+    pub(super) fn note_damage(&mut self) {
+        for no in self.log.take_damaged() {
+            if self.get(no).is_none() {
+                continue;
+            }
+            let done = self.stored_ranges(no);
+            let run = &mut self[no];
+            run.settled = run.settled.intersection(&done).collect();
+            run.done = done;
+            self.update_rooted(no);
+            self.damaged.push(no);
+        }
+    }
+
+    /// Gives up what damage has taken from a run that no peer has.
+    pub fn close_local_holes(&mut self, no: RunNo) {
+        let end = self.known_end(no);
+        if !self.schema.is_bulk(self[no].name.kind) && end > 0 {
+            self.meet(self[no].name, Ancestry::Lost);
+            self.put_void(no, &(0..end));
+        }
+    }
+
+    pub(super) fn stored_ranges(&self, no: RunNo) -> rangemap::RangeSet<u64> {
+        let pruned = Some(0..self[no].pruned).filter(|range| !range.is_empty());
+        self.log.held(no).iter().chain(self.log.voids(no).iter()).cloned().chain(pruned).collect()
+    }
+}
