@@ -124,6 +124,7 @@ impl Latest {
         let newest = self.slots[entry.write.slot as usize].seen[node.index()].newest;
         if let Some(later) = newest.filter(|newest| newest.rank > entry.rank)
             && facts.history.raised_in(entry, sight.version).is_some_and(|life| life >= later.rank.life)
+            && !is_raised_in_order(facts, entry, sight.version)
         {
             violations.add(Promise::P4, sight.at, node, || {
                 format!(
@@ -265,6 +266,15 @@ impl Sight {
             seconds(self.at)
         )
     }
+}
+
+/// Whether the disk that wrote `entry` raised it to `version`, and gave every later write of its slot a higher one.
+/// A subscription that lags may give such a copy after the receipts of those writes, like any other earlier value.
+fn is_raised_in_order(facts: &Facts, entry: &Entry, version: u64) -> bool {
+    let entries = facts.history.stream(entry.origin, entry.kind).entries();
+    let mut later = entries.filter(|other| other.write.slot == entry.write.slot && other.rank > entry.rank);
+    facts.history.raised_in(entry, version) == Some(entry.rank.life)
+        && later.all(|other| other.write.version > version)
 }
 
 /// The newest write of `newest`'s slot that no lost disk excuses.

@@ -302,3 +302,21 @@ fn objects_to_a_raised_value_only_if_it_was_raised_after_a_later_write() {
     story.read(C, TILE, false, &[&Record { id, version: 902, ..old }]);
     story.breaks(Promise::P4, "stamped with version 902");
 }
+
+#[test]
+fn a_slow_subscriber_may_get_a_raised_value_only_if_that_is_below_every_later_write() {
+    for raised in [901, 951] {
+        let mut story = Story::unsettled();
+        story.write_version(A, 900);
+        story.at(1.0).wipe(A);
+        let first = story.at(3.0).write_version(A, 5);
+        story.at(4.0).write_version(A, 950);
+        story.at(5.0).write_version(A, 960);
+        story.deliver(&Record { id: RecordId { seq: 99, ..first.id }, version: raised, ..first }, &[A]);
+        if raised < 950 {
+            story.keeps_all();
+        } else {
+            story.breaks(Promise::P4, "stamped with version 951");
+        }
+    }
+}
