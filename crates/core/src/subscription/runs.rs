@@ -214,16 +214,21 @@ impl RunCursor {
         }
     }
 
-    /// The gap for the rest of a lost `all` record that ends the parent of `no`, a run that is about to be started.
+    /// The gap for the rest of a lost record that ends the parent of `no`, a run that is about to be started.
     /// A mark that stayed inside that record would be given it by a backup, after the records of `no`.
     fn pass_remnant_before(&mut self, store: &Store, no: RunNo) -> Option<Event> {
         let (parent, len) = store[no].parent.filter(|_| !self.passed.contains_key(&no))?;
         let passed = *self.passed.get(&parent)?;
-        let is_remnant = (1..len).contains(&passed)
+        let is_inside = match store.schema[store[parent].name.kind].policy {
+            Policy::All => store[parent].glimpsed.start != passed,
+            // Superseded values are void too, and a record that a crash cut short may follow one.
+            Policy::None => store[parent].searched.contains(&passed),
+            Policy::Latest => false,
+        };
+        let is_remnant = is_inside
+            && (1..len).contains(&passed)
             && len == store[parent].end
-            && store.is_ordered(parent)
-            && store.log.voids(parent).contains(&(passed - 1))
-            && store[parent].glimpsed.start != passed;
+            && store.log.voids(parent).contains(&(passed - 1));
         is_remnant.then(|| {
             self.passed.insert(parent, len);
             let RunName { kind, origin, boot } = store[parent].name;

@@ -185,3 +185,20 @@ fn a_token_that_has_gone_on_to_the_next_boot_is_not_given_the_damaged_record_bef
     team.replace_disk(0, backup);
     assert_eq!(team.events(0, ALL, Start::Token(token)).len(), 0);
 }
+
+#[test]
+fn a_token_that_has_gone_on_to_the_next_boot_is_not_given_the_damaged_none_record_before_it() {
+    let mut team = Script::new(2, None);
+    team.write(0, NONE, "key", &[&b"damaged"[..], &[1; 500_000]].concat());
+    team.restart(0);
+    team.write(0, NONE, "other", b"next");
+    let backup = team.disks[0].snapshot();
+    team.damage_first(0, b"damaged");
+    team.run(20);
+    let (subscription, mut token) = team.subscribe(0, NONE, Start::Token(Token::default()));
+    let events = team.drain(0, subscription);
+    events.iter().for_each(|event| token.advance(event));
+    assert_eq!(events.into_iter().filter_map(|event| event.record).count(), 1);
+    team.replace_disk(0, backup);
+    assert_eq!(team.events(0, NONE, Start::Token(token)).len(), 0);
+}
