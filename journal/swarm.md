@@ -303,3 +303,6 @@ Faults were removed one at a time for as long as the violation stayed.
 | 1109471 (P4) | One wipe, with a stalled subscriber. | The node raised a time-sensitive value while it was the newest, and its next four writes got higher versions. The writer's own subscription woke after their receipts, and gave all of them in order. The checker took the raised copy for one above a later write, without comparing versions. | The checker was wrong. It now allows a copy that the writing disk raised, if every later write of the key has a higher version. |
 | disk seed 1205223 (P3) | Four as cut down. Damage and a backup from before it are enough in a script. | Damage took the start of a boot's last `none` record. The gap ended inside it, and the subscriber went on to the next boot. The backup had the record whole, and gave it. 241255f had closed this for `all` types only. | Fixed, if the rest is known not to start a record. A rest that looks like the start of a short record is still open (by reading): a crash can leave the same behind a superseded value, and that must not be a gap. |
 | 1107544 (service) | Two wipes of the caller are in the case, which was not cut down. | 28 nodes on 90 kbps restart every 5 to 30 s on a mesh that is up 37% of the time. When they meet, they introduce hundreds of runs to each other. From 31 s to 50 s only 18 of 793 frames carry bulk bytes. Claim messages are bulk, and `Mine` needs a majority's, so it is answered at 87 s. | Open. At twice the rate it is answered at 76 s, so the rate is not the only limit. |
+
+Of disk seeds 1,300,001 to 1,300,600, three fail with and without these changes, and were not traced: 1300412 (P4, a
+value raised above a newer one), 1300492 (P6) and 1300496 (a wait that never ends).
