@@ -229,7 +229,7 @@ the limit is 20 s.
 
 Three runs of `64d5019`, once each and with the checks unchanged, had no finding: the whole plan of faults on seven hosts,
 and seeds 81 and 82 (unicast) at a load average of 51 to 63. They had 152,907 saved writes, and none of 217,664 deliveries
-was late. [The audit's page](../docs/audit.md#results) has the table.
+was late. [The audit's page](../docs/audit.md#results) has the table for the two seeds.
 
 The three faults of `562b5a1` did not show:
 
@@ -252,3 +252,5 @@ In seed 81 the retired node made no write after it had heard of its retirement, 
 
 The hosts' delays were longer than on `562b5a1`: median, p99 and longest were 5, 29 and 113 ms, against 3, 15 and 47 ms. One
 run each, on different hosts, cannot tell whether the code is the cause.
+
+One more run on seven hosts, of `1a57e3e` (after the fix `91d7ef6`), had no finding in 101,524 saved writes and 168,854 timed deliveries, refused no write for room, and is now the page's first column.
