@@ -32,9 +32,11 @@ fn a_local_value_that_pruning_has_passed_is_freed_once_it_is_superseded() {
 }
 
 #[test]
-fn each_of_many_waits_is_answered() {
+fn each_of_many_waits_is_answered_unless_it_is_cancelled() {
     for (kind, calls) in [(ALL, 10), (SIGHTING, 1), (ALARM, 1)] {
-        let (mut script, _) = with_waits(kind, 2000, calls);
+        let (mut script, receipt) = with_waits(kind, 2000, calls);
+        let cancelled = script.nodes[0].wait_replicated(script.now, receipt).unwrap();
+        script.nodes[0].cancel_wait(cancelled);
         assert!(script.nodes[0].poll_notice().is_none());
         script.in_range.fill(true);
         script.run(20);
