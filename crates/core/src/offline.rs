@@ -9,9 +9,9 @@ use rille_log::{Disk, Log, RunNo};
 use rille_types::{BootId, NodeId, Policy, Team, TypeId};
 
 use crate::schema::Schema;
-use crate::store::Store;
 use crate::store::reader::{Reader, Step};
 use crate::store::values::hidden::HIDDEN;
+use crate::store::{Event, Store};
 use crate::{OpenError, Record, RecordId};
 
 /// How far commit times are looked up in one go, which spares small records a read each.
@@ -115,6 +115,18 @@ impl Archive {
         }
     }
 
+    /// Skips the bytes that reading has found to be damaged. Returns whether there were any.
+    fn skip_damage(&mut self) -> bool {
+        let mut found = false;
+        while let Some(event) = self.store.poll_event() {
+            if let Event::Damaged(no) = event {
+                self.skip_holes(no);
+                found = true;
+            }
+        }
+        found
+    }
+
     /// The run's next step, or `None` at its end.
     fn read(&mut self, cursor: &mut Cursor) -> io::Result<Option<Archived>> {
         let (no, name) = (cursor.no, self.store[cursor.no].name);
@@ -139,10 +151,7 @@ impl Archive {
                     cursor.offset = end;
                     return Ok(Some(Archived::Gap(place(end))));
                 }
-                Step::Wait { .. } if !self.store.damaged.is_empty() => {
-                    self.damaged = true;
-                    std::mem::take(&mut self.store.damaged).into_iter().for_each(|no| self.skip_holes(no));
-                }
+                Step::Wait { .. } if self.skip_damage() => self.damaged = true,
                 Step::Wait { needed } if needed > self.store[no].end => return Ok(None),
                 Step::Wait { .. } => return Err(io::Error::other("the disk failed to read a segment")),
             }
@@ -153,11 +162,11 @@ impl Archive {
     fn saved_ms(&mut self, cursor: &mut Cursor, record: Range<u64>) -> io::Result<u64> {
         let Cursor { no, times, .. } = cursor;
         if times.back().is_none_or(|(part, _)| part.end < record.end) {
-            let log = &mut self.store.log;
-            let held_end = log.held(*no).get(&record.start).map_or(record.end, |held| held.end);
+            let store = &mut self.store;
+            let held_end = store.held(*no).get(&record.start).map_or(record.end, |held| held.end);
             let ahead = record.start..held_end.min(record.start + TIMES_AHEAD_BYTES).max(record.end);
             // The look ahead may run into damage that the record itself is clear of.
-            let found = log.commit_times(*no, ahead).or_else(|_| log.commit_times(*no, record.clone()));
+            let found = store.commit_times(*no, ahead).or_else(|_| store.commit_times(*no, record.clone()));
             *times = found.map_err(io::Error::other)?.into();
         }
         while times.pop_front_if(|(part, _)| part.end <= record.start).is_some() {}

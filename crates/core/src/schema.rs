@@ -79,5 +79,5 @@ pub fn fingerprint(def: &TypeDef) -> u32 {
 }
 
 fn digest(value: &impl serde::Serialize) -> u32 {
-    crc32fast::hash(&crate::store::table::encode(value))
+    crc32fast::hash(&postcard::to_stdvec(value).expect("plain data always encodes"))
 }

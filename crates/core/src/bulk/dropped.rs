@@ -44,7 +44,7 @@ impl Bulk {
     pub(super) fn report_dropped(&mut self, cx: &Context, from: NodeId, terms: &[Term]) {
         for (no, range) in resolved(terms) {
             let pruned = Some(0..cx.store[no].pruned).filter(|pruned| pruned.contains(&range.start));
-            for dropped in pruned.into_iter().chain(cx.store.log.voids(no).overlapping(range).cloned()) {
+            for dropped in pruned.into_iter().chain(cx.store.voids(no).overlapping(range).cloned()) {
                 let report = (no, dropped, from);
                 if self.reports.len() < MOST_REPORTS && !self.reports.contains(&report) {
                     self.reports.push(report);

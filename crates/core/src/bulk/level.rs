@@ -9,7 +9,7 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::Context;
-use crate::store::{Store, table};
+use crate::store::Store;
 use crate::wire::{Draft, Item};
 
 const ASK_GAP: Duration = Duration::from_secs(1);
@@ -40,7 +40,7 @@ impl Level {
         let size = store.schema.team.nodes.len();
         Self {
             open: latest_types(store),
-            behind: store.log.get(&[table::BEHIND]).is_some(),
+            behind: store.is_behind(),
             epoch: 0,
             unsure: vec![NodeSet::EMPTY; store.schema.types.len()],
             asked_at: vec![Time::ZERO; size],
@@ -66,16 +66,13 @@ impl Level {
         self.catching_up().contains(&kind) && self.unsure[kind.index()].is_empty()
     }
 
-    /// Starts catching up, if the store has seen signs of a past that it lacks.
-    pub fn follow(&mut self, store: &mut Store) {
-        if store.take_lost_past() && self.catching_up().is_empty() {
+    /// Starts catching up, because the store has seen signs of a past that it lacks.
+    pub fn fall_behind(&mut self, store: &mut Store) {
+        if self.catching_up().is_empty() {
             tracing::info!("this node's disk is behind its own past; catching up");
             (self.open, self.behind, self.epoch) = (latest_types(store), true, self.epoch.wrapping_add(1));
             self.unsure.fill(NodeSet::EMPTY);
-            store.log.put(&[table::BEHIND], &[]);
-            if store.log.get(&[table::FIRST_LOSS]).is_none() {
-                table::save(&mut store.log, &[table::FIRST_LOSS], &store.clock);
-            }
+            store.set_behind(true);
         }
     }
 
@@ -118,7 +115,7 @@ impl Level {
         }
         if self.open.is_empty() && std::mem::take(&mut self.behind) {
             tracing::info!("caught up");
-            cx.store.log.delete(&[table::BEHIND]);
+            cx.store.set_behind(false);
         }
     }
 

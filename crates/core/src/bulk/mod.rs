@@ -243,7 +243,7 @@ impl Bulk {
                 };
                 let is_key = Class::of(&store.schema, run.name.kind) == Class::Key;
                 owed[node.index()][usize::from(is_key)] +=
-                    store.log.held(no).overlapping(&unacked).map(clip).map(lacking).sum::<u64>();
+                    store.held(no).overlapping(&unacked).map(clip).map(lacking).sum::<u64>();
             }
         }
         owed

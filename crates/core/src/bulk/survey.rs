@@ -124,8 +124,8 @@ impl Bulk {
 impl Surveyor<'_> {
     /// Goes through the bytes below `top` that an open listener lacks. Returns how far it came.
     fn walk(&mut self, top: u64) -> u64 {
-        let (view, log) = (self.view, &self.cx.store.log);
-        let (mut held, mut voids) = (Ahead::new(log.held(self.no)), Ahead::new(log.voids(self.no)));
+        let (view, store) = (self.view, &*self.cx.store);
+        let (mut held, mut voids) = (Ahead::new(store.held(self.no)), Ahead::new(store.voids(self.no)));
         let mut at = 0;
         while let Some(first) = self.open.iter().map(|node| view.nodes[node.index()].prefix).min() {
             let (from, open) = (at.max(first), self.open);
@@ -169,7 +169,7 @@ impl Surveyor<'_> {
     /// Offers the run's last span too, unless earlier bytes serve the same listeners. It is what most of them lack,
     /// however many holes they have before it.
     fn offer_newest(&mut self, reached: u64, top: u64) {
-        let Some(held) = self.cx.store.log.held(self.no).last().filter(|_| reached < top) else { return };
+        let Some(held) = self.cx.store.held(self.no).last().filter(|_| reached < top) else { return };
         let end = held.end.min(top);
         let span = self.view.spread.at(end.saturating_sub(1));
         let (start, want) = (span.start.max(held.start), self.want(span));

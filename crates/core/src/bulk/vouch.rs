@@ -45,7 +45,7 @@ impl Vouch {
         let (Some(is_whole), Some(is_kept)) = (cx.store.is_whole(no, end), cx.store.is_kept(no, end)) else {
             return;
         };
-        let next_void = cx.store.log.voids(no).overlapping(end - 1..durable).next();
+        let next_void = cx.store.voids(no).overlapping(end - 1..durable).next();
         let until = match next_void {
             Some(void) if is_whole => void.start,
             Some(void) if void.start < end => void.end,

@@ -10,7 +10,7 @@ use rille_types::Time;
 use super::Node;
 use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
-use crate::store::{Store, table};
+use crate::store::{Section, Store};
 use crate::subscription::{RunCursor, cursors};
 use crate::{CallId, Giants, Notice, Refusal, Token};
 
@@ -31,15 +31,13 @@ impl ClaimsHost {
             team_size: team.nodes.len(),
             disk_faults: team.disk_faults,
         };
-        if store.log.opened_damaged() {
+        if store.opened_damaged() {
             // Some of the state may be missing, though the cursor has passed the messages that made it.
-            let keys: Vec<_> = table::tagged(&store.log, table::CLAIMS)
-                .map(|(key, _)| table::key(table::CLAIMS, key))
-                .collect();
-            keys.iter().for_each(|key| store.log.delete(key));
+            let keys: Vec<_> = store.section(Section::Claims).map(|(key, _)| key.to_vec()).collect();
+            keys.iter().for_each(|key| store.delete(Section::Claims, key));
             cursors::delete(store, cursors::CLAIMS);
         }
-        let machine = Claims::new(config, table::tagged(&store.log, table::CLAIMS), now);
+        let machine = Claims::new(config, store.section(Section::Claims), now);
         let (kind, (_, token)) = (store.schema.claims, cursors::load(store, cursors::CLAIMS));
         cursors::save(store, cursors::CLAIMS, &[kind], &token);
         Self { machine, inbox: RunCursor::new(store, vec![kind], &token), pieces: Pieces::default(), token }
@@ -103,10 +101,8 @@ impl Node {
         self.claims.machine.tick(now);
         while let Some(output) = self.claims.machine.poll() {
             match output {
-                Output::Save(key, Some(value)) => {
-                    self.store.log.put(&table::key(table::CLAIMS, &key), &value)
-                }
-                Output::Save(key, None) => self.store.log.delete(&table::key(table::CLAIMS, &key)),
+                Output::Save(key, Some(value)) => self.store.save_bytes(Section::Claims, &key, &value),
+                Output::Save(key, None) => self.store.delete(Section::Claims, &key),
                 Output::Broadcast(message) => {
                     let no = self.store.own_run(self.schema.claims);
                     pieces::cut(message.into()).for_each(|piece| self.store.append(no, &piece));

@@ -88,12 +88,12 @@ impl Node {
             notices: std::mem::take(&mut self.commits.notices),
         });
         self.counters.commits += 1;
-        Some(self.store.log.begin_commit(wall_ms))
+        Some(self.store.begin_commit(wall_ms))
     }
 
     /// After an error, fail every open call, drop the node and open it again as a new boot.
     pub fn handle_commit(&mut self, now: Time, outcome: Committed) -> io::Result<()> {
-        self.store.log.finish_commit(outcome)?;
+        self.store.finish_commit(outcome)?;
         let Running { started, ranges, urgent, writes, notices } =
             self.commits.running.take().expect("a running commit");
         self.commits.rested_at = now + rest_after(now - started);
@@ -106,7 +106,7 @@ impl Node {
         self.notices.extend(notices);
         self.runs_grew(now, &grown);
         self.check_waits(now, &grown);
-        if self.store.log.wants_upkeep() {
+        if self.store.wants_upkeep() {
             self.commits.within(now, Duration::ZERO);
         }
         Ok(())

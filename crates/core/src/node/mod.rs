@@ -2,6 +2,7 @@
 
 mod claims;
 mod commit;
+mod invariants;
 mod outlet;
 mod pieces;
 mod ration;
@@ -36,7 +37,7 @@ use crate::bulk::{Bulk, Context};
 use crate::link::Links;
 use crate::link::pacer::Pacer;
 use crate::schema::Schema;
-use crate::store::{self, Store};
+use crate::store::{self, Event, Store};
 use crate::subscription::{Subscription, cursors};
 use crate::tempo::{Class, Tempo};
 use crate::urgent::Urgent;
@@ -242,25 +243,31 @@ impl Node {
 
     /// Acts on what the store has found out while it was being used.
     fn follow_store(&mut self, now: Time) {
-        for no in std::mem::take(&mut self.store.damaged) {
-            tracing::warn!(run = ?self.store[no].name, kept = ?self.store[no].done, "stored bytes are damaged; asking peers for them");
-            self.counters.damaged_reads += 1;
-            self.store.close_local_holes(no);
-            self.bar_older_values(no);
-            let (bulk, cx) = self.bulk(now);
-            bulk.damaged(&cx, no);
+        while let Some(event) = self.store.poll_event() {
+            match event {
+                Event::Damaged(no) => self.repair(now, no),
+                Event::GaveUp(kind) => self.write_wants(now, kind),
+                Event::LostPast => {
+                    self.repeat_unconfirmed(now);
+                    self.bulk.level.fall_behind(&mut self.store);
+                }
+            }
         }
-        self.write_wants(now);
-        if self.store.saw_lost_past {
-            self.repeat_unconfirmed(now);
-        }
-        self.bulk.level.follow(&mut self.store);
         if let Some(class) = self.store.staged_class() {
             self.commits.in_time_for(now, class);
         }
         if self.urgent.has_staged() {
             self.commits.within(now, Duration::ZERO);
         }
+    }
+
+    fn repair(&mut self, now: Time, no: RunNo) {
+        tracing::warn!(run = ?self.store[no].name, kept = ?self.store[no].done, "stored bytes are damaged; asking peers for them");
+        self.counters.damaged_reads += 1;
+        self.store.close_local_holes(no);
+        self.bar_older_values(no);
+        let (bulk, cx) = self.bulk(now);
+        bulk.damaged(&cx, no);
     }
 
     fn run_timers(&mut self, now: Time) {
@@ -287,7 +294,7 @@ impl Node {
             self.settle_doubts(now);
         }
         self.store.drop_replaced();
-        self.store.log.refresh_room();
+        self.store.refresh_room();
         let tight = self.is_tight();
         if tight || self.ticks.is_multiple_of(SLOW_TICKS) {
             self.store.save_acks();
@@ -299,19 +306,18 @@ impl Node {
         if tight {
             self.prune(now);
         }
-        if self.store.log.wants_upkeep() || self.held_pasts.iter().any(|kind| self.bulk.level.is_level(*kind))
-        {
+        if self.store.wants_upkeep() || self.held_pasts.iter().any(|kind| self.bulk.level.is_level(*kind)) {
             self.commits.within(now, Duration::ZERO);
-        } else if self.store.log.staged_bytes() > 0 {
+        } else if self.store.has_uncommitted() {
             self.commits.within(now, commit::LAZY);
         }
     }
 
     /// Whether room should be made before writes have to be refused.
     fn is_tight(&self) -> bool {
-        let log = &self.store.log;
-        let headroom = ((log.room() + log.used()) / 4).min(256 << 20).max(self.writer.refused_bytes);
-        log.room() < self.store.room_kept_from(Class::Key) + headroom
+        let room = self.store.disk_room();
+        let headroom = ((room + self.store.disk_used()) / 4).min(256 << 20).max(self.writer.refused_bytes);
+        room < self.store.room_kept_from(Class::Key) + headroom
     }
 
     fn prune(&mut self, now: Time) {

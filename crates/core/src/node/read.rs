@@ -6,7 +6,7 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
 use super::Node;
 use super::write::check_name;
-use crate::store::table::Current;
+use crate::store::Current;
 use crate::store::{PAGE_BYTES, PAGE_KEYS};
 use crate::subscription::{Subscription, cursors};
 use crate::{
@@ -154,8 +154,10 @@ impl Node {
         for floor in floors {
             self.check_stream(floor.kind, floor.origin)?;
             self.check_version(floor.version)?;
-            self.store.saw_lost_past |= floor.origin == self.store.me && floor.version > self.store.clock;
-            self.store.clock = self.store.clock.max(floor.version);
+            if floor.origin == self.store.me && floor.version > self.store.clock() {
+                self.store.note_lost_past();
+            }
+            self.store.raise_clock(floor.version);
             self.store.heed_floor(floor);
         }
         self.follow_store(now);

@@ -119,7 +119,7 @@ impl Node {
                     self.answer_at_once(from);
                 }
             }
-            Item::Save { kind, seq } if self.store.log.room() > self.store.room_kept_from_urgent() => {
+            Item::Save { kind, seq } if self.store.disk_room() > self.store.room_kept_from_urgent() => {
                 self.urgent.save(&mut self.store, &self.links, envelope, kind, seq);
             }
             Item::Saved { kind, origin, boot, seq } if (origin, boot) == (me, self.store.boot) => {

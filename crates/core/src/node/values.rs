@@ -9,9 +9,9 @@ use rille_log::RunNo;
 use rille_types::{Time, TypeId};
 
 use super::Node;
+use crate::store::Current;
 use crate::store::Store;
 use crate::store::record::Content;
-use crate::store::table::Current;
 use crate::store::values::Review;
 use crate::store::values::hidden::{FLOOR, NOTE, RESCUE};
 use crate::subscription::Subscription;
@@ -131,13 +131,11 @@ impl Node {
         }
     }
 
-    pub(super) fn write_wants(&mut self, now: Time) {
-        while let Some(kind) = self.store.bereft.pop_first() {
-            // The answer may be here already, as a rescue of earlier times.
-            self.held_pasts.insert(kind);
-            for want in self.store.wants(kind) {
-                self.write_copy(now, kind, &want);
-            }
+    pub(super) fn write_wants(&mut self, now: Time, kind: TypeId) {
+        // The answer may be here already, as a rescue of earlier times.
+        self.held_pasts.insert(kind);
+        for want in self.store.wants(kind) {
+            self.write_copy(now, kind, &want);
         }
     }
 

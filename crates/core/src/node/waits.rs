@@ -6,8 +6,8 @@ use rille_log::RunNo;
 use rille_types::{Policy, Time};
 
 use super::Node;
+use crate::store::Current;
 use crate::store::Store;
-use crate::store::table::{self, Current};
 use crate::wire::{Ancestry, RunName};
 use crate::{CallId, Notice, Receipt, Refusal};
 
@@ -178,12 +178,7 @@ enum Verdict {
 }
 
 fn needs_voucher(store: &Store, no: RunNo, end: u64) -> bool {
-    store.loss(no).is_forfeit(end) || !store.is_current(no) && known_replicated(store, no) < end
-}
-
-/// The prefix of an own run that peers had acknowledged while a bare prefix could be trusted.
-fn known_replicated(store: &Store, no: RunNo) -> u64 {
-    table::load(&store.log, &table::key(table::REPLICATED, &no.to_be_bytes())).unwrap_or(0)
+    store.loss(no).is_forfeit(end) || !store.is_current(no) && store.known_replicated(no) < end
 }
 
 /// Whether a wait is still at the place of a value of this disk that has given way to one from a lost past, or to a
@@ -201,7 +196,7 @@ fn is_overtaken(store: &Store, no: RunNo, end: u64, Receipt { id, key, version }
 fn replaces(store: &mut Store, value: Current, own: Current) -> bool {
     value.version >= own.version
         && (value.run, value.end) != (own.run, own.end)
-        && !store.log.voids(value.run).overlaps(&(value.start..value.end))
+        && !store.voids(value.run).overlaps(&(value.start..value.end))
         && (store.is_of_this_disk(value.run, value.end) || !store.written_after(own, value.run))
 }
 

@@ -11,7 +11,7 @@ use super::Node;
 use crate::bucket::Bucket;
 use crate::store::payload::Payload;
 use crate::store::record::Content;
-use crate::store::{Store, table};
+use crate::store::{Section, Store};
 use crate::tempo::Class;
 use crate::urgent;
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, Write};
@@ -97,7 +97,7 @@ impl Writer {
             Some([bucket(limits.max_rate, 1.0), bucket(limits.max_byte_rate, limits.max_bytes as f64)])
         };
         let count = |kind| {
-            let version = table::load(&store.log, &store.type_key(table::LAST, kind)).unwrap_or(0);
+            let version = store.load(Section::UrgentLast, &store.type_prefix(kind)).unwrap_or(0);
             urgent::seq_after(store.head(kind).map_or(store.boot, |no| store[no].name.boot), version)
         };
         Self {
@@ -188,7 +188,7 @@ impl Node {
     }
 
     pub(super) fn check_version(&self, version: u64) -> Result<(), Refusal> {
-        match version <= self.store.clock.max(MAX_VERSION) {
+        match version <= self.store.clock().max(MAX_VERSION) {
             true => Ok(()),
             false => Err(Refusal::Invalid(format!("{version} is not a version that a node has given out"))),
         }
@@ -197,7 +197,7 @@ impl Node {
     /// The bytes that may be accepted while `kept` stay free.
     pub(super) fn room_above(&self, kept: u64) -> u64 {
         let queued: usize = self.writer.queue.iter().map(Accepted::unstaged).sum();
-        self.store.log.room().saturating_sub(kept + queued as u64)
+        self.store.disk_room().saturating_sub(kept + queued as u64)
     }
 
     fn check_room(&mut self, records: &[Write]) -> Result<(), Refusal> {
@@ -245,13 +245,13 @@ impl Node {
 
     pub(super) fn accept(&mut self, now: Time, wall_ms: u64, call: Option<CallId>, batch: Batch) {
         let born = now - batch.age;
-        let (mut write, clock) = (Accepted::new(call, born), self.store.clock);
+        let mut write = Accepted::new(call, born);
         write.receipts.reserve_exact(batch.records().len());
         write.encoded.reserve_exact(most_bytes(batch.records()));
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
-            store.clock = store.clock.max(after);
+            store.raise_clock(after);
             let version =
                 if is_urgent || def.policy != Policy::All { store.next_version(wall_ms) } else { 0 };
             let urgent_payload = is_urgent.then(|| payload.clone());
@@ -271,9 +271,6 @@ impl Node {
                 ));
             }
             write.receipts.push(Receipt { id, key: content.key, version });
-        }
-        if self.store.clock != clock {
-            self.store.save_clock();
         }
         self.writer.queue.push_back(write);
         self.commits.within(now, Duration::ZERO);

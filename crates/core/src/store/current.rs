@@ -151,14 +151,6 @@ impl Store {
         }
     }
 
-    /// Makes every later write outrank `version`.
-    pub fn raise_clock(&mut self, version: u64) {
-        if version > self.clock {
-            self.clock = version;
-            self.save_clock();
-        }
-    }
-
     /// Whether `value` takes the place of another of its key and origin.
     pub fn outranks(&self, value: Current, other: Current) -> bool {
         let rank = |value: Current| (value.version, self[value.run].name.boot);

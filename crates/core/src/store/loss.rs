@@ -50,7 +50,7 @@ impl Store {
         let holes = self.is_ordered(no).then_some(bytes).into_iter().collect();
         self.learn_loss(no, &Loss { holes, vague: 0..0, forfeit });
         if !self.is_ordered(no) {
-            self.bereft.insert(self[no].name.kind);
+            self.events.insert(super::Event::GaveUp(self[no].name.kind));
         }
     }
 

@@ -4,9 +4,12 @@
 //! so a stream is a chain of runs; a lost disk starts a new chain, and an old disk forks one. A node's own runs
 //! and those that it relays are stored alike.
 
+mod access;
 mod acks;
 mod chain;
 mod current;
+mod event;
+mod invariants;
 mod living;
 mod loss;
 mod open;
@@ -19,7 +22,7 @@ mod room;
 mod run;
 mod staging;
 mod stale;
-pub mod table;
+mod table;
 pub mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,9 +32,12 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
+pub use access::Section;
 pub use current::{PAGE_BYTES, PAGE_KEYS};
+pub use event::Event;
 pub use open::format;
 pub use run::Run;
+pub use table::Current;
 
 use self::living::Living;
 use self::loss::Losses;
@@ -43,7 +49,7 @@ use crate::wire::{Ancestry, RunName};
 pub type Staged = Vec<(RunNo, Range<u64>)>;
 
 pub struct Store {
-    pub log: Log,
+    log: Log,
     pub schema: Arc<Schema>,
     pub me: NodeId,
     pub boot: BootId,
@@ -73,16 +79,11 @@ pub struct Store {
     unmet: values::Unmet,
     /// The ends of the copies whose originals only one commit names so far.
     new_copies: Vec<(RunNo, u64)>,
-    /// The highest version given out or seen.
-    pub clock: u64,
+    /// The highest version given out or seen. Every commit saves it.
+    clock: u64,
     /// The Unix time at the start of the last commit.
     pub wall_ms: u64,
-    /// Whether something has shown a past of this node that its disk does not have.
-    pub saw_lost_past: bool,
-    /// Runs that have lost bytes to damage, for the protocol to fetch again.
-    pub damaged: Vec<RunNo>,
-    /// The `latest` types in which the team has just given up bytes.
-    pub bereft: BTreeSet<TypeId>,
+    events: BTreeSet<Event>,
 }
 
 impl Store {
@@ -152,7 +153,7 @@ impl Store {
             let key = || table::key(table::HEARD_END, &no.to_be_bytes());
             if self.is_own_work(no) && table::load(&self.log, &key()).unwrap_or(0u64) < end {
                 table::save(&mut self.log, &key(), &end);
-                self.saw_lost_past = true;
+                self.note_lost_past();
             }
         }
     }
@@ -192,12 +193,23 @@ impl Store {
         self.clock
     }
 
-    pub fn save_clock(&mut self) {
-        table::save(&mut self.log, &[table::CLOCK], &self.clock);
+    /// The highest version given out or seen.
+    pub fn clock(&self) -> u64 {
+        self.clock
     }
 
-    pub fn type_key(&self, tag: u8, kind: TypeId) -> Vec<u8> {
-        table::key(tag, &self.type_numbers[kind.index()].to_be_bytes())
+    /// Makes every later write outrank `version`.
+    pub fn raise_clock(&mut self, version: u64) {
+        self.clock = self.clock.max(version);
+    }
+
+    /// What stands for a type in the table's keys.
+    pub fn type_prefix(&self, kind: TypeId) -> [u8; 2] {
+        self.type_numbers[kind.index()].to_be_bytes()
+    }
+
+    fn type_key(&self, tag: u8, kind: TypeId) -> Vec<u8> {
+        table::key(tag, &self.type_prefix(kind))
     }
 
     /// Logs where every run stands, which is what explains a stream that is stuck.

@@ -50,9 +50,7 @@ impl Store {
             witnessed: BTreeSet::new(),
             relinked: BTreeSet::new(),
             wall_ms: 0,
-            saw_lost_past: false,
-            damaged: Vec::new(),
-            bereft: BTreeSet::new(),
+            events: BTreeSet::new(),
         };
         store.load_runs(damaged);
         if damaged {
@@ -62,7 +60,9 @@ impl Store {
             store.raise_clock(values.map(|value| value.version).max().unwrap_or(0));
         }
         store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();
-        store.saw_lost_past = blank || damaged;
+        if blank || damaged {
+            store.note_lost_past();
+        }
         Ok(store)
     }
 

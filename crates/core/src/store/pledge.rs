@@ -50,13 +50,12 @@ impl Store {
         })
     }
 
-    /// Whether a past that this disk lacks has shown since the last call. That past may have handed out the bytes
-    /// that an earlier boot inquired about, so the signatures for that boot count no more.
-    pub fn take_lost_past(&mut self) -> bool {
-        if self.saw_lost_past && self.inquiring_since().is_some_and(|boot| boot != self.boot) {
+    /// A past that this disk lacks may have handed out the bytes that an earlier boot inquired about, so the
+    /// signatures for that boot count no more.
+    pub(super) fn end_earlier_inquiries(&mut self) {
+        if self.inquiring_since().is_some_and(|boot| boot != self.boot) {
             self.log.delete(&[table::INQUIRING]);
         }
-        std::mem::take(&mut self.saw_lost_past)
     }
 
     /// The holes that have been given up and that a teammate may not have heard of, each with the nodes that were not asked.

@@ -92,7 +92,7 @@ impl Store {
                         return Some(true);
                     }
                 }
-                (!self.damaged.contains(&no)).then_some(false)
+                (!self.events.contains(&super::Event::Damaged(no))).then_some(false)
             }
         }
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rille_log::RunNo;
 
-use super::{Staged, Store, table};
+use super::{Event, Staged, Store, table};
 use crate::tempo::Class;
 use crate::wire::{Ancestry, Loss};
 
@@ -135,7 +135,7 @@ impl Store {
             run.settled = run.settled.intersection(&done).collect();
             run.done = done;
             self.update_rooted(no);
-            self.damaged.push(no);
+            self.events.insert(Event::Damaged(no));
         }
     }
 

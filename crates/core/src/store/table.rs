@@ -65,7 +65,7 @@ pub const ANSWERED: u8 = b'W';
 pub const SUPPLIED: u8 = b'w';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';
-/// Cursor name: [`StoredCursor`].
+/// Cursor name: its types and marks.
 pub const CURSOR: u8 = b'U';
 /// A key of the claims state machine: its value.
 pub const CLAIMS: u8 = b'C';
@@ -102,14 +102,6 @@ pub struct Current {
     pub run: RunNo,
     pub start: u64,
     pub end: u64,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct StoredCursor {
-    /// The numbers of the types that it has subscribed to.
-    pub types: Vec<u16>,
-    /// Type number, origin, boot, sequence and version.
-    pub marks: Vec<(u16, NodeId, BootId, u64, u64)>,
 }
 
 pub fn key(tag: u8, rest: &[u8]) -> Vec<u8> {

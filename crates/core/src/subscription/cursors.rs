@@ -2,23 +2,27 @@
 
 use std::collections::BTreeSet;
 
-use rille_types::TypeId;
+use rille_types::{BootId, NodeId, TypeId};
+use serde::{Deserialize, Serialize};
 
 use super::RunCursor;
-use crate::store::Store;
-use crate::store::table::{self, StoredCursor};
+use crate::store::{Section, Store};
 use crate::{Mark, Token};
 
 /// The cursor of the claims state machine. Applications cannot use this name.
 pub const CLAIMS: &str = "";
 
-fn key(name: &str) -> Vec<u8> {
-    table::key(table::CURSOR, name.as_bytes())
+#[derive(Default, Serialize, Deserialize)]
+struct StoredCursor {
+    /// The numbers of the types that it has subscribed to.
+    types: Vec<u16>,
+    /// Type number, origin, boot, sequence and version.
+    marks: Vec<(u16, NodeId, BootId, u64, u64)>,
 }
 
 /// A cursor's types and its place. A new one has neither.
 pub fn load(store: &Store, name: &str) -> (Vec<TypeId>, Token) {
-    let stored: StoredCursor = table::load(&store.log, &key(name)).unwrap_or_default();
+    let stored: StoredCursor = store.load(Section::Cursors, name.as_bytes()).unwrap_or_default();
     let marks = stored.marks.into_iter().filter_map(|(number, origin, boot, seq, version)| {
         Some(((store.kind_of(number)?, origin, boot), Mark { seq, version }))
     });
@@ -27,7 +31,7 @@ pub fn load(store: &Store, name: &str) -> (Vec<TypeId>, Token) {
 
 /// Adds `kinds` to a cursor's types, and moves it in each stream that `token` has a place in.
 pub fn save(store: &mut Store, name: &str, kinds: &[TypeId], token: &Token) {
-    let mut stored: StoredCursor = table::load(&store.log, &key(name)).unwrap_or_default();
+    let mut stored: StoredCursor = store.load(Section::Cursors, name.as_bytes()).unwrap_or_default();
     let number = |kind: &TypeId| store.type_numbers[kind.index()];
     let marks: Vec<_> = token
         .0
@@ -40,16 +44,16 @@ pub fn save(store: &mut Store, name: &str, kinds: &[TypeId], token: &Token) {
     stored.types.sort_unstable();
     stored.types.dedup();
     stored.marks.extend(marks);
-    table::save(&mut store.log, &key(name), &stored);
+    store.save(Section::Cursors, name.as_bytes(), &stored);
 }
 
 pub fn delete(store: &mut Store, name: &str) {
-    store.log.delete(&key(name));
+    store.delete(Section::Cursors, name.as_bytes());
 }
 
 /// Every cursor's name, [`CLAIMS`] included.
 pub fn names(store: &Store) -> Vec<String> {
-    table::tagged(&store.log, table::CURSOR).map(|(name, _)| String::from_utf8_lossy(name).into()).collect()
+    store.section(Section::Cursors).map(|(name, _)| String::from_utf8_lossy(name).into()).collect()
 }
 
 /// Every cursor's place in the runs.

@@ -9,8 +9,8 @@ use rille_log::RunNo;
 use rille_types::{NodeId, Policy, Time, TypeId};
 
 pub use self::runs::RunCursor;
+use crate::store::Current;
 use crate::store::Store;
-use crate::store::table::Current;
 use crate::urgent::{Board, seq_after};
 use crate::{Event, Floor, Giants, Mark, Record, RecordId, Token};
 
@@ -53,7 +53,7 @@ impl Subscription {
             marks,
             outlived: BTreeMap::new(),
             floors: BTreeMap::new(),
-            first_clock: store.clock,
+            first_clock: store.clock(),
             dry: false,
             was_dry: true,
         };

@@ -228,7 +228,7 @@ impl RunCursor {
         let is_remnant = is_inside
             && (1..len).contains(&passed)
             && len == store[parent].end
-            && store.log.voids(parent).contains(&(passed - 1));
+            && store.voids(parent).contains(&(passed - 1));
         is_remnant.then(|| {
             self.passed.insert(parent, len);
             let RunName { kind, origin, boot } = store[parent].name;

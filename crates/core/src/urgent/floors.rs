@@ -4,28 +4,32 @@ use rille_types::{NodeId, Time, TypeId};
 
 use super::{BRIEF, Urgent};
 use crate::Record;
-use crate::store::{Store, table};
+use crate::store::{Section, Store};
 
 fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {
-    [&store.type_key(table::FLOOR, kind), &[origin.0][..], key.as_bytes()].concat()
+    [&store.type_prefix(kind), &[origin.0][..], key.as_bytes()].concat()
 }
 
 impl Urgent {
     pub(super) fn save_floor(&self, store: &mut Store, record: &Record) {
         let key = floor_key(store, record.id.kind, &record.key, record.id.origin);
-        let floor =
-            table::load(&store.log, &key).unwrap_or(0).max(self.board.floor(record)).max(record.version);
-        table::save(&mut store.log, &key, &floor);
+        let floor = store
+            .load(Section::UrgentFloors, &key)
+            .unwrap_or(0)
+            .max(self.board.floor(record))
+            .max(record.version);
+        store.save(Section::UrgentFloors, &key, &floor);
     }
 
     pub(super) fn load_floors(&mut self, store: &Store, now: Time) {
-        for (entry, value) in table::tagged(&store.log, table::FLOOR) {
+        for (entry, _) in store.section(Section::UrgentFloors) {
             if let [high, low, origin, key @ ..] = entry
+                && let Some(floor) = store.load(Section::UrgentFloors, entry)
                 && let Some(kind) = store.kind_of(u16::from_be_bytes([*high, *low]))
             {
                 let (key, keep_until) =
                     (String::from_utf8_lossy(key).into(), now + self.limits(kind).expiry * 2);
-                self.board.set_floor(kind, key, NodeId(*origin), table::decode(value), keep_until);
+                self.board.set_floor(kind, key, NodeId(*origin), floor, keep_until);
             }
         }
     }
@@ -35,7 +39,7 @@ impl Urgent {
         let schema = &self.schema;
         self.board.sweep(now, |kind, key, origin| {
             if schema[kind].limits.is_some_and(|limits| limits.expiry > BRIEF) && origin != store.me {
-                store.log.delete(&floor_key(store, kind, key, origin));
+                store.delete(Section::UrgentFloors, &floor_key(store, kind, key, origin));
             }
         });
     }

@@ -98,7 +98,7 @@ impl Urgent {
 
     fn accept(&mut self, now: Time, store: &mut Store, feed: usize, record: Record, part: &Part) {
         let kind = record.id.kind;
-        store.clock = store.clock.max(record.version);
+        store.raise_clock(record.version);
         let (origin, boot) = (record.id.origin, record.id.boot);
         let past = self.past_version(origin, boot);
         if record.version <= past {

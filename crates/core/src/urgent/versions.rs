@@ -6,7 +6,7 @@ use rille_types::{BootId, NodeId, Time, TypeId};
 
 use super::Urgent;
 use crate::Record;
-use crate::store::{Store, table};
+use crate::store::{Section, Store};
 
 pub struct Versions {
     /// For each origin, the highest versions seen of the two boots with the highest, in falling order.
@@ -42,7 +42,6 @@ impl Versions {
             record.version = store.next_version(0);
             // Writes that are on their way to the disk must stay above it.
             self.lost = record.version;
-            store.save_clock();
             save_last(store, record.id.kind, record.version);
         }
     }
@@ -80,7 +79,7 @@ impl Urgent {
         let rival = self.versions.rival(origin, boot);
         if record.version <= rival.version && rival.since < running_at {
             record.version = rival.version + 1;
-            store.clock = store.clock.max(record.version);
+            store.raise_clock(record.version);
             self.note_version(now, origin, boot, record.version);
         }
     }
@@ -88,7 +87,7 @@ impl Urgent {
     /// Learns of a version that an earlier boot of this node gave. If the disk had lost it, living records that
     /// it outranks are sent again above it, or listeners would take them for old ones.
     pub fn outrank(&mut self, now: Time, store: &mut Store, version: u64) {
-        store.clock = store.clock.max(version);
+        store.raise_clock(version);
         if version <= self.versions.lost {
             return;
         }
@@ -132,6 +131,5 @@ pub fn seq_after(boot: BootId, version: u64) -> u64 {
 
 /// Notes the version of this node's newest record of a type, for the next boot's [`seq_after`].
 pub fn save_last(store: &mut Store, kind: TypeId, version: u64) {
-    let key = store.type_key(table::LAST, kind);
-    table::save(&mut store.log, &key, &version);
+    store.save(Section::UrgentLast, &store.type_prefix(kind), &version);
 }

@@ -1,0 +1,126 @@
+//! The rest of the node's way to the log: its commits, its room, and the table's sections that other modules own.
+
+use std::io;
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use rille_log::{Commit, Committed, RunNo, Unreadable};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Store, table};
+
+/// A part of the table that one module outside the store owns. The store gives its entries no meaning.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Section {
+    /// `node/claims`.
+    Claims = table::CLAIMS,
+    /// `subscription/cursors`.
+    Cursors = table::CURSOR,
+    /// `urgent/floors`.
+    UrgentFloors = table::FLOOR,
+    /// `urgent/versions`.
+    UrgentLast = table::LAST,
+}
+
+impl Store {
+    pub fn load<T: DeserializeOwned>(&self, section: Section, key: &[u8]) -> Option<T> {
+        table::load(&self.log, &table::key(section as u8, key))
+    }
+
+    pub fn save(&mut self, section: Section, key: &[u8], value: &impl Serialize) {
+        self.save_bytes(section, key, &table::encode(value));
+    }
+
+    pub fn save_bytes(&mut self, section: Section, key: &[u8], value: &[u8]) {
+        self.log.put(&table::key(section as u8, key), value);
+    }
+
+    pub fn delete(&mut self, section: Section, key: &[u8]) {
+        self.log.delete(&table::key(section as u8, key));
+    }
+
+    /// A section's keys and encoded values, in key order.
+    pub fn section(&self, section: Section) -> impl Iterator<Item = (&[u8], &[u8])> {
+        table::tagged(&self.log, section as u8)
+    }
+
+    /// Whether opening had to skip damaged commits, so that entries may be old or missing.
+    pub fn opened_damaged(&self) -> bool {
+        self.log.opened_damaged()
+    }
+
+    /// The bytes of a run that can be read.
+    pub fn held(&self, no: RunNo) -> &RangeSet<u64> {
+        self.log.held(no)
+    }
+
+    /// The bytes of a run that are never to be held again.
+    pub fn voids(&self, no: RunNo) -> &RangeSet<u64> {
+        self.log.voids(no)
+    }
+
+    /// Cuts a held range into the parts that were committed together, each with its commit's Unix time.
+    pub fn commit_times(
+        &mut self,
+        no: RunNo,
+        range: Range<u64>,
+    ) -> Result<Vec<(Range<u64>, u64)>, Unreadable> {
+        self.log.commit_times(no, range)
+    }
+
+    /// The bytes that the log takes on the disk.
+    pub fn disk_used(&self) -> u64 {
+        self.log.used()
+    }
+
+    /// The bytes that the log may still take.
+    pub fn disk_room(&self) -> u64 {
+        self.log.room()
+    }
+
+    /// Asks the file system again how much room it has.
+    pub fn refresh_room(&mut self) {
+        self.log.refresh_room();
+    }
+
+    /// Whether the log needs a commit soon to seal or compact, even an empty one.
+    pub fn wants_upkeep(&self) -> bool {
+        self.log.wants_upkeep()
+    }
+
+    /// Whether anything waits for a commit.
+    pub fn has_uncommitted(&self) -> bool {
+        self.log.staged_bytes() > 0
+    }
+
+    pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
+        table::save(&mut self.log, &[table::CLOCK], &self.clock);
+        self.log.begin_commit(wall_ms)
+    }
+
+    pub fn finish_commit(&mut self, outcome: Committed) -> io::Result<()> {
+        self.log.finish_commit(outcome)
+    }
+
+    /// The prefix of an own run that peers had acknowledged while a bare prefix could be trusted.
+    pub fn known_replicated(&self, no: RunNo) -> u64 {
+        table::load(&self.log, &table::key(table::REPLICATED, &no.to_be_bytes())).unwrap_or(0)
+    }
+
+    /// Whether the node was catching up with its own past when this was last saved.
+    pub fn is_behind(&self) -> bool {
+        self.log.get(&[table::BEHIND]).is_some()
+    }
+
+    pub fn set_behind(&mut self, behind: bool) {
+        if !behind {
+            return self.log.delete(&[table::BEHIND]);
+        }
+        self.log.put(&[table::BEHIND], &[]);
+        if self.log.get(&[table::FIRST_LOSS]).is_none() {
+            table::save(&mut self.log, &[table::FIRST_LOSS], &self.clock);
+        }
+    }
+}
