@@ -1,6 +1,6 @@
 //! Takes applications' writes: checks them, gives them identities, and feeds them to commits.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -49,12 +49,14 @@ pub struct Accepted {
     staged: usize,
     /// Where the others belong, in order.
     places: VecDeque<(RunNo, Range<u64>)>,
+    /// The runs that hold its bytes from earlier commits.
+    unfinished: BTreeSet<RunNo>,
 }
 
 impl Accepted {
     fn new(call: Option<CallId>, at: Time) -> Self {
-        let (receipts, urgent, encoded, places) = Default::default();
-        Self { call, at, receipts, urgent, encoded, staged: 0, places }
+        let (receipts, urgent, encoded, places, unfinished) = Default::default();
+        Self { call, at, receipts, urgent, encoded, staged: 0, places, unfinished }
     }
 
     /// Adds a record to this boot's run of its type. Returns its identity.
@@ -75,12 +77,22 @@ impl Accepted {
         self.encoded.len() - self.staged
     }
 
-    /// Stages up to `allowed` bytes. Returns how many it did.
+    /// Stages up to `allowed` bytes. Returns how many it did. None of them counts until the last is staged.
     fn stage(&mut self, store: &mut Store, allowed: usize) -> usize {
         let (start, end) = (self.staged, self.staged + allowed.min(self.unstaged()));
+        let is_last = end == self.encoded.len();
+        if is_last {
+            std::mem::take(&mut self.unfinished).into_iter().for_each(|no| store.finish(no));
+        }
         while let Some((no, place)) = self.places.front_mut().filter(|_| self.staged < end) {
             let len = ((place.end - place.start) as usize).min(end - self.staged);
-            store.put(*no, place.start, &self.encoded[self.staged..][..len]);
+            let bytes = &self.encoded[self.staged..][..len];
+            if is_last {
+                store.put(*no, place.start, bytes);
+            } else {
+                store.put_unfinished(*no, place.start, bytes);
+                self.unfinished.insert(*no);
+            }
             place.start += len as u64;
             self.staged += len;
             self.places.pop_front_if(|(_, place)| place.is_empty());

@@ -23,6 +23,7 @@ mod run;
 mod staging;
 mod stale;
 mod table;
+mod unfinished;
 pub mod values;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -26,6 +26,7 @@ impl Store {
             format(&mut log, &schema.team, me);
         }
         let damaged = log.opened_damaged();
+        super::unfinished::discard(&mut log);
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
             clock: table::load(&log, &[table::CLOCK]).unwrap_or(0),

@@ -36,7 +36,7 @@ impl Store {
         !needed.is_empty()
     }
 
-    fn stage(&mut self, no: RunNo, range: Range<u64>) {
+    pub(super) fn stage(&mut self, no: RunNo, range: Range<u64>) {
         self.learn_end(no, range.end);
         self[no].reached = self[no].reached.max(range.end);
         self[no].done.insert(range.clone());
@@ -150,6 +150,9 @@ impl Store {
 
     pub(super) fn stored_ranges(&self, no: RunNo) -> rangemap::RangeSet<u64> {
         let pruned = Some(0..self[no].pruned).filter(|range| !range.is_empty());
-        self.log.held(no).iter().chain(self.log.voids(no).iter()).cloned().chain(pruned).collect()
+        let mut stored: rangemap::RangeSet<_> =
+            self.log.held(no).iter().chain(self.log.voids(no).iter()).cloned().chain(pruned).collect();
+        self.unfinished(no).into_iter().for_each(|range| stored.remove(range));
+        stored
     }
 }

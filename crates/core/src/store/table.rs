@@ -26,6 +26,8 @@ pub const HEAD: u8 = b'H';
 pub const LAST: u8 = b'N';
 /// Run number: [`StoredRun`].
 pub const RUN: u8 = b'R';
+/// Run number: the bytes of a write whose last commit has yet to come.
+pub const UNFINISHED: u8 = b'u';
 /// Run number: how many runs precede it.
 pub const DEPTH: u8 = b'O';
 /// Run number: the Unix time at which this disk began that `latest` run, if its clock was set.

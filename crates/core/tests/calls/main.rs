@@ -1,6 +1,7 @@
 //! Calls and histories that the swarm does not draw, or draws too seldom.
 
 mod aging;
+mod batches;
 mod budget;
 mod damage;
 mod disks;

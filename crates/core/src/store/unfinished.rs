@@ -1,0 +1,55 @@
+//! Writes that take several commits, and are still whole or absent after a crash (P1).
+//!
+//! Their early bytes go to the log alone. The run does not count them as done, so nothing reads, sends or acknowledges
+//! them, and a table entry in the same commit marks them. The commit with the last bytes removes all of a write's marks
+//! at once. Opening discards whatever is still marked.
+
+use std::ops::Range;
+
+use rille_log::{Log, RunNo};
+
+use super::{Event, Store, table};
+
+fn key(no: RunNo) -> Vec<u8> {
+    table::key(table::UNFINISHED, &no.to_be_bytes())
+}
+
+/// Drops the writes that a crash cut short. After damage a mark may be that of a saved write, so its bytes stay.
+pub(super) fn discard(log: &mut Log) {
+    let mark =
+        |(key, value): (&[u8], _)| Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode(value)));
+    for (no, range) in table::tagged(log, table::UNFINISHED).filter_map(mark).collect::<Vec<_>>() {
+        log.delete(&key(no));
+        if !log.opened_damaged() {
+            log.discard(no, range);
+        }
+    }
+}
+
+impl Store {
+    /// The bytes of a run that wait for [`finish`](Self::finish). They belong to one write.
+    pub(super) fn unfinished(&self, no: RunNo) -> Option<Range<u64>> {
+        table::load(&self.log, &key(no))
+    }
+
+    /// Stores the next bytes of an own write, which count only once it is finished.
+    pub fn put_unfinished(&mut self, no: RunNo, offset: u64, bytes: &[u8]) {
+        let start = self.unfinished(no).map_or(offset, |earlier| earlier.start);
+        self.log.insert(no, offset, bytes);
+        table::save(&mut self.log, &key(no), &(start..offset + bytes.len() as u64));
+    }
+
+    /// Makes a run's unfinished bytes count from the next commit on.
+    pub fn finish(&mut self, no: RunNo) {
+        let Some(range) = self.unfinished(no) else { return };
+        self.log.delete(&key(no));
+        // Compaction may have found some of them damaged. Those are a hole like any other.
+        let held: Vec<_> = self.log.held(no).overlapping(&range).cloned().collect();
+        for part in held {
+            self.stage(no, part.start.max(range.start)..part.end.min(range.end));
+        }
+        if !self.holds(no, &range) {
+            self.events.insert(Event::Damaged(no));
+        }
+    }
+}
