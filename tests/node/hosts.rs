@@ -48,6 +48,24 @@ impl Hosts {
         self.ip(host, "link set radio0 up");
     }
 
+    /// Joins two hosts by a cable of their own, whose ends are both `cable0`.
+    pub fn lay_cable(&self, ends: [(&str, &str); 2]) {
+        let far = self.namespace(ends[1].0);
+        self.ip(ends[0].0, &format!("link add cable0 type veth peer cable0 netns {far}"));
+        for (host, address) in ends {
+            self.ip(host, &format!("address add {address} dev cable0"));
+            self.ip(host, "link set cable0 up");
+        }
+    }
+
+    /// Has `host` route for others, and hide them behind its radio's address and ports of its choosing.
+    pub fn masquerade(&self, host: &str) {
+        let script = "echo 1 > /proc/sys/net/ipv4/ip_forward && nft 'add table nat; \
+                      add chain nat out { type nat hook postrouting priority 100; }; \
+                      add rule nat out oifname radio0 masquerade random'";
+        system(&["ip", "netns", "exec", &self.namespace(host), "sh", "-c", script]).unwrap();
+    }
+
     pub fn ip(&self, host: &str, command: &str) {
         let namespace = self.namespace(host);
         let words: Vec<_> = ["ip", "-n", &namespace].into_iter().chain(command.split(' ')).collect();

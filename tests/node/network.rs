@@ -109,6 +109,75 @@ async fn unicast_outlasts_a_missing_route() {
 }
 
 #[tokio::test]
+async fn unicast_finds_a_node_that_boots_at_an_unlisted_address() {
+    let Some(hosts) = Hosts::connected() else { return };
+    let team = pair(&["--addresses", "192.0.2.1,192.0.2.2"]);
+    let a = hosts.start(&team, "a").await;
+    for host in ["b", "c", "b"] {
+        let b = hosts.start_on(host, &team, "b").await;
+        let boot = b.client.status().await.unwrap().boot;
+        carry(&a, &b, &format!("to {boot}")).await;
+        carry(&b, &a, &format!("from {boot}")).await;
+    }
+}
+
+#[tokio::test]
+async fn unicast_finds_a_node_behind_nat_also_after_its_peer_restarts() {
+    let Some(hosts) = Hosts::new() else { return };
+    hosts.plug_in("a", "192.0.2.1/24");
+    hosts.plug_in("c", "192.0.2.3/24");
+    hosts.lay_cable([("b", "198.51.100.2/24"), ("c", "198.51.100.3/24")]);
+    hosts.ip("b", "route add default via 198.51.100.3");
+    hosts.masquerade("c");
+    let team = pair(&["--addresses", "192.0.2.1,198.51.100.2"]);
+    let b = hosts.start(&team, "b").await;
+    for boot in ["first", "second"] {
+        let a = hosts.start(&team, "a").await;
+        carry(&a, &b, &format!("from the {boot}")).await;
+        carry(&b, &a, &format!("to the {boot}")).await;
+    }
+}
+
+/// `b` has the radio, which reaches `a`, and a cable to `c`. Nobody has a route to the other side.
+async fn a_lander_relays_between_its_radio_and_a_cable(transport: &[&str]) {
+    let Some(hosts) = Hosts::new() else { return };
+    hosts.plug_in("a", "192.0.2.1/24");
+    hosts.plug_in("b", "192.0.2.2/24");
+    hosts.lay_cable([("b", "198.51.100.2/24"), ("c", "198.51.100.3/24")]);
+    let team = Team::init(&[&["--nodes", "a,b,c", "--interface", "radio0"], transport].concat());
+    for (node, interfaces) in [("b", "['radio0', 'cable0']"), ("c", "'cable0'")] {
+        let name = format!("name = \"{node}\"");
+        team.edit(node, |text| text.replace(&name, &format!("{name}\ninterface = {interfaces}")));
+    }
+    let (a, b, c) =
+        (hosts.start(&team, "a").await, hosts.start(&team, "b").await, hosts.start(&team, "c").await);
+    carry(&a, &c, "from the radio").await;
+    carry(&c, &a, "from the cable").await;
+    b.healthy().await;
+
+    hosts.ip("b", "link set cable0 down");
+    b.problem("cable0 is down").await;
+    carry(&b, &a, "without the cable").await;
+    hosts.ip("b", "link set cable0 up");
+    arrives(&c, "without the cable").await;
+}
+
+#[tokio::test]
+async fn multicast_relays_between_interfaces() {
+    a_lander_relays_between_its_radio_and_a_cable(&[]).await;
+}
+
+#[tokio::test]
+async fn broadcast_relays_between_interfaces() {
+    a_lander_relays_between_its_radio_and_a_cable(&["--broadcast"]).await;
+}
+
+#[tokio::test]
+async fn unicast_relays_between_interfaces() {
+    a_lander_relays_between_its_radio_and_a_cable(&["--addresses", "192.0.2.1,192.0.2.2,198.51.100.3"]).await;
+}
+
+#[tokio::test]
 async fn an_mtu_above_the_interfaces_is_named_and_logged_once() {
     let Some(hosts) = Hosts::connected() else { return };
     hosts.ip("a", "link set radio0 mtu 900");

@@ -31,6 +31,6 @@ mod wire;
 pub use api::*;
 pub use batch::Batch;
 pub use giants::Giants;
-pub use node::{Config, Node, OpenError, Transmit};
+pub use node::{Config, Node, OpenError, Sender, Transmit};
 pub use offline::{Archive, Archived};
 pub use status::*;

@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use rille_types::Time;
 use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
 };
 use tokio::net::unix::pipe;
 
@@ -28,6 +29,13 @@ pub struct Clock {
     drift: f64,
 }
 
+/// One moment on the node's clock, and on the host's wall clock without the [`Skew`].
+#[derive(Clone, Copy)]
+pub struct Instant {
+    pub time: Time,
+    pub unix_micros: i64,
+}
+
 fn host_micros() -> u64 {
     Reading::now().steady
 }
@@ -40,6 +48,12 @@ impl Clock {
     pub fn now(&self) -> Time {
         let host = host_micros();
         Time(host.saturating_add_signed(self.gained_micros(host)))
+    }
+
+    /// The wall clock is read first, so a delay between the reads puts its times later on the node's clock, never earlier.
+    pub fn instant(&self) -> Instant {
+        let wall = clock_gettime(ClockId::Realtime);
+        Instant { unix_micros: wall.tv_sec * 1_000_000 + wall.tv_nsec / 1000, time: self.now() }
     }
 
     /// Unix time. A clock set before 1970 reads zero.
@@ -64,7 +78,8 @@ impl Clock {
     }
 }
 
-/// Wakes the driver. Tokio's timers are up to 2 ms late and stop during suspend, so this is a timerfd.
+/// Wakes the driver. Tokio's timers are up to 2 ms late and stop during suspend, so this is a timerfd, to which
+/// the thread's timer slack does not apply.
 pub struct Alarm {
     /// To epoll a timerfd is like a pipe: it becomes readable.
     timer: pipe::Receiver,

@@ -85,7 +85,7 @@ impl Driver {
         let clock = shared.clock;
         let turn = |boot: &mut Boot, now| {
             link.look_after(now);
-            let more_frames = (0..FRAMES_PER_TURN).all(|_| link.receive(clock, &mut boot.node));
+            let more_frames = (0..FRAMES_PER_TURN).all(|_| link.receive(&mut boot.node));
             while let Some(transmit) = boot.node.poll_frame(clock.now()) {
                 link.send(now, &transmit);
             }

@@ -65,7 +65,7 @@ async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
     identity.team.warnings().for_each(|warning| tracing::warn!("{warning}"));
 
     let clock = Clock::start(options.skew);
-    let link = Link::new(&identity);
+    let link = Link::new(&identity, clock);
     let shared = Arc::new(Shared::new(identity, dir.clone(), clock));
     shared.start_boot().await?;
 

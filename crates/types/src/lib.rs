@@ -19,7 +19,7 @@ pub use team::{
 };
 pub use team_checks::{MAX_NAME_BYTES, check_nodes, check_radio, default_disk_faults};
 pub use team_file::{
-    DEFAULT_GROUP, DEFAULT_PORT, Deployment, NodeTable, RadioTable, TEAM_FILE_FORMAT, TeamFile,
+    DEFAULT_GROUP, DEFAULT_PORT, Deployment, Interfaces, NodeTable, RadioTable, TEAM_FILE_FORMAT, TeamFile,
     TransportKind, TransportTable,
 };
 pub use text_file::read_text_file;

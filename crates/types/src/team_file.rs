@@ -82,8 +82,8 @@ pub struct NodeTable {
     pub name: String,
     /// For unicast: its IPv4 address, with a port if that is not the transport's.
     pub address: Option<String>,
-    /// Its network interface, if that is not the transport's.
-    pub interface: Option<String>,
+    /// Its network interfaces, if those are not the transport's.
+    pub interface: Option<Interfaces>,
 }
 
 impl NodeTable {
@@ -91,6 +91,16 @@ impl NodeTable {
     pub fn named(name: impl Into<String>) -> Self {
         Self { name: name.into(), ..Self::default() }
     }
+}
+
+/// The value of an `interface` key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a name in quotes, or a list such as [\"wlan0\", \"eth0\"]")]
+pub enum Interfaces {
+    /// A name.
+    One(String),
+    /// A list of names.
+    Several(Vec<String>),
 }
 
 /// The `[transport]` table.
@@ -101,7 +111,7 @@ pub struct TransportTable {
     #[serde(deserialize_with = "any_case")]
     pub kind: TransportKind,
     /// The radio's network interface.
-    pub interface: Option<String>,
+    pub interface: Option<Interfaces>,
     /// The multicast group.
     pub group: Option<Ipv4Addr>,
     /// The UDP port.

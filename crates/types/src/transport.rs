@@ -2,25 +2,27 @@
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
-use crate::{DEFAULT_GROUP, DEFAULT_PORT, Mistake, NodeTable, TransportKind, TransportTable};
+use crate::{DEFAULT_GROUP, DEFAULT_PORT, Interfaces, Mistake, NodeTable, TransportKind, TransportTable};
 
 /// The longest name that Linux gives a network interface.
 const MAX_INTERFACE_BYTES: usize = 15;
+/// More than a robot has. Each takes a socket and a copy of every frame.
+const MAX_INTERFACES: usize = 8;
 
 /// How one node's frames travel.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Transport {
     /// One datagram reaches every neighbour on an interface.
     Shared {
-        /// The radio's network interface.
-        interface: String,
+        /// The network interfaces, each of which gets every frame. There is at least one.
+        interfaces: Vec<String>,
         /// A multicast group, or the broadcast address.
         destination: SocketAddrV4,
     },
     /// One datagram for each peer.
     Unicast {
-        /// If named, the only interface to use.
-        interface: Option<String>,
+        /// The only interfaces to use, if any are named.
+        interfaces: Vec<String>,
         /// Every node's address, this one's too.
         addresses: Vec<SocketAddrV4>,
     },
@@ -37,17 +39,18 @@ impl TransportTable {
         self.refuse_unused_keys()?;
         let port = self.port.map_or(DEFAULT_PORT, Into::into);
         let shared = |index, address| {
-            let interface = self.interface_of(index, &nodes[index])?.ok_or_else(|| {
+            let interfaces = self.interfaces_of(index, &nodes[index])?;
+            if interfaces.is_empty() {
                 let fix = "add the radio's network interface, such as interface = \"wlan0\"";
-                Mistake::new("transport.kind", "this transport needs an `interface`", fix)
-            })?;
-            Ok(Transport::Shared { interface, destination: SocketAddrV4::new(address, port) })
+                return Err(Mistake::new("transport.kind", "this transport needs an `interface`", fix));
+            }
+            Ok(Transport::Shared { interfaces, destination: SocketAddrV4::new(address, port) })
         };
         let transport_of = |index| match self.kind {
             TransportKind::Multicast => shared(index, self.group()?),
             TransportKind::Broadcast => shared(index, Ipv4Addr::BROADCAST),
             TransportKind::Unicast => Ok(Transport::Unicast {
-                interface: self.interface_of(index, &nodes[index])?,
+                interfaces: self.interfaces_of(index, &nodes[index])?,
                 addresses: addresses(nodes, port)?,
             }),
             TransportKind::Emulated => Ok(Transport::Emulated { shim: self.shim()? }),
@@ -83,19 +86,38 @@ impl TransportTable {
         })
     }
 
-    fn interface_of(&self, index: usize, node: &NodeTable) -> Result<Option<String>, Mistake> {
-        let (table, name) = match (&node.interface, &self.interface) {
-            (Some(name), _) => (format!("node.{index}"), name),
-            (None, Some(name)) => ("transport".to_owned(), name),
-            (None, None) => return Ok(None),
-        };
-        let forbidden = |c: char| c.is_whitespace() || c.is_control() || c == '/';
-        let is_address = name.parse::<Ipv4Addr>().is_ok();
-        if name.is_empty() || name.len() > MAX_INTERFACE_BYTES || name.contains(forbidden) || is_address {
-            let cause = format!("{name:?} cannot be the name of a network interface");
-            return Err(Mistake::new("interface", cause, "give a name that `ip link` lists").within(table));
+    fn interfaces_of(&self, index: usize, node: &NodeTable) -> Result<Vec<String>, Mistake> {
+        match (&node.interface, &self.interface) {
+            (Some(names), _) => names.check().map_err(|mistake| mistake.within(format_args!("node.{index}"))),
+            (None, Some(names)) => names.check().map_err(|mistake| mistake.within("transport")),
+            (None, None) => Ok(Vec::new()),
         }
-        Ok(Some(name.clone()))
+    }
+}
+
+impl Interfaces {
+    fn check(&self) -> Result<Vec<String>, Mistake> {
+        let names = match self {
+            Self::One(name) => vec![name.clone()],
+            Self::Several(names) => names.clone(),
+        };
+        let refuse = |cause, fix| Err(Mistake::new("interface", cause, fix));
+        if names.is_empty() || names.len() > MAX_INTERFACES {
+            let cause =
+                format!("the list has {} interfaces, and may have 1 to {MAX_INTERFACES}", names.len());
+            return refuse(cause, "list those that lead to teammates");
+        }
+        let forbidden = |c: char| c.is_whitespace() || c.is_control() || c == '/';
+        for (place, name) in names.iter().enumerate() {
+            let is_address = name.parse::<Ipv4Addr>().is_ok();
+            if name.is_empty() || name.len() > MAX_INTERFACE_BYTES || name.contains(forbidden) || is_address {
+                let cause = format!("{name:?} cannot be the name of a network interface");
+                return refuse(cause, "give a name that `ip link` lists");
+            } else if names[..place].contains(name) {
+                return refuse(format!("{name:?} is listed twice"), "remove one of them");
+            }
+        }
+        Ok(names)
     }
 }
 

@@ -55,7 +55,7 @@ fn a_good_file_gives_its_values_and_the_defaults() {
     assert_eq!((finding.name.as_str(), finding.limits, finding.compress), ("trouvaille n°1", None, true));
 
     let destination = "239.255.74.55:7455".parse().unwrap();
-    let on = |interface: &str| Transport::Shared { interface: interface.into(), destination };
+    let on = |interface: &str| Transport::Shared { interfaces: vec![interface.into()], destination };
     assert_eq!(deployment.transports, [on("wlan0"), on("mesh0")]);
 }
 
@@ -88,6 +88,8 @@ fn a_mistake_is_reported_with_its_line_its_cause_and_a_fix() {
         ("\"wlan0\"", "\"wlan0\"\ngroup = \"10.0.0.1\"", 10, "not a multicast", "239."),
         ("\"wlan0\"", "\"wlan0\"\nshim = \"127.0.0.1:1\"", 10, "no `shim`", "remove"),
         ("\"mesh0\"", "\"my radio\"", 16, "my radio", "ip link"),
+        ("\"mesh0\"", "[]", 16, "has 0 interfaces", "teammates"),
+        ("\"mesh0\"", "[\"mesh0\", \"mesh0\"]", 16, "listed twice", "remove"),
         ("\"mesh0\"", "\"192.0.2.1\"", 16, "192.0.2.1", "ip link"),
         ("multicast", "unicast", 11, "`address` for \"lander\"", "10.0.0.2"),
         ("rôver 1", "lander", 15, "two nodes", "its own"),
@@ -137,7 +139,7 @@ fn unicast_addresses_take_the_transport_port_unless_they_have_one() {
                 node = [{ name = 'a', address = '192.0.2.1' }, { name = 'b', address = '192.0.2.1:10' }]";
     let deployment = TeamFile::parse(text).unwrap();
     let addresses = vec!["192.0.2.1:9".parse().unwrap(), "192.0.2.1:10".parse().unwrap()];
-    assert_eq!(deployment.transports[1], Transport::Unicast { interface: None, addresses });
+    assert_eq!(deployment.transports[1], Transport::Unicast { interfaces: Vec::new(), addresses });
     assert!(!deployment.team.radio.broadcast);
     assert!(refusal(&text.replace(":10", ":9")).cause.contains("two nodes are at 192.0.2.1:9"));
 }

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
 use anyhow::{anyhow, ensure};
-use rille_types::{NodeTable, RadioTable, TeamFile, TransportKind, TransportTable, default_disk_faults};
+use rille_types::{
+    Interfaces, NodeTable, RadioTable, TeamFile, TransportKind, TransportTable, default_disk_faults,
+};
 
 const DEFAULT_NODES: [&str; 3] = ["lander", "rover-1", "rover-2"];
 const NO_TRANSPORT: &str = "# [transport]\n# kind = \"multicast\"\n# interface = \"wlan0\"\n";
@@ -87,7 +89,8 @@ impl Choices {
             }
         };
         let Self { port, shim, .. } = *self;
-        Ok(Some(TransportTable { kind, interface: self.interface.clone(), group: None, port, shim }))
+        let interface = self.interface.clone().map(Interfaces::One);
+        Ok(Some(TransportTable { kind, interface, group: None, port, shim }))
     }
 
     fn nodes(&self) -> anyhow::Result<Vec<NodeTable>> {

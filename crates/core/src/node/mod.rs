@@ -28,6 +28,7 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time, TypeId};
 use self::claims::ClaimsHost;
 use self::commit::Commits;
 use self::outlet::Outlet;
+pub use self::receive::Sender;
 use self::search::Search;
 use self::values::Unconfirmed;
 use self::waits::Waits;

@@ -10,9 +10,25 @@ use crate::link::Arrival;
 use crate::tempo::Class;
 use crate::wire::{self, Envelope, Feedback, Item, Preamble};
 
+/// Who made an authentic frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    /// The frame is new, and of a boot that is known to be alive.
+    Fresh(NodeId),
+    /// Its boot has no session yet, so the frame may be a recording. It will be answered.
+    Unproved(NodeId),
+}
+
 impl Node {
-    /// Takes a UDP payload. Returns its sender if it is authentic and fresh.
-    pub fn handle_frame(&mut self, now: Time, frame: &[u8]) -> Option<NodeId> {
+    /// Takes a UDP payload that has only just arrived. Returns its sender, unless it is rejected or a repeat.
+    pub fn handle_frame(&mut self, now: Time, frame: &[u8]) -> Option<Sender> {
+        self.handle_queued_frame(now, now, frame)
+    }
+
+    /// The same for one that reached the host at `arrived`, and has waited there for the node.
+    ///
+    /// `arrived` is never before the true arrival, nor after `now`. It may be before the `now` of earlier calls.
+    pub fn handle_queued_frame(&mut self, now: Time, arrived: Time, frame: &[u8]) -> Option<Sender> {
         let mut body = std::mem::take(&mut self.scratch);
         let envelope = self
             .sealer
@@ -27,7 +43,7 @@ impl Node {
                 None
             }
             Some((envelope, (preamble, items))) => {
-                self.take_frame(now, envelope, preamble, &items, frame.len())
+                self.take_frame(now, arrived, envelope, preamble, &items, frame.len())
             }
             None => {
                 self.counters.frames_rejected += 1;
@@ -41,11 +57,12 @@ impl Node {
     fn take_frame(
         &mut self,
         now: Time,
+        arrived: Time,
         envelope: Envelope,
         preamble: Preamble,
         items: &[Item],
         size: usize,
-    ) -> Option<NodeId> {
+    ) -> Option<Sender> {
         let (me, from) = (self.store.me, envelope.sender);
         let echo = items.iter().find_map(|item| match item {
             Item::Echo(echo) if echo.node == me => Some(echo),
@@ -62,7 +79,7 @@ impl Node {
                 if items.iter().any(|item| matches!(item, Item::Part(part) if part.relayed.is_none())) {
                     self.links.press(now, from);
                 }
-                return None;
+                return Some(Sender::Unproved(from));
             }
             Arrival::Replayed => {
                 self.counters.frames_replayed += 1;
@@ -70,7 +87,7 @@ impl Node {
             }
         };
         self.counters.frames_received += 1;
-        tracing::trace!(from = from.0, ?wait, "heard");
+        tracing::trace!(from = from.0, ?wait, queued = ?(now - arrived), "heard");
         self.pacer.observe(now, from, self.tempo.airtime(size), wait, preamble.bid);
         self.follow_window(now, from, preamble.count, wait, items);
         let (bulk, cx) = self.bulk(now);
@@ -95,7 +112,7 @@ impl Node {
         let acknowledged = self.bulk.take_acknowledged();
         self.check_waits(now, &acknowledged);
         self.wake_subscriptions(&[]);
-        Some(from)
+        Some(Sender::Fresh(from))
     }
 
     fn take_item(&mut self, now: Time, envelope: Envelope, item: &Item) {

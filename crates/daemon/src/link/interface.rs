@@ -1,10 +1,92 @@
-//! Asks the host about the radio's network interface.
+//! One network interface of the transport, with its socket.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
 
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::{InterfaceFlags, if_nametoindex};
 
+use super::route::Route;
+use super::socket::{self, Datagram, RadioSocket};
+use crate::clock::Clock;
+
+/// More than are sent between two reads of the socket.
+const ECHOES_KEPT: usize = 256;
+
+pub struct Interface {
+    /// Without a name, the host's routes choose.
+    pub name: Option<String>,
+    socket: Option<RadioSocket>,
+    /// What the socket is tied to. An interface that is made anew has another index.
+    index: Option<u32>,
+    /// Why it cannot carry frames.
+    pub outage: Option<String>,
+    /// The ends of frames that the host will loop back to us.
+    echoes: VecDeque<[u8; 16]>,
+}
+
+impl Interface {
+    /// The socket is opened by the first [`mend`](Self::mend).
+    pub fn new(name: Option<String>) -> Self {
+        Self { name, socket: None, index: None, outage: None, echoes: VecDeque::new() }
+    }
+
+    /// Opens the socket if it is missing or out of date. Returns whether the outage has changed.
+    pub fn mend(&mut self, route: &Route, clock: Clock) -> bool {
+        let outage = self.reopen(route, clock).err();
+        std::mem::replace(&mut self.outage, outage) != self.outage
+    }
+
+    fn reopen(&mut self, route: &Route, clock: Clock) -> Result<(), String> {
+        let index = self.name.as_deref().map(index_if_usable).transpose()?;
+        if self.socket.is_none() || index != self.index {
+            // The old socket may hold the port.
+            self.socket = None;
+            let socket = RadioSocket::open(route, self.name.as_deref().zip(index), clock)
+                .map_err(|error| format!("Cannot listen at {}: {error}.", route.local_address()))?;
+            (self.socket, self.index) = (Some(socket), index);
+        }
+        Ok(())
+    }
+
+    /// Ready when a datagram may be waiting.
+    pub fn poll_readable(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.socket.as_ref().map_or(Poll::Pending, |socket| socket.poll_readable(cx))
+    }
+
+    /// Takes a waiting datagram that is not this node's own.
+    pub fn receive<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], Datagram)> {
+        loop {
+            let datagram = self.socket.as_mut()?.receive(buffer).ok()?;
+            match self.echoes.iter().position(|end| buffer[..datagram.length].ends_with(end)) {
+                Some(place) => drop(self.echoes.drain(..=place)),
+                None => return Some((&buffer[..datagram.length], datagram)),
+            }
+        }
+    }
+
+    /// Sends without waiting. During an outage there is no outcome.
+    pub fn send(&mut self, route: &Route, datagram: &[u8], to: SocketAddr) -> Option<io::Result<()>> {
+        let socket = self.socket.as_ref().filter(|_| self.outage.is_none())?;
+        if route.echoes() {
+            if self.echoes.len() == ECHOES_KEPT {
+                self.echoes.pop_front();
+            }
+            self.echoes.extend(datagram.last_chunk());
+        }
+        Some(socket.send(datagram, to))
+    }
+
+    /// The largest packet that the host would send to `destination`.
+    pub fn path_mtu(&self, route: &Route, destination: SocketAddr) -> io::Result<u32> {
+        socket::path_mtu(route, self.name.as_deref(), destination)
+    }
+}
+
 /// The index of the interface `name`, or why it cannot carry frames.
-pub fn index_if_usable(name: &str) -> Result<u32, String> {
+fn index_if_usable(name: &str) -> Result<u32, String> {
     let all: Vec<InterfaceAddress> =
         getifaddrs().map_err(|error| format!("Cannot list the network interfaces: {error}."))?.collect();
     // An address with a label is listed under a name such as "wlan0:1".

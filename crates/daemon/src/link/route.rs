@@ -2,32 +2,56 @@
 
 use std::borrow::Cow;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Duration;
 
-use rille_core::{FrameBytes, Transmit};
+use rille_core::{FrameBytes, Sender, Transmit};
 use rille_radio::datagram::{self, Usage};
-use rille_types::{MAX_NODES, NodeId, Time, Transport};
+use rille_types::{NodeId, Time, Transport};
 
-/// A peer that has been silent for this long is looked for at its listed address again.
-const MOVE_REMEMBERED: Duration = Duration::from_secs(10);
+use super::peers::Peer;
+
+/// An address, and which of the node's interfaces leads to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Path {
+    pub interface: usize,
+    pub address: SocketAddr,
+}
+
+impl Path {
+    pub fn on_each(interfaces: usize, address: SocketAddr) -> Vec<Self> {
+        (0..interfaces).map(|interface| Self { interface, address }).collect()
+    }
+}
 
 pub struct Route {
     pub transport: Transport,
     pub me: NodeId,
-    /// Where and when each peer last spoke. A rover may return with an address that the team file lacks.
-    last_heard: [Option<(SocketAddr, Time)>; MAX_NODES],
+    /// For unicast, every node of the team.
+    peers: Vec<Peer>,
 }
 
 impl Route {
     pub fn new(transport: Transport, me: NodeId) -> Self {
-        Self { transport, me, last_heard: [None; MAX_NODES] }
+        let peers = match &transport {
+            Transport::Unicast { addresses, .. } => {
+                addresses.iter().map(|&listed| Peer::new(listed.into())).collect()
+            }
+            _ => Vec::new(),
+        };
+        Self { transport, me, peers }
     }
 
-    pub fn interface(&self) -> Option<&str> {
+    /// The name of each interface. If the transport names none, there is one without a name.
+    pub fn interfaces(&self) -> Vec<Option<String>> {
+        match self.named_interfaces() {
+            [] => vec![None],
+            names => names.iter().cloned().map(Some).collect(),
+        }
+    }
+
+    pub fn named_interfaces(&self) -> &[String] {
         match &self.transport {
-            Transport::Shared { interface, .. } => Some(interface),
-            Transport::Unicast { interface, .. } => interface.as_deref(),
-            Transport::Emulated { .. } => None,
+            Transport::Shared { interfaces, .. } | Transport::Unicast { interfaces, .. } => interfaces,
+            Transport::Emulated { .. } => &[],
         }
     }
 
@@ -52,9 +76,12 @@ impl Route {
         !matches!(self.transport, Transport::Emulated { shim } if shim != source)
     }
 
-    /// Notes an authentic, fresh frame.
-    pub fn heard(&mut self, now: Time, sender: NodeId, source: SocketAddr) {
-        self.last_heard[sender.index()] = Some((source, now));
+    /// Notes where an authentic frame came from.
+    pub fn heard(&mut self, now: Time, sender: Sender, source: Path) {
+        let (Sender::Fresh(node) | Sender::Unproved(node)) = sender;
+        if let Some(peer) = self.peers.get_mut(node.index()) {
+            peer.heard(now, sender, source);
+        }
     }
 
     pub fn datagram<'a>(&self, transmit: &'a Transmit) -> Cow<'a, [u8]> {
@@ -66,16 +93,16 @@ impl Route {
         }
     }
 
-    pub fn for_each_destination(&self, now: Time, to: Option<NodeId>, mut send: impl FnMut(SocketAddr)) {
+    /// Where the next frame goes, which is for one node or for all.
+    pub fn paths(&mut self, now: Time, to: Option<NodeId>) -> Vec<Path> {
+        let interfaces = self.named_interfaces().len().max(1);
         match &self.transport {
-            Transport::Shared { destination, .. } => send((*destination).into()),
-            Transport::Emulated { shim } => send(*shim),
-            Transport::Unicast { addresses, .. } => {
+            Transport::Shared { destination, .. } => Path::on_each(interfaces, (*destination).into()),
+            Transport::Emulated { shim } => Path::on_each(interfaces, *shim),
+            Transport::Unicast { .. } => {
                 let addressed = |index| to.map_or(index != self.me.index(), |to| index == to.index());
-                for (index, listed) in addresses.iter().enumerate().filter(|(index, _)| addressed(*index)) {
-                    let lately = self.last_heard[index].filter(|(_, heard)| now - *heard < MOVE_REMEMBERED);
-                    send(lately.map_or((*listed).into(), |(source, _)| source));
-                }
+                let peers = self.peers.iter_mut().enumerate().filter(|(index, _)| addressed(*index));
+                peers.flat_map(|(_, peer)| peer.paths(now, interfaces)).collect()
             }
         }
     }
@@ -89,21 +116,15 @@ fn usage(FrameBytes { header, control, urgent, bulk }: FrameBytes) -> Usage {
 mod tests {
     use super::*;
 
-    fn destinations(route: &Route, now: Time, to: Option<NodeId>) -> Vec<String> {
-        let mut destinations = Vec::new();
-        route.for_each_destination(now, to, |address| destinations.push(address.to_string()));
-        destinations
-    }
-
     #[test]
-    fn unicast_follows_a_peer_that_moved_until_it_falls_silent() {
+    fn unicast_looks_for_a_peer_on_every_interface_until_it_is_heard_on_one() {
         let addresses = ["192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1"].map(|text| text.parse().unwrap());
-        let mut route =
-            Route::new(Transport::Unicast { interface: None, addresses: addresses.into() }, NodeId(1));
-        assert_eq!(destinations(&route, Time::ZERO, None), ["192.0.2.1:1", "192.0.2.3:1"]);
+        let interfaces = vec!["radio0".into(), "cable0".into()];
+        let mut route = Route::new(Transport::Unicast { interfaces, addresses: addresses.into() }, NodeId(1));
+        let path = |interface, node: usize| Path { interface, address: addresses[node].into() };
+        assert_eq!(route.paths(Time::ZERO, None), [path(0, 0), path(1, 0), path(0, 2), path(1, 2)]);
 
-        route.heard(Time::ZERO, NodeId(2), "192.0.2.9:1".parse().unwrap());
-        assert_eq!(destinations(&route, Time::ZERO, Some(NodeId(2))), ["192.0.2.9:1"]);
-        assert_eq!(destinations(&route, Time::ZERO + MOVE_REMEMBERED, Some(NodeId(2))), ["192.0.2.3:1"]);
+        route.heard(Time::ZERO, Sender::Fresh(NodeId(2)), path(1, 2));
+        assert_eq!(route.paths(Time::ZERO, Some(NodeId(2))), [path(1, 2)]);
     }
 }

@@ -9,8 +9,7 @@ use rille_radio::IP_UDP_HEADER_BYTES;
 use rille_types::Time;
 use rustix::io::Errno;
 
-use super::route::Route;
-use super::socket::path_mtu;
+use super::route::Path;
 
 /// A success ends an episode only this long after its last failure, so a full queue is one episode.
 const SETTLING: Duration = Duration::from_secs(1);
@@ -19,7 +18,7 @@ const FORGOTTEN: Duration = Duration::from_secs(120);
 
 /// At most one episode for each destination.
 #[derive(Default)]
-pub struct SendErrors(BTreeMap<SocketAddr, Episode>);
+pub struct SendErrors(BTreeMap<Path, Episode>);
 
 struct Episode {
     problem: String,
@@ -36,10 +35,10 @@ impl SendErrors {
     pub fn note(
         &mut self,
         now: Time,
-        route: &Route,
-        destination: SocketAddr,
+        destination: Path,
         length: usize,
         outcome: io::Result<()>,
+        path_mtu: impl FnOnce() -> io::Result<u32>,
     ) -> bool {
         let Err(error) = outcome else {
             let before = self.0.len();
@@ -56,7 +55,7 @@ impl SendErrors {
             (episode.last_failure, episode.mended) = (now, false);
             return false;
         }
-        let problem = explain(route, destination, length, &error);
+        let problem = explain(destination.address, length, &error, path_mtu);
         self.0.insert(
             destination,
             Episode { problem, error: code, proof_bytes, last_failure: now, mended: false },
@@ -69,11 +68,16 @@ impl SendErrors {
     }
 }
 
-fn explain(route: &Route, destination: SocketAddr, length: usize, error: &io::Error) -> String {
+fn explain(
+    destination: SocketAddr,
+    length: usize,
+    error: &io::Error,
+    path_mtu: impl FnOnce() -> io::Result<u32>,
+) -> String {
     match Errno::from_io_error(error) {
         Some(Errno::MSGSIZE) => {
             let packet = length + IP_UDP_HEADER_BYTES;
-            let most = path_mtu(route, destination).map_or("less".to_owned(), |mtu| format!("{mtu} or less"));
+            let most = path_mtu().map_or("less".to_owned(), |mtu| format!("{mtu} or less"));
             format!(
                 "The MTU is set too high: the host refuses packets of {packet} bytes to {destination}. \
                  Set `mtu` to {most} in every node's team file."

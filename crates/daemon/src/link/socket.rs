@@ -1,15 +1,21 @@
 //! The UDP socket of a transport.
 
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::task::{Context, Poll};
 
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
+use nix::sys::time::{TimeVal, TimeValLike};
 use rille_radio::datagram::{self, Usage};
-use rille_types::Transport;
+use rille_types::{Time, Transport};
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, ip_mtu, set_ip_mtu_discover};
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 use tokio::net::unix::pipe;
 
+use super::arrival::Arrivals;
 use super::route::Route;
+use crate::clock::Clock;
 
 /// Room for the frames that arrive during a stall, and for those that wait on an absent peer's ARP reply while
 /// other peers are served. The host caps it, and charges only for what is in use.
@@ -20,21 +26,55 @@ pub struct RadioSocket {
     socket: UdpSocket,
     /// The same socket. To epoll it is like a pipe: it becomes readable.
     watched: pipe::Receiver,
+    clock: Clock,
+    arrivals: Arrivals,
+    /// Room for a datagram's timestamp.
+    control: Vec<u8>,
+}
+
+/// What is known of a datagram beside its bytes.
+pub struct Datagram {
+    pub length: usize,
+    pub source: SocketAddr,
+    /// When the host got it, or later.
+    pub arrived: Time,
+    /// When the node did.
+    pub read: Time,
 }
 
 impl RadioSocket {
-    pub fn new(socket: UdpSocket) -> io::Result<Self> {
-        Ok(Self { watched: pipe::Receiver::from_owned_fd_unchecked(socket.try_clone()?.into())?, socket })
+    /// Listens on the `interface` of this name and index, or else on all.
+    pub fn open(route: &Route, interface: Option<(&str, u32)>, clock: Clock) -> io::Result<Self> {
+        let arrivals = Arrivals::new(clock.instant());
+        let socket = bound(route, interface)?;
+        let watched = pipe::Receiver::from_owned_fd_unchecked(socket.try_clone()?.into())?;
+        Ok(Self { socket, watched, clock, arrivals, control: nix::cmsg_space!(TimeVal) })
     }
 
-    /// Returns when a datagram may be waiting. It may be cancelled.
-    pub async fn readable(&self) -> io::Result<()> {
-        self.watched.readable().await
+    /// Ready when a datagram may be waiting.
+    pub fn poll_readable(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.watched.poll_read_ready(cx)
     }
 
     /// Takes a waiting datagram, or fails at once.
-    pub fn receive(&self, buffer: &mut [u8]) -> io::Result<(usize, SocketAddr)> {
-        self.watched.try_io(|| self.socket.recv_from(buffer))
+    pub fn receive(&mut self, buffer: &mut [u8]) -> io::Result<Datagram> {
+        let Self { socket, watched, clock, arrivals, control } = self;
+        watched.try_io(|| {
+            let (before, parts) = (clock.instant(), &mut [IoSliceMut::new(buffer)]);
+            let message =
+                recvmsg::<SockaddrStorage>(socket.as_raw_fd(), parts, Some(control), MsgFlags::empty())
+                    .inspect_err(|_| arrivals.emptied(before))?;
+            let now = clock.instant();
+            // The kernel rounds its stamp down.
+            let arrived = match message.cmsgs()?.next() {
+                Some(ControlMessageOwned::ScmTimestamp(stamp)) => {
+                    arrivals.of(stamp.num_microseconds() + 1, now)
+                }
+                _ => now.time,
+            };
+            let source = message.address.and_then(ip_address).ok_or(io::ErrorKind::InvalidData)?;
+            Ok(Datagram { length: message.bytes, source, arrived, read: now.time })
+        })
     }
 
     /// Sends without waiting.
@@ -43,12 +83,17 @@ impl RadioSocket {
     }
 }
 
-pub fn open(route: &Route, interface_index: Option<u32>) -> io::Result<UdpSocket> {
-    let socket = unbound(route)?;
+fn ip_address(address: SockaddrStorage) -> Option<SocketAddr> {
+    address.as_sockaddr_in().map(|&v4| v4.into()).or_else(|| address.as_sockaddr_in6().map(|&v6| v6.into()))
+}
+
+fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket> {
+    let socket = unbound(route, interface.map(|(name, _)| name))?;
+    setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
     socket.set_nonblocking(true)?;
     socket.set_recv_buffer_size(BUFFER_BYTES)?;
     socket.set_send_buffer_size(BUFFER_BYTES)?;
-    if let (Transport::Shared { destination, .. }, Some(index)) = (&route.transport, interface_index) {
+    if let (Transport::Shared { destination, .. }, Some((_, index))) = (&route.transport, interface) {
         socket.set_reuse_address(true)?;
         if destination.ip().is_multicast() {
             socket.join_multicast_v4_n(destination.ip(), &InterfaceIndexOrAddress::Index(index))?;
@@ -63,17 +108,17 @@ pub fn open(route: &Route, interface_index: Option<u32>) -> io::Result<UdpSocket
 }
 
 /// The largest packet that the host would send to `destination`. Asking sends nothing.
-pub fn path_mtu(route: &Route, destination: SocketAddr) -> io::Result<u32> {
-    let socket = unbound(route)?;
+pub fn path_mtu(route: &Route, interface: Option<&str>, destination: SocketAddr) -> io::Result<u32> {
+    let socket = unbound(route, interface)?;
     socket.connect(&destination.into())?;
     Ok(ip_mtu(&socket)?)
 }
 
-fn unbound(route: &Route) -> io::Result<Socket> {
+fn unbound(route: &Route, interface: Option<&str>) -> io::Result<Socket> {
     let address = route.local_address();
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     // Tied to its interface, a socket needs no route, and never falls back on another network.
-    if let Some(interface) = route.interface() {
+    if let Some(interface) = interface {
         socket.bind_device(Some(interface.as_bytes()))?;
     }
     socket.set_broadcast(matches!(route.transport, Transport::Shared { .. }))?;
@@ -82,4 +127,35 @@ fn unbound(route: &Route) -> io::Result<Socket> {
         set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
     }
     Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rille_types::NodeId;
+
+    use super::*;
+    use crate::clock::Skew;
+
+    #[tokio::test]
+    async fn a_datagram_that_waited_is_given_the_time_at_which_it_came() {
+        let clock = Clock::start(Skew { offset_micros: -3_600_000_000, drift_ppm: 0.0 });
+        let shim = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let route = Route::new(Transport::Emulated { shim: shim.local_addr().unwrap() }, NodeId(0));
+        let mut socket = RadioSocket::open(&route, None, clock).unwrap();
+        let (_, node) = shim.recv_from(&mut [0; 64]).unwrap();
+        // The kernel starts to stamp datagrams some time after the first socket has asked for that.
+        let wait = Duration::from_millis(200);
+        std::thread::sleep(wait);
+
+        let before = clock.now();
+        shim.send_to(b"frame", node).unwrap();
+        let after = clock.now();
+        std::thread::sleep(wait);
+        std::future::poll_fn(|cx| socket.poll_readable(cx)).await.unwrap();
+        let Datagram { length, source, arrived, read } = socket.receive(&mut [0; 64]).unwrap();
+        assert_eq!((length, source), (5, shim.local_addr().unwrap()));
+        assert!(before <= arrived && arrived < after + wait / 2 && after + wait / 2 < read);
+    }
 }

@@ -1,0 +1,89 @@
+//! Where a unicast peer is: at its listed address, or wherever its frames come from.
+//!
+//! Invariants: only a fresh frame moves a peer. Any other frame may be a recording, so it earns its source a few
+//! copies, which is enough to start a session there, and takes nothing from the peer's known address.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rille_core::Sender;
+use rille_types::Time;
+
+use super::route::Path;
+
+/// A peer that has been silent for this long may have gone back to its listed address. A node that runs is heard
+/// far more often.
+const SILENCE: Duration = Duration::from_secs(10);
+/// Datagrams for each frame from an address that has proved nothing. QUIC allows the same factor (RFC 9000, section 8).
+const UNPROVED_COPIES: u8 = 3;
+
+pub struct Peer {
+    listed: SocketAddr,
+    /// Where its last fresh frame came from, and when.
+    proved: Option<(Path, Time)>,
+    /// Where its last frame without a session came from, and the copies that are left to send there.
+    unproved: Option<(Path, u8)>,
+    /// A silent peer is tried at both its addresses in turn.
+    tries_listed: bool,
+}
+
+impl Peer {
+    pub fn new(listed: SocketAddr) -> Self {
+        Self { listed, proved: None, unproved: None, tries_listed: false }
+    }
+
+    pub fn heard(&mut self, now: Time, sender: Sender, source: Path) {
+        match sender {
+            Sender::Fresh(_) => (self.proved, self.unproved) = (Some((source, now)), None),
+            Sender::Unproved(_) => self.unproved = Some((source, UNPROVED_COPIES)),
+        }
+    }
+
+    /// Where the next frame goes. Its listed address may be behind any of the node's `interfaces`.
+    pub fn paths(&mut self, now: Time, interfaces: usize) -> Vec<Path> {
+        self.tries_listed ^= true;
+        let mut paths = match self.proved {
+            Some((path, heard)) if now - heard < SILENCE || !self.tries_listed => vec![path],
+            _ => Path::on_each(interfaces, self.listed),
+        };
+        if let Some((path, copies @ 1..)) = &mut self.unproved {
+            *copies -= 1;
+            if !paths.contains(path) {
+                paths.push(*path);
+            }
+        }
+        paths
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rille_types::NodeId;
+
+    use super::*;
+
+    fn path(host: u8) -> Path {
+        Path { interface: 0, address: ([192, 0, 2, host], 1).into() }
+    }
+
+    /// The hosts that each of the next four frames goes to.
+    fn next_four(peer: &mut Peer, now: Time) -> [Vec<Path>; 4] {
+        [(); 4].map(|()| peer.paths(now, 1))
+    }
+
+    #[test]
+    fn a_peer_that_moved_is_followed_and_when_silent_is_tried_at_both_addresses() {
+        let mut peer = Peer::new(path(2).address);
+        peer.heard(Time::ZERO, Sender::Fresh(NodeId(1)), path(9));
+        assert_eq!(next_four(&mut peer, Time::ZERO), [[path(9)]; 4]);
+        assert_eq!(next_four(&mut peer, Time::ZERO + SILENCE), [2, 9, 2, 9].map(|host| [path(host)]));
+    }
+
+    #[test]
+    fn a_frame_that_may_be_a_recording_earns_a_few_copies_and_diverts_nothing() {
+        let mut peer = Peer::new(path(2).address);
+        peer.heard(Time::ZERO, Sender::Unproved(NodeId(1)), path(9));
+        let both = vec![path(2), path(9)];
+        assert_eq!(next_four(&mut peer, Time::ZERO), [both.clone(), both.clone(), both, vec![path(2)]]);
+    }
+}
