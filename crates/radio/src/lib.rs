@@ -3,13 +3,14 @@
 //! The simulator runs a [`Channel`] in virtual time. The emulated radio runs the same code in real time, and
 //! exchanges frames with node processes in the [`datagram`] format.
 //!
-//! The model has no collisions and sends broadcast at the full rate, which flatters broadcast. It has no
-//! spatial reuse, which is harsh on long chains.
+//! [`Access`] says how the nodes share the air. Broadcast is always sent at the full rate.
 
+mod access;
 mod channel;
 pub mod datagram;
 mod links;
+mod queues;
 mod settings;
 
 pub use channel::{Channel, Dropped, Event, Frame, Transmission};
-pub use settings::{IP_UDP_HEADER_BYTES, Mischief, Settings};
+pub use settings::{Access, IP_UDP_HEADER_BYTES, Mischief, Settings};

@@ -24,8 +24,40 @@ pub struct Settings {
     pub broadcast: bool,
     /// How often a unicast frame is repeated after its first try.
     pub unicast_retries: u32,
+    /// How the nodes share the air.
+    pub access: Access,
+    /// The time from the air to each listener.
+    pub latency: Duration,
+    /// Up to this much more, uniform. Frames keep their order.
+    pub jitter: Duration,
+    /// The longest time from a node to its radio, uniform. Frames keep their order.
+    pub send_jitter: Duration,
     /// Faults beyond loss.
     pub mischief: Mischief,
+}
+
+impl Settings {
+    /// The time that the bytes of an IP packet take.
+    pub(crate) fn bytes_ns(&self, ip_bytes: usize) -> u64 {
+        ip_bytes as u64 * 8_000_000_000 / self.rate_bps
+    }
+
+    /// The same with the overhead.
+    pub(crate) fn airtime_ns(&self, ip_bytes: usize) -> u64 {
+        self.frame_overhead.as_nanos() as u64 + self.bytes_ns(ip_bytes)
+    }
+}
+
+/// How the nodes share the air.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Access {
+    /// One frame at a time for the whole team. No collisions, which flatters broadcast, and no spatial reuse,
+    /// which is harsh on long chains.
+    #[default]
+    Queue,
+    /// Like ad hoc 802.11: a node defers only to those that reach it, and frames that overlap at a listener collide.
+    CarrierSense,
 }
 
 impl Default for Settings {
@@ -39,6 +71,10 @@ impl Default for Settings {
             loss_burst: 1.0,
             broadcast: true,
             unicast_retries: 3,
+            access: Access::Queue,
+            latency: Duration::ZERO,
+            jitter: Duration::ZERO,
+            send_jitter: Duration::ZERO,
             mischief: Mischief::default(),
         }
     }

@@ -150,7 +150,7 @@ fn mischief_repeats_and_delays_but_loses_nothing() {
         && now < Time::NEVER
     {
         match channel.poll(now).unwrap() {
-            Event::Sent(sent) if sent.heard.is_empty() => {}
+            Event::Sent(sent) if sent.delivered.is_empty() => {}
             Event::Sent(Transmission { frame, .. }) | Event::Straggler { frame, .. } => {
                 assert!(now <= Time(u64::from(frame.tag + 1) * FULL_FRAME_US) + delay_by);
                 arrivals.push(frame.tag);

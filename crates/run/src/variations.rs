@@ -40,8 +40,15 @@ pub(crate) fn keep_last(scenario: &Scenario, size: usize) -> Result<Scenario> {
 pub(crate) fn with_perfect_radio(scenario: &Scenario) -> Scenario {
     let mut perfect = always_connected(scenario, 0.0);
     let (rate_bps, mtu) = (PERFECT_RATE_BPS, 1500);
-    perfect.radio =
-        Settings { rate_bps, mtu, frame_overhead: Duration::ZERO, broadcast: true, ..perfect.radio };
+    let queue_frames = perfect.radio.queue_frames;
+    perfect.radio = Settings {
+        rate_bps,
+        mtu,
+        frame_overhead: Duration::ZERO,
+        queue_frames,
+        loss: 0.0,
+        ..Settings::default()
+    };
     perfect.team_file.radio = rille_types::Radio { rate_bps, mtu, broadcast: true }.into();
     perfect
 }

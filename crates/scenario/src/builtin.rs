@@ -18,18 +18,35 @@ macro_rules! embed {
 
 const BUILTIN: &[(&str, &str)] = embed!(
     "backlog",
+    "chain-wifi",
     "chatter",
     "demo",
     "fading",
+    "faint",
+    "faint-control",
+    "full-budgets",
     "havoc",
+    "jitter",
     "kestrel",
     "kestrel-short",
+    "kestrel-unicast",
+    "kestrel-wifi",
+    "laggy",
+    "old-warnings",
+    "overload",
     "patchy",
     "patchy-short",
+    "patchy-wifi",
     "reunion",
+    "star-unicast",
+    "star-wifi",
+    "three-lost",
+    "throng",
     "tube",
     "tube-short",
-    "unicast"
+    "tube-wifi",
+    "unicast",
+    "weak"
 );
 
 /// The names of the scenarios that come with the program.

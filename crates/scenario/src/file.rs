@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use rille_radio::Access;
 use rille_types::{DurationText, OffsetText, TypeTable, any_case};
 use serde::Deserialize;
 
@@ -48,6 +49,11 @@ pub struct RadioTable {
     pub loss_burst: f64,
     pub broadcast: bool,
     pub unicast_retries: u32,
+    #[serde(deserialize_with = "any_case")]
+    pub access: Access,
+    pub latency: DurationText,
+    pub jitter: DurationText,
+    pub send_jitter: DurationText,
     pub duplicate: f64,
     pub reorder: f64,
     pub delay: f64,
@@ -67,6 +73,10 @@ impl Default for RadioTable {
             loss_burst: plain.loss_burst,
             broadcast: plain.broadcast,
             unicast_retries: plain.unicast_retries,
+            access: plain.access,
+            latency: DurationText(plain.latency),
+            jitter: DurationText(plain.jitter),
+            send_jitter: DurationText(plain.send_jitter),
             duplicate: 0.0,
             reorder: 0.0,
             delay: 0.0,

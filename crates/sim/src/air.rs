@@ -113,13 +113,13 @@ impl Air {
         let frame = rille_check::Frame {
             ip_bytes: sent.frame.ip_bytes() as u32,
             airtime: sent.airtime,
-            overhead: self.radio.frame_overhead,
+            overhead: sent.overhead,
             listeners: sent.listeners.len() as u8,
             heard: sent.heard.len() as u8,
             parts: Some(frame_bytes(sent.frame.tag)),
         };
         judge.show(sent.end - sent.airtime, Observation::Frame(frame));
-        Some((sent.frame, sent.heard))
+        Some((sent.frame, sent.delivered))
     }
 
     /// What [`poll`](Self::poll) will give at `time`, if no machine can change that and every listener gets it intact.

@@ -24,7 +24,6 @@ pub(super) struct Air {
     socket: UdpSocket,
     clock: Clock,
     model: Channel<Usage>,
-    overhead: Duration,
     timeline: Peekable<Timeline>,
     reach: Vec<NodeSet>,
     /// Their radios still hear, and frames wait in their sockets.
@@ -50,7 +49,6 @@ impl Air {
             socket,
             clock,
             model,
-            overhead: scenario.radio.frame_overhead,
             timeline: scenario.timeline().peekable(),
             reach: vec![NodeSet::EMPTY; size],
             paused: NodeSet::EMPTY,
@@ -92,7 +90,7 @@ impl Air {
         while let Some(event) = self.model.poll(now) {
             match event {
                 Event::Sent(sent) => {
-                    sent.heard.iter().for_each(|to| self.deliver(to, &sent.frame));
+                    sent.delivered.iter().for_each(|to| self.deliver(to, &sent.frame));
                     self.shared.max_lag_us.fetch_max(now.0 - sent.end.0, Ordering::Relaxed);
                     self.observe(sent.end - sent.airtime, self.account(&sent));
                 }
@@ -154,7 +152,7 @@ impl Air {
         Observation::Frame(rille_check::Frame {
             ip_bytes: sent.frame.ip_bytes() as u32,
             airtime: sent.airtime,
-            overhead: self.overhead,
+            overhead: sent.overhead,
             listeners: (sent.listeners - self.paused).len() as u8,
             heard: (sent.heard - self.paused).len() as u8,
             parts: Some(FrameBytes { header, control, urgent, bulk }),

@@ -103,6 +103,10 @@ impl RadioTable {
             loss_burst: within("loss_burst", self.loss_burst, 1.0..=1e6)?,
             broadcast: self.broadcast,
             unicast_retries: within("unicast_retries", self.unicast_retries, 0..=100)?,
+            access: self.access,
+            latency: length("latency", self.latency)?,
+            jitter: length("jitter", self.jitter)?,
+            send_jitter: length("send_jitter", self.send_jitter)?,
             mischief: Mischief {
                 duplicate: within("duplicate", self.duplicate, SHARE)?,
                 reorder: within("reorder", self.reorder, SHARE)?,
