@@ -99,6 +99,16 @@ impl Log {
         self.opened_damaged
     }
 
+    /// The name of the segment that the next commit goes to. It may not exist yet.
+    pub fn newest_file(&self) -> String {
+        self.store.tail.name.file()
+    }
+
+    /// See [`Disk::birth`].
+    pub fn birth(&self, file: &str) -> Option<u64> {
+        self.disk.birth(file)
+    }
+
     /// Stores bytes of a run, none of which is held yet.
     pub fn insert(&mut self, run: RunNo, offset: u64, bytes: &[u8]) {
         let range = offset..offset + bytes.len() as u64;

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::{Advice, FallocateFlags};
 
@@ -124,6 +125,11 @@ impl Disk for FsDisk {
     fn sync_names(&self) -> io::Result<()> {
         self.directory.file.sync_all()?;
         self.directory.check_name()
+    }
+
+    fn birth(&self, file: &str) -> Option<u64> {
+        let created = fs::metadata(self.directory.path.join(file)).ok()?.created().ok()?;
+        created.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok()
     }
 
     fn free_space(&self) -> io::Result<u64> {

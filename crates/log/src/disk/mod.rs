@@ -25,6 +25,8 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes every earlier create, rename and remove durable.
     fn sync_names(&self) -> io::Result<()>;
+    /// When a file was made, in Unix nanoseconds, if it exists and the file system knows. A copy has its own.
+    fn birth(&self, name: &str) -> Option<u64>;
     /// The bytes by which files can still grow.
     fn free_space(&self) -> io::Result<u64>;
     /// Bits that no writer of payloads can guess. They come from here so that a simulation can seed them.

@@ -61,6 +61,8 @@ struct State {
     unsynced: Vec<NameChange>,
     /// Counts power cuts, so that files opened before one are dead after it.
     boot: u64,
+    /// Stands for every file's birth time. It counts how often the files have been copied.
+    birth: u64,
     capacity: Option<u64>,
     faults: Faults,
     random: Pcg64Mcg,
@@ -146,6 +148,7 @@ impl SimDisk {
             names,
             unsynced: Vec::new(),
             boot: 0,
+            birth: 0,
             capacity,
             faults: Faults::default(),
             random,
@@ -175,12 +178,22 @@ impl SimDisk {
         state.faults = Faults { lying_sync: state.faults.lying_sync, ..Faults::default() };
     }
 
-    /// A separate disk that holds what is durable on this one, with the same capacity. Contents are shared.
+    /// A separate disk that holds what is durable on this one, with the same capacity. Contents are shared. Like a disk
+    /// image, it cannot be told from the original.
     pub fn snapshot(&self) -> Self {
         let state = lock(&self.state);
         let copy = |file: &Mutex<SimFile>| Arc::new(Mutex::new(lock(file).snapshot()));
         let names = state.durable_names.iter().map(|(name, file)| (name.clone(), copy(file))).collect();
-        Self::holding(names, state.capacity, state.random.clone(), &state.archive)
+        let image = Self::holding(names, state.capacity, state.random.clone(), &state.archive);
+        lock(&image.state).birth = state.birth;
+        image
+    }
+
+    /// A [`snapshot`](Self::snapshot) that is made file by file, so that each has a new birth time.
+    pub fn copy_files(&self) -> Self {
+        let copy = self.snapshot();
+        lock(&copy.state).birth += 1;
+        copy
     }
 
     /// Limits the total size of the files. A capacity of [`used`](Self::used) or less is a full disk.
@@ -312,6 +325,11 @@ impl Disk for SimDisk {
             change.apply(&mut state.durable_names);
         }
         Ok(())
+    }
+
+    fn birth(&self, name: &str) -> Option<u64> {
+        let state = lock(&self.state);
+        state.names.contains_key(name).then_some(state.birth)
     }
 
     fn free_space(&self) -> io::Result<u64> {
