@@ -129,19 +129,15 @@ pub struct UrgentLimits {
     pub max_bytes: usize,
     /// Records a second from one node. Two seconds' worth may come in a burst.
     pub max_rate: f64,
-    /// Payload bytes a second from one node, with the same burst.
-    pub max_byte_rate: f64,
 }
 
 impl UrgentLimits {
-    /// Fills in what a team file leaves out. A type that states neither limit may use a quarter of the channel.
+    /// Fills in what a team file leaves out.
     pub fn new(expiry: Duration, max_bytes: Option<usize>, max_rate: Option<f64>, radio: &Radio) -> Self {
-        let stated = max_bytes.is_some() || max_rate.is_some();
         let max_bytes =
             max_bytes.unwrap_or((radio.rate_bps as usize / 500).clamp(512, 16_384).next_multiple_of(64));
         let max_rate = max_rate.unwrap_or((radio.rate_bps / 10_000).clamp(20, 1000) as f64);
-        let max_byte_rate = if stated { max_bytes as f64 * max_rate } else { radio.rate_bps as f64 / 32.0 };
-        Self { expiry, max_bytes, max_rate, max_byte_rate }
+        Self { expiry, max_bytes, max_rate }
     }
 }
 

@@ -48,6 +48,7 @@ use crate::{CallId, Counters, FrameBytes, Notice, SubscriptionId};
 /// How often chores are done, and every how many times the slow ones.
 const TICK: Duration = Duration::from_millis(500);
 const SLOW_TICKS: u64 = 60;
+const REPORT_TICKS: u64 = 4;
 const DOUBT_TICKS: u64 = 10;
 
 /// Who a node is.
@@ -288,6 +289,9 @@ impl Node {
     fn tick(&mut self, now: Time) {
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
+        if self.ticks.is_multiple_of(REPORT_TICKS) {
+            self.urgent.reports.set_waiting(now, &self.bulk.owed(&self.store));
+        }
         let (bulk, mut cx) = self.bulk(now);
         bulk.tick(&mut cx);
         self.ask_vouchers();

@@ -62,7 +62,7 @@ impl Node {
         let of_peers = self
             .links(now)
             .flat_map(|(node, link)| [self.radio_problem(node), self.peer_problem(now, node, link)]);
-        of_peers.flatten().chain(self.own_problems(now)).collect()
+        of_peers.flatten().chain(self.own_problems(now)).chain(self.urgent.problems(now)).collect()
     }
 
     fn peer_status(&self, now: Time, node: NodeId, link: Link, owed: [u64; 2]) -> PeerStatus {

@@ -28,8 +28,8 @@ const BURST_SECONDS: f64 = 2.0;
 
 pub struct Writer {
     queue: VecDeque<Accepted>,
-    /// For each time-sensitive type, its budgets of records and of bytes.
-    budgets: Vec<Option<[Bucket; 2]>>,
+    /// For each time-sensitive type, its budget of records.
+    budgets: Vec<Option<Bucket>>,
     /// For each time-sensitive type that numbers its records, the last number.
     counts: Vec<u64>,
     /// The largest write that was refused for lack of room since the last pruning.
@@ -104,9 +104,8 @@ impl Accepted {
 impl Writer {
     pub fn new(store: &Store, now: Time) -> Self {
         let budgets = |def: &TypeDef| {
-            let limits = def.limits?;
-            let bucket = |rate: f64, one: f64| Bucket::new(rate, rate * BURST_SECONDS + one, now);
-            Some([bucket(limits.max_rate, 1.0), bucket(limits.max_byte_rate, limits.max_bytes as f64)])
+            let rate = def.limits?.max_rate;
+            Some(Bucket::new(rate, rate * BURST_SECONDS + 1.0, now))
         };
         let count = |kind| {
             let version = store.load(Section::UrgentLast, &store.type_prefix(kind)).unwrap_or(0);
@@ -231,26 +230,21 @@ impl Node {
     }
 
     fn spend_budgets(&mut self, now: Time, records: &[Write]) -> Result<(), Refusal> {
-        let mut spent: Vec<(TypeId, [Bucket; 2])> = Vec::new();
-        for record in records {
-            let earlier =
-                spent.iter().rev().find(|(kind, _)| *kind == record.kind).map(|(_, buckets)| *buckets);
-            let Some([mut count, mut bytes]) = earlier.or(self.writer.budgets[record.kind.index()]) else {
-                continue;
-            };
-            if !count.spend(now, 1.0) || !bytes.spend(now, record.payload.len() as f64) {
-                let def = &self.schema[record.kind];
+        let mut spent = BTreeMap::new();
+        for Write { kind, .. } in records {
+            let Some(budget) = self.writer.budgets[kind.index()] else { continue };
+            if !spent.entry(*kind).or_insert(budget).spend(now, 1.0) {
+                let def = &self.schema[*kind];
                 let limits = def.limits.expect("only time-sensitive types have budgets");
                 return Err(Refusal::OverRate(format!(
-                    "a node may write {} {:?} records and {} bytes of them a second; write less often, or set \
-                     `max_rate` in the team file",
-                    limits.max_rate, def.name, limits.max_byte_rate
+                    "a node may write {} {:?} records a second; write less often, or set `max_rate` in the team file",
+                    limits.max_rate, def.name
                 )));
             }
-            spent.push((record.kind, [count, bytes]));
         }
-        for (kind, buckets) in spent {
-            self.writer.budgets[kind.index()] = Some(buckets);
+        self.urgent.admit(now, records)?;
+        for (kind, budget) in spent {
+            self.writer.budgets[kind.index()] = Some(budget);
         }
         Ok(())
     }

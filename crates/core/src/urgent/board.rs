@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+use rille_types::{NodeId, Policy, Time, TypeId};
 
 use crate::{Record, RecordId};
 
@@ -51,15 +51,9 @@ impl Board {
         self.slots.get(&(record.id.kind, record.key.clone(), record.id.origin)).map_or(0, |slot| slot.version)
     }
 
-    /// Adds a record, unless a newer version is known. Returns the boot and sequence of what that makes obsolete.
-    pub fn post(
-        &mut self,
-        now: Time,
-        record: Record,
-        policy: Policy,
-        expiry: Duration,
-    ) -> Option<(BootId, u64)> {
-        let (id, mut obsolete) = (record.id, None);
+    /// Adds a record, unless a newer version is known.
+    pub fn post(&mut self, now: Time, record: Record, policy: Policy, expiry: Duration) {
+        let id = record.id;
         if policy != Policy::Latest {
             self.newest.insert((id.kind, id.origin), (id, record.version));
         }
@@ -72,24 +66,16 @@ impl Board {
             let vacant = Slot { version: 0, post: None, keep_until: now };
             let slot = self.slots.entry((id.kind, record.key.clone(), id.origin)).or_insert(vacant);
             if slot.version > record.version || slot.version == record.version && slot.post.is_some() {
-                return Some((id.boot, id.seq));
+                return;
             }
             let old = std::mem::replace(slot, fresh).post.and_then(|number| self.posts.get_mut(&number));
             if let Some(old) = old.filter(|_| policy == Policy::Latest) {
                 (old.superseded, old.keep_until) = (true, old.keep_until.min(now + LINGER));
-                obsolete = Some((old.record.id.boot, old.record.id.seq));
             }
         }
         let keep_until = record.expires.unwrap_or(now);
         self.posts.insert(self.next, Post { record, superseded: false, keep_until });
         self.next += 1;
-        obsolete
-    }
-
-    /// The newest record of a key and origin, until it is swept away.
-    pub fn current(&self, kind: TypeId, key: &str, origin: NodeId) -> Option<&Record> {
-        let slot = self.slots.get(&(kind, key.to_owned(), origin))?;
-        Some(&self.posts.get(&slot.post?)?.record)
     }
 
     /// The unexpired current values of a type, from key `first` on.

@@ -29,6 +29,9 @@ const JAMMED: Duration = ms(130);
 const HEAVY_LOAD: f64 = 0.15;
 const LOAD_TIME: Duration = ms(100);
 
+/// The share of the air for the whole team's late parts of streams.
+const LATE_SHARE: f64 = 0.4;
+
 /// Bulk pauses for records in danger for about this share of the time at most, and for this many seconds at once. Where
 /// nearly every record is in danger, as behind a slow disk, it would otherwise never move.
 const PAUSE_SHARE: f64 = 0.25;
@@ -46,6 +49,7 @@ pub struct Budget {
     /// The same over a moment, so that a link that fails does not have every origin fill the channel.
     spurts: Bucket,
     spare: Bucket,
+    late: Bucket,
     /// The time for which bulk makes way, and when the last pause ends.
     pauses: Bucket,
     paused_until: Time,
@@ -67,6 +71,7 @@ impl Budget {
             guesses: Bucket::new(0.4, 1.0, now),
             spurts: Bucket::new(1.6, 0.05, now),
             spare: Bucket::new(SPARE_SHARE / size, SPARE_BURST / size, now),
+            late: Bucket::new(LATE_SHARE, 0.0, now),
             pauses: Bucket::new(PAUSE_SHARE, PAUSE_BURST, now),
             paused_until: Time::ZERO,
             quiet_until: Time::ZERO,
@@ -120,6 +125,7 @@ impl Budget {
         match reason {
             Reason::Fresh | Reason::Repeat | Reason::Backlog | Reason::Rescue => Time::ZERO,
             Reason::Guess => self.guesses.solvent_at().max(self.spurts.solvent_at()),
+            Reason::Late => self.late.solvent_at(),
             Reason::Help => (self.spare.solvent_at() - HELP_CREDIT).max(self.light_at()),
             Reason::Spare => self.spare.solvent_at().max(self.light_at()).max(self.quiet_until),
         }
@@ -145,6 +151,9 @@ impl Budget {
                 self.guesses.spend(now, marginal.midpoint(airtime) * sharers);
                 let price = (now - self.heard_at).div_duration_f64(SILENCE).clamp(1.0, SILENT_PRICE);
                 self.spurts.spend(now, if is_first { airtime } else { marginal } * sharers * price);
+            }
+            Reason::Late => {
+                _ = self.late.spend(now, if is_first { airtime } else { marginal } * origins as f64)
             }
             Reason::Help | Reason::Spare => {
                 let share_of_frame = bytes as f64 / self.tempo.frame_bytes as f64;

@@ -67,7 +67,7 @@ impl Confirmations {
 impl Urgent {
     /// Starts a wait. Returns false if its record has expired already.
     pub fn wait(&mut self, now: Time, call: CallId, receipt: Receipt) -> bool {
-        let is_live = self.stand_in(now, &receipt).is_some();
+        let is_live = self.is_answerable(now, &receipt);
         if is_live {
             let ends = self.expires(receipt.id.kind, now.0 as i64);
             self.confirmations.waits.insert(call, Wait { receipt, ends, asked: Vec::new() });
@@ -79,12 +79,19 @@ impl Urgent {
         self.confirmations.waits.remove(&call);
     }
 
+    /// Whether a record that would answer a wait for `receipt` lives, or is yet to leave.
+    fn is_answerable(&self, now: Time, receipt: &Receipt) -> bool {
+        let is_held =
+            self.thinning.get(&receipt.id.kind).is_some_and(|thinning| thinning.is_held(&receipt.key));
+        is_held && receipt.id.boot == self.boot || self.stand_in(now, receipt).is_some()
+    }
+
     /// The first part of the living own record that would answer a wait for `receipt`.
     fn stand_in(&self, now: Time, Receipt { id, key, .. }: &Receipt) -> Option<u64> {
         let own = &self.feeds[self.find_feed(id.kind, self.me, id.boot).ok()?];
         let seq_of = |part: &Held| Some(assemble(own, part.seq - part.index)?.id.seq);
         let position = match own.is_latest {
-            true => own.position(self.board.current(id.kind, key, self.me)?.id.seq),
+            true => own.position(own.newest(key).filter(|(version, _)| *version >= id.seq)?.1),
             // Records are in order, after those that were sent again with higher versions.
             false => own.parts.partition_point(|part| part.superseded || seq_of(part) < Some(id.seq)),
         };
@@ -97,7 +104,7 @@ impl Urgent {
     pub fn expire_waits(&mut self, now: Time, mut notify: impl FnMut(Notice)) {
         let mut waits = std::mem::take(&mut self.confirmations.waits);
         let has_ended =
-            |_: &CallId, wait: &mut Wait| wait.ends <= now || self.stand_in(now, &wait.receipt).is_none();
+            |_: &CallId, wait: &mut Wait| wait.ends <= now || !self.is_answerable(now, &wait.receipt);
         waits.extract_if(.., has_ended).for_each(|(call, _)| notify(Notice::Expired(call)));
         self.confirmations.waits = waits;
     }

@@ -3,7 +3,7 @@
 //! A listener's *frontier* is the first part that it still needs, and its *islands* are what it has beyond. Each part
 //! says which before it are dead, which lets the frontier pass what has expired or been superseded.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub struct Feed {
     pub parts: VecDeque<Held>,
     /// The parts that have arrived or are dead.
     done: RangeSet<u64>,
+    /// For each key of a `latest` type, its highest version and the first part of that.
+    newest: BTreeMap<String, (u64, u64)>,
     /// The birth of its youngest part.
     pub youngest: i64,
     pub updated: Time,
@@ -60,6 +62,8 @@ pub struct Held {
     /// The earliest that it can have been written, in microseconds of our clock, and how much later that may have been.
     pub born: i64,
     pub doubt: Duration,
+    /// From when its deadline counts: its birth, or that of the oldest version that was skipped for it.
+    pub since: Time,
     pub expires: Time,
     pub arrived: Time,
     /// When a copy was first sent or heard.
@@ -100,6 +104,7 @@ impl Feed {
             forfeit: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / FORFEIT_DIVISOR),
             parts: VecDeque::new(),
             done: RangeSet::new(),
+            newest: BTreeMap::new(),
             youngest: i64::MIN,
             updated: Time::ZERO,
             acks: vec![Ack::default(); team_size],
@@ -194,12 +199,30 @@ impl Feed {
         }
     }
 
-    /// Notes that the record that starts with part `first` has a newer version, which starts with `heir` if it is here.
-    pub fn supersede(&mut self, first: u64, heir: Option<u64>) {
+    /// Notes a whole `latest` record that starts with part `first`. It supersedes the version before, or is superseded.
+    pub fn note_version(&mut self, record: &Record, first: u64) {
+        let Some(newest) = self.newest.get_mut(&record.key) else {
+            self.newest.insert(record.key.clone(), (record.version, first));
+            return;
+        };
+        let ((_, older), newer) =
+            ((record.version, first).min(*newest), (record.version, first).max(*newest));
+        *newest = newer;
+        if older != newer.1 {
+            self.supersede(older, newer.1);
+        }
+    }
+
+    /// The highest version of a key that is here, and its first part.
+    pub fn newest(&self, key: &str) -> Option<(u64, u64)> {
+        self.newest.get(key).copied()
+    }
+
+    fn supersede(&mut self, first: u64, heir: u64) {
         let Some(parts) = self.record_at(first) else { return };
         let line = self.parts[parts.start].line;
         self.parts.range_mut(parts).for_each(|part| part.superseded = true);
-        if let Some(parts) = heir.and_then(|heir| self.record_at(heir)) {
+        if let Some(parts) = self.record_at(heir) {
             self.parts.range_mut(parts).for_each(|part| part.line = line);
         }
     }
@@ -235,7 +258,9 @@ impl Feed {
             now < part.expires + part.doubt && (!part.superseded || now < part.arrived + DEADLINE)
         });
         self.deferred.retain(|record| record.expires > Some(now));
-        self.waiting = self.waiting.split_off(&self.parts.front().map_or(u64::MAX, |part| part.seq));
+        let oldest = self.parts.front().map_or(u64::MAX, |part| part.seq);
+        self.waiting = self.waiting.split_off(&oldest);
+        self.newest.retain(|_, (_, first)| *first >= oldest);
     }
 
     /// What the part at `index` tells of those before its record: that all before the first number are dead, and all

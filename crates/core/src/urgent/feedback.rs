@@ -100,6 +100,7 @@ impl Urgent {
                     is_answer = session.kinds.is_known();
                     covers = covers.max(Time(links.born.0 + stamp.0 + TICK_MICROS).min(session.heard_at));
                 }
+                Feedback::Report(ref report) => self.reports.take(links, envelope, report),
                 _ => {}
             }
         }

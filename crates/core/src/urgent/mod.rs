@@ -1,6 +1,7 @@
 //! Time-sensitive records. They travel apart from runs and live in memory, because none outlasts a restart:
 //! a record of unknown age is expired.
 //!
+//! `load` admits a write if the team's `reports` leave air for it, and `thinning` may skip versions of a busy key.
 //! A record is cut into *parts*, which a [`Feed`] numbers and holds. `send` puts them in frames, once for everybody
 //! and then as `repeat`, `relay` and `rescue` ask, going by the listeners' `feedback` and within the `budget`.
 //! `receive` joins them again and puts the records on the [`Board`], which applications read.
@@ -11,33 +12,40 @@ mod confirm;
 mod feed;
 mod feedback;
 mod floors;
+mod load;
+mod problems;
+mod publish;
 mod receive;
 mod relay;
 mod repeat;
+mod reports;
 mod rescue;
 mod send;
+mod thinning;
 mod versions;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use rille_types::{BootId, DEADLINE, NodeId, NodeSet, Policy, Time, TypeId, UrgentLimits};
+use rille_types::{BootId, DEADLINE, NodeId, NodeSet, Time, TypeId, UrgentLimits};
 
 pub use self::board::Board;
 use self::budget::Budget;
 use self::confirm::Confirmations;
-use self::feed::{Feed, Held};
+use self::feed::Feed;
 use self::feedback::Questions;
+use self::load::Load;
+use self::reports::Reports;
+use self::thinning::Thinning;
 use self::versions::Versions;
 pub use self::versions::{save_last, seq_after};
-use crate::codec::{Put, Take};
+use crate::codec::Take;
 use crate::link::Links;
 use crate::link::clock::DRIFT_DIVISOR;
 use crate::schema::Schema;
 use crate::store::Store;
 use crate::tempo::{Tempo, ms};
-use crate::wire::{Part, SEAL_BYTES};
 use crate::{Record, RecordId};
 
 /// The last moment after its birth at which a repeat can still arrive in time.
@@ -46,13 +54,12 @@ const LAST_CALL: Duration = ms(485);
 const BRIEF: Duration = Duration::from_secs(10);
 /// With this many neighbours in common, one of them sees what a listener lacks, and an origin need hardly guess.
 const CROWD: usize = 20;
-/// The room that a frame keeps for its preamble and acknowledgements beside one part.
-const FRAME_RESERVE_BYTES: usize = 24;
 
 pub struct Urgent {
     schema: Arc<Schema>,
     tempo: Tempo,
     me: NodeId,
+    boot: BootId,
     /// When this boot began.
     born: Time,
     /// In order of type, origin and boot.
@@ -62,6 +69,10 @@ pub struct Urgent {
     confirmations: Confirmations,
     questions: Questions,
     budget: Budget,
+    load: Load,
+    pub reports: Reports,
+    /// For each `latest` type that this boot has written.
+    thinning: BTreeMap<TypeId, Thinning>,
     /// For each node, when it last came into range or said that it hears this one.
     mutual_at: Vec<Time>,
     pub repeat_count: u64,
@@ -81,6 +92,7 @@ impl Urgent {
         let (schema, size) = (store.schema.clone(), store.schema.team.nodes.len());
         let mut urgent = Self {
             me: store.me,
+            boot: store.boot,
             born: now,
             feeds: Vec::new(),
             board: Board::default(),
@@ -88,6 +100,9 @@ impl Urgent {
             confirmations: Confirmations::default(),
             questions: Questions::default(),
             budget: Budget::new(&schema.team, &tempo, now),
+            load: Load::new(&schema, tempo.clone()),
+            reports: Reports::new(&schema.team, &tempo, store.me),
+            thinning: BTreeMap::new(),
             mutual_at: vec![now; size],
             repeat_count: 0,
             staged: Vec::new(),
@@ -113,57 +128,9 @@ impl Urgent {
         self.feeds.iter().any(|feed| !feed.parts.is_empty() && now - feed.updated < Duration::from_secs(2))
     }
 
-    /// Takes a durable record of this node's, written at `born`. A `latest` one gets its sequence here.
-    pub fn publish(&mut self, now: Time, store: &mut Store, mut record: Record, born: Time) -> RecordId {
-        self.versions.raise(store, &mut record);
-        let (kind, policy) = (record.id.kind, self.schema[record.id.kind].policy);
-        if policy != Policy::None {
-            let index = self.open_feed(kind, store.me, store.boot);
-            let own = &mut self.feeds[index];
-            if own.top() == 0 {
-                // A random start keeps a frontier in an earlier boot's feed from passing for one in this.
-                own.bury(0..1 + (store.boot.to_u64() & 0x1fff));
-                own.is_current = true;
-            }
-            let first = own.top();
-            if policy == Policy::Latest {
-                record.id.seq = first;
-            }
-            let bytes = encode(&record, policy);
-            let size = self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES - Part::OVERHEAD;
-            let count = bytes.len().div_ceil(size) as u64;
-            for (index, slice) in (0..).zip(bytes.chunks(size)) {
-                own.insert(Held {
-                    seq: first + index,
-                    index,
-                    count,
-                    bytes: bytes.slice_ref(slice),
-                    born: born.0 as i64,
-                    doubt: Duration::ZERO,
-                    expires: record.expires.unwrap_or(now),
-                    arrived: now,
-                    aired: Time::NEVER,
-                    line: first,
-                    superseded: false,
-                    saved: true,
-                    sent: vec![Time::ZERO; own.acks.len()],
-                });
-            }
-        }
-        let id = record.id;
-        self.post(now, record);
-        id
-    }
-
     fn post(&mut self, now: Time, record: Record) {
-        let id = record.id;
-        let (policy, expiry) = (self.schema[id.kind].policy, self.limits(id.kind).expiry);
-        if let Some((boot, first)) = self.board.post(now, record, policy, expiry)
-            && let Ok(index) = self.find_feed(id.kind, id.origin, boot)
-            && policy == Policy::Latest
-        {
-            self.feeds[index].supersede(first, Some(id.seq).filter(|_| boot == id.boot));
-        }
+        let kind = record.id.kind;
+        self.board.post(now, record, self.schema[kind].policy, self.limits(kind).expiry);
     }
 
     /// The index of a feed, or else where it belongs.
@@ -207,6 +174,9 @@ impl Urgent {
     /// Drops what has expired.
     pub fn sweep(&mut self, now: Time, store: &mut Store) {
         self.sweep_board(now, store);
+        self.load.sweep(now);
+        self.reports.forget(store.retired);
+        self.thinning.values_mut().for_each(|thinning| thinning.sweep(now));
         for feed in &mut self.feeds {
             feed.sweep(now);
         }
@@ -236,25 +206,14 @@ impl Urgent {
     }
 }
 
-fn encode(record: &Record, policy: Policy) -> Bytes {
-    let mut out = Vec::with_capacity(record.key.len() + record.payload.len() + 16);
-    if policy == Policy::All {
-        out.put_varint(record.id.seq);
-    }
-    out.put_varint(record.version);
-    out.put_sized(record.key.as_bytes());
-    out.extend_from_slice(&record.payload);
-    out.into()
-}
-
 /// The record that starts with part `first`, if all of it is here.
 fn assemble(feed: &Feed, first: u64) -> Option<Record> {
     let parts = feed.record_at(first)?;
     let expires = feed.parts.range(parts.clone()).map(|part| part.expires).max();
     let bytes = feed.join(parts);
     let mut input = Take(&bytes);
-    let seq = if feed.is_latest { first } else { input.varint().filter(|seq| *seq > 0)? };
-    let (version, key) = (input.varint()?, input.text()?.to_owned());
+    let seq = input.varint().filter(|seq| *seq > 0)?;
+    let (version, key) = (if feed.is_latest { seq } else { input.varint()? }, input.text()?.to_owned());
     let id = RecordId { kind: feed.kind, origin: feed.origin, boot: feed.boot, seq };
     Some(Record { id, key, version, payload: bytes.slice_ref(input.0), expires })
 }

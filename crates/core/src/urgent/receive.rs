@@ -70,6 +70,7 @@ impl Urgent {
             count: part.count,
             bytes: Bytes::copy_from_slice(part.bytes),
             born,
+            since: Time(born.max(0) as u64),
             doubt: Duration::from_micros((arrived - least_age.max(0) - born).max(0) as u64),
             expires: self.expires(self.feeds[feed].kind, born),
             arrived: now,
@@ -109,7 +110,10 @@ impl Urgent {
         self.note_version(now, origin, boot, record.version);
         if self.schema[kind].policy == Policy::All {
             self.feeds[feed].waiting.insert(part.first());
-        } else if self.limits(kind).expiry > BRIEF {
+            return;
+        }
+        self.feeds[feed].note_version(&record, part.first());
+        if self.limits(kind).expiry > BRIEF {
             self.save_floor(store, &record);
             self.staged.push(record);
         } else {

@@ -201,6 +201,7 @@ impl Need<'_> {
             let alarm = if waiting < young { since } else { since + self.alarms.silent };
             Lag { since, alarm, denials: 0, aired: part.aired }
         });
+        let lag = lag.filter(|_| self.can_cross());
         self.is_in_danger = lag.is_some_and(|lag| self.endangers(lag));
         self.has_missed = waiting >= young && lag.is_some_and(|lag| self.lacked(lag, MISSED_AFTER));
         let living = feed.lacking(node).filter(|(_, part)| part.is_live(now));
@@ -217,6 +218,11 @@ impl Need<'_> {
                     continue;
                 }
                 room = room.saturating_sub(part.bytes.len());
+                if reason == Reason::Backlog && lag.is_none() {
+                    let at = self.budget.open_at(Reason::Late);
+                    self.offer(pick, Reason::Late, index, at, at);
+                    continue;
+                }
                 // A small part is held a little, in case a frame leaves anyway.
                 let is_held = reason == Reason::Repeat && part.count == 1;
                 let worth_at = if is_held { part.born_at() + self.alarms.denied } else { now };
@@ -239,6 +245,16 @@ impl Need<'_> {
         }
     }
 
+    /// Whether all that the neighbour lacks of a stream could reach it within the deadline.
+    fn can_cross(&self) -> bool {
+        let mut living = self.feed.lacking(self.node).filter(|(_, part)| part.is_live(self.now));
+        let mut bytes = 0;
+        living.all(|(_, part)| {
+            bytes += part.bytes.len();
+            self.tempo.bytes_time(bytes) < DEADLINE
+        })
+    }
+
     /// A `latest` value is as pressing as the oldest young version of its key that has not arrived.
     fn pick_values(&mut self, pick: &mut impl FnMut(Pick)) {
         let Self { now, feed, node, .. } = *self;
@@ -249,7 +265,7 @@ impl Need<'_> {
         for (&(index, part), lacking) in records.flat_map(|parts| parts.iter().rev().zip(repeat(parts.len())))
         {
             let place = lags.iter().rposition(|(line, _)| *line == part.line).unwrap_or_else(|| {
-                let lag = Lag { since: part.born_at(), alarm: Time::NEVER, denials: 0, aired: part.aired };
+                let lag = Lag { since: part.since, alarm: Time::NEVER, denials: 0, aired: part.aired };
                 lags.push((part.line, lag));
                 lags.len() - 1
             });

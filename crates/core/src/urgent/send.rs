@@ -26,6 +26,8 @@ pub enum Reason {
     Guess,
     /// It is another origin's, and a neighbour of both is about to get it late.
     Rescue,
+    /// As a backlog, but no record that can still arrive in time waits for it.
+    Late,
     /// It is another origin's, and a neighbour of both is falling behind.
     Help,
     /// P6 does not cover it: it is relayed, or an old value.
@@ -90,7 +92,7 @@ pub struct Filled {
 impl Urgent {
     /// When a part is worth a frame for `audience`.
     pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Due {
-        let soon = self.confirmations_due(audience & links.neighbours);
+        let soon = self.confirmations_due(audience & links.neighbours).min(self.release_due());
         let is_asked = self.questions.is_open(audience);
         let mut due = Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked };
         self.pick_own(now, links, audience, &mut |pick| {
@@ -171,6 +173,10 @@ impl Urgent {
         insists: bool,
         draft: &mut Draft,
     ) -> Filled {
+        self.load.follow_links(now, links);
+        self.release_all(now);
+        self.reports.set_demands(now, self.load.demands(now));
+        self.reports.fill_own(now, links, audience, draft);
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
         let is_due = |pick: &Pick| pick.at <= now || insists && pick.reason == Reason::Guess;
@@ -245,6 +251,7 @@ impl Urgent {
             self.questions.ask(now, asked, left == Some(Reason::Backlog), draft);
         }
         self.fill_confirmations(now, links, audience, draft);
+        self.reports.fill_relayed(now, links, audience, draft);
         Filled { has_more: left.is_some(), needs_way }
     }
 

@@ -1,8 +1,9 @@
 //! The items that carry time-sensitive records, and bound their age.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
+use rille_types::{BootId, MAX_NODES, NodeId, NodeSet, Time, TypeId};
 
 use super::TICK_MICROS;
 use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_range};
@@ -159,7 +160,10 @@ impl<'a> Part<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Feedback {
     /// What the sender has of a type, in order of origin. It has nothing of the origins and types that it leaves out.
-    Has { kind: TypeId, holdings: Vec<Holding> },
+    Has {
+        kind: TypeId,
+        holdings: Vec<Holding>,
+    },
     /// Except that what this frame leaves out did not fit.
     Withheld,
     /// All that can wait should make way: the sender has more of a backlog, or a part in danger of being late.
@@ -167,7 +171,104 @@ pub enum Feedback {
     /// These nodes are to say at once what they have.
     Ask(NodeSet),
     /// This frame was made after that of `node` with this stamp, which asked.
-    Answer { node: NodeId, stamp: Time },
+    Answer {
+        node: NodeId,
+        stamp: Time,
+    },
+    Report(Report),
+}
+
+/// What a node has said of itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub node: NodeId,
+    /// An upper bound at the frame's stamp.
+    pub age: Duration,
+    pub waiting: Waiting,
+    pub demands: Vec<Demand>,
+}
+
+/// The bytes that a node holds and teammates have not acknowledged. Each number is sent as one byte, within 5%.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Waiting {
+    /// The most of mission-critical and of key records for any one teammate.
+    pub most: [u64; 2],
+    /// Both together, for each node.
+    pub each: Vec<u64>,
+}
+
+impl Waiting {
+    /// The steps of the scale in which a number doubles.
+    const STEPS: f64 = 7.0;
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.each.len() as u8);
+        // The cast takes the logarithm of zero to zero.
+        let step = |bytes: &u64| ((*bytes as f64).log2() * Self::STEPS + 1.0).round() as u8;
+        out.extend(self.most.iter().chain(&self.each).map(step));
+    }
+
+    fn decode(input: &mut Take) -> Option<Self> {
+        let count = input.byte().filter(|count| usize::from(*count) <= MAX_NODES)?;
+        let bytes =
+            |step: u8| step.checked_sub(1).map_or(0, |step| (f64::from(step) / Self::STEPS).exp2() as u64);
+        let most = input.array()?.map(bytes);
+        Some(Self { most, each: input.bytes(count.into())?.iter().copied().map(bytes).collect() })
+    }
+}
+
+/// The shares of the air that one time-sensitive type of a node asks for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Demand {
+    pub priority: i32,
+    /// For what P6 demands.
+    pub need: f64,
+    /// For the versions of `latest` keys beyond that.
+    pub optional: f64,
+}
+
+/// Shares are never NaN.
+impl Eq for Demand {}
+
+impl Demand {
+    /// Shares are sent as multiples of this.
+    pub const UNIT: f64 = 0.001;
+
+    pub fn total(&self) -> f64 {
+        self.need + self.optional
+    }
+}
+
+impl Report {
+    /// Ages are sent as multiples of this, rounded up.
+    const AGE_UNIT_MILLIS: u64 = 100;
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.node.0);
+        out.put_varint((self.age.as_micros() as u64).div_ceil(Self::AGE_UNIT_MILLIS * 1000));
+        self.waiting.encode(out);
+        out.push(self.demands.len() as u8);
+        for demand in &self.demands {
+            out.put_varint(demand.priority.cast_unsigned().into());
+            for share in [demand.need, demand.optional] {
+                out.put_varint(((share / Demand::UNIT).round() as u32).into());
+            }
+        }
+    }
+
+    fn decode(input: &mut Take) -> Option<Self> {
+        let node = take_node(input)?;
+        let age =
+            Duration::from_millis(u64::from(u32::try_from(input.varint()?).ok()?) * Self::AGE_UNIT_MILLIS);
+        let (waiting, count) = (Waiting::decode(input)?, input.byte()?);
+        let mut number = || u32::try_from(input.varint()?).ok();
+        let demand = |_| {
+            let priority = number()?.cast_signed();
+            let [need, optional] = [number()?, number()?].map(|units| f64::from(units) * Demand::UNIT);
+            Some(Demand { priority, need, optional })
+        };
+        Some(Self { node, age, waiting, demands: (0..count).map(demand).collect::<Option<_>>()? })
+    }
 }
 
 /// The parts of one origin that a listener has, or knows to be dead.
@@ -213,11 +314,16 @@ impl Feedback {
                 out.extend([tag([true, true, false]), node.0]);
                 out.put_varint(stamp.0 / TICK_MICROS);
             }
+            Self::Report(report) => {
+                out.push(tagged(tag::FEEDBACK, &[false, false, false, true]));
+                report.encode(out);
+            }
         }
     }
 
     pub(super) fn decode(input: &mut Take, flags: [bool; 4]) -> Option<Self> {
         Some(match flags {
+            [.., true] => Self::Report(Report::decode(input)?),
             [false, false, has_islands, _] => {
                 let (kind, origins) = (TypeId(input.byte()?), take_nodes(input)?);
                 let holdings = origins.iter().map(|origin| Holding::decode(input, origin, has_islands));

@@ -1,0 +1,266 @@
+//! Shares the air among the team's time-sensitive types, so that no accepted load breaks P6 or stops the rest.
+//!
+//! Each type of each node is a *flow*. Its *need* is the air that P6 demands for it: every record of a stream, or one
+//! version of each key in [`VERSION_GAP`], with their expected retransmissions. Its other versions are *optional*.
+//!
+//! - The needs of the team stay within [`MOST_SHARE`]. A write beyond its flow's allowance is refused.
+//! - Optional versions get what the needs leave of that, or of [`BUSY_SHARE`] while other records wait.
+//! - Both go to higher priorities first, and max-min fairly within one. Every node works out the same allowances from
+//!   the team's [`Reports`].
+//! - Reports lag, and a node that is alone gets none. So a flow's optional share has a slow start: it doubles with
+//!   each deadline's time in which the flow is busy and has neighbours.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::{DEADLINE, Policy, Time, TypeId};
+
+use super::reports::Reports;
+use super::thinning::VERSION_GAP;
+use crate::link::Links;
+use crate::schema::Schema;
+use crate::tempo::Tempo;
+use crate::wire::Demand;
+use crate::{Refusal, Write};
+
+/// The most of the air that time-sensitive records are given. The rest is for headers, feedback and other records.
+pub const MOST_SHARE: f64 = 0.7;
+/// Versions are thinned above this share while other records wait.
+const BUSY_SHARE: f64 = 0.5;
+/// What a record takes in a frame beside its key and payload, as a rule.
+const RECORD_HEADER_BYTES: usize = 14;
+/// A link that loses more is too poor for P6, and costs no more than this one.
+const WORST_LOSS: f64 = 0.5;
+/// A report lists this many flows, and adds the smaller ones to the last.
+const LISTED_FLOWS: usize = 8;
+
+pub struct Load {
+    tempo: Tempo,
+    broadcast: bool,
+    /// This node's flows that have had a write.
+    flows: BTreeMap<TypeId, Flow>,
+    /// How many frames it takes to try every neighbour once, and to reach them all.
+    copies: f64,
+    tries: f64,
+    /// The share for a flow's optional versions at the start. It is safe for every node to take it at once.
+    first_share: f64,
+}
+
+#[derive(Default)]
+struct Flow {
+    priority: i32,
+    /// The air for one copy of each record.
+    needed: Meter,
+    optional: Meter,
+    /// For each busy key, when its last needed version leaves.
+    slots: BTreeMap<String, Time>,
+    slow_start: Time,
+    refused_at: Option<Time>,
+    thinned_at: Option<Time>,
+}
+
+/// A share of the air, averaged over the deadline. A burst that stays within an allowance so crosses in time.
+#[derive(Clone, Copy, Default)]
+struct Meter {
+    share: f64,
+    at: Time,
+}
+
+impl Meter {
+    fn read(self, now: Time) -> f64 {
+        self.share * (-(now - self.at).div_duration_f64(DEADLINE)).exp()
+    }
+
+    fn add(&mut self, now: Time, air: Duration) {
+        *self = Self { share: self.read(now) + air.div_duration_f64(DEADLINE), at: now };
+    }
+}
+
+/// What accepting a write would add to one flow.
+struct Charge<'a> {
+    needed: Meter,
+    optional: Meter,
+    slots: BTreeMap<&'a str, Time>,
+}
+
+impl Load {
+    pub fn new(schema: &Schema, tempo: Tempo) -> Self {
+        Self {
+            tempo,
+            broadcast: schema.team.radio.broadcast,
+            flows: BTreeMap::new(),
+            copies: 1.0,
+            tries: 1.0,
+            first_share: BUSY_SHARE / 2.0 / schema.team.nodes.len() as f64,
+        }
+    }
+
+    /// The air that one copy of a record takes in full frames.
+    pub fn air(&self, key: &str, payload_bytes: usize) -> Duration {
+        let bytes = key.len() + payload_bytes + RECORD_HEADER_BYTES;
+        self.tempo.full_frame.mul_f64(bytes as f64 / self.tempo.frame_bytes as f64)
+    }
+
+    /// Prices records for the present neighbours. In an outage the price stays, since they will be back.
+    pub fn follow_links(&mut self, now: Time, links: &Links) {
+        let listeners = links.neighbours;
+        for flow in self.flows.values_mut() {
+            if listeners.is_empty() || flow.optional.read(now) * self.copies < self.first_share {
+                flow.slow_start = now;
+            }
+        }
+        if listeners.is_empty() {
+            return;
+        }
+        let losses = || listeners.iter().map(|node| links.losses.share(node).min(WORST_LOSS));
+        (self.copies, self.tries) = if self.broadcast {
+            let one_more = |tries| 1.0 - losses().map(|loss| 1.0 - loss.powi(tries)).product::<f64>();
+            (1.0, (0..).map(one_more).take_while(|chance| *chance > 0.01).sum())
+        } else {
+            (listeners.len() as f64, losses().map(|loss| 1.0 / (1.0 - loss)).sum())
+        };
+    }
+
+    /// Counts all of `records` against their flows, or none. A flow within its allowance takes one record of any size.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        schema: &Schema,
+        reports: &Reports,
+        records: &[Write],
+    ) -> Result<(), Refusal> {
+        let mut charges = BTreeMap::<TypeId, Charge>::new();
+        for Write { kind, key, payload, .. } in records {
+            let def = &schema[*kind];
+            if !schema.is_urgent(*kind) || def.policy == Policy::None {
+                continue;
+            }
+            self.flows.entry(*kind).or_insert_with(|| Flow {
+                priority: def.priority,
+                slow_start: now,
+                ..Flow::default()
+            });
+            let (flow, air) = (&self.flows[kind], self.air(key, payload.len()));
+            let empty = Charge { needed: flow.needed, optional: flow.optional, slots: BTreeMap::new() };
+            let charge = charges.entry(*kind).or_insert(empty);
+            let slot = charge.slots.get(key.as_str()).or(flow.slots.get(key)).copied();
+            if slot > Some(now) {
+                charge.optional.add(now, air);
+                continue;
+            }
+            let allowance = self.need_allowance(now, reports, *kind);
+            if charge.needed.read(now) * self.tries >= allowance {
+                self.flows.entry(*kind).or_default().refused_at = Some(now);
+                return Err(Refusal::OverRate(format!(
+                    "the team's time-sensitive records need more air than the radio has, and this node's {:?} has \
+                     used the {:.0}% that is left for it; write fewer or smaller records, or raise the type's `priority`",
+                    def.name,
+                    allowance * 100.0
+                )));
+            }
+            charge.needed.add(now, air);
+            if def.policy == Policy::Latest {
+                charge.slots.insert(key, slot.map_or(now, |slot| now.max(slot + VERSION_GAP)));
+            }
+        }
+        for (kind, Charge { needed, optional, slots }) in charges {
+            let flow = self.flows.entry(kind).or_default();
+            (flow.needed, flow.optional) = (needed, optional);
+            flow.slots.extend(slots.into_iter().map(|(key, slot)| (key.to_owned(), slot)));
+        }
+        Ok(())
+    }
+
+    /// The share of the air for one copy of each version that a `latest` type sends, if it must be thinned.
+    pub fn thinned_share(&mut self, now: Time, reports: &Reports, kind: TypeId) -> Option<f64> {
+        let flow = self.flows.get(&kind)?;
+        let rivals = self.rivals(now, reports, kind);
+        let needs = rivals.iter().map(|rival| rival.need).sum::<f64>() + self.demand(now, flow).need;
+        let share = if reports.has_waiting(now) { BUSY_SHARE } else { MOST_SHARE };
+        let wants = rivals.iter().map(|rival| (rival.priority, rival.optional));
+        let fair = allowance(share - needs, flow.priority, wants);
+        let started = self.first_share * (now - flow.slow_start).div_duration_f64(DEADLINE).exp2();
+        let allowed = fair.min(started) / self.copies;
+        let thinned = (flow.optional.read(now) > allowed).then(|| flow.needed.read(now) + allowed)?;
+        if fair <= started {
+            self.flows.entry(kind).or_default().thinned_at = Some(now);
+        }
+        Some(thinned)
+    }
+
+    /// What this node tells the team.
+    pub fn demands(&self, now: Time) -> Vec<Demand> {
+        let all = self.flows.values().map(|flow| self.demand(now, flow));
+        let mut demands: Vec<_> = all.filter(|demand| demand.total() >= Demand::UNIT).collect();
+        demands.sort_by(|a, b| b.total().total_cmp(&a.total()));
+        for small in demands.split_off(demands.len().min(LISTED_FLOWS)) {
+            let last = &mut demands[LISTED_FLOWS - 1];
+            (last.need, last.optional) = (last.need + small.need, last.optional + small.optional);
+        }
+        demands
+    }
+
+    /// When each type was last thinned for lack of air.
+    pub fn thinned(&self) -> impl Iterator<Item = (TypeId, Time)> {
+        self.flows.iter().filter_map(|(kind, flow)| Some((*kind, flow.thinned_at?)))
+    }
+
+    /// When each type last had a write refused.
+    pub fn refusals(&self) -> impl Iterator<Item = (TypeId, Time)> {
+        self.flows.iter().filter_map(|(kind, flow)| Some((*kind, flow.refused_at?)))
+    }
+
+    pub fn sweep(&mut self, now: Time) {
+        self.flows.values_mut().for_each(|flow| flow.slots.retain(|_, slot| *slot + VERSION_GAP > now));
+    }
+
+    fn need_allowance(&self, now: Time, reports: &Reports, kind: TypeId) -> f64 {
+        let needs = self.rivals(now, reports, kind).into_iter().map(|rival| (rival.priority, rival.need));
+        allowance(MOST_SHARE, self.flows[&kind].priority, needs)
+    }
+
+    fn demand(&self, now: Time, flow: &Flow) -> Demand {
+        let (need, optional) = (flow.needed.read(now) * self.tries, flow.optional.read(now) * self.copies);
+        Demand { priority: flow.priority, need, optional }
+    }
+
+    /// The team's flows, but for this node's of `kind`.
+    fn rivals(&self, now: Time, reports: &Reports, kind: TypeId) -> Vec<Demand> {
+        let own = self.flows.iter().filter(|(other, _)| **other != kind);
+        own.map(|(_, flow)| self.demand(now, flow)).chain(reports.demands(now)).collect()
+    }
+}
+
+/// The most of `air` that a flow of `priority` may take, beside others with these priorities and shares.
+fn allowance(mut air: f64, priority: i32, others: impl Iterator<Item = (i32, f64)>) -> f64 {
+    let mut equals = Vec::new();
+    for (theirs, share) in others {
+        if theirs > priority {
+            air -= share;
+        } else if theirs == priority {
+            equals.push(share);
+        }
+    }
+    equals.sort_by(|a, b| b.total_cmp(a));
+    while let Some(least) = equals.last().filter(|least| **least * (equals.len() + 1) as f64 <= air) {
+        air -= least;
+        equals.pop();
+    }
+    air.max(0.0) / (equals.len() + 1) as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::allowance;
+
+    #[test]
+    fn higher_priorities_go_first_and_equals_share_what_small_flows_leave() {
+        let of = |others: &[(i32, f64)]| allowance(1.0, 0, others.iter().copied());
+        assert_eq!(of(&[]), 1.0);
+        assert_eq!(of(&[(-1, 5.0)]), 1.0);
+        assert_eq!(of(&[(1, 0.25)]), 0.75);
+        assert_eq!(of(&[(1, 5.0)]), 0.0);
+        assert_eq!(of(&[(0, 5.0), (0, 0.25), (0, 0.5)]), 0.25);
+        assert_eq!(of(&[(0, 5.0), (0, 0.25)]), 0.375);
+    }
+}

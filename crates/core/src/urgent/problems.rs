@@ -1,0 +1,32 @@
+//! Says in words what goes wrong with time-sensitive records.
+
+use std::time::Duration;
+
+use rille_types::Time;
+
+use super::Urgent;
+use super::thinning::VERSION_GAP;
+
+/// A problem is shown for this long after its last sign, so that an operator or a scrape of the metrics sees it.
+const SHOWN_FOR: Duration = Duration::from_secs(15);
+
+impl Urgent {
+    pub fn problems(&self, now: Time) -> impl Iterator<Item = String> {
+        let is_recent = move |at: Time| now < at + SHOWN_FOR;
+        let thinned = self.load.thinned().filter(move |(_, at)| is_recent(*at)).map(|(kind, _)| {
+            format!(
+                "The team writes more time-sensitive records than the radio has air for, so versions of {:?} are \
+                 skipped. Each key is still sent every {VERSION_GAP:?}. Write it less often, or make it smaller.",
+                self.schema[kind].name
+            )
+        });
+        let refused = self.load.refusals().filter(move |(_, at)| is_recent(*at)).map(|(kind, _)| {
+            format!(
+                "The team's time-sensitive records need more air than the radio has, so writes of {:?} are refused. \
+                 Write fewer or smaller ones, or raise the type's `priority`.",
+                self.schema[kind].name
+            )
+        });
+        thinned.chain(refused)
+    }
+}

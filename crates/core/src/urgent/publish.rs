@@ -1,0 +1,111 @@
+//! Takes this node's own records: admits them, thins them, and cuts them into the parts of its feeds.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rille_types::{Policy, Time, TypeId};
+
+use super::Urgent;
+use super::feed::Held;
+use super::thinning::Outgoing;
+use crate::codec::Put;
+use crate::store::Store;
+use crate::wire::{Part, SEAL_BYTES};
+use crate::{Record, RecordId, Refusal, Write};
+
+/// The room that a frame keeps for its preamble and acknowledgements beside one part.
+const FRAME_RESERVE_BYTES: usize = 24;
+
+impl Urgent {
+    /// Counts the time-sensitive ones among `records` against the air that they may take, or refuses all.
+    pub fn admit(&mut self, now: Time, records: &[Write]) -> Result<(), Refusal> {
+        self.load.admit(now, &self.schema, &self.reports, records)
+    }
+
+    /// Takes a durable record of this node's, written at `born`. A `latest` one gets its version as its sequence.
+    pub fn publish(&mut self, now: Time, store: &mut Store, mut record: Record, born: Time) -> RecordId {
+        self.versions.raise(store, &mut record);
+        match self.schema[record.id.kind].policy {
+            Policy::None => {}
+            Policy::All => self.add_to_feed(now, Outgoing { record: record.clone(), born, since: born }),
+            Policy::Latest => {
+                record.id.seq = record.version;
+                self.thinning.entry(record.id.kind).or_default().hold(record.clone(), born);
+                self.release(now, record.id.kind);
+            }
+        }
+        let id = record.id;
+        self.post(now, record);
+        id
+    }
+
+    /// When a held version next leaves.
+    pub(super) fn release_due(&self) -> Time {
+        self.thinning.values().map(|thinning| thinning.due()).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Moves the held versions whose time has come into their feeds.
+    pub(super) fn release_all(&mut self, now: Time) {
+        let due = self.thinning.iter().filter(|(_, thinning)| thinning.due() <= now);
+        for kind in due.map(|(kind, _)| *kind).collect::<Vec<_>>() {
+            self.release(now, kind);
+        }
+    }
+
+    fn release(&mut self, now: Time, kind: TypeId) {
+        let share = self.load.thinned_share(now, &self.reports, kind);
+        loop {
+            let load = &self.load;
+            let price = share.map(|share| {
+                move |record: &Record| load.air(&record.key, record.payload.len()).div_f64(share.max(1e-6))
+            });
+            let Some(next) = self.thinning.entry(kind).or_default().release(now, price) else { return };
+            self.add_to_feed(now, next);
+        }
+    }
+
+    fn add_to_feed(&mut self, now: Time, Outgoing { record, born, since }: Outgoing) {
+        let index = self.open_feed(record.id.kind, self.me, self.boot);
+        let own = &mut self.feeds[index];
+        if own.top() == 0 {
+            // A random start keeps a frontier in an earlier boot's feed from passing for one in this.
+            own.bury(0..1 + (self.boot.to_u64() & 0x1fff));
+            own.is_current = true;
+        }
+        let (first, bytes) = (own.top(), encode(&record, own.is_latest));
+        let size = self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES - Part::OVERHEAD;
+        let count = bytes.len().div_ceil(size) as u64;
+        for (index, slice) in (0..).zip(bytes.chunks(size)) {
+            own.insert(Held {
+                seq: first + index,
+                index,
+                count,
+                bytes: bytes.slice_ref(slice),
+                born: born.0 as i64,
+                since,
+                doubt: Duration::ZERO,
+                expires: record.expires.unwrap_or(now),
+                arrived: now,
+                aired: Time::NEVER,
+                line: first,
+                superseded: false,
+                saved: true,
+                sent: vec![Time::ZERO; own.acks.len()],
+            });
+        }
+        if own.is_latest {
+            own.note_version(&record, first);
+        }
+    }
+}
+
+fn encode(record: &Record, is_latest: bool) -> Bytes {
+    let mut out = Vec::with_capacity(record.key.len() + record.payload.len() + 16);
+    if !is_latest {
+        out.put_varint(record.id.seq);
+    }
+    out.put_varint(record.version);
+    out.put_sized(record.key.as_bytes());
+    out.extend_from_slice(&record.payload);
+    out.into()
+}

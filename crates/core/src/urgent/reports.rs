@@ -1,0 +1,185 @@
+//! What each node says of itself to the whole team: its demand for air, and the records that wait on it.
+//!
+//! - A node keeps the newest report of each teammate, and passes it on to neighbours that do not hear that teammate.
+//! - A report's age is an upper bound, so no copy ever looks newer than the report was.
+//! - Reports take a fixed share of the air. Only a demand that has changed enough to matter is told at once.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Team, Time};
+
+use super::load::MOST_SHARE;
+use crate::link::Links;
+use crate::tempo::{Tempo, ms};
+use crate::wire::{Demand, Draft, Envelope, Feedback, Item, Report, Waiting};
+
+/// The share of the air for all first-hand reports, and as much again for those that are passed on.
+const REPORT_SHARE: f64 = 0.001;
+/// What a report takes as a rule, beside a byte for each node.
+const REPORT_BYTES: usize = 12;
+/// However fast the radio is, nobody needs reports more often.
+const LEAST_PERIOD: Duration = Duration::from_secs(2);
+/// News is told for this long, at this gap: three times, in case of loss.
+const NEWS_TIME: Duration = ms(300);
+const NEWS_GAP: Duration = ms(100);
+
+pub struct Reports {
+    me: NodeId,
+    /// The gaps between a node's own reports, and between those of a teammate that it passes on.
+    period: Duration,
+    relay_period: Duration,
+    entries: Vec<Option<Entry>>,
+}
+
+struct Entry {
+    waiting: Waiting,
+    demands: Vec<Demand>,
+    made_at: Time,
+    /// The total demand when it was last news, and when that was.
+    news: (f64, Time),
+    /// For each node, when it was last told.
+    told: Vec<Time>,
+}
+
+impl Reports {
+    pub fn new(team: &Team, tempo: &Tempo, me: NodeId) -> Self {
+        let size = team.nodes.len() as u32;
+        let copies = if team.radio.broadcast { 1 } else { size - 1 };
+        let round = (tempo.bytes_time(REPORT_BYTES + size as usize) * size * copies).div_f64(REPORT_SHARE);
+        Self {
+            me,
+            period: round.max(LEAST_PERIOD),
+            relay_period: (round * (size - 1)).max(LEAST_PERIOD),
+            entries: team.nodes.iter().map(|_| None).collect(),
+        }
+    }
+
+    /// Takes the mission-critical and the key bytes that each node is owed.
+    pub fn set_waiting(&mut self, now: Time, owed: &[[u64; 2]]) {
+        let most = [0, 1].map(|class| owed.iter().map(|owed| owed[class]).max().unwrap_or(0));
+        let each = owed.iter().take(self.entries.len()).map(|owed| owed.iter().sum()).collect();
+        self.entry(self.me, now).waiting = Waiting { most, each };
+    }
+
+    pub fn set_demands(&mut self, now: Time, demands: Vec<Demand>) {
+        self.update(now, self.me, now, demands);
+    }
+
+    /// Forgets retired nodes.
+    pub fn forget(&mut self, nodes: NodeSet) {
+        nodes.iter().for_each(|node| self.entries[node.index()] = None);
+    }
+
+    pub fn take(&mut self, links: &Links, envelope: Envelope, report: &Report) {
+        let (node, session) = (report.node, links.session(envelope.sender));
+        if node == self.me || node.index() >= self.entries.len() {
+            return;
+        }
+        let made = session.anchor.earliest(envelope.stamp.0 as i64 - report.age.as_micros() as i64);
+        let made_at = Time(made.max(0) as u64).min(session.heard_at);
+        let is_newer = self.entries[node.index()].as_ref().is_none_or(|entry| entry.made_at < made_at);
+        // One from before this boot's clock began has no age that could be passed on.
+        if node == envelope.sender || is_newer && made > 0 {
+            self.update(session.heard_at, node, made_at, report.demands.clone());
+            self.entry(node, made_at).waiting = report.waiting.clone();
+        }
+    }
+
+    /// The teammates' flows. An absent one may be back at any moment, so it keeps its demand, up to an equal share.
+    pub fn demands(&self, now: Time) -> impl Iterator<Item = Demand> {
+        let equal_share = MOST_SHARE / self.entries.len() as f64;
+        self.known().filter(|(node, _)| *node != self.me).flat_map(move |(_, entry)| {
+            let total: f64 = entry.demands.iter().map(Demand::total).sum();
+            let kept = if self.is_present(now, entry) { 1.0 } else { (equal_share / total).min(1.0) };
+            let scaled = move |&demand: &Demand| Demand {
+                need: demand.need * kept,
+                optional: demand.optional * kept,
+                ..demand
+            };
+            entry.demands.iter().map(scaled)
+        })
+    }
+
+    /// Whether records that are not time-sensitive wait on a node that is about, for another.
+    pub fn has_waiting(&self, now: Time) -> bool {
+        let present = || self.known().filter(|(_, entry)| self.is_present(now, entry));
+        present().any(|(_, entry)| present().any(|(node, _)| entry.waiting.each.get(node.index()) > Some(&0)))
+    }
+
+    /// Adds this node's report, if it is due.
+    pub fn fill_own(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
+        self.fill_one(now, links, self.me, audience & links.heard, draft);
+    }
+
+    /// Adds one teammate's report that is due, so that a meeting brings no burst.
+    pub fn fill_relayed(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
+        let (me, listeners) = (self.me, audience & links.neighbours);
+        (0..self.entries.len() as u8).map(NodeId).filter(|node| *node != me).any(|node| {
+            let is_apart =
+                |listener: &NodeId| *listener != node && !links.session(*listener).hears.contains(node);
+            self.fill_one(now, links, node, listeners.iter().filter(is_apart).collect(), draft)
+        });
+    }
+
+    fn fill_one(
+        &mut self,
+        now: Time,
+        links: &Links,
+        node: NodeId,
+        listeners: NodeSet,
+        draft: &mut Draft,
+    ) -> bool {
+        let (least_news, period) =
+            (self.least_news(), if node == self.me { self.period } else { self.relay_period });
+        let Some(entry) = &mut self.entries[node.index()] else { return false };
+        let is_due = |listener: NodeId| {
+            let met_at = if entry.news.0 > least_news { links.session(listener).since } else { Time::ZERO };
+            let (told, news_at) = (entry.told[listener.index()], entry.news.1.max(met_at));
+            let is_news = now < news_at + NEWS_TIME || told < news_at;
+            told == Time::ZERO || now >= told + if is_news { NEWS_GAP } else { period }
+        };
+        if !listeners.iter().any(is_due) {
+            return false;
+        }
+        let (age, waiting, demands) = (now - entry.made_at, entry.waiting.clone(), entry.demands.clone());
+        let fits = draft.push(&Item::Feedback(Feedback::Report(Report { node, age, waiting, demands })));
+        if fits {
+            listeners.iter().for_each(|listener| entry.told[listener.index()] = now);
+        }
+        fits
+    }
+
+    fn update(&mut self, now: Time, node: NodeId, made_at: Time, demands: Vec<Demand>) {
+        let (least_news, total) = (self.least_news(), demands.iter().map(Demand::total).sum::<f64>());
+        let entry = self.entry(node, made_at);
+        // A steady flow's meter ripples by up to a third.
+        if (total - entry.news.0).abs() > least_news.max(total.max(entry.news.0) / 3.0) {
+            entry.news = (total, now);
+        }
+        (entry.made_at, entry.demands) = (made_at, demands);
+    }
+
+    /// If every node's demand is off by this much, the team's is off by a quarter of what it may take.
+    fn least_news(&self) -> f64 {
+        MOST_SHARE / 4.0 / self.entries.len() as f64
+    }
+
+    fn is_present(&self, now: Time, entry: &Entry) -> bool {
+        now < entry.made_at + self.relay_period * 3
+    }
+
+    fn entry(&mut self, node: NodeId, made_at: Time) -> &mut Entry {
+        let size = self.entries.len();
+        self.entries[node.index()].get_or_insert_with(|| Entry {
+            waiting: Waiting::default(),
+            demands: Vec::new(),
+            made_at,
+            news: (0.0, Time::ZERO),
+            told: vec![Time::ZERO; size],
+        })
+    }
+
+    fn known(&self) -> impl Iterator<Item = (NodeId, &Entry)> {
+        (0..).zip(&self.entries).filter_map(|(node, entry)| Some((NodeId(node), entry.as_ref()?)))
+    }
+}

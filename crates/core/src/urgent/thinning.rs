@@ -1,0 +1,75 @@
+//! Holds back versions of busy `latest` keys when there is no air for all, so that a newer one can take their place.
+//!
+//! - A version is held only if the one before it left less than [`VERSION_GAP`] ago, and no longer than that.
+//! - A held version is in no feed. Listeners never learn of those that are skipped, and so never miss them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::Time;
+
+use crate::Record;
+use crate::tempo::ms;
+
+/// The longest gap between two versions of a busy key. It leaves 350 ms of the deadline for the way.
+pub const VERSION_GAP: Duration = ms(150);
+
+/// A record that is ready for its feed.
+pub struct Outgoing {
+    pub record: Record,
+    pub born: Time,
+    /// The birth of the oldest version that it stands in for, from which the deadline counts.
+    pub since: Time,
+}
+
+/// The versions of one type.
+#[derive(Default)]
+pub struct Thinning {
+    /// When each busy key last had a version leave.
+    left: BTreeMap<String, Time>,
+    held: BTreeMap<String, Outgoing>,
+    /// When the versions that have left have been paid for.
+    paid_at: Time,
+}
+
+impl Thinning {
+    /// Takes a new version, in place of any that is held for its key.
+    pub fn hold(&mut self, record: Record, born: Time) {
+        let since = self.held.get(&record.key).map_or(born, |skipped| skipped.since);
+        self.held.insert(record.key.clone(), Outgoing { record, born, since });
+    }
+
+    pub fn is_held(&self, key: &str) -> bool {
+        self.held.contains_key(key)
+    }
+
+    /// When the next version leaves.
+    pub fn due(&self) -> Time {
+        self.first().map_or(Time::NEVER, |(latest, _)| latest.min(self.paid_at))
+    }
+
+    /// A version that leaves now. `price` gives the time that it takes at the type's share of the air, if that is limited.
+    pub fn release(&mut self, now: Time, price: Option<impl Fn(&Record) -> Duration>) -> Option<Outgoing> {
+        let (latest, key) = self.first()?;
+        if price.is_some() && now < latest.min(self.paid_at) {
+            return None;
+        }
+        let (key, next) = self.held.remove_entry(&key.to_owned())?;
+        // Releases come with writes and frames, so they run a little late, and may make that up.
+        let paid_at =
+            price.map_or(now, |price| self.paid_at.max(now - VERSION_GAP / 2) + price(&next.record));
+        self.paid_at = paid_at.min(now + VERSION_GAP);
+        self.left.insert(key, now);
+        Some(next)
+    }
+
+    pub fn sweep(&mut self, now: Time) {
+        self.left.retain(|_, left| *left + VERSION_GAP > now);
+    }
+
+    /// The held key that must leave first, and when at the latest.
+    fn first(&self) -> Option<(Time, &str)> {
+        let latest = |key| self.left.get(key).map_or(Time::ZERO, |left| *left + VERSION_GAP);
+        self.held.keys().map(|key| (latest(key), key.as_str())).min()
+    }
+}

@@ -1,0 +1,91 @@
+//! No accepted load of time-sensitive records breaks P6 or stops the rest.
+
+mod common;
+
+use common::*;
+use rille_sim::Simulation;
+use rille_types::NodeId;
+
+const OTHERS: &str = r#"
+  { type = "warning", nodes = ["a", "b", "c", "d"], every = "1s", bytes = 96, until = "60s" },
+  { type = "finding", nodes = ["a", "e"], every = "2s", bytes = 2000, until = "60s" },
+  { type = "tile", nodes = ["b", "f"], every = "1s", bytes = 20000, until = "60s" },
+]
+claims = [{ nodes = ["a", "c"], every = "5s", tasks = 10, hold = "3s" }]"#;
+
+fn problems(simulation: &Simulation, node: u8) -> String {
+    simulation.status(NodeId(node)).unwrap().problems.join("\n")
+}
+
+#[test]
+fn odometry_that_would_fill_the_channel_is_thinned_and_status_says_so_while_it_lasts() {
+    let body = format!(
+        r#"duration = "90s"
+        load = [
+          {{ type = "pose", nodes = ["a", "b", "c", "d", "e", "f"], every = "33ms", arrivals = "periodic", bytes = 724, until = "60s" }},
+        {OTHERS}"#
+    );
+    let mut simulation = start(&scenario("abcdefg", &body));
+    simulation.run_until(seconds(50));
+    let said = problems(&simulation, 0);
+    assert!(said.contains("\"pose\" are skipped") && !said.contains("refused"), "{said}");
+    simulation.run_until(seconds(89));
+    assert_eq!(problems(&simulation, 0), "");
+    let report = finish(simulation);
+    assert!(report.urgent.received_share < 0.5, "{report}");
+    assert!(longest_delay(&report, "finding") < 10.0 && report.claims.granted > 10, "{report}");
+    assert!(report.picture_share > 0.6, "{report}");
+}
+
+#[test]
+fn one_writer_may_use_the_air_that_its_teammates_leave() {
+    let body = r#"duration = "60s"
+        radio = { loss = 0.0 }
+        load = [{ type = "pose", nodes = ["a"], every = "20ms", arrivals = "periodic", bytes = 1000 }]"#;
+    let mut simulation = start(&scenario("abcdefgh", body));
+    simulation.run_until(seconds(50));
+    assert_eq!(problems(&simulation, 0), "");
+    let report = finish(simulation);
+    assert!(report.urgent.received_share > 0.95, "{report}");
+}
+
+#[test]
+fn writers_that_hear_only_a_hub_share_its_air() {
+    let body = r#"duration = "40s"
+        topology = [{ groups = [["a", "b"], ["a", "c"], ["a", "d"], ["a", "e"]] }]
+        load = [
+          { type = "pose", nodes = ["b", "c", "d", "e"], every = "20ms", arrivals = "periodic", bytes = 724 },
+          { type = "finding", nodes = ["b"], every = "2s", bytes = 2000, until = "25s" },
+        ]"#;
+    assert_eq!(play(&scenario("abcde", body)).delivered_share, 1.0);
+}
+
+#[test]
+fn every_key_keeps_its_deadline_when_a_few_are_far_busier() {
+    let body = r#"duration = "40s"
+        load = [{ type = "pose", nodes = ["a", "b", "c"], every = "12ms", bytes = 400, keys = 4, zipf = 2.0 }]"#;
+    let report = play(&scenario("abc", body));
+    assert!(report.urgent.received_share < 0.9, "{report}");
+}
+
+#[test]
+fn a_backlog_that_cannot_arrive_in_time_delays_no_other_stream() {
+    let text = r#"name = "backlog"
+        duration = "80s"
+        node = [{ name = "a" }, { name = "b" }, { name = "c" }, { name = "d" }]
+        topology = [{ at = "0s", groups = [] }, { at = "60s" }]
+        type = [
+          { name = "pose", policy = "latest", urgency = "time-sensitive", expiry = "2s" },
+          { name = "hazard", policy = "all", urgency = "time-sensitive", priority = 1, expiry = "10m" },
+        ]
+        load = [
+          { type = "pose", nodes = ["a", "b", "c", "d"], every = "100ms", arrivals = "periodic", bytes = 56 },
+          { type = "hazard", nodes = ["a", "b", "c", "d"], every = "100ms", bytes = 200, until = "55s" },
+        ]"#;
+    let mut simulation = start(&rille_scenario::Scenario::parse(text).unwrap());
+    simulation.run_until(seconds(79));
+    for peer in simulation.status(NodeId(0)).unwrap().peers {
+        assert!(peer.owed_time_sensitive < 1000, "{peer:?}");
+    }
+    assert!(finish(simulation).urgent.count > 2000);
+}
