@@ -1,5 +1,7 @@
 """Claims on tasks."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from conftest import LONG, Node
 
@@ -39,3 +41,12 @@ def test_a_claim_without_a_majority_stays_pending(alone: Node) -> None:
     with pytest.raises(TimeoutError):
         alone.client.claim("pit", timeout=0.3)
     assert [pending.subject for pending in alone.client.status().pending_claims] == ["pit"]
+
+
+def test_a_timeout_on_a_running_node_is_always_a_timeout(alone: Node) -> None:
+    def release(number: int) -> None:
+        with pytest.raises(TimeoutError), rille.Client(alone.directory) as client:
+            client.release(f"task-{number}", timeout=0.1 + number % 10 * 0.013)
+
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(release, range(100)))

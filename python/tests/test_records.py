@@ -156,3 +156,16 @@ def test_a_payload_is_any_buffer_and_nothing_else(alone: Node) -> None:
 def test_a_timeout_of_any_length_waits(team: list[Node]) -> None:
     for timeout in (1e12, sys.maxsize):
         assert team[0].client.wait_replicated(team[0].client.write("finding", "k", b"x"), timeout=timeout)
+
+
+def test_a_scan_says_whether_it_is_in_step_even_if_it_finds_nothing(stopped: list[Node]) -> None:
+    lander, rover, _ = stopped
+    lander.start()
+    lander.client.write("map.coarse", "a", b"x")
+    scan = lander.client.scan("map.coarse")
+    assert (len(list(scan)), scan.in_step) == (1, False)
+    rover.start()
+    eventually(lambda: lander.client.get("map.coarse", "a").in_step)
+    for prefix, count in [("a", 1), ("b", 0)]:
+        scan = lander.client.scan("map.coarse", prefix)
+        assert (len(list(scan)), scan.in_step) == (count, True)

@@ -9,7 +9,7 @@ Both reconnect after the node restarts, keep `latest` values from regressing, ch
 record over, and never repeat a write that may have been saved.
 """
 
-from ._blocking import ClaimWatch, Client, Subscription
+from ._blocking import ClaimWatch, Client, Scan, Subscription
 from ._client import AsyncClient
 from ._errors import (
     CatchingUp,
@@ -23,6 +23,7 @@ from ._errors import (
     TooLarge,
 )
 from ._records import Gap, NewRecord, Receipt, Record, RecordId, Value, Values
+from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import AlreadyCompleted, Done, Granted, NotHolder, Outcome, Refused, Task
 from .rille_pb2 import Peer, Status
@@ -31,6 +32,7 @@ __all__ = [
     "AlreadyCompleted",
     "AsyncClaimWatch",
     "AsyncClient",
+    "AsyncScan",
     "AsyncSubscription",
     "CatchingUp",
     "ClaimWatch",
@@ -53,6 +55,7 @@ __all__ = [
     "RecordId",
     "Refused",
     "Retired",
+    "Scan",
     "Status",
     "Subscription",
     "Task",

@@ -8,6 +8,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._client import AsyncClient
 from ._records import Gap, Record
+from ._scan import AsyncScan
 from ._streams import AsyncSubscription, ResumingStream
 from ._tasks import Task
 from ._transport import BlockingTransport
@@ -78,6 +79,27 @@ class ClaimWatch(_Stream[Task]):
     """An iterable of every known task, and then of each change."""
 
 
+class Scan:
+    """An iterator of current values, which reads them a page at a time."""
+
+    def __init__(self, inner: AsyncScan) -> None:
+        self._inner = inner
+
+    @property
+    def in_step(self) -> bool:
+        """See `AsyncScan.in_step`."""
+        return self._inner.in_step
+
+    def __iter__(self) -> "Scan":
+        return self
+
+    def __next__(self) -> Record:
+        try:
+            return _finish(self._inner.__anext__())
+        except StopAsyncIteration:
+            raise StopIteration from None
+
+
 class _NeverSuspends(AsyncClient):
     _transport = BlockingTransport
 
@@ -108,15 +130,9 @@ class Client:
     restore_floors = _forward(AsyncClient.restore_floors)
     forget_floors = _forward(AsyncClient.forget_floors)
 
-    def scan(self, kind: str, prefix: str = "", *, each_origin: bool = False) -> Iterator[Record]:
+    def scan(self, kind: str, prefix: str = "", *, each_origin: bool = False) -> Scan:
         """The current values of the keys that start with `prefix`, in order of key. It is no snapshot."""
-        records = self._inner.scan(kind, prefix, each_origin=each_origin)
-
-        async def step() -> Record | None:
-            return await anext(records, None)
-
-        while (record := _finish(step())) is not None:
-            yield record
+        return Scan(self._inner.scan(kind, prefix, each_origin=each_origin))
 
     def subscribe(
         self,

@@ -10,7 +10,8 @@ from . import rille_pb2 as proto
 from ._connection import Connection
 from ._errors import Invalid
 from ._progress import Floors, token_from_bytes
-from ._records import Receipt, Record, Value, Values, record_from
+from ._records import Receipt, Value, Values, record_from
+from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, Task, outcome_from, tasks_from
 from ._transport import AsyncioTransport, Transport
@@ -64,23 +65,9 @@ class AsyncClient:
         """Every origin's value of a key."""
         return await self._read_key(kind, key, each_origin=True)
 
-    async def scan(self, kind: str, prefix: str = "", *, each_origin: bool = False) -> AsyncIterator[Record]:
+    def scan(self, kind: str, prefix: str = "", *, each_origin: bool = False) -> AsyncScan:
         """The current values of the keys that start with `prefix`, in order of key. It is no snapshot."""
-        start: str | None = ""
-        while start is not None:
-            floors, unchecked = self._floors.of_page(kind, prefix, start)
-            request = proto.ScanRequest(
-                kind=kind, prefix=prefix, start=start or None, each_origin=each_origin, floors=floors
-            )
-            page = await self._connection.call("Scan", request, proto.Values)
-            # The page ends where the floors that the node has checked do.
-            ends = (page.next if page.HasField("next") else None, unchecked)
-            start = min((end for end in ends if end is not None), default=None)
-            records = [record for record in page.records if unchecked is None or record.key < unchecked]
-            self._lift_floors(records)
-            for record in map(record_from, records):
-                if not record.is_expired():
-                    yield record
+        return AsyncScan(self._pages(kind, prefix, each_origin))
 
     async def subscribe(
         self,
@@ -174,6 +161,21 @@ class AsyncClient:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _pages(self, kind: str, prefix: str, each_origin: bool) -> AsyncIterator[Values]:
+        start: str | None = ""
+        while start is not None:
+            floors, unchecked = self._floors.of_page(kind, prefix, start)
+            request = proto.ScanRequest(
+                kind=kind, prefix=prefix, start=start or None, each_origin=each_origin, floors=floors
+            )
+            page = await self._connection.call("Scan", request, proto.Values)
+            # The page ends where the floors that the node has checked do.
+            ends = (page.next if page.HasField("next") else None, unchecked)
+            start = min((end for end in ends if end is not None), default=None)
+            records = [record for record in page.records if unchecked is None or record.key < unchecked]
+            self._lift_floors(records)
+            yield Values(list(map(record_from, records)), page.in_step)
 
     async def _read_key(self, kind: str, key: str, *, each_origin: bool) -> Values:
         floors = self._floors.of_key(kind, key)

@@ -16,7 +16,7 @@ class TooLarge(Error):
 
 
 class OverRate(Error):
-    """A time-sensitive type's rate budget is spent."""
+    """A time-sensitive type's rate budget is spent, or the node has too many connections or large calls."""
 
 
 class DiskFull(Error):
