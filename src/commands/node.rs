@@ -14,6 +14,9 @@ use rille_types::{NodeDir, OffsetText};
 pub struct Args {
     /// The node's directory, made by `rille init`
     dir: PathBuf,
+    /// Serve the API at this socket too, or at rille.sock in this directory, which a container can mount without the key
+    #[arg(long, value_name = "PATH")]
+    socket: Option<PathBuf>,
     /// Serve Prometheus metrics at this address, such as 127.0.0.1:9455
     #[arg(
         long,
@@ -47,6 +50,7 @@ impl FromStr for MetricsAddress {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(args.clock_drift_ppm.abs() <= 100_000.0, "--clock-drift-ppm must be within 100000 of zero");
     let skew = Skew { offset_micros: args.clock_offset.micros, drift_ppm: args.clock_drift_ppm };
-    rille_daemon::run(&NodeDir::new(args.dir), Options { metrics: args.metrics.0, skew })?;
+    let socket = args.socket.map(|path| if path.is_dir() { path.join(NodeDir::SOCKET) } else { path });
+    rille_daemon::run(&NodeDir::new(args.dir), Options { metrics: args.metrics.0, socket, skew })?;
     Ok(ExitCode::SUCCESS)
 }

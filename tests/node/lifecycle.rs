@@ -51,6 +51,32 @@ async fn the_socket_is_for_owner_and_group_whatever_the_umask() {
 }
 
 #[tokio::test]
+async fn a_second_socket_has_a_directory_to_itself_and_outlasts_a_crash() {
+    let team = Team::pair();
+    let api = NodeDir::new(team.path().join("api"));
+    fs::create_dir(api.path()).unwrap();
+    let application = Client::new(api.socket());
+    for option in [api.path(), &api.socket()] {
+        let _a = team.start_with("a", &[], &["--socket", option.to_str().unwrap()]).await;
+        application.status().await.unwrap();
+        application.write("finding", "k", "x").await.unwrap();
+        assert_eq!(fs::read_dir(api.path()).unwrap().count(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_second_socket_replaces_neither_a_file_nor_another_nodes_socket() {
+    let team = Team::pair();
+    let b = team.start("b").await;
+    let refused = |path| refusal(team.path(), &["node", "a", "--socket", path]);
+    assert!(refused("a/team.key").contains("not a socket"));
+    assert!(refused("b").contains("another process listens"));
+    assert!(refused("missing/rille.sock").contains("cannot listen at missing/rille.sock"));
+    assert_eq!(Client::new(&b.socket).status().await.unwrap().node, "b");
+    team.start("a").await;
+}
+
+#[tokio::test]
 async fn a_directory_too_deep_for_a_socket_address_works() {
     let team = Team::pair();
     let deep = team.path().join("d".repeat(150));

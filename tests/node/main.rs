@@ -1,6 +1,7 @@
 //! Real `rille node` processes, on real disks and sockets.
 
 mod api;
+mod crowds;
 mod disk;
 mod harness;
 mod hosts;

@@ -17,7 +17,7 @@ pub enum Error {
     /// A record, key or name is past a limit.
     #[error("{0}")]
     TooLarge(String),
-    /// A time-sensitive type's rate budget is spent.
+    /// A time-sensitive type's rate budget is spent, or the node has too many connections or large calls.
     #[error("{0}")]
     OverRate(String),
     /// The disk or its budget has no room for this class.

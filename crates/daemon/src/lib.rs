@@ -11,6 +11,7 @@ mod commits;
 mod directory;
 mod driver;
 mod episodes;
+mod files;
 mod heap;
 mod link;
 mod metrics;
@@ -18,13 +19,13 @@ mod shared;
 mod steady;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use rille_types::NodeDir;
 use tokio::net::TcpListener;
-use tokio::sync::oneshot;
 
 pub use clock::Skew;
 pub use directory::{
@@ -45,6 +46,8 @@ const FAREWELL: Duration = Duration::from_millis(500);
 pub struct Options {
     /// Where to serve Prometheus metrics, if anywhere.
     pub metrics: Option<SocketAddr>,
+    /// A socket to serve the API at, beside the one in the node's directory.
+    pub socket: Option<PathBuf>,
     /// For tests: how wrong the node's clocks are.
     pub skew: Skew,
 }
@@ -58,9 +61,11 @@ pub fn run(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
 async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
     let stop = stop_signal()?;
     let identity = Identity::read(dir)?;
-    let lock = directory::lock(dir)?;
+    let _lock = directory::lock(dir)?;
     // Bound before the log is opened, so that an early client waits its turn and is not turned away.
-    let (listener, _socket_file) = api::listen(dir, &lock)?;
+    let sockets: Vec<_> = [dir.socket()].into_iter().chain(options.socket).collect();
+    let (listeners, _socket_files): (Vec<_>, Vec<_>) =
+        sockets.iter().map(|path| api::listen(path)).collect::<anyhow::Result<_>>()?;
 
     identity.team.warnings().for_each(|warning| tracing::warn!("{warning}"));
 
@@ -76,14 +81,14 @@ async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
         tokio::spawn(metrics::serve(listener, shared.clone()));
     }
     tokio::spawn(episodes::report(shared.clone(), Alarm::new(clock)?));
-    let (stop_serving, stopped) = oneshot::channel();
-    let server = tokio::spawn(api::serve(listener, shared.clone(), stopped));
-    tracing::info!("{} is serving at {}", shared.identity.name(), dir.socket().display());
+    let server = api::Server::start(listeners, shared.clone());
+    for socket in sockets {
+        tracing::info!("{} is serving at {}", shared.identity.name(), socket.display());
+    }
 
     Driver::new(shared, link)?.run(stop).await?;
 
-    let _ = stop_serving.send(());
-    let _ = tokio::time::timeout(FAREWELL, server).await;
+    let _ = tokio::time::timeout(FAREWELL, server.stop()).await;
     tracing::info!("stopped");
     Ok(())
 }

@@ -1,34 +1,59 @@
 //! The node's status as Prometheus metrics.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::Router;
-use axum::extract::State;
-use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use http_body_util::Full;
+use hyper::body::Bytes;
+use hyper::header::CONTENT_TYPE;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Response, StatusCode, http};
+use hyper_util::rt::TokioIo;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
 use rille_core::{Counters, Link, PeerStatus, Status};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 
 use crate::directory::Identity;
+use crate::files::ACCEPT_PAUSE;
 use crate::shared::{Down, Shared};
 
+/// Connections at a time, so that those who scrape cannot take the log's files. The others wait to be accepted.
+const CONNECTIONS: usize = 8;
+/// Prometheus gives a scrape this long by default.
+const CONNECTION_TIME: Duration = Duration::from_secs(10);
+
 pub async fn serve(listener: TcpListener, shared: Arc<Shared>) {
-    if let Err(error) =
-        axum::serve(listener, Router::new().route("/metrics", get(scrape)).with_state(shared)).await
-    {
-        tracing::error!("metrics have stopped: {error}");
+    let places = Arc::new(Semaphore::new(CONNECTIONS));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        let shared = shared.clone();
+        let service = service_fn(move |request| std::future::ready(scrape(&shared, request.uri().path())));
+        let connection =
+            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+        tokio::spawn(async move {
+            let _ = tokio::time::timeout(CONNECTION_TIME, connection).await;
+            drop(place);
+        });
     }
 }
 
-async fn scrape(State(shared): State<Arc<Shared>>) -> Response {
-    match shared.status().map(|status| render(&shared.identity, &status)) {
-        Ok(Ok(text)) => ([(CONTENT_TYPE, format!("{TEXT_FORMAT}; charset=utf-8"))], text).into_response(),
-        Ok(Err(error)) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
-        Err(Down(reason)) => (StatusCode::SERVICE_UNAVAILABLE, reason).into_response(),
-    }
+fn scrape(shared: &Shared, path: &str) -> http::Result<Response<Full<Bytes>>> {
+    let page = (path == "/metrics").then(|| shared.status().map(|status| render(&shared.identity, &status)));
+    let (code, text) = match page {
+        Some(Ok(Ok(text))) => (StatusCode::OK, text),
+        Some(Ok(Err(error))) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()),
+        Some(Err(Down(reason))) => (StatusCode::SERVICE_UNAVAILABLE, reason),
+        None => (StatusCode::NOT_FOUND, "the metrics are at /metrics".to_owned()),
+    };
+    Response::builder()
+        .status(code)
+        .header(CONTENT_TYPE, format!("{TEXT_FORMAT}; charset=utf-8"))
+        .body(text.into())
 }
 
 /// Nothing is kept between scrapes, so a node that nobody scrapes pays nothing.

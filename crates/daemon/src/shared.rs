@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use crate::boot::Boot;
 use crate::clock::Clock;
 use crate::directory::{Identity, open_disk};
+use crate::files::Connections;
 
 /// Why there is no boot just now.
 #[derive(Clone, Debug)]
@@ -19,6 +20,7 @@ pub struct Down(pub String);
 pub struct Shared {
     pub identity: Identity,
     pub clock: Clock,
+    pub connections: Connections,
     dir: NodeDir,
     boot: Mutex<Result<Boot, Down>>,
     link_problems: Mutex<Vec<String>>,
@@ -34,7 +36,8 @@ impl Shared {
     pub fn new(identity: Identity, dir: NodeDir, clock: Clock) -> Self {
         let boot = Mutex::new(Err(Down("the node is starting".to_owned())));
         let (link_problems, input, turn_ended) = Default::default();
-        Self { identity, clock, dir, boot, link_problems, input, turn_ended }
+        let connections = Connections::within_file_limit();
+        Self { identity, clock, connections, dir, boot, link_problems, input, turn_ended }
     }
 
     pub fn team(&self) -> &Team {
@@ -147,8 +150,9 @@ impl Shared {
         Ok(Status { problems: self.with_link_problems(status.problems), ..status })
     }
 
-    /// The link's problems come before the node's, since they tend to explain them.
+    /// The host's problems come before the node's, since they tend to explain them.
     pub fn with_link_problems(&self, problems: Vec<String>) -> Vec<String> {
-        [lock(&self.link_problems).clone(), problems].concat()
+        [lock(&self.link_problems).clone(), self.connections.problem().into_iter().collect(), problems]
+            .concat()
     }
 }

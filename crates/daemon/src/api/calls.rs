@@ -10,6 +10,9 @@ use rille_types::{BootId, Team, Time};
 use tokio_stream::Stream;
 use tonic::{Request, Response, Result, Streaming};
 
+use super::connections::Parcel;
+use super::outbox::Outbox;
+use super::streams::Subscriber;
 use super::turns::Turns;
 use super::writes::Writer;
 use super::{packing, replies, requests, status, streams};
@@ -21,9 +24,10 @@ type Replies<T> = Pin<Box<dyn Stream<Item = Result<T>> + Send>>;
 pub struct Calls {
     shared: Arc<Shared>,
     writer: Writer,
-    /// Subscriptions to time-sensitive types alone do not wait for the others.
-    urgent_turns: Turns,
-    bulk_turns: Turns,
+    subscriber: Subscriber,
+    /// For reads of bulk types. They have their own, so that stuck subscribers do not hold them up.
+    turns: Turns,
+    outbox: Outbox,
 }
 
 /// Lets the node forget a wait for replication when its caller leaves.
@@ -41,8 +45,8 @@ impl Drop for Wait<'_> {
 
 impl Calls {
     pub fn new(shared: Arc<Shared>) -> Self {
-        let turns = || Turns::new(shared.clone());
-        Self { writer: Writer::new(shared.clone()), urgent_turns: turns(), bulk_turns: turns(), shared }
+        let (writer, subscriber) = (Writer::new(shared.clone()), Subscriber::new(shared.clone()));
+        Self { writer, subscriber, turns: Turns::new(shared.clone()), outbox: Outbox::new(), shared }
     }
 
     fn team(&self) -> &Team {
@@ -63,9 +67,19 @@ impl Calls {
 
     async fn read(&self, read: &Read) -> Reply<proto::Values> {
         let mut giants = Giants::default();
-        let values = self.shared.give_input(|boot, now| boot.node.read_deferring(now, read, &mut giants))?;
-        let values = packing::inflate(values.map_err(replies::refusal)?, giants, Giants::fill_values).await?;
-        Ok(replies::values(&self.shared, values).into())
+        let mut fetch = |shared: &Shared| {
+            let values = shared.give_input(|boot, now| boot.node.read_deferring(now, read, &mut giants));
+            let records = values.iter().flatten().flat_map(|values| &values.records);
+            let bytes = records.map(|record| record.payload.len()).sum();
+            (values, if giants.is_empty() { bytes } else { usize::MAX })
+        };
+        let (share, values) = match self.team().types[read.kind.index()].limits {
+            Some(_) => (None, fetch(&self.shared).0),
+            None => (Some(self.outbox.reserve().await), self.turns.take(fetch).await),
+        };
+        let values =
+            packing::inflate(values?.map_err(replies::refusal)?, giants, Giants::fill_values).await?;
+        Ok(self.outbox.reply(replies::values(&self.shared, values), share))
     }
 
     async fn set_cursor(&self, name: &str, token: Option<&Token>) -> Reply<Empty> {
@@ -91,7 +105,7 @@ impl Calls {
 #[tonic::async_trait]
 impl node_server::Node for Calls {
     type WriteStreamStream = Replies<proto::WriteStreamReply>;
-    type SubscribeStream = Replies<proto::Events>;
+    type SubscribeStream = streams::Unsent;
     type WatchClaimsStream = Replies<proto::Tasks>;
 
     async fn write(&self, request: Request<proto::WriteRequest>) -> Reply<proto::WriteReply> {
@@ -102,7 +116,9 @@ impl node_server::Node for Calls {
         &self,
         requests: Request<Streaming<proto::WriteRequest>>,
     ) -> Reply<Self::WriteStreamStream> {
-        Ok(Response::new(Box::pin(self.writer.clone().stream(requests.into_inner())?)))
+        let inbox =
+            Parcel::take(requests.extensions()).expect("the server passes on each write stream's inbox");
+        Ok(Response::new(Box::pin(self.writer.clone().stream(inbox)?)))
     }
 
     async fn wait_replicated(&self, request: Request<proto::Receipt>) -> Reply<proto::Replication> {
@@ -127,11 +143,7 @@ impl node_server::Node for Calls {
 
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let until_caught_up = request.get_ref().until_caught_up;
-        let request = requests::subscribe(self.team(), request.into_inner())?;
-        let is_urgent = request.kinds.iter().all(|kind| self.team().types[kind.index()].limits.is_some());
-        let turns = if is_urgent { &self.urgent_turns } else { &self.bulk_turns };
-        let events = streams::subscribe(self.shared.clone(), turns.clone(), request, until_caught_up)?;
-        Ok(Response::new(Box::pin(events)))
+        self.subscriber.subscribe(requests::subscribe(self.team(), request.into_inner())?, until_caught_up)
     }
 
     async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<Empty> {
@@ -175,7 +187,9 @@ impl node_server::Node for Calls {
     }
 
     async fn list_claims(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
-        Ok(replies::tasks(&self.shared, self.shared.with_boot(|boot, _| boot.node.tasks())?).into())
+        let share = self.outbox.reserve().await;
+        let tasks = self.shared.with_boot(|boot, _| boot.node.tasks())?;
+        Ok(self.outbox.reply(replies::tasks(&self.shared, tasks), Some(share)))
     }
 
     async fn watch_claims(&self, _: Request<Empty>) -> Reply<Self::WatchClaimsStream> {

@@ -1,13 +1,12 @@
-//! The Unix socket that applications connect to.
+//! The Unix sockets that applications connect to.
 
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use rille_types::NodeDir;
+use anyhow::{Context, ensure};
 use rustix::fs::{Mode, fchmod};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::net::UnixListener;
@@ -24,25 +23,36 @@ impl Drop for SocketFile {
     }
 }
 
-/// Listens in `dir`, of which `locked` is the locked handle.
-pub fn listen(dir: &NodeDir, locked: &File) -> anyhow::Result<(UnixListener, SocketFile)> {
-    let file = SocketFile(dir.socket());
-    let listener = bind(&file, locked).with_context(|| format!("cannot listen at {}", file.0.display()))?;
-    Ok((listener, file))
+/// Listens at `path`. It replaces a socket that a crash has left there, and nothing else.
+pub fn listen(path: &Path) -> anyhow::Result<(UnixListener, SocketFile)> {
+    let listener = bind(path).with_context(|| format!("cannot listen at {}", path.display()))?;
+    Ok((listener, SocketFile(path.to_owned())))
 }
 
-fn bind(SocketFile(path): &SocketFile, locked: &File) -> io::Result<UnixListener> {
-    // We hold the lock, so a socket that is there already was left by a crash.
-    let _ = fs::remove_file(path);
-    let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+fn bind(path: &Path) -> anyhow::Result<UnixListener> {
+    let path = &std::path::absolute(path)?;
+    let (directory, name) = path.parent().zip(path.file_name()).context("it has no file name")?;
+    // A socket's address holds only 107 bytes, so a deep directory is reached through its handle.
+    let directory = File::open(directory)?;
+    let by_handle = Path::new("/proc/self/fd").join(directory.as_raw_fd().to_string()).join(name);
+    let address = SockAddr::unix(path).or_else(|_| SockAddr::unix(by_handle))?;
+
+    if let Ok(found) = fs::symlink_metadata(path) {
+        ensure!(found.file_type().is_socket(), "a file that is not a socket is there already");
+        let probe = new_socket()?.connect(&address);
+        let is_dead = probe.is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock);
+        ensure!(is_dead, "another process listens there");
+        fs::remove_file(path)?;
+    }
+    let socket = new_socket()?;
     // Linux makes the file with the socket's own mode less the umask, so it is never open to others.
     fchmod(&socket, Mode::from_raw_mode(OWNER_AND_GROUP))?;
-    // A socket's address holds only 107 bytes, so a deep directory is reached through its handle.
-    let address = SockAddr::unix(path)
-        .or_else(|_| SockAddr::unix(format!("/proc/self/fd/{}/{}", locked.as_raw_fd(), NodeDir::SOCKET)))?;
     socket.bind(&address)?;
     fs::set_permissions(path, Permissions::from_mode(OWNER_AND_GROUP))?;
     socket.listen(BACKLOG)?;
-    socket.set_nonblocking(true)?;
-    UnixListener::from_std(socket.into())
+    Ok(UnixListener::from_std(socket.into())?)
+}
+
+fn new_socket() -> io::Result<Socket> {
+    Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)
 }

@@ -8,8 +8,9 @@ use rille_core::{Event, Giants, Node, Subscribe, SubscriptionId};
 use rille_types::{BootId, Time};
 use tokio::sync::broadcast::error::RecvError;
 use tokio_stream::Stream;
-use tonic::Result;
+use tonic::{Response, Result};
 
+use super::outbox::Outbox;
 use super::turns::Turns;
 use super::{packing, replies};
 use crate::shared::Shared;
@@ -18,6 +19,9 @@ use crate::shared::Shared;
 const BATCH_BYTES: usize = 64 << 10;
 /// What an event takes beside its key and payload, roughly.
 const EVENT_OVERHEAD_BYTES: usize = 96;
+
+/// A subscription is sent by the [`Outbox`], so the generated code has nothing to send.
+pub type Unsent = tokio_stream::Empty<Result<Events>>;
 
 /// Closes the subscription when its client leaves.
 struct Subscription {
@@ -73,7 +77,7 @@ impl Subscription {
             let bytes = batch.as_ref().map_or(0, Batch::bytes);
             (batch, bytes)
         };
-        let Batch { events, giants, dry, .. } = self.turns.take(read).await??;
+        let Batch { events, giants, dry, .. } = self.turns.take(read).await?;
         let fill = |giants: &Giants, events: Vec<_>| {
             events.into_iter().map(|each| giants.fill_event(each)).collect()
         };
@@ -82,32 +86,49 @@ impl Subscription {
     }
 }
 
-pub fn subscribe(
+/// Opens subscriptions. Those to time-sensitive types alone do not wait for the others.
+pub struct Subscriber {
     shared: Arc<Shared>,
-    turns: Turns,
-    request: Subscribe,
-    until_caught_up: bool,
-) -> Result<impl Stream<Item = Result<Events>>> {
-    let (boot, id, start, mut readiness) = shared.give_input(|boot, now| {
-        let (id, start) = boot.node.subscribe(now, request).map_err(replies::refusal)?;
-        Result::<_>::Ok((boot.id, id, start, boot.readiness_of(id)))
-    })??;
-    let start = replies::token(shared.team(), start);
-    let subscription = Subscription { shared, boot, id, turns };
-    Ok(async_stream::try_stream! {
-        yield Events { start: Some(start), events: Vec::new() };
-        loop {
-            let (events, dry) = subscription.batch().await?;
-            if !events.is_empty() {
-                yield Events { start: None, events };
+    urgent_turns: Turns,
+    bulk_turns: Turns,
+    outbox: Outbox,
+}
+
+impl Subscriber {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        let turns = || Turns::new(shared.clone());
+        Self { urgent_turns: turns(), bulk_turns: turns(), outbox: Outbox::new(), shared }
+    }
+
+    pub fn subscribe(&self, request: Subscribe, until_caught_up: bool) -> Result<Response<Unsent>> {
+        let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
+        let is_urgent = request.kinds.iter().all(|kind| shared.team().types[kind.index()].limits.is_some());
+        let turns = if is_urgent { &self.urgent_turns } else { &self.bulk_turns }.clone();
+        let (boot, id, start, mut readiness) = shared.give_input(|boot, now| {
+            let (id, start) = boot.node.subscribe(now, request).map_err(replies::refusal)?;
+            Result::<_>::Ok((boot.id, id, start, boot.readiness_of(id)))
+        })??;
+        let start = replies::token(shared.team(), start);
+        let subscription = Subscription { shared, boot, id, turns };
+        Ok(self.outbox.stream(tokio_stream::empty(), async move |outlet| {
+            outlet.send(Events { start: Some(start), events: Vec::new() }, None).await?;
+            loop {
+                outlet.ready().await;
+                let share = if is_urgent { None } else { Some(outbox.reserve().await) };
+                let (events, dry) = subscription.batch().await?;
+                if events.is_empty() {
+                    drop(share);
+                } else {
+                    outlet.send(Events { start: None, events }, share).await?;
+                }
+                if dry && until_caught_up {
+                    return Ok(());
+                } else if dry {
+                    readiness.changed().await.map_err(|_| subscription.shared.why_ended())?;
+                }
             }
-            if dry && until_caught_up {
-                break;
-            } else if dry {
-                readiness.changed().await.map_err(|_| subscription.shared.why_ended())?;
-            }
-        }
-    })
+        }))
+    }
 }
 
 pub fn watch_claims(shared: Arc<Shared>) -> impl Stream<Item = Result<proto::Tasks>> {

@@ -1,9 +1,8 @@
-//! Has subscriptions read one at a time, so that a pose waits for one of them and not for a thousand.
+//! Has calls read one at a time, so that a pose waits for one of them and not for a thousand.
 
 use std::sync::Arc;
 
-use tokio::sync::{Mutex, oneshot};
-use tonic::Result;
+use tokio::sync::Mutex;
 
 use crate::shared::Shared;
 
@@ -23,20 +22,15 @@ impl Turns {
     }
 
     /// Runs `read` after all that were given before. It returns its result, and how many bytes that has.
-    pub async fn take<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(&Shared) -> (T, usize) + Send + 'static,
-    ) -> Result<T> {
-        let (Self { shared, turn }, (answer, answered)) = (self.clone(), oneshot::channel());
-        // A task of its own: a stream whose client does not read is not polled, and must not sit on the turn.
-        tokio::spawn(async move {
-            let _turn = turn.lock().await;
-            let (result, bytes) = read(&shared);
-            if answer.send(result).is_ok() && bytes > LIGHT_BYTES {
-                shared.give_way().await;
-            }
-        });
-        Ok(answered.await.map_err(|_| self.shared.why_ended())?)
+    ///
+    /// The caller must not be the body of a reply, which is not polled while its client does not read.
+    pub async fn take<T>(&self, read: impl FnOnce(&Shared) -> (T, usize)) -> T {
+        let _turn = self.turn.lock().await;
+        let (result, bytes) = read(&self.shared);
+        if bytes > LIGHT_BYTES {
+            self.shared.give_way().await;
+        }
+        result
     }
 }
 

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use prost::Message;
 use rille_client::proto::{self, WriteReply, WriteRequest, WriteStreamReply};
 use rille_core::{Batch, Notice, Write};
 use rille_types::{BootId, Urgency};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_stream::Stream;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Code, Result, Status, Streaming};
+use tonic::{Code, Result, Status};
 
+use super::inbox::{Inbox, PREFIX_BYTES};
 use super::replies::Form;
 use super::{packing, replies, requests};
 use crate::shared::Shared;
@@ -53,10 +55,7 @@ impl Writer {
     /// One reply for each request, in order. Requests are taken while earlier ones wait, so they share commits.
     ///
     /// A stream belongs to one boot, so that a later write cannot pass one that a failed commit has lost.
-    pub fn stream(
-        self,
-        requests: Streaming<WriteRequest>,
-    ) -> Result<impl Stream<Item = Result<WriteStreamReply>>> {
+    pub fn stream(self, requests: Inbox) -> Result<impl Stream<Item = Result<WriteStreamReply>>> {
         let (queue, mut queued) = mpsc::unbounded_channel();
         // A task of its own: a stream whose replies are not read is not polled, and must not sit on `room`.
         let submitter = tokio::spawn(self.clone().submit_all(self.shared.boot_id()?, requests, queue));
@@ -72,14 +71,18 @@ impl Writer {
     async fn submit_all(
         self,
         boot: BootId,
-        mut requests: Streaming<WriteRequest>,
+        mut requests: Inbox,
         queue: mpsc::UnboundedSender<(Submitted, Option<OwnedSemaphorePermit>)>,
     ) -> Result<()> {
         let unanswered = Arc::new(Semaphore::new(UNANSWERED_RECORDS));
-        while let Some(request) = requests.message().await? {
-            let place =
-                take(&unanswered, requests::record_count(&request).clamp(1, UNANSWERED_RECORDS)).await;
-            let _ = queue.send((self.submit(boot, request).await, place));
+        while let Some((message, admission)) = requests.next().await? {
+            let request = WriteRequest::decode(message.slice(PREFIX_BYTES..))
+                .map_err(|error| Status::invalid_argument(error.to_string()))?;
+            let records = requests::record_count(&request).clamp(1, UNANSWERED_RECORDS);
+            let submitted = self.submit(boot, request).await;
+            // Before the wait for a client that may never read.
+            drop((message, admission));
+            let _ = queue.send((submitted, take(&unanswered, records).await));
         }
         Ok(())
     }
