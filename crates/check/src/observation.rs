@@ -16,8 +16,10 @@ pub struct Setup {
     pub name: String,
     /// The run's seed.
     pub seed: u64,
-    /// The nodes and types. Gaps for pruned records are allowed only if it has a disk budget.
+    /// The nodes and types.
     pub team: Team,
+    /// Whether a disk or its budget can run short. Gaps for pruned records are allowed only then.
+    pub may_prune: bool,
     /// Traffic and faults happen from [`Time::ZERO`] until this much later, when the shares are taken.
     pub duration: Duration,
     /// How long the team may then take to deliver all that is owed. Zero skips that check.
@@ -39,6 +41,7 @@ impl Setup {
             name: scenario.name.clone(),
             seed: scenario.seed,
             team: (*scenario.team).clone(),
+            may_prune: scenario.team.disk_budget.is_some() || fills_a_disk(scenario),
             duration: scenario.duration,
             settle: scenario.settle,
             deadline_is_possible: scenario.check_deadline,
@@ -54,10 +57,13 @@ fn is_calm(scenario: &Scenario) -> bool {
     let links = scenario.topology.iter().flat_map(|entry| entry.loss.iter().flatten().flatten());
     let loss = links.copied().fold(radio.loss, f64::max);
     let in_burst = if loss > 0.0 { loss.max(1.0 - 1.0 / radio.loss_burst) } else { 0.0 };
-    let mut faults = scenario.faults.iter().map(|fault| fault.kind);
     scenario.check_deadline
         && in_burst + radio.mischief.delay + scenario.frame_damage <= CALM_LOSS
-        && !faults.any(|kind| matches!(kind, FaultKind::Trouble(Trouble::FullDisk(_))))
+        && !fills_a_disk(scenario)
+}
+
+fn fills_a_disk(scenario: &Scenario) -> bool {
+    scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Trouble(Trouble::FullDisk(_))))
 }
 
 /// One fact about a run.

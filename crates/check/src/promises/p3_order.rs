@@ -130,7 +130,7 @@ impl Order {
         step.reader().told |= run.map_or(u64::MAX, |run| bit(step.stream, run));
         if let Some(run) = run {
             // One gap can stand for many pruned boots.
-            if facts.setup.team.disk_budget.is_some() {
+            if facts.setup.may_prune {
                 step.pass_runs_before(run);
             }
             step.pass(run, place.seq.saturating_add(1));

@@ -20,7 +20,7 @@ pub struct Progress {
 /// Whether `node`'s application may be told at `at` that `entry` has been pruned.
 pub fn may_be_pruned(facts: &Facts, at: Time, node: NodeId, entry: &Entry, progress: Progress) -> bool {
     let Facts { setup, world, .. } = facts;
-    if setup.team.disk_budget.is_none() {
+    if !setup.may_prune {
         return false;
     }
     let written = entry.write.called;

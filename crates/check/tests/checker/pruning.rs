@@ -5,7 +5,7 @@ use crate::story::*;
 
 fn budgeted() -> Setup {
     let mut setup = setup();
-    setup.team.disk_budget = Some(1 << 20);
+    setup.may_prune = true;
     setup
 }
 
