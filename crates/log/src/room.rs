@@ -65,6 +65,11 @@ impl Log {
         self.limits.reserve + self.limits.segment
     }
 
+    /// Whether the disk has less room than the budget.
+    pub fn is_disk_the_limit(&self) -> bool {
+        self.usage.free.saturating_add(self.usage.reserve) < self.room_in_budget()
+    }
+
     /// Looks at the disk's free space again.
     pub fn refresh_room(&mut self) {
         self.usage.free = self.disk.free_space().unwrap_or(self.usage.free);

@@ -5,6 +5,7 @@ use rille_types::{NodeId, NodeSet};
 
 use super::{Bulk, Context, NodeView};
 use crate::Counters;
+use crate::store::Transit;
 use crate::wire::{Item, Label, Summary};
 
 impl Bulk {
@@ -38,6 +39,11 @@ impl Bulk {
             Item::Hearsay { run, node, acked } => {
                 if let Some(no) = self.resolve(cx, from, run) {
                     self.take_hearsay(cx, no, *node, *acked);
+                }
+            }
+            &Item::Transit { round, proposer, ref run, end, signed } => {
+                if let Some(run) = self.resolve(cx, from, run) {
+                    self.take_transit(cx, from, Transit { round, proposer, run, end, signed });
                 }
             }
             Item::Lack { run, range, terms, signed } => {

@@ -22,6 +22,7 @@ mod shelf;
 mod spread;
 mod survey;
 mod tell;
+mod transit;
 mod tries;
 mod unmix;
 mod vouch;
@@ -48,6 +49,7 @@ use self::shelf::Shelf;
 use self::spread::Spread;
 use self::survey::Survey;
 use self::tell::Teller;
+use self::transit::TransitNews;
 use self::tries::Tries;
 use self::vouch::Vouch;
 use self::weights::Weights;
@@ -77,6 +79,7 @@ pub struct Bulk {
     hearsay: Hearsay,
     holes: Holes,
     inquiries: Inquiries,
+    transit: TransitNews,
     shelf: Shelf,
     reports: Vec<Report>,
     pub level: Level,
@@ -154,6 +157,7 @@ impl Bulk {
             hearsay: Hearsay::new(audiences.len()),
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
+            transit: TransitNews::default(),
             shelf: Shelf::default(),
             reports: Vec::new(),
             level: Level::new(store),
@@ -257,6 +261,8 @@ impl Bulk {
             let waiting = |no: &RunNo| self.views[*no as usize].mean_lag(cx, *no);
             self.weights.update(|kind| self.active[kind.index()].iter().map(waiting).sum());
         }
+        self.tend_transit(cx);
+        self.tell_of_room(cx);
         self.chase_holes(cx);
         self.follow_up(cx);
         self.let_rest(cx);
@@ -272,6 +278,7 @@ impl Bulk {
         self.add_views(cx);
         self.names.fill(listeners, draft);
         self.fill_summaries(cx, outlet, listeners, draft);
+        self.fill_transit(cx, listeners, draft);
         self.fill_reports(cx, listeners, draft);
         self.fill_inquiries(cx, listeners, draft);
         self.fill_vouches(cx, listeners, draft);

@@ -184,9 +184,7 @@ impl Surveyor<'_> {
     fn want(&mut self, span: &Span) -> NodeSet {
         let mut want = self.lacking - span.done;
         for node in (self.limited & want).iter() {
-            // Its first hole is always tried, which is how this node learns that the limit has moved.
-            let listener = &self.view.nodes[node.index()];
-            if listener.limit.is_some_and(|limit| limit <= span.start) && listener.prefix < span.start {
+            if self.view.nodes[node.index()].limit.is_some_and(|limit| limit <= span.start) {
                 want.remove(node);
             }
         }

@@ -37,6 +37,8 @@ pub struct Teller {
     /// Airtime for telling a new boot what the others have heard already.
     retellings: Bucket,
     receiving_until: Time,
+    /// The runs whose last summary gave a limit, each with that limit.
+    limits: BTreeMap<RunNo, u64>,
 }
 
 struct Outlet {
@@ -69,6 +71,7 @@ impl Teller {
             missed: vec![BTreeMap::new(); team_size],
             recent: VecDeque::new(),
             receiving_until: Time::ZERO,
+            limits: BTreeMap::new(),
             retellings: Bucket::new(share, share * RETELLING_BURST.as_secs_f64(), Time::ZERO),
         }
     }
@@ -162,6 +165,17 @@ impl Bulk {
         });
     }
 
+    /// Plans to tell of the runs for which there is room again. Senders wait for that.
+    pub(super) fn tell_of_room(&mut self, cx: &Context) {
+        let has_risen = |no: &RunNo, told: &mut u64| {
+            let passed = cx.store[*no].prefix().max(*told);
+            cx.store.limit(*no).is_none_or(|limit| limit > passed)
+        };
+        for (no, _) in self.teller.limits.extract_if(.., has_risen).collect::<Vec<_>>() {
+            self.teller.plan(cx.told(), no, cx.now, false, |telling| telling.fresh = true);
+        }
+    }
+
     /// Plans to tell all about a run, soon.
     pub fn introduce(&mut self, cx: &Context, no: RunNo) {
         self.introduce_to(cx, no, cx.told());
@@ -252,6 +266,7 @@ impl Bulk {
         if !self.names.push(cx.store, no, listeners, draft, summary) {
             return false;
         }
+        self.teller.limits.extend(limit.map(|limit| (no, limit)));
         self.note_told(cx, outlet, no, listeners, untold_from);
         true
     }

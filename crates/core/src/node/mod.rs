@@ -300,7 +300,7 @@ impl Node {
         }
         self.store.drop_replaced();
         self.store.refresh_room();
-        let tight = self.is_tight();
+        let tight = self.store.is_tight(self.writer.refused_bytes);
         if tight || self.ticks.is_multiple_of(SLOW_TICKS) {
             self.store.save_acks();
             self.store.drop_stale();
@@ -318,13 +318,6 @@ impl Node {
         }
     }
 
-    /// Whether room should be made before writes have to be refused.
-    fn is_tight(&self) -> bool {
-        let room = self.store.disk_room();
-        let headroom = ((room + self.store.disk_used()) / 4).min(256 << 20).max(self.writer.refused_bytes);
-        room < self.store.room_kept_from(Class::Key) + headroom
-    }
-
     fn prune(&mut self, now: Time) {
         // Open subscriptions that lag are spared only until writes are being refused.
         let spare_readers =
@@ -333,10 +326,8 @@ impl Node {
         let readers = (self.subscriptions.values_mut())
             .filter_map(|reader| (reader.keeps_up() || spare_readers).then_some(Subscription::runs(reader)));
         let readers: Vec<_> = places.iter().chain(readers).collect();
-        let passed = |store: &Store, no| match store.schema.team.disk_budget {
-            Some(_) => readers.iter().map(|reader| reader.passed(store, no)).min().unwrap_or(u64::MAX),
-            // Without a budget the user has not agreed to lose any history, however full the disk is.
-            None => 0,
+        let passed = |store: &Store, no| {
+            readers.iter().map(|reader| reader.passed(store, no)).min().unwrap_or(u64::MAX)
         };
         let pruned = self.store.prune(now, passed);
         if !pruned.is_empty() {

@@ -165,9 +165,7 @@ impl Node {
                 )
             }),
             (!self.store.has_room(Class::Key)).then(|| {
-                "The disk or its budget is full, so bulk records are refused. Free space, bring absent teammates into \
-                 range or retire them, or delete named cursors that nobody reads."
-                    .into()
+                format!("The disk or its budget is full, so bulk records are refused. {}", self.store.why_full())
             }),
             self.store.retired.contains(self.store.me).then(|| "The team has retired this node.".into()),
         ];

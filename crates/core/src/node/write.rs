@@ -220,13 +220,25 @@ impl Node {
         let kinds = records.chunk_by(|left, right| left.kind == right.kind).map(|alike| &alike[0]);
         let room = self.room_above(kinds.map(kept).max().unwrap_or(0));
         if bytes as u64 <= room {
-            return Ok(());
+            return records.iter().try_for_each(|record| self.check_transit(record));
         }
         self.writer.refused_bytes = self.writer.refused_bytes.max(bytes as u64);
         Err(Refusal::DiskFull(format!(
-            "the write needs {bytes} bytes and the disk or its budget has {room} for its class. The rest is owed to \
-             teammates or held by named cursors: see `rille status`"
+            "the write needs {bytes} bytes and the disk or its budget has {room} for its class. {}",
+            self.store.why_full()
         )))
+    }
+
+    /// Refuses a record that could never reach a teammate whose disk is full.
+    fn check_transit(&self, Write { kind, payload, .. }: &Write) -> Result<(), Refusal> {
+        let largest = self.store.largest_record();
+        match self.schema.is_bulk(*kind) && payload.len() as u64 > largest {
+            true => Err(Refusal::DiskFull(format!(
+                "a shared record may take a quarter of the disk or its budget, which is {largest} bytes, and this has {}",
+                payload.len()
+            ))),
+            false => Ok(()),
+        }
     }
 
     fn spend_budgets(&mut self, now: Time, records: &[Write]) -> Result<(), Refusal> {

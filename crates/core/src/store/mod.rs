@@ -23,6 +23,7 @@ mod run;
 mod staging;
 mod stale;
 mod table;
+mod transit;
 mod unfinished;
 pub mod values;
 
@@ -39,6 +40,7 @@ pub use event::Event;
 pub use open::format;
 pub use run::Run;
 pub use table::Current;
+pub use transit::Transit;
 
 use self::living::Living;
 use self::loss::Losses;
@@ -74,6 +76,8 @@ pub struct Store {
     /// The runs whose links were lost and have come back. They may have been read before their ancestors.
     pub relinked: BTreeSet<RunNo>,
     pledges: Pledges,
+    transit: Option<Transit>,
+    obstacles: room::Obstacles,
     losses: Losses,
     living: BTreeMap<RunNo, Living>,
     sweeps: BTreeMap<RunNo, prune::Sweep>,

@@ -31,6 +31,8 @@ impl Store {
             type_numbers: number_types(&mut log, &schema)?,
             clock: table::load(&log, &[table::CLOCK]).unwrap_or(0),
             pledges: Pledges::load(&log),
+            transit: table::load(&log, &[table::TRANSIT]),
+            obstacles: Default::default(),
             losses: Losses::default(),
             living: BTreeMap::new(),
             sweeps: BTreeMap::new(),

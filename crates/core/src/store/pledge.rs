@@ -75,16 +75,25 @@ impl Store {
 
     /// Refuses what `nodes` send of a run before `end`. Returns whether a restart would keep that pledge.
     pub fn pledge(&mut self, no: RunNo, end: u64, nodes: NodeSet) -> bool {
-        let pledges = &mut self.pledges;
-        let before = pledges.given.get(&no).copied().unwrap_or_default();
+        let before = self.pledges.given.get(&no).copied().unwrap_or_default();
         let after = (end.max(before.0), nodes | before.1);
         if !nodes.is_empty() && after != before {
-            pledges.given.insert(no, after);
-            pledges.staged.insert(no);
+            self.pledges.given.insert(no, after);
             table::save(&mut self.log, &table::key(table::PLEDGE, &no.to_be_bytes()), &after);
-            self.staged.push((no, 0..0));
+            self.stage_pledge(no);
         }
-        !pledges.staged.contains(&no) && !pledges.committing.contains(&no)
+        self.is_pledged(no)
+    }
+
+    /// Has a commit make durable what has just been promised about a run.
+    pub(super) fn stage_pledge(&mut self, no: RunNo) {
+        self.pledges.staged.insert(no);
+        self.staged.push((no, 0..0));
+    }
+
+    /// Whether a restart would keep all that this node has promised about a run.
+    pub fn is_pledged(&self, no: RunNo) -> bool {
+        !self.pledges.staged.contains(&no) && !self.pledges.committing.contains(&no)
     }
 
     /// Whether this node has pledged not to take the byte at `offset` from `node`.

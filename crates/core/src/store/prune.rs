@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::{Policy, Time};
+use rille_types::{NodeSet, Policy, Time};
 
 use super::Store;
 use super::reader::{Reader, Step};
+use super::room::Obstacles;
 use super::table::Current;
 
 /// The most that one call reads, so that pruning does not hold up the protocol.
@@ -33,6 +34,7 @@ impl Store {
         let mut runs: Vec<_> = unpruned.map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
         // What only this node has any use for goes first.
         runs.sort();
+        self.obstacles = Obstacles::default();
         for (shared, no) in runs {
             let run = &self[no];
             let has_freed = match shared {
@@ -45,8 +47,27 @@ impl Store {
                 ),
             };
             shortened.extend(has_freed.then_some(no));
+            if !self.schema.is_urgent(self[no].name.kind) {
+                self.note_obstacles(no, passed(self, no));
+            }
         }
         shortened
+    }
+
+    /// Counts what keeps the rest of a run here. Its readers have come as far as `passed`.
+    fn note_obstacles(&mut self, no: RunNo, passed: u64) {
+        let run = &self[no];
+        let teammates = if self.schema.is_bulk(run.name.kind) { self.teammates() } else { NodeSet::EMPTY };
+        let lagging: NodeSet = teammates.iter().filter(|node| run.acked[node.index()] < run.top()).collect();
+        let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
+        let held = |range: Range<u64>| -> u64 {
+            let parts = self.log.held(no).overlapping(&range);
+            parts.map(|part| part.end.min(range.end).saturating_sub(part.start.max(range.start))).sum()
+        };
+        let (owed, unread) = (held(acked..u64::MAX), held(passed.min(acked)..acked));
+        self.obstacles.owed += owed;
+        self.obstacles.owed_to |= lagging;
+        self.obstacles.unread += unread;
     }
 
     /// Drops the whole records before `limit`. Returns whether there were any.

@@ -43,6 +43,8 @@ pub const ACKED: u8 = b'A';
 pub const REPLICATED: u8 = b'P';
 /// Run number: before which offset this node takes no bytes from which retired nodes.
 pub const PLEDGE: u8 = b'G';
+/// The newest [`Transit`](super::Transit) that this node has signed.
+pub const TRANSIT: u8 = b't';
 /// Run number: what the team has given up of it, as a [`Loss`](crate::wire::Loss).
 pub const LOSS: u8 = b'Z';
 /// Run number and start of a hole that has been given up, until every teammate is past it.

@@ -76,6 +76,14 @@ pub enum Item<'a> {
         node: NodeId,
         acked: u64,
     },
+    /// The bytes for which full nodes are to open their last room, and the nodes that have agreed to that.
+    Transit {
+        round: u64,
+        proposer: NodeId,
+        run: Label,
+        end: u64,
+        signed: NodeSet,
+    },
     /// The nodes that have said that they cannot fill a hole.
     Lack {
         run: Label,
@@ -174,6 +182,11 @@ impl<'a> Item<'a> {
                 run.encode(out, said);
                 out.put_varint(*acked);
             }
+            Self::Transit { round, proposer, run, end, signed } => {
+                out.extend([tagged(tag::HEARSAY, &[true]), proposer.0]);
+                run.encode(out, said);
+                [*round, *end, signed.0.into()].into_iter().for_each(|number| out.put_varint(number));
+            }
             Self::Lack { run, range, terms, signed } => {
                 out.push(tagged(tag::LACK, &[false, false, terms.boot.is_some(), terms.is_second]));
                 run.encode(out, said);
@@ -248,6 +261,13 @@ impl<'a> Item<'a> {
             tag::UNKNOWN => {
                 Self::Unknown { node: take_node(input)?, alias: input.varint()?.try_into().ok()? }
             }
+            tag::HEARSAY if flags[0] => Self::Transit {
+                proposer: take_node(input)?,
+                run: Label::decode(input, said)?,
+                round: take_offset(input)?,
+                end: take_offset(input)?,
+                signed: take_nodes(input)?,
+            },
             tag::HEARSAY => Self::Hearsay {
                 node: take_node(input)?,
                 run: Label::decode(input, said)?,

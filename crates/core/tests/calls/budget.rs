@@ -1,8 +1,9 @@
 //! Pruning under a disk budget.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rille_core::{Notice, Start};
+use rille_core::{Notice, Refusal, Start};
 use rille_log::SimDisk;
 use rille_types::{Policy, TypeId};
 
@@ -95,6 +96,91 @@ fn nodes_that_filled_their_budgets_apart_still_exchange_everything() {
         team.nodes[0].set_cursor(team.now, "reader", Some(&token)).unwrap();
     }
     assert_eq!(read, written);
+}
+
+/// Fills each node while it is alone with records of `size` bytes, and then with small ones. Has them meet, and `disturb`s
+/// them each second. Checks that a named cursor on each node gets every record.
+fn drain_after_filling(team: &mut Script, size: usize, mut disturb: impl FnMut(&mut Script, usize)) {
+    let nodes = 0..team.nodes.len();
+    team.in_range.fill(false);
+    let (payload, mut written) = (vec![1; size], 0);
+    for node in nodes.clone() {
+        team.events(node, ALL, Start::Cursor("reader".into()));
+        let large = (0..).take_while(|_| team.write_all(node, ALL, &[("", &payload)]).is_ok()).count();
+        assert!(large > 0);
+        written += large + team.fill(node);
+    }
+    team.in_range.fill(true);
+    let mut read = vec![BTreeSet::new(); nodes.len()];
+    for second in 0..1000 {
+        disturb(team, second);
+        team.run(1);
+        for node in nodes.clone() {
+            let (subscription, mut token) = team.subscribe(node, ALL, Start::Cursor("reader".into()));
+            for event in team.drain(node, subscription) {
+                token.advance(&event);
+                let id = event.record.expect("no gap").id;
+                read[node].insert((id.origin, id.seq));
+            }
+            team.nodes[node].unsubscribe(subscription);
+            team.nodes[node].set_cursor(team.now, "reader", Some(&token)).unwrap();
+        }
+        if read.iter().all(|read| read.len() == written) {
+            return;
+        }
+    }
+    panic!("of {written} records the nodes got {:?}", read.iter().map(BTreeSet::len).collect::<Vec<_>>());
+}
+
+#[test]
+fn full_nodes_drain_the_largest_records_that_their_budget_takes() {
+    drain_after_filling(&mut Script::new(8, BUDGET), 1 << 20, |_, _| {});
+    drain_after_filling(&mut Script::new(3, Some(200_000_000)), 16 << 20, |_, _| {});
+}
+
+#[test]
+fn full_nodes_drain_although_they_restart_and_are_never_all_together() {
+    drain_after_filling(&mut Script::new(4, BUDGET), 900_000, |team, second| {
+        team.in_range = (0..4).map(|node| node != second / 3 % 4).collect();
+        if second % 7 == 6 {
+            team.restart(second % 4);
+        }
+    });
+}
+
+#[test]
+fn a_record_that_a_full_teammate_could_not_take_is_refused() {
+    let mut team = Script::new(2, BUDGET);
+    let refusal = team.call_write(0, ALL, &[("", &vec![1; (1 << 20) + 1])]).unwrap_err();
+    assert!(matches!(&refusal, Refusal::DiskFull(why) if why.contains("1048576 bytes")), "{refusal}");
+    team.write(0, NONE, "", &vec![1; (1 << 20) + 1]);
+}
+
+#[test]
+fn a_full_disk_without_a_budget_says_why_and_frees_what_nobody_is_owed() {
+    let mut team = Script::new(2, None);
+    team.disks[0].set_capacity(Some(40 << 20));
+    team.in_range[1] = false;
+    team.run(1);
+    let refusal = |team: &mut Script| {
+        team.fill(0);
+        team.run(2);
+        team.fill(0);
+        team.call_write(0, ALL, &[("", &[1; 50_000])]).unwrap_err().to_string()
+    };
+    assert!(refusal(&mut team).contains("owed to \"n1\""));
+
+    team.events(0, ALL, Start::Cursor("slow".into()));
+    team.in_range[1] = true;
+    team.run(30);
+    let why = team.call_write(0, ALL, &[("", &[1; 1_000_000])]).unwrap_err().to_string();
+    assert!(why.contains("named cursors") && !why.contains("owed"), "{why}");
+
+    team.nodes[0].set_cursor(team.now, "slow", None).unwrap();
+    (0..4).for_each(|_| write_plenty(&mut team, 0, ALL));
+    team.run(10);
+    assert_eq!(team.history(0, ALL)[0], None);
+    assert!(team.history(1, ALL).iter().all(Option::is_some));
 }
 
 #[test]

@@ -1,0 +1,94 @@
+//! Agrees on the [`Transit`], by which nodes with full disks drain.
+//!
+//! A node without room proposes one when the last is over. Each node keeps, signs and passes on the greatest that it
+//! has heard of. So the greatest proposal of a round collects every signature, and no other can: its proposer signs no
+//! lesser one. A signature is told only once it is fsynced. This needs the whole team, but so does pruning.
+
+use rille_log::RunNo;
+use rille_types::{NodeId, NodeSet, Time};
+
+use super::duty::scramble;
+use super::{Bulk, Context};
+use crate::store::Transit;
+use crate::tempo::Class;
+use crate::wire::{Draft, Item};
+
+#[derive(Default)]
+pub struct TransitNews {
+    /// The nodes that may not know what this one does.
+    untold: NodeSet,
+    repeat_at: Time,
+}
+
+impl Bulk {
+    /// Proposes a transit if one is needed, and repeats one that is not over.
+    pub(super) fn tend_transit(&mut self, cx: &mut Context) {
+        let (store, last) = (&*cx.store, cx.store.transit());
+        if last.is_some_and(|last| !store.is_over(&last)) {
+            if self.transit.repeat_at <= cx.now {
+                self.transit =
+                    TransitNews { untold: store.teammates(), repeat_at: cx.now + self.tempo.idle_beacon };
+            }
+        } else if !store.has_room(Class::Key) && !store.retired.contains(store.me) {
+            let round = last.map_or(0, |last| last.round + 1);
+            let can_spread = |no: RunNo| {
+                let mut sessions = store.teammates().iter().flat_map(|node| &cx.links.peer(node).session);
+                sessions.all(|session| session.kinds.shares(store[no].name.kind))
+            };
+            if let Some((run, end)) = store.next_transit(can_spread, |no| lot(round, no.into())) {
+                self.sign_transit(
+                    cx,
+                    Transit { round, proposer: store.me, run, end, signed: NodeSet::EMPTY },
+                );
+            }
+        }
+    }
+
+    pub(super) fn take_transit(&mut self, cx: &mut Context, from: NodeId, heard: Transit) {
+        // An agreed one outranks the proposal of a node that has lost its disk.
+        let rank = |transit: &Transit| {
+            (transit.round, cx.store.is_agreed(transit), lot(transit.round, transit.proposer.0.into()))
+        };
+        let merged = match cx.store.transit() {
+            Some(ours)
+                if (ours.round, ours.proposer, ours.run) == (heard.round, heard.proposer, heard.run) =>
+            {
+                Transit { end: ours.end.max(heard.end), signed: ours.signed | heard.signed, ..ours }
+            }
+            Some(ours) if rank(&ours) >= rank(&heard) => ours,
+            _ => heard,
+        };
+        self.sign_transit(cx, merged);
+        match cx.store.transit() == Some(heard) {
+            true => self.transit.untold.remove(from),
+            false => self.transit.untold.insert(from),
+        }
+    }
+
+    fn sign_transit(&mut self, cx: &mut Context, transit: Transit) {
+        let before = cx.store.transit();
+        cx.store.sign_transit(transit);
+        if cx.store.transit() != before {
+            self.transit.untold = cx.store.teammates();
+        }
+    }
+
+    pub(super) fn fill_transit(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+        let is_news = |transit: &Transit| {
+            !(self.transit.untold & listeners).is_empty() && cx.store.is_pledged(transit.run)
+        };
+        let Some(Transit { round, proposer, run: no, end, signed }) = cx.store.transit().filter(is_news)
+        else {
+            return;
+        };
+        let item = |run| Item::Transit { round, proposer, run, end, signed };
+        if self.names.push(cx.store, no, listeners, draft, item) {
+            self.transit.untold -= listeners;
+        }
+    }
+}
+
+/// An order that changes from round to round.
+fn lot(round: u64, number: u64) -> u64 {
+    scramble(scramble(round) ^ number)
+}
