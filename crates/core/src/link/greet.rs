@@ -139,6 +139,7 @@ impl Links {
                 self.greet(now, node);
             }
         }
+        self.fill_report(now, audience, draft);
     }
 
     /// Adds the lines of the type table that `audience` has asked for.

@@ -10,6 +10,7 @@ mod kinds;
 mod layout;
 mod loss;
 pub mod pacer;
+mod quality;
 mod rumours;
 mod session;
 mod slowdown;
@@ -38,6 +39,8 @@ pub struct Links {
     echo_round: Duration,
     /// The gap between greetings to a node whose time-sensitive parts wait for its echo.
     pressed_gap: Duration,
+    /// The gap between reports of how well this node hears.
+    report_gap: Duration,
     stragglers: Stragglers,
     /// When this boot's stamps were zero.
     pub born: Time,
@@ -63,6 +66,7 @@ pub struct Peer {
     pub session: Option<Session>,
     /// Its newest frame, and when that came. It may be of a boot without a session.
     newest: Option<(Envelope, Time)>,
+    reports: quality::Reports,
     greetings_left: u8,
     /// When an echo is worth a frame of its own.
     greet_at: Option<Time>,
@@ -101,6 +105,7 @@ impl Links {
             sharing: vec![NodeSet::EMPTY; schema.types.len()],
             echo_round: tempo.echo_round,
             pressed_gap: tempo.answer_gap.max(ms(20)),
+            report_gap: tempo.idle_beacon * 3,
             stragglers: Stragglers::new(tempo.full_frame),
             schema,
             me,

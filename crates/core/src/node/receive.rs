@@ -126,6 +126,7 @@ impl Node {
                 self.links.learn_type(from, kind, count, fingerprint, name);
                 self.bulk.meet_again(from);
             }
+            Item::Hearing(shares) => self.links.take_report(from, shares),
             Item::Wait { node, millis } => {
                 self.pacer.complained(now, node, node == me, Duration::from_millis(millis))
             }

@@ -76,6 +76,8 @@ pub enum Item<'a> {
         node: NodeId,
         acked: u64,
     },
+    /// Four bits for each node: how many fifteenths of its frames the sender gets.
+    Hearing(&'a [u8]),
     /// The bytes for which full nodes are to open their last room, and the nodes that have agreed to that.
     Transit {
         round: u64,
@@ -182,6 +184,10 @@ impl<'a> Item<'a> {
                 run.encode(out, said);
                 out.put_varint(*acked);
             }
+            Self::Hearing(shares) => {
+                out.push(tagged(tag::HEARSAY, &[false, true]));
+                out.put_sized(shares);
+            }
             Self::Transit { round, proposer, run, end, signed } => {
                 out.extend([tagged(tag::HEARSAY, &[true]), proposer.0]);
                 run.encode(out, said);
@@ -261,6 +267,7 @@ impl<'a> Item<'a> {
             tag::UNKNOWN => {
                 Self::Unknown { node: take_node(input)?, alias: input.varint()?.try_into().ok()? }
             }
+            tag::HEARSAY if flags[1] => Self::Hearing(input.sized()?),
             tag::HEARSAY if flags[0] => Self::Transit {
                 proposer: take_node(input)?,
                 run: Label::decode(input, said)?,

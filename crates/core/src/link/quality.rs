@@ -1,0 +1,59 @@
+//! How well each link in earshot delivers, in each direction.
+//!
+//! A node measures only what it receives. So each says now and then what share of every teammate's frames it gets, from
+//! which its neighbours learn how well they reach it, and who reaches it better.
+
+use rille_types::{NodeId, NodeSet, Time};
+
+use super::Links;
+use crate::wire::{Draft, Item};
+
+/// A report gives each share in four bits.
+const STEPS: f64 = 15.0;
+
+/// What is known of the reports that have gone each way between this node and one teammate.
+#[derive(Default)]
+pub struct Reports {
+    /// Its last, in which each byte is about two nodes.
+    theirs: Vec<u8>,
+    next_at: Time,
+}
+
+impl Links {
+    /// The share of `from`'s frames that reach `to`. It is 0 unless `to` is this node or one that it hears.
+    ///
+    /// Until `to` has reported, a link is taken to be as good as this node's own with `to`.
+    pub fn delivery(&self, from: NodeId, to: NodeId) -> f64 {
+        if to == self.me {
+            return if self.heard.contains(from) { 1.0 - self.losses.share(from) } else { 0.0 };
+        }
+        if !self.heard.contains(to) || !self.session(to).hears.contains(from) {
+            return 0.0;
+        }
+        let byte = self.peer(to).reports.theirs.get(from.index() / 2);
+        match byte.map_or(0, |byte| byte >> (from.0 % 2 * 4) & 15) {
+            0 => self.delivery(to, self.me),
+            steps => f64::from(steps) / STEPS,
+        }
+    }
+
+    pub fn take_report(&mut self, from: NodeId, shares: &[u8]) {
+        shares.clone_into(&mut self.peers[from.index()].reports.theirs);
+    }
+
+    /// Adds this node's report, if a neighbour in `audience` is due one.
+    pub(super) fn fill_report(&mut self, now: Time, audience: NodeSet, draft: &mut Draft) {
+        let listeners = audience & self.neighbours;
+        if listeners.iter().all(|node| now < self.peer(node).reports.next_at) {
+            return;
+        }
+        let mut shares = vec![0; self.peers.len().div_ceil(2)];
+        for node in self.heard.iter() {
+            let steps = (self.delivery(node, self.me) * STEPS).round().max(1.0) as u8;
+            shares[node.index() / 2] |= steps << (node.0 % 2 * 4);
+        }
+        if draft.push(&Item::Hearing(&shares)) {
+            audience.iter().for_each(|node| self.peers[node.index()].reports.next_at = now + self.report_gap);
+        }
+    }
+}
