@@ -72,10 +72,7 @@ commands! {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let cli: Cli = rille_program::arguments();
     logging::start(cli.log);
-    cli.command.run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    cli.command.run().unwrap_or_else(rille_program::failure)
 }

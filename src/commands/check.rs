@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use rille_log::{Damage, FsDisk, Report};
+use rille_program::terminal::{safe, safe_json};
 use rille_types::NodeDir;
 
 /// The exit code that tells a damaged directory from a check that could not run.
@@ -34,7 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.json {
         let mut json = serde_json::to_value(&report)?;
         json["intact"] = report.is_clean().into();
-        writeln!(out, "{json}")?;
+        writeln!(out, "{}", safe_json(json))?;
     } else {
         describe(&report, &mut out)?;
     }
@@ -54,7 +55,7 @@ fn describe(report: &Report, out: &mut impl Write) -> std::io::Result<()> {
         )?;
     }
     for Damage { file, bytes } in &report.damage {
-        writeln!(out, "damaged        {file}, bytes {} to {}", bytes.start, bytes.end)?;
+        writeln!(out, "damaged        {}, bytes {} to {}", safe(file), bytes.start, bytes.end)?;
     }
     let lost: u64 =
         report.lost.iter().map(|loss| loss.bytes.end - loss.bytes.start).fold(0, u64::saturating_add);

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use rille_core::{Archive, Archived};
 use rille_daemon::Identity;
 use rille_log::FsDisk;
+use rille_program::terminal::safe_json;
 use rille_types::{Deployment, NodeDir, NodeId, Team, TypeId, Urgency};
 use serde_json::{Value, json};
 
@@ -94,7 +95,7 @@ fn write(archive: &mut Archive, team: &Team, me: NodeId, format: Format, mut out
     match format {
         Format::Jsonl => {
             for step in archive {
-                writeln!(out, "{}", as_json(team, &step?))?;
+                writeln!(out, "{}", safe_json(as_json(team, &step?)))?;
             }
         }
         Format::Mcap => {

@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use rille_daemon::{
     create_dir, create_node, furnish_node, new_key, read_key, read_team_file, write_key, write_team_file,
 };
+use rille_program::terminal::safe_lines;
 use rille_types::{Deployment, NodeDir, NodeId, Team, TeamFile};
 
 use self::template::Choices;
@@ -72,7 +73,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     said.extend(team.warnings().map(|warning| format!("\nWarning: {warning}.")));
     // Only now, so that output which cannot be written does not leave the work half done.
-    writeln!(io::stdout(), "{}", said.join("\n"))?;
+    writeln!(io::stdout(), "{}", safe_lines(said.join("\n")))?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use rille_check::Report;
+use rille_program::terminal::{safe_json, safe_lines};
 
 /// The forms in which to give a report.
 #[derive(clap::Args)]
@@ -31,7 +32,7 @@ impl Output {
         if let Some(path) = &self.html {
             std::fs::write(path, report.to_html()).with_context(|| cannot_write(path))?;
         }
-        let text = if self.json { report.to_json() + "\n" } else { report.to_string() };
+        let text = if self.json { safe_json(report.to_json()) + "\n" } else { safe_lines(&report) };
         std::io::stdout().write_all(text.as_bytes())?;
         Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }

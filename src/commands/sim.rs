@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use rille_program::terminal::safe;
 use rille_scenario::Scenario;
 use rille_sim::{Focus, Simulation};
 use tracing_subscriber::filter::Targets;
@@ -72,7 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         (None, Some(seed)) => Scenario::parse(&rille_sim::swarm_case(args.focus, seed))?,
         (None, None) => return swarm(&args),
     };
-    scenario.team.warnings().for_each(|warning| eprintln!("warning: {warning}"));
+    scenario.team.warnings().for_each(|warning| eprintln!("warning: {}", safe(warning)));
     let threads = match args.jobs {
         _ if args.trace.is_some() => NonZeroUsize::MIN,
         Some(jobs) => jobs,

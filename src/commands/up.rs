@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use rille_program::terminal::safe;
 use rille_scenario::Scenario;
 use rille_types::{NodeDir, Policy};
 
@@ -47,12 +48,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn introduce(scenario: &Scenario, dirs: &[NodeDir]) {
-    let quote = |word: &str| shell_words::quote(word).into_owned();
+    let quote = |word: &str| safe(shell_words::quote(word));
     let paths: Vec<_> = dirs.iter().map(|dir| quote(&dir.path().to_string_lossy())).collect();
     let types = &scenario.team.types;
     println!("{} nodes are running:", dirs.len());
     paths.iter().for_each(|path| println!("  {path}"));
-    println!("Their types: {}", types.iter().map(|def| def.name.as_str()).collect::<Vec<_>>().join(", "));
+    println!("Their types: {}", types.iter().map(|def| safe(&def.name)).collect::<Vec<_>>().join(", "));
 
     let (first, last) = (&paths[0], &paths[paths.len() - 1]);
     println!("\nIn another terminal, try:");

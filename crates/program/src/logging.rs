@@ -4,7 +4,11 @@ use std::io::IsTerminal;
 
 use anyhow::{Result, ensure};
 use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::fmt::FormatFields;
+use tracing_subscriber::fmt::format::debug_fn;
 use tracing_subscriber::prelude::*;
+
+use crate::terminal::safe;
 
 /// Reads a level, or a list such as `warn,rille_daemon=debug`.
 pub fn filter(text: &str) -> Result<Targets> {
@@ -26,6 +30,16 @@ pub fn start(filter: Option<Targets>) {
     let lines = tracing_subscriber::fmt::layer()
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
-        .with_target(false);
+        .with_target(false)
+        .fmt_fields(safe_fields());
     tracing_subscriber::registry().with(lines).with(filter).init();
+}
+
+/// Puts each event on one line, whatever text its fields have.
+pub fn safe_fields() -> impl for<'writer> FormatFields<'writer> {
+    let field = debug_fn(|line, field, value| match field.name() {
+        "message" => write!(line, "{}", safe(format_args!("{value:?}"))),
+        name => write!(line, "{name}={}", safe(format_args!("{value:?}"))),
+    });
+    field.delimited(" ")
 }

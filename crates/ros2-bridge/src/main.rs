@@ -60,15 +60,9 @@ fn domain(text: &str) -> Result<u16> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> ExitCode {
-    let args = Args::parse();
+    let args: Args = rille_program::arguments();
     logging::start(Some(args.log.clone()));
-    match run(args).await {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    run(args).await.map_or_else(rille_program::failure, |()| ExitCode::SUCCESS)
 }
 
 async fn run(args: Args) -> Result<()> {

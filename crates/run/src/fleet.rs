@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rille_check::{Report, RunIdentity};
 use rille_program::interruption;
+use rille_program::terminal::{safe, safe_lines};
 use rille_scenario::Scenario;
 use tokio::sync::{Barrier, watch};
 
@@ -53,7 +54,7 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
     let workspace = Workspace::new(fleet.dir.as_deref())?;
     limits::check_machine(&scenarios, workspace.path())?;
     let nodes: usize = scenarios.iter().map(|scenario| scenario.nodes.len()).sum();
-    eprintln!("{}: {nodes} node processes in {}", scenario.name, workspace.path().display());
+    eprintln!("{}: {nodes} node processes in {}", safe(&scenario.name), safe(workspace.path().display()));
 
     let start = Start { prepared: Barrier::new(scenarios.len()), abandoned: watch::Sender::new(false) };
     let outcomes = std::thread::scope(|scope| {
@@ -85,7 +86,7 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
     let report = Report::merge(outcomes.into_iter().flatten().collect());
     if *start.abandoned.borrow() {
         // Not on standard output, where it could be taken for the report of a whole run.
-        report.inspect(|report| eprintln!("\nSo far:\n{report}"));
+        report.inspect(|report| eprintln!("\nSo far:\n{}", safe_lines(report)));
         bail!("the run was interrupted");
     }
     let mut report = report.context("there are no teams to run")?;

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::fmt;
 
+use rille_program::{logging, terminal};
 use rille_types::{NodeId, Team, Time};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::Writer;
@@ -24,7 +25,8 @@ pub fn traced<T>(team: &Team, filter: Targets, work: impl FnOnce() -> T) -> T {
     let lines = tracing_subscriber::fmt::layer()
         .with_writer(std::io::stderr)
         .with_ansi(false)
-        .with_timer(Place { names: team.nodes.clone() });
+        .fmt_fields(logging::safe_fields())
+        .with_timer(Place { names: team.nodes.iter().map(terminal::safe).collect() });
     tracing::subscriber::with_default(tracing_subscriber::registry().with(lines).with(filter), work)
 }
 

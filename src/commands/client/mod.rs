@@ -86,7 +86,11 @@ pub struct Output {
 impl Output {
     /// Writes one result in the chosen form.
     pub fn write(self, out: &mut impl Write, result: &impl Printable) -> io::Result<()> {
-        writeln!(out, "{}", if self.json { text::safe_json(&result.json()) } else { result.text() })
+        writeln!(
+            out,
+            "{}",
+            if self.json { text::safe_json(result.json()) } else { text::safe_lines(result.text()) }
+        )
     }
 
     /// Writes one result to standard output.
@@ -97,7 +101,7 @@ impl Output {
 
 /// A result, for people and for programs.
 pub trait Printable {
-    /// Ready for a terminal: users' text in it has passed [`text::safe`].
+    /// Users' text in it has passed [`text::safe`], so that it neither starts a line nor upsets a table.
     fn text(&self) -> String;
     fn json(&self) -> Value;
 }

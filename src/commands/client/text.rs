@@ -1,41 +1,9 @@
 //! Text for terminals.
 
-use std::fmt::Display;
 use std::time::Duration;
 
-use serde_json::Value;
+pub use rille_program::terminal::{safe, safe_json, safe_lines};
 use unicode_width::UnicodeWidthStr;
-
-/// Whether a terminal would obey `character` instead of showing it: a control, or a change of text direction.
-fn is_command(character: char) -> bool {
-    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-}
-
-/// Users' text on one line, with whatever could drive a terminal spelled out.
-pub fn safe(text: impl Display) -> String {
-    spell_out(text.to_string(), |command| command.escape_default().to_string())
-}
-
-/// JSON on one line. JSON itself asks only for the ASCII controls to be escaped.
-pub fn safe_json(value: &Value) -> String {
-    spell_out(value.to_string(), |command| format!("\\u{:04x}", command as u32))
-}
-
-fn spell_out(text: String, spell: fn(char) -> String) -> String {
-    // Megabytes of base64 come this way. Without an early exit, the compiler tests many bytes at once.
-    if text.bytes().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~')) {
-        return text;
-    }
-    let mut safe = String::with_capacity(text.len());
-    for character in text.chars() {
-        if is_command(character) {
-            safe.push_str(&spell(character));
-        } else {
-            safe.push(character);
-        }
-    }
-    safe
-}
 
 /// A list of names, or `none`.
 pub fn list(names: &[String]) -> String {
@@ -82,21 +50,6 @@ pub fn table<const N: usize>(headings: [&str; N], rows: impl Iterator<Item = [St
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const HOSTILE: &str = "a\x1b[2J\u{9b}31m\r\n\x07\x7f\u{202e}z";
-
-    #[test]
-    fn escapes_are_spelled_out_and_accents_stay() {
-        assert_eq!(safe(HOSTILE), r"a\u{1b}[2J\u{9b}31m\r\n\u{7}\u{7f}\u{202e}z");
-        assert_eq!(safe("rover été 月"), "rover été 月");
-    }
-
-    #[test]
-    fn json_is_safe_and_keeps_its_meaning() {
-        let line = safe_json(&HOSTILE.into());
-        assert!(line.chars().all(|character| character.is_ascii_graphic()), "{line}");
-        assert_eq!(serde_json::from_str::<String>(&line).unwrap(), HOSTILE);
-    }
 
     #[test]
     fn columns_align_by_width_on_screen() {
