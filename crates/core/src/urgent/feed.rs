@@ -11,9 +11,11 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
-use super::{DEADLINE, LAST_CALL};
+use super::bases::Bases;
+use super::{DEADLINE, LAST_CALL, coding};
 use crate::Record;
 use crate::schema::Schema;
+use crate::wire::Coding;
 
 /// A listener knows a part's age only within bounds. It gives the part up no sooner than when this share of its life
 /// may still be left.
@@ -33,6 +35,7 @@ pub struct Feed {
     done: RangeSet<u64>,
     /// For each key of a `latest` type, its highest version and the first part of that.
     newest: BTreeMap<String, (u64, u64)>,
+    pub bases: Bases,
     /// The birth of its youngest part.
     pub youngest: i64,
     pub updated: Time,
@@ -58,7 +61,11 @@ pub struct Held {
     pub seq: u64,
     pub index: u64,
     pub count: u64,
+    /// A form that stands alone.
+    pub coding: Coding,
     pub bytes: Bytes,
+    /// The plain record, if it may be sent as a delta: every node can then hold it as one part.
+    pub record: Option<Bytes>,
     /// The earliest that it can have been written, in microseconds of our clock, and how much later that may have been.
     pub born: i64,
     pub doubt: Duration,
@@ -105,6 +112,7 @@ impl Feed {
             parts: VecDeque::new(),
             done: RangeSet::new(),
             newest: BTreeMap::new(),
+            bases: Bases::default(),
             youngest: i64::MIN,
             updated: Time::ZERO,
             acks: vec![Ack::default(); team_size],
@@ -191,12 +199,14 @@ impl Feed {
         self.parts.get(end - 1).filter(|last| last.seq == first + head.count - 1).map(|_| start..end)
     }
 
-    /// The bytes of a whole record.
-    pub fn join(&self, parts: Range<usize>) -> Bytes {
-        match parts.len() {
-            1 => self.parts[parts.start].bytes.clone(),
+    /// The plain bytes of a whole record.
+    pub fn open(&self, parts: Range<usize>) -> Option<Bytes> {
+        let first = &self.parts[parts.start];
+        let joined = || match parts.len() {
+            1 => first.bytes.clone(),
             _ => self.parts.range(parts).flat_map(|part| part.bytes.iter().copied()).collect(),
-        }
+        };
+        first.record.clone().or_else(|| coding::open(first.coding, joined()))
     }
 
     /// Notes a whole `latest` record that starts with part `first`. It supersedes the version before, or is superseded.
@@ -296,6 +306,12 @@ impl Feed {
                 indices.map(|index| (index, &self.parts[index])).find(|(_, part)| part.is_live(now))?;
             (self.dead_around(now, index).1 <= ack.hole(place).start).then_some((index, part))
         })
+    }
+
+    /// Whether `node` has yet to acknowledge a part.
+    pub fn is_needed(&self, seq: u64, node: NodeId) -> bool {
+        let ack = &self.acks[node.index()];
+        seq >= ack.frontier && !ack.islands.iter().any(|island| island.contains(&seq))
     }
 
     /// Whether `node` has given its acknowledgement since the last copy of `part` should have reached it.

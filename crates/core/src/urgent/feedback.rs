@@ -100,6 +100,14 @@ impl Urgent {
                     is_answer = session.kinds.is_known();
                     covers = covers.max(Time(links.born.0 + stamp.0 + TICK_MICROS).min(session.heard_at));
                 }
+                Feedback::Base { kind, origin, seq, has } => {
+                    let kind = session.kinds.ours(&self.schema, kind);
+                    for feed in
+                        self.feeds.iter_mut().filter(|feed| Some(feed.kind) == kind && feed.origin == origin)
+                    {
+                        feed.bases.take_answer(from, envelope.boot, seq, has);
+                    }
+                }
                 Feedback::Report(ref report) => self.reports.take(links, envelope, report),
                 _ => {}
             }

@@ -54,6 +54,8 @@ struct Flow {
     optional: Meter,
     /// For each busy key, when its last needed version leaves.
     slots: BTreeMap<String, Time>,
+    /// The share of their bytes that coding has lately saved.
+    saved: f64,
     slow_start: Time,
     refused_at: Option<Time>,
     thinned_at: Option<Time>,
@@ -96,9 +98,18 @@ impl Load {
     }
 
     /// The air that one copy of a record takes in full frames.
-    pub fn air(&self, key: &str, payload_bytes: usize) -> Duration {
-        let bytes = key.len() + payload_bytes + RECORD_HEADER_BYTES;
-        self.tempo.full_frame.mul_f64(bytes as f64 / self.tempo.frame_bytes as f64)
+    pub fn air(&self, kind: TypeId, key: &str, payload_bytes: usize) -> Duration {
+        let kept = 1.0 - self.flows.get(&kind).map_or(0.0, |flow| flow.saved);
+        let bytes = (key.len() + payload_bytes) as f64 * kept + RECORD_HEADER_BYTES as f64;
+        self.tempo.full_frame.mul_f64(bytes / self.tempo.frame_bytes as f64)
+    }
+
+    /// Notes the share of its size that a record has kept when coded alone. Deltas do not count, since a node that
+    /// wakes ends them.
+    pub fn note_coded(&mut self, kind: TypeId, kept: f64) {
+        if let Some(flow) = self.flows.get_mut(&kind) {
+            flow.saved = flow.saved.midpoint(1.0 - kept);
+        }
     }
 
     /// Prices records for the present neighbours. In an outage the price stays, since they will be back.
@@ -140,7 +151,7 @@ impl Load {
                 slow_start: now,
                 ..Flow::default()
             });
-            let (flow, air) = (&self.flows[kind], self.air(key, payload.len()));
+            let (flow, air) = (&self.flows[kind], self.air(*kind, key, payload.len()));
             let empty = Charge { needed: flow.needed, optional: flow.optional, slots: BTreeMap::new() };
             let charge = charges.entry(*kind).or_insert(empty);
             let slot = charge.slots.get(key.as_str()).or(flow.slots.get(key)).copied();

@@ -2,17 +2,20 @@
 //! a record of unknown age is expired.
 //!
 //! `load` admits a write if the team's `reports` leave air for it, and `thinning` may skip versions of a busy key.
-//! A record is cut into *parts*, which a [`Feed`] numbers and holds. `send` puts them in frames, once for everybody
+//! `coding` and `bases` make a record smaller. It is cut into *parts*, which a [`Feed`] numbers and holds. `send` puts them in frames, once for everybody
 //! and then as `repeat`, `relay` and `rescue` ask, going by the listeners' `feedback` and within the `budget`.
 //! `receive` joins them again and puts the records on the [`Board`], which applications read.
 
+mod bases;
 mod board;
 mod budget;
+mod coding;
 mod confirm;
 mod feed;
 mod feedback;
 mod floors;
 mod load;
+mod parts;
 mod problems;
 mod publish;
 mod receive;
@@ -210,7 +213,7 @@ impl Urgent {
 fn assemble(feed: &Feed, first: u64) -> Option<Record> {
     let parts = feed.record_at(first)?;
     let expires = feed.parts.range(parts.clone()).map(|part| part.expires).max();
-    let bytes = feed.join(parts);
+    let bytes = feed.open(parts)?;
     let mut input = Take(&bytes);
     let seq = input.varint().filter(|seq| *seq > 0)?;
     let (version, key) = (if feed.is_latest { seq } else { input.varint()? }, input.text()?.to_owned());

@@ -5,12 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rille_types::{Policy, Time, TypeId};
 
-use super::Urgent;
 use super::feed::Held;
 use super::thinning::Outgoing;
+use super::{Urgent, coding};
 use crate::codec::Put;
 use crate::store::Store;
-use crate::wire::{Part, SEAL_BYTES};
+use crate::wire::{Coding, Part, SEAL_BYTES};
 use crate::{Record, RecordId, Refusal, Write};
 
 /// The room that a frame keeps for its preamble and acknowledgements beside one part.
@@ -57,30 +57,53 @@ impl Urgent {
         loop {
             let load = &self.load;
             let price = share.map(|share| {
-                move |record: &Record| load.air(&record.key, record.payload.len()).div_f64(share.max(1e-6))
+                move |record: &Record| {
+                    load.air(kind, &record.key, record.payload.len()).div_f64(share.max(1e-6))
+                }
             });
             let Some(next) = self.thinning.entry(kind).or_default().release(now, price) else { return };
             self.add_to_feed(now, next);
         }
     }
 
+    /// The most bytes of a record in one part.
+    fn part_bytes(&self) -> usize {
+        self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES - Part::OVERHEAD
+    }
+
+    /// A plain record, if it may be sent as a delta. A listener must be able to hold it as one part without deflate.
+    pub(super) fn for_deltas(&self, kind: TypeId, plain: &Bytes) -> Option<Bytes> {
+        let fits = || plain.len() <= self.part_bytes() || coding::quick(plain).1.len() <= self.part_bytes();
+        (self.schema[kind].compress && fits()).then(|| plain.clone())
+    }
+
     fn add_to_feed(&mut self, now: Time, Outgoing { record, born, since }: Outgoing) {
-        let index = self.open_feed(record.id.kind, self.me, self.boot);
+        let kind = record.id.kind;
+        let plain = encode(&record, self.schema[kind].policy);
+        let (coding, bytes) =
+            if self.schema[kind].compress { coding::alone(&plain) } else { (Coding::Plain, plain.clone()) };
+        self.load.note_coded(kind, bytes.len() as f64 / plain.len() as f64);
+        let (size, for_deltas) = (self.part_bytes(), self.for_deltas(kind, &plain));
+        let index = self.open_feed(kind, self.me, self.boot);
         let own = &mut self.feeds[index];
         if own.top() == 0 {
             // A random start keeps a frontier in an earlier boot's feed from passing for one in this.
             own.bury(0..1 + (self.boot.to_u64() & 0x1fff));
             own.is_current = true;
         }
-        let (first, bytes) = (own.top(), encode(&record, own.is_latest));
-        let size = self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES - Part::OVERHEAD;
+        let first = own.top();
+        if let Some(plain) = &for_deltas {
+            own.bases.note_own(first, plain, bytes.len());
+        }
         let count = bytes.len().div_ceil(size) as u64;
         for (index, slice) in (0..).zip(bytes.chunks(size)) {
             own.insert(Held {
                 seq: first + index,
                 index,
                 count,
+                coding,
                 bytes: bytes.slice_ref(slice),
+                record: for_deltas.clone(),
                 born: born.0 as i64,
                 since,
                 doubt: Duration::ZERO,
@@ -99,9 +122,9 @@ impl Urgent {
     }
 }
 
-fn encode(record: &Record, is_latest: bool) -> Bytes {
+fn encode(record: &Record, policy: Policy) -> Bytes {
     let mut out = Vec::with_capacity(record.key.len() + record.payload.len() + 16);
-    if !is_latest {
+    if policy == Policy::All {
         out.put_varint(record.id.seq);
     }
     out.put_varint(record.version);

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use rille_types::{Policy, Time};
 
 use super::feed::Held;
-use super::{BRIEF, Urgent, assemble};
+use super::{BRIEF, Urgent, assemble, coding};
 use crate::Record;
 use crate::link::{Links, Session};
 use crate::store::Store;
-use crate::wire::{Envelope, Part};
+use crate::wire::{Coding, Envelope, Part};
 
 impl Urgent {
     /// Takes a part from a frame. Returns whether its sender should be greeted: to tell it of a higher version in
@@ -33,7 +33,7 @@ impl Urgent {
             return false;
         }
         let index = self.open_feed(kind, origin, boot);
-        let held = self.hold(now, index, session, envelope, part);
+        let Some(held) = self.hold(now, index, session, envelope, part) else { return false };
         let feed = &mut self.feeds[index];
         // Only a late frame or a loose anchor makes it look expired. If it were taken, no better copy would come.
         let is_doubtful = held.expires <= now && !feed.is_past_hope(now, &held);
@@ -60,26 +60,49 @@ impl Urgent {
         outranked && part.relayed.is_none() || is_doubtful
     }
 
-    fn hold(&self, now: Time, feed: usize, session: &Session, envelope: Envelope, part: &Part) -> Held {
+    /// A part as its feed holds it, unless it is a base, or a delta on one that is not here.
+    fn hold(
+        &mut self,
+        now: Time,
+        feed: usize,
+        session: &Session,
+        envelope: Envelope,
+        part: &Part,
+    ) -> Option<Held> {
+        let (kind, bases) = (self.feeds[feed].kind, &mut self.feeds[feed].bases);
+        let (coding, bytes) = match part.coding {
+            Coding::Base => {
+                bases.take(envelope.sender, part.seq, part.bytes);
+                return None;
+            }
+            Coding::Delta { back } => {
+                let base = part.seq.checked_sub(back).filter(|_| part.count == 1)?;
+                coding::quick(&bases.restore(envelope.sender, base, part.bytes)?)
+            }
+            coding => (coding, Bytes::copy_from_slice(part.bytes)),
+        };
+        let plain = (part.count == 1).then(|| coding::open(coding, bytes.clone())).flatten();
         let (arrived, age) = (now.0 as i64, part.age_millis as i64 * 1000);
         let born = session.anchor.earliest(envelope.stamp.0 as i64 - age).min(arrived);
         let least_age = age - part.relayed.map_or(0, |relayed| relayed.doubt_millis as i64 * 1000);
-        Held {
+        Some(Held {
             seq: part.seq,
             index: part.index,
             count: part.count,
-            bytes: Bytes::copy_from_slice(part.bytes),
+            coding,
+            bytes,
+            record: plain.and_then(|plain| self.for_deltas(kind, &plain)),
             born,
             since: Time(born.max(0) as u64),
             doubt: Duration::from_micros((arrived - least_age.max(0) - born).max(0) as u64),
-            expires: self.expires(self.feeds[feed].kind, born),
+            expires: self.expires(kind, born),
             arrived: now,
             aired: now,
             line: part.first(),
             superseded: part.superseded,
             saved: false,
             sent: vec![Time::ZERO; self.schema.team.nodes.len()],
-        }
+        })
     }
 
     /// Makes a feed the current one of its type and origin, if that boot has just spoken or has the youngest part.

@@ -7,7 +7,7 @@ use rille_types::{NodeSet, Time};
 use super::feed::Held;
 use super::{DEADLINE, Urgent};
 use crate::link::Links;
-use crate::wire::{Draft, Feedback, Item, Part, Relayed};
+use crate::wire::{Draft, Feedback, Item, Part};
 
 /// The room that parts leave for a question, and for saying that the acknowledgements did not fit.
 const ASK_BYTES: usize = 7;
@@ -215,9 +215,7 @@ impl Urgent {
                 let spare =
                     ASK_BYTES + if holdings.is_some() && !sent.is_empty() { FEEDBACK_BYTES } else { 0 };
                 let room = draft.room();
-                let fits = room > self.feeds[feed].parts[part].bytes.len()
-                    && draft.push_sparing(&Item::Part(self.part(now, feed, part)), spare);
-                if !fits {
+                if !self.push_part(now, links, audience, (feed, part), spare, draft) {
                     let is_left = reason == Reason::Fresh || pressed && reason != Reason::Guess;
                     left = left.max(is_left.then_some(reason));
                     continue;
@@ -251,29 +249,8 @@ impl Urgent {
             self.questions.ask(now, asked, left == Some(Reason::Backlog), draft);
         }
         self.fill_confirmations(now, links, audience, draft);
+        self.fill_bases(links, audience, draft);
         self.reports.fill_relayed(now, links, audience, draft);
         Filled { has_more: left.is_some(), needs_way }
-    }
-
-    fn part(&self, now: Time, feed: usize, index: usize) -> Part<'_> {
-        let feed = &self.feeds[feed];
-        let (part, (dead_before, dead_from)) = (&feed.parts[index], feed.dead_around(now, index));
-        let doubt_millis = part.doubt.as_millis() as u64;
-        Part {
-            relayed: (feed.origin != self.me).then_some(Relayed {
-                origin: feed.origin,
-                boot: feed.boot,
-                doubt_millis,
-            }),
-            kind: feed.kind,
-            seq: part.seq,
-            dead_before,
-            dead_from,
-            age_millis: ((now.0 as i64 - part.born) as u64).div_ceil(1000),
-            index: part.index,
-            count: part.count,
-            superseded: part.superseded,
-            bytes: &part.bytes,
-        }
     }
 }

@@ -89,7 +89,48 @@ pub struct Part<'a> {
     pub index: u64,
     pub count: u64,
     pub superseded: bool,
+    pub coding: Coding,
     pub bytes: &'a [u8],
+}
+
+/// The form of a record in its parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Coding {
+    Plain,
+    Sparse,
+    Deflated,
+    /// Sparse, and not for delivery: listeners are to keep it as a base.
+    Base,
+    /// A delta on the base whose part is this far back.
+    Delta {
+        back: u64,
+    },
+}
+
+impl Coding {
+    /// The most that it takes to name a coding, as a rule.
+    pub const BYTES: usize = 2;
+    /// Set in a part's type byte if a number for its coding follows.
+    const FLAG: u8 = 0x80;
+
+    fn number(self) -> Option<u64> {
+        match self {
+            Self::Plain => None,
+            Self::Sparse => Some(0),
+            Self::Deflated => Some(1),
+            Self::Base => Some(2),
+            Self::Delta { back } => Some(3 + back),
+        }
+    }
+
+    fn from_number(number: u64) -> Self {
+        match number {
+            0 => Self::Sparse,
+            1 => Self::Deflated,
+            2 => Self::Base,
+            _ => Self::Delta { back: number - 3 },
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,8 +154,9 @@ impl<'a> Part<'a> {
         let (sliced, all_dead) = (self.count > 1, self.dead_before == self.first());
         out.extend([
             tagged(tag::PART, &[self.relayed.is_some(), sliced, self.superseded, all_dead]),
-            self.kind.0,
+            self.kind.0 | self.coding.number().map_or(0, |_| Coding::FLAG),
         ]);
+        self.coding.number().into_iter().for_each(|number| out.put_varint(number));
         if let Some(Relayed { origin, boot, doubt_millis }) = self.relayed {
             out.push(origin.0);
             out.extend(boot.0);
@@ -137,7 +179,10 @@ impl<'a> Part<'a> {
         input: &mut Take<'a>,
         [relayed, sliced, superseded, all_dead]: [bool; 4],
     ) -> Option<Self> {
-        let kind = TypeId(input.byte()?);
+        let kind = input.byte()?;
+        let coding =
+            if kind & Coding::FLAG == 0 { Coding::Plain } else { Coding::from_number(input.varint()?) };
+        let kind = TypeId(kind & !Coding::FLAG);
         let relayed = match relayed {
             true => Some(Relayed {
                 origin: take_node(input)?,
@@ -152,7 +197,19 @@ impl<'a> Part<'a> {
         let mut earlier = || if all_dead { Some(first) } else { first.checked_sub(input.varint()?) };
         let (dead_before, dead_from) = (earlier()?, earlier()?);
         let (age_millis, bytes) = (take_millis(input)?, input.sized()?);
-        Some(Self { relayed, kind, seq, dead_before, dead_from, age_millis, index, count, superseded, bytes })
+        Some(Self {
+            relayed,
+            kind,
+            seq,
+            dead_before,
+            dead_from,
+            age_millis,
+            index,
+            count,
+            superseded,
+            coding,
+            bytes,
+        })
     }
 }
 
@@ -176,6 +233,13 @@ pub enum Feedback {
         stamp: Time,
     },
     Report(Report),
+    /// Whether the sender has the base of part `seq`.
+    Base {
+        kind: TypeId,
+        origin: NodeId,
+        seq: u64,
+        has: bool,
+    },
 }
 
 /// What a node has said of itself.
@@ -318,12 +382,22 @@ impl Feedback {
                 out.push(tagged(tag::FEEDBACK, &[false, false, false, true]));
                 report.encode(out);
             }
+            Self::Base { kind, origin, seq, has } => {
+                out.extend([tagged(tag::FEEDBACK, &[true, *has, false, true]), kind.0, origin.0]);
+                out.put_varint(*seq);
+            }
         }
     }
 
     pub(super) fn decode(input: &mut Take, flags: [bool; 4]) -> Option<Self> {
         Some(match flags {
-            [.., true] => Self::Report(Report::decode(input)?),
+            [false, .., true] => Self::Report(Report::decode(input)?),
+            [true, has, _, true] => Self::Base {
+                kind: TypeId(input.byte()?),
+                origin: take_node(input)?,
+                seq: input.varint()?,
+                has,
+            },
             [false, false, has_islands, _] => {
                 let (kind, origins) = (TypeId(input.byte()?), take_nodes(input)?);
                 let holdings = origins.iter().map(|origin| Holding::decode(input, origin, has_islands));
