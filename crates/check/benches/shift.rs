@@ -68,6 +68,7 @@ fn setup() -> Setup {
         settle: DURATION,
         deadline_is_possible: true,
         is_calm: true,
+        clocks_are_right: true,
         may_prune: false,
         named_cursors: rille_types::NodeSet::EMPTY,
         applications_may_lag: false,

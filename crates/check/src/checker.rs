@@ -6,21 +6,27 @@ use crate::facts::Facts;
 use crate::figures::{self, Air, Shares, Tally, Usage};
 use crate::history::{Call, Entry, Match};
 use crate::promises::needless::{self, Refusals};
-use crate::promises::p3_order::Order;
+use crate::promises::p3_order::{Order, Start};
 use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
-use crate::promises::{p2_replicated, p5_expiry};
+use crate::promises::starvation::Starvation;
+use crate::promises::{p1_batches, p2_replicated, p5_expiry};
 use crate::report::Timeline;
 use crate::violation::Violations;
-use crate::{NodeChange, Observation, Phase, Promise, Record, RecordId, Report, Request, Setup};
+use crate::{
+    LatestFigures, NodeChange, Observation, Phase, Promise, Record, RecordId, Report, Request, Setup,
+};
 
 /// Watches one team's run.
 pub struct Checker {
     facts: Facts,
     violations: Violations,
     order: Order,
+    /// The subscriptions that started during the run.
+    joiners: Order,
     latest: Latest,
+    starvation: Starvation,
     deadline: Deadline,
     claims: Claims,
     refusals: Refusals,
@@ -35,7 +41,9 @@ impl Checker {
         let facts = Facts::new(setup);
         Self {
             violations: Violations::new(&facts.setup),
-            order: Order::new(&facts),
+            order: Order::new(&facts, Start::Beginning),
+            joiners: Order::new(&facts, Start::Never),
+            starvation: Starvation::default(),
             latest: Latest::default(),
             deadline: Deadline::default(),
             claims: Claims::default(),
@@ -55,6 +63,7 @@ impl Checker {
                 let call = self.facts.history.call(at, call, (node, kind, key), payload, phase);
                 self.write_called(&call);
             }
+            Observation::Batch(calls) => self.facts.history.join(&calls),
             Observation::WriteSaved { call, id, version } => self.write_saved(at, call, id, version),
             Observation::NoRoom(node) => self.refusals.no_room(&self.facts, &mut self.violations, at, node),
             Observation::WriteRefused { call, reason, expected } => {
@@ -90,6 +99,17 @@ impl Checker {
                     self.order.gap(&self.facts, &mut self.violations, at, node, place);
                 }
             }
+            Observation::Joined(node) => self.joiners.restart(node, Start::At(at)),
+            Observation::JoinerGot { node, record } => {
+                if let Some(entry) = self.handed_over(at, node, &record) {
+                    self.joiners.delivered(&self.facts, &mut self.violations, at, node, &entry);
+                }
+            }
+            Observation::JoinerGap { node, place } => {
+                self.joiners.gap(&self.facts, &mut self.violations, at, node, place);
+            }
+            Observation::FloorsLost(node) => self.latest.lose_floors(at, node),
+            Observation::Misled(node) => self.refusals.misled(node),
             Observation::Read { node, called, kind, key, each_origin, records } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
             }
@@ -178,12 +198,15 @@ impl Checker {
     fn admit(&mut self, at: Time, Match { entry, first_sight }: Match) -> Entry {
         let Some(call) = first_sight else { return entry };
         if self.is_latest(entry.kind) {
-            self.latest.first_sight(&entry);
+            self.latest.first_sight(at, &entry);
         }
         if self.is_urgent(entry.kind) {
             self.deadline.first_sight(call, &entry);
         } else if !self.is_latest(entry.kind) {
             self.order.first_sight(&self.facts, &mut self.violations, at, &entry);
+        }
+        if !self.is_urgent(entry.kind) {
+            self.starvation.written(&self.facts, &entry);
         }
         self.shares.written(&self.facts, &entry);
         entry
@@ -220,6 +243,7 @@ impl Checker {
             self.deadline.delivered(&self.facts, at, node, entry);
         } else {
             self.shares.delivered(&self.facts, at, node, entry);
+            self.starvation.delivered(&self.facts, &mut self.violations, at, node, entry);
         }
         self.refusals.delivered(&self.facts, at, entry);
         self.facts.history.mark_given(entry, node);
@@ -249,19 +273,27 @@ impl Checker {
             self.refusals.power_off(node);
         }
         match change {
-            NodeChange::Wipe => {
-                self.facts.history.lose_disk(at, node, change);
-                self.order.forget(node);
+            NodeChange::Wipe | NodeChange::NewLog => {
+                self.disk_fault(at, node, change);
+                self.order.restart(node, Start::Beginning);
+                self.joiners.restart(node, Start::Never);
                 self.latest.forget(node);
             }
-            NodeChange::Rollback(_) => self.facts.history.lose_disk(at, node, change),
+            NodeChange::Rollback(_) | NodeChange::Restore(_) | NodeChange::Damage => {
+                self.disk_fault(at, node, change);
+            }
             NodeChange::Retire => {
-                self.facts.history.retired.insert(node);
                 self.claims.retire(node);
             }
             NodeChange::PowerOff | NodeChange::PowerOn | NodeChange::Pause | NodeChange::Resume => {}
         }
         self.facts.world.change(at, node, change);
+    }
+
+    fn disk_fault(&mut self, at: Time, node: NodeId, fault: NodeChange) {
+        let Facts { setup, history, world } = &mut self.facts;
+        history.conditions.disk_fault(setup, world, at, node, fault);
+        history.lose_disk(node);
     }
 
     /// Whether all that is owed has arrived and every call is answered. Cheap enough to ask every 100 ms.
@@ -271,7 +303,9 @@ impl Checker {
             && self.claims.is_settled()
             && self.refusals.is_settled()
             && self.order.is_settled(&self.facts)
-            && self.latest.is_settled(&self.facts)
+            && self.joiners.is_settled(&self.facts)
+            && self.latest.is_settled(&self.facts, now)
+            && p1_batches::is_settled(&self.facts)
     }
 
     /// How many violations have been found so far.
@@ -287,9 +321,12 @@ impl Checker {
     /// Ends the run. If that is before the end of the duration, nothing counts as still owed.
     pub fn finish(mut self, end: Time) -> Report {
         self.facts.world.advance(end);
+        let mut latest = LatestFigures::default();
         if !self.facts.setup.settle.is_zero() && end >= self.facts.end_of_traffic() {
             self.order.demand_all(&self.facts, &mut self.violations, end);
-            self.latest.demand_all(&self.facts, &mut self.violations, end);
+            self.joiners.demand_all(&self.facts, &mut self.violations, end);
+            latest = self.latest.demand_all(&self.facts, &mut self.violations, end);
+            p1_batches::demand_all(&self.facts, &mut self.violations, end);
             self.claims.demand_all(&mut self.violations, end);
             self.refusals.demand_all(&self.facts, &mut self.violations, end);
             for call in std::mem::take(&mut self.facts.history.open).values() {
@@ -303,7 +340,8 @@ impl Checker {
         violations.listed.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let (team, types) = shares.finish(&facts, end, violations.counts.values().sum());
         let claims = figures::count_claims(&facts, &claims.calls, end);
-        let tally = Tally { teams: vec![team], types, urgent, claims, air: air.finish(&facts, end), usage };
+        let tally =
+            Tally { teams: vec![team], types, urgent, latest, claims, air: air.finish(&facts, end), usage };
         let timeline = Timeline::new(&facts);
         Report::new(facts.setup.name, violations.listed, violations.counts, tally, Some(timeline))
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rille_claims::{Outcome, Request};
-use rille_scenario::{FaultKind, Scenario, Trouble};
+use rille_scenario::{Access, FaultKind, Scenario, Trouble};
 use rille_types::{BootId, NodeId, NodeSet, Team, Time, TypeId};
 
 /// On a calm radio, no more than this share of frames is lost, held up or damaged, even within a burst.
@@ -28,6 +28,8 @@ pub struct Setup {
     pub deadline_is_possible: bool,
     /// Whether the radio and the disks leave no excuse for a slow answer between awake neighbours.
     pub is_calm: bool,
+    /// Whether every node's wall clock tells the true time, all through the run.
+    pub clocks_are_right: bool,
     /// The nodes whose application subscribes with a named cursor, which holds back pruning.
     pub named_cursors: NodeSet,
     /// Whether an application that is reading can still fall behind its node, as a real process can.
@@ -46,18 +48,28 @@ impl Setup {
             settle: scenario.settle,
             deadline_is_possible: scenario.check_deadline,
             is_calm: is_calm(scenario),
+            clocks_are_right: clocks_are_right(scenario),
             named_cursors: scenario.node_ids().filter(|node| scenario.nodes[node.index()].cursor).collect(),
             applications_may_lag: false,
         }
     }
 }
 
+fn clocks_are_right(scenario: &Scenario) -> bool {
+    scenario.nodes.iter().all(|node| node.clock_offset_ms == 0 && node.drift_ppm == 0.0)
+        && !scenario
+            .faults
+            .iter()
+            .any(|fault| matches!(fault.kind, FaultKind::Trouble(Trouble::ClockStep(_))))
+}
+
 fn is_calm(scenario: &Scenario) -> bool {
     let radio = &scenario.radio;
-    let links = scenario.topology.iter().flat_map(|entry| entry.loss.iter().flatten().flatten());
-    let loss = links.copied().fold(radio.loss, f64::max);
+    let loss = scenario.worst_loss();
     let in_burst = if loss > 0.0 { loss.max(1.0 - 1.0 / radio.loss_burst) } else { 0.0 };
     scenario.check_deadline
+        && radio.access == Access::Queue
+        && (radio.latency + radio.jitter + radio.send_jitter).is_zero()
         && in_burst + radio.mischief.delay + scenario.frame_damage <= CALM_LOSS
         && !fills_a_disk(scenario)
 }
@@ -72,7 +84,8 @@ fn fills_a_disk(scenario: &Scenario) -> bool {
 /// used for another open call of the same kind, on any node.
 #[derive(Clone, Debug)]
 pub enum Observation {
-    /// An application is about to call `write`. A batch is one of these for each record, in order.
+    /// An application is about to call `write`. A batch is one of these for each record, in order, and
+    /// then [`Batch`](Self::Batch). No two writes of one node and type may have the same key and payload.
     WriteCalled {
         /// Names the call.
         call: u64,
@@ -87,6 +100,8 @@ pub enum Observation {
         /// Whether it is part of the run or of the starting state.
         phase: Phase,
     },
+    /// These open calls are one batch.
+    Batch(Vec<u64>),
     /// The write returned its receipt. Teammates may have been given the record already.
     WriteSaved {
         /// The call.
@@ -139,6 +154,27 @@ pub enum Observation {
         /// The stream, and the place in it that the gap reaches.
         place: RecordId,
     },
+    /// A second application on this node subscribes from now on, in place of any that did so before. It resumes
+    /// from its token after a restart.
+    Joined(NodeId),
+    /// That subscription handed over a record of an `all` or `none` type.
+    JoinerGot {
+        /// The receiver.
+        node: NodeId,
+        /// The record.
+        record: Record,
+    },
+    /// It told of a gap.
+    JoinerGap {
+        /// The receiver.
+        node: NodeId,
+        /// The stream, and the place in it that the gap reaches.
+        place: RecordId,
+    },
+    /// The node's application forgets the versions that it has seen, and keeps its token.
+    FloorsLost(NodeId),
+    /// Some client has shown the node a past of its own that it never had, so it may think that it is behind.
+    Misled(NodeId),
     /// A read of one key was answered.
     Read {
         /// The reader.
@@ -202,16 +238,16 @@ pub enum Observation {
     Failure(NodeId, String),
 }
 
-/// When a record was written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// When a record was written, in order of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
-    /// During the run.
-    Run,
-    /// Before the run, and nobody else has it. Observe it at [`Time::ZERO`].
-    Backlog,
     /// Before the run, and the whole team holds it. Applications may be given it or start after it.
     /// History that no application is ever given need not be observed.
     History,
+    /// Before the run, and nobody else has it. Observe it at [`Time::ZERO`].
+    Backlog,
+    /// During the run.
+    Run,
 }
 
 /// Stands for a payload.
@@ -269,9 +305,14 @@ pub enum NodeChange {
     Resume,
     /// While it is off, its disk is emptied and its application forgets everything.
     Wipe,
-    /// Its disk is put back as it was at this time. Damage to stored bytes excuses the same losses as a
-    /// rollback to [`Time::ZERO`].
+    /// The same, and the disk is then set up as that of a new node.
+    NewLog,
+    /// Its disk is put back as it was at this time, and nothing tells the node so.
     Rollback(Time),
+    /// The same, but the node is told, or can see that its files are copies.
+    Restore(Time),
+    /// Some of its stored bytes go bad. That excuses the same losses as a rollback to [`Time::ZERO`].
+    Damage,
     /// It is dead for good and the team has retired it, so it is owed nothing and holds no task.
     /// The answer to a [`Request::Retire`] implies this.
     Retire,
@@ -290,6 +331,8 @@ pub struct Frame {
     pub listeners: u8,
     /// How many of them did.
     pub heard: u8,
+    /// How many missed it because of another frame.
+    pub collided: u8,
     /// What its bytes were for, if the driver knows. Otherwise [`Counters::sent`] gives the proportions.
     pub parts: Option<FrameBytes>,
 }

@@ -111,8 +111,8 @@ impl World {
             NodeChange::PowerOn => self.powered.insert(node),
             NodeChange::Pause => self.paused.insert(node),
             NodeChange::Resume => self.paused.remove(node),
-            NodeChange::Wipe => lose_disk(Time::ZERO),
-            NodeChange::Rollback(to) => lose_disk(to),
+            NodeChange::Wipe | NodeChange::NewLog | NodeChange::Damage => lose_disk(Time::ZERO),
+            NodeChange::Rollback(to) | NodeChange::Restore(to) => lose_disk(to),
             NodeChange::Retire => {
                 lose_disk(Time::ZERO);
                 self.retired.insert(node);

@@ -124,6 +124,7 @@ pub struct NodeTable {
     pub clock: ClockTable,
     #[serde(default)]
     pub cursor: bool,
+    pub batch_every: Option<DurationText>,
 }
 
 #[derive(Deserialize)]
@@ -247,7 +248,9 @@ pub enum FaultWord {
     Pause,
     Cut,
     Wipe,
+    NewLog,
     Rollback,
+    CopyBack,
     Crash,
     ClockStep,
     SlowSync,
@@ -256,4 +259,8 @@ pub enum FaultWord {
     Damage,
     Stall,
     Retire,
+    SubscribeNow,
+    LoseFloors,
+    ForeignToken,
+    AbsurdFloor,
 }

@@ -9,6 +9,7 @@
 
 mod builtin;
 mod checks;
+mod demand;
 mod file;
 mod random;
 mod scenario;
@@ -17,6 +18,8 @@ mod timeline;
 mod traffic;
 
 pub use builtin::{LoadError, builtin_names};
+pub use demand::HEADER_BYTES;
+pub use rille_radio::Access;
 pub use scenario::*;
 pub use tasks::TaskKeeper;
 pub use timeline::{Change, Timeline, WAKE_UP};

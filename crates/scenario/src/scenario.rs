@@ -73,9 +73,9 @@ impl Scenario {
             Some("duplicated, delayed or damaged frames")
         } else if self.topology.iter().any(|entry| entry.mtu.is_some() || entry.block_broadcast) {
             Some("a radio whose MTU or broadcast differs from what the nodes are told")
-        } else if self.nodes.iter().any(|node| node.cursor) {
-            Some("an application with a named cursor")
-        } else if self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Trouble(_))) {
+        } else if self.nodes.iter().any(|node| node.cursor || node.batch_every.is_some()) {
+            Some("an application with a named cursor or batches")
+        } else if self.faults.iter().any(|fault| fault.kind.needs_simulator()) {
             Some("a fault other than kill, pause, cut, wipe and rollback")
         } else {
             None
@@ -105,6 +105,8 @@ pub struct NodeSpec {
     pub drift_ppm: f64,
     /// Whether its application subscribes with a named cursor, not a token.
     pub cursor: bool,
+    /// If set, its application gathers bulk records for this long, and writes them as a few concurrent batches.
+    pub batch_every: Option<Duration>,
 }
 
 /// A regular power cut.
@@ -201,16 +203,47 @@ pub enum FaultKind {
     Cut,
     /// A power cut, after which its disk is empty.
     Wipe,
+    /// The same, and the disk is then set up as that of a new node.
+    NewLog,
     /// A power cut, after which its disk is as it was at this time.
-    Rollback(Time),
+    Rollback(Time, Notice),
     /// Something that only the simulator can do.
     Trouble(Trouble),
+}
+
+impl FaultKind {
+    fn needs_simulator(self) -> bool {
+        matches!(self, Self::Trouble(_) | Self::NewLog | Self::Rollback(_, Notice::CopiedFiles))
+    }
+}
+
+/// What tells a node that its disk is a backup.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Notice {
+    /// Nothing, as with an image of the whole disk.
+    None,
+    /// Its files, which are copies.
+    CopiedFiles,
+}
+
+/// Something unusual that a node's clients do once.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Quirk {
+    /// A second application subscribes from now on.
+    SubscribeNow,
+    /// The application forgets the versions that it has seen.
+    LoseFloors,
+    /// A client subscribes with a token that is not of this team.
+    ForeignToken,
+    /// A client presents versions that nobody wrote.
+    AbsurdFloor,
 }
 
 /// The faults that only the simulator can play.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Trouble {
-    /// The node's next commit is cut off by a loss of power, which returns at once.
+    /// The node's next commit is cut off by a loss of power, which returns at once. If it writes batches, it is
+    /// some commit while one is open.
     Crash,
     /// Its wall clock jumps by this many milliseconds.
     ClockStep(i64),
@@ -226,4 +259,6 @@ pub enum Trouble {
     Stall,
     /// It dies for good, and a teammate's operator retires it.
     Retire,
+    /// Its clients do this, as soon as it is running.
+    Client(Quirk),
 }

@@ -41,9 +41,12 @@ pub enum Change {
     Awake(NodeId),
     /// The disk of a node without power is emptied, and its application forgets everything.
     Wipe(NodeId),
+    /// The same, and the disk is then set up as that of a new node.
+    NewLog(NodeId),
     /// Keep a copy of the node's disk under this number. The node may be running.
     Snapshot(NodeId, usize),
-    /// The disk of a node without power is replaced by the copy with this number.
+    /// The disk of a node without power is replaced by the copy with this number, which is the fault's place in
+    /// [`Scenario::faults`].
     Rollback(NodeId, usize),
     /// Trouble starts. Only where [`Scenario::simulator_only`] says so.
     Trouble(NodeId, Trouble),
@@ -180,7 +183,7 @@ impl Timeline {
         }
         for (index, fault) in scenario.faults.iter().enumerate() {
             timeline.plan(fault.at, Cause::FaultStart(index));
-            if let FaultKind::Rollback(to) = fault.kind {
+            if let FaultKind::Rollback(to, _) = fault.kind {
                 timeline.plan(to, Cause::Snapshot(index));
             }
         }
@@ -234,7 +237,9 @@ impl Timeline {
         let fault = self.scenario.faults[index];
         let node = fault.node;
         self.update(now, node, |state| match fault.kind {
-            FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback(_) => state.power_cuts += 1,
+            FaultKind::Kill | FaultKind::Wipe | FaultKind::NewLog | FaultKind::Rollback(..) => {
+                state.power_cuts += 1
+            }
             FaultKind::Pause => state.pauses += 1,
             FaultKind::Cut => state.radio_cuts += 1,
             FaultKind::Trouble(trouble) => state.dead |= trouble == Trouble::Retire,
@@ -243,7 +248,8 @@ impl Timeline {
             FaultKind::Kill | FaultKind::Pause => {}
             FaultKind::Cut => self.tell_links(now),
             FaultKind::Wipe => self.ready.push_back((now, Change::Wipe(node))),
-            FaultKind::Rollback(_) => self.ready.push_back((now, Change::Rollback(node, index))),
+            FaultKind::NewLog => self.ready.push_back((now, Change::NewLog(node))),
+            FaultKind::Rollback(..) => self.ready.push_back((now, Change::Rollback(node, index))),
             FaultKind::Trouble(trouble) => self.ready.push_back((now, Change::Trouble(node, trouble))),
         }
         self.plan(now + fault.length, Cause::FaultEnd(index));
@@ -253,7 +259,7 @@ impl Timeline {
         let fault = self.scenario.faults[index];
         let node = fault.node;
         match fault.kind {
-            FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback(_) => {
+            FaultKind::Kill | FaultKind::Wipe | FaultKind::NewLog | FaultKind::Rollback(..) => {
                 self.update(now, node, |state| state.power_cuts -= 1);
             }
             FaultKind::Pause => self.update(now, node, |state| state.pauses -= 1),

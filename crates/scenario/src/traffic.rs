@@ -1,5 +1,6 @@
 //! What each node's application writes and claims, and when.
 
+use std::collections::BTreeSet;
 use std::iter::Peekable;
 use std::ops::Range;
 use std::time::Duration;
@@ -12,7 +13,10 @@ use rille_types::{NodeId, Policy, Time, TypeId};
 use crate::random::{Zipf, exponential};
 use crate::{Load, Scenario};
 
-/// One record to write.
+/// Random payloads of this length do not repeat.
+const UNIQUE_BYTES: usize = 8;
+
+/// One record to write. No other of its node and type has the same key and payload.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PlannedWrite {
     /// When to call `write`. Zero for history and backlog.
@@ -67,6 +71,10 @@ impl Scenario {
             let times =
                 arrivals(self.rng("arrivals", number), load.every?, load.periodic, load.window.clone());
             let mut writer = Writer::new(self, load, node, self.rng("writes", number));
+            let is_first = |(first, _): (u64, &Load)| first == number;
+            if self.loads_of(node).find(|(_, other)| other.kind == load.kind).is_some_and(is_first) {
+                writer.short = Some(BTreeSet::new());
+            }
             Some(while_awake(times, awake.clone()).map(move |at| writer.write(at)))
         });
         merge(streams, |write| write.at)
@@ -121,6 +129,8 @@ struct Writer {
     /// What keys start with, or `None` if records have no key.
     prefix: Option<String>,
     keys: Zipf,
+    /// The keys and sizes of its payloads under [`UNIQUE_BYTES`]. Each is used once, by one writer of a stream.
+    short: Option<BTreeSet<(String, usize)>>,
     rng: Pcg64Mcg,
 }
 
@@ -128,18 +138,17 @@ impl Writer {
     fn new(scenario: &Scenario, load: &Load, node: NodeId, rng: Pcg64Mcg) -> Self {
         let keyed = scenario.team.types[load.kind.index()].policy != Policy::All || load.keys > 1;
         let prefix = keyed.then(|| if load.shared_keys { String::new() } else { format!("{}/", node.0) });
-        Self { load: load.clone(), prefix, keys: Zipf::new(load.keys, load.zipf), rng }
+        Self { load: load.clone(), prefix, keys: Zipf::new(load.keys, load.zipf), short: None, rng }
     }
 
     fn write(&mut self, at: Time) -> PlannedWrite {
         let key = self.prefix.as_ref().map(|prefix| format!("{prefix}{}", self.keys.draw(&mut self.rng)));
-        PlannedWrite {
-            at,
-            kind: self.load.kind,
-            key: key.unwrap_or_default(),
-            size: self.rng.random_range(self.load.bytes.clone()),
-            payload_seed: self.rng.random(),
+        let key = key.unwrap_or_default();
+        let mut size = self.rng.random_range(self.load.bytes.clone());
+        if size < UNIQUE_BYTES && !self.short.as_mut().is_some_and(|used| used.insert((key.clone(), size))) {
+            size = UNIQUE_BYTES;
         }
+        PlannedWrite { at, kind: self.load.kind, key, size, payload_seed: self.rng.random() }
     }
 }
 

@@ -76,8 +76,13 @@ mod tests {
     #[test]
     fn a_deadline_is_met_neither_early_nor_late() {
         for drift_ppm in [-100_000.0, -45.0, 0.0, 30.0, 100_000.0] {
-            let mut clock =
-                Clock::new(&NodeSpec { sleep: None, clock_offset_ms: 0, drift_ppm, cursor: false });
+            let mut clock = Clock::new(&NodeSpec {
+                sleep: None,
+                clock_offset_ms: 0,
+                drift_ppm,
+                cursor: false,
+                batch_every: None,
+            });
             clock.restart(Time(5_000_000), Time(700));
             for reading in (0..2000).map(|step| Time(700 + step * step * 7919)) {
                 let shown = clock.monotonic(clock.when(reading));

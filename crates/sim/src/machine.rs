@@ -8,7 +8,7 @@ use rand_pcg::Pcg64Mcg;
 use rille_check::{NodeChange, Observation};
 use rille_core::{Config, Counters, Node, Status};
 use rille_log::Commit;
-use rille_scenario::{Scenario, Trouble};
+use rille_scenario::{Notice, Scenario, Trouble};
 use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 
 use crate::air::Frame;
@@ -61,6 +61,8 @@ pub struct Machine {
     /// Whether the checker was last told that the machine is paused.
     excused: bool,
     crash_at_next_commit: bool,
+    /// Whether the node asserts its invariants after every step.
+    pub checks_invariants: bool,
     /// When it next has something to do.
     pub due: Time,
     rng: Pcg64Mcg,
@@ -83,6 +85,7 @@ impl Machine {
             paused: false,
             excused: false,
             crash_at_next_commit: false,
+            checks_invariants: true,
             due: Time::ZERO,
             rng: scenario.rng("machine", me.0.into()),
         };
@@ -151,7 +154,8 @@ impl Machine {
         let (local, wall_ms) = (self.clock.monotonic(now), self.clock.wall_ms(now));
         let mut busy = false;
         if let Some((_, commit)) = process.commit.take_if(|(done, _)| *done <= now) {
-            if std::mem::take(&mut self.crash_at_next_commit) {
+            if self.crash_at_next_commit && self.application.is_time_to_crash() {
+                self.crash_at_next_commit = false;
                 process.commit = Some((now, commit));
                 self.power_off(now);
                 self.power_on(now);
@@ -187,6 +191,9 @@ impl Machine {
                 break;
             }
             busy = true;
+        }
+        if self.checks_invariants {
+            process.node.check_invariants();
         }
         let commit_due = process.commit.as_ref().map_or(Time::NEVER, |(done, _)| *done);
         self.due = self.clock.when(process.node.poll_at()).min(commit_due).min(application_due).max(now);
@@ -294,18 +301,23 @@ impl Machine {
         }
     }
 
-    pub fn wipe(&mut self, now: Time) {
+    /// Empties the disk, and sets it up as that of a new node if `is_new`.
+    pub fn wipe(&mut self, is_new: bool, now: Time) {
         self.storage.wipe();
         self.application.wipe();
-        self.recorder.count(Path::Wipe);
-        self.tell(NodeChange::Wipe, now);
+        if is_new {
+            Node::format(&self.team, self.me, self.storage.disk()).expect("an empty disk is sound");
+        }
+        self.recorder.count(if is_new { Path::NewLog } else { Path::Wipe });
+        self.tell(if is_new { NodeChange::NewLog } else { NodeChange::Wipe }, now);
     }
 
-    pub fn roll_back(&mut self, snapshot: usize, now: Time) {
-        let taken = self.storage.roll_back(snapshot);
+    pub fn roll_back(&mut self, snapshot: usize, notice: Notice, now: Time) {
+        let taken = self.storage.roll_back(snapshot, notice == Notice::CopiedFiles);
         self.application.disk_went_back();
-        self.recorder.count(Path::Rollback);
-        self.tell(NodeChange::Rollback(taken), now);
+        let is_known = notice != Notice::None;
+        self.recorder.count(if is_known { Path::KnownRestore } else { Path::Rollback });
+        self.tell(if is_known { NodeChange::Restore(taken) } else { NodeChange::Rollback(taken) }, now);
     }
 
     pub fn start_trouble(&mut self, trouble: Trouble, now: Time) {
@@ -318,11 +330,14 @@ impl Machine {
             Trouble::Damage => {
                 self.storage.damage();
                 self.application.disk_went_back();
-                // Anything saved so far may have been in that block, so it counts as one of the lost disks.
-                self.tell(NodeChange::Rollback(Time::ZERO), now);
+                self.tell(NodeChange::Damage, now);
             }
             Trouble::Stall => self.application.stalls += 1,
             Trouble::Retire => {}
+            Trouble::Client(quirk) => {
+                self.application.quirks.push(quirk);
+                self.nudge(now);
+            }
         }
         self.update_excuse(now);
     }

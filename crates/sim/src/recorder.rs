@@ -8,7 +8,17 @@ use rille_types::{MAX_NODES, NodeId, Time};
 
 /// Something rare that a run went through. The counts show that a set of runs tested what it claims to.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, strum::Display, strum::EnumIter,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+    strum::Display,
+    strum::EnumIter,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -19,7 +29,9 @@ pub enum Path {
     FailedCommit,
     FailedOpen,
     Wipe,
+    NewLog,
     Rollback,
+    KnownRestore,
     DamagedBlockRead,
     HoleGivenUp,
     FrameWaitedInSocket,
@@ -29,6 +41,8 @@ pub enum Path {
     UndecodableMixByte,
     RadioQueueFull,
     WriteCutOff,
+    BatchSaved,
+    BatchCutOff,
     WriteRefusedForSize,
     WriteRefusedForRate,
     WriteRefusedForRoom,
@@ -42,6 +56,10 @@ pub enum Path {
     WaitExpired,
     WaitAcrossBoots,
     CursorRepeat,
+    EventForLateSubscriber,
+    FloorsLost,
+    ForeignToken,
+    AbsurdFloor,
     ClaimCutOff,
     ClaimGranted,
     ClaimRefused,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rille_check::Report;
 use rille_core::Status;
-use rille_scenario::{Change, Scenario, Timeline, Trouble};
+use rille_scenario::{Change, FaultKind, Scenario, Timeline, Trouble};
 use rille_types::{NodeId, NodeSet, Team, Time};
 
 use crate::air::{Air, Arrival, Frame};
@@ -41,12 +41,18 @@ pub enum Bug {
     NoSync,
     /// It tells the time, and so the age of records, by its wall clock.
     TrustedWallClock,
+    /// It resumes a subscription from now, and not from the token.
+    IgnoredToken,
+    /// It takes no notice of the versions that its client has seen.
+    IgnoredFloors,
+    /// It gathers writes for a second before it commits them, urgent or not.
+    LazyCommits,
 }
 
 /// Plays `scenario` from start to end, on this thread.
 ///
 /// # Panics
-/// If a node does, or asks again and again to be woken with nothing to do.
+/// If a node does, or breaks one of its invariants, or asks again and again to be woken with nothing to do.
 pub fn simulate(scenario: &Scenario) -> Result<Outcome, SetupError> {
     Ok(Simulation::new(scenario)?.finish())
 }
@@ -91,7 +97,18 @@ impl Simulation {
         self.crew.with(node, |machine| match bug {
             Bug::NoSync => machine.storage.skip_syncs(),
             Bug::TrustedWallClock => machine.clock.follows_wall = true,
+            Bug::IgnoredToken => machine.application.withhold_token(),
+            Bug::IgnoredFloors => machine.application.withhold_floors(),
+            Bug::LazyCommits => machine.storage.slow_down(Duration::from_secs(1)),
         });
+    }
+
+    /// Stops the nodes asserting their invariants after every step, which takes time and changes no result.
+    pub fn skip_invariants(mut self) -> Self {
+        self.scenario
+            .node_ids()
+            .for_each(|node| self.crew.with(node, |machine| machine.checks_invariants = false));
+        self
     }
 
     /// The delivered share so far.
@@ -240,11 +257,17 @@ impl Simulation {
             Change::Pause(node) => crew.with(node, |machine| machine.pause(now)),
             Change::Resume(node) => crew.with(node, |machine| machine.resume(now)),
             Change::Awake(node) => crew.with(node, |machine| machine.nudge(now)),
-            Change::Wipe(node) => crew.with(node, |machine| machine.wipe(now)),
+            Change::Wipe(node) => crew.with(node, |machine| machine.wipe(false, now)),
+            Change::NewLog(node) => crew.with(node, |machine| machine.wipe(true, now)),
             Change::Snapshot(node, number) => {
                 crew.with(node, |machine| machine.storage.snapshot(number, now))
             }
-            Change::Rollback(node, number) => crew.with(node, |machine| machine.roll_back(number, now)),
+            Change::Rollback(node, number) => {
+                let FaultKind::Rollback(_, notice) = self.scenario.faults[number].kind else {
+                    unreachable!("a copy has the number of its rollback")
+                };
+                crew.with(node, |machine| machine.roll_back(number, notice, now));
+            }
             Change::Trouble(dead, Trouble::Retire) => {
                 let Some(operator) = operator else { return };
                 crew.with(operator, |machine| {

@@ -82,10 +82,10 @@ impl Storage {
     }
 
     /// Returns when the copy was taken.
-    pub fn roll_back(&mut self, number: usize) -> Time {
+    pub fn roll_back(&mut self, number: usize, file_by_file: bool) -> Time {
         let (taken, copy) =
             self.snapshots.remove(&number).expect("the timeline takes each copy before it is used");
-        self.replace(copy);
+        self.replace(if file_by_file { copy.copy_files() } else { copy });
         taken
     }
 

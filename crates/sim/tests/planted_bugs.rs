@@ -54,3 +54,35 @@ fn age_told_by_the_wall_clock() {
         ]"#;
     assert_caught(&scenario("ab", body), NodeId(1), Bug::TrustedWallClock, Promise::P5);
 }
+
+#[test]
+fn resumed_from_now() {
+    let body = r#"
+        duration = "20s"
+        settle = "1m"
+        load = [{ type = "finding", nodes = ["a"], every = "100ms", bytes = 900 }]
+        fault = [
+          { at = "5s", node = "b", kind = "stall", for = "6s" },
+          { at = "10s", node = "b", kind = "kill", for = "1s" },
+        ]"#;
+    assert_caught(&scenario("ab", body), NodeId(1), Bug::IgnoredToken, Promise::P3);
+}
+
+#[test]
+fn read_below_the_floor() {
+    let body = r#"
+        duration = "40s"
+        settle = "1m"
+        topology = [{ at = "0s" }, { at = "19s", groups = [] }]
+        load = [{ type = "overview", nodes = ["a"], every = "1s", bytes = 900, until = "18s" }]
+        fault = [{ at = "20s", node = "b", kind = "rollback", to = "10s", for = "1s" }]"#;
+    assert_caught(&scenario("ab", body), NodeId(1), Bug::IgnoredFloors, Promise::P4);
+}
+
+#[test]
+fn urgent_records_committed_with_the_rest() {
+    let body = r#"
+        duration = "10s"
+        load = [{ type = "warning", nodes = ["a"], every = "500ms", bytes = 96 }]"#;
+    assert_caught(&scenario("ab", body), NodeId(0), Bug::LazyCommits, Promise::P6);
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rille_radio::Access;
 use rille_scenario::Scenario;
 use rille_sim::{Focus, swarm_case};
 use rille_types::MAX_RECORD_BYTES;
@@ -14,17 +15,34 @@ fn the_cases_are_valid_and_span_what_rille_is_designed_for() {
     assert_eq!((sizes.first(), sizes.last()), (Some(&2), Some(&32)));
     assert!(cases.iter().flat_map(|case| &case.loads).any(|load| *load.bytes.end() == MAX_RECORD_BYTES));
     assert!(cases.iter().any(|case| case.radio.mtu == 250 && !case.radio.broadcast));
+    assert!(
+        cases.iter().any(|case| case.radio.access == Access::CarrierSense && !case.radio.jitter.is_zero())
+    );
+    assert!(cases.iter().any(|case| case.team.types.iter().any(|kind| kind.name == "overload")));
+    assert!(cases.iter().flat_map(|case| &case.nodes).any(|node| node.batch_every.is_some()));
     let with_deadline = cases.iter().filter(|case| case.check_deadline).count();
     assert!(with_deadline > cases.len() / 3, "only {with_deadline} cases check the deadline");
 }
 
 #[test]
-fn the_disk_cases_are_small_and_most_of_their_faults_hit_disks() {
+fn the_disk_cases_are_small_and_many_of_their_faults_hit_disks() {
     let draw = |seed| swarm_case(Focus::Disks, seed);
     let cases: Vec<_> = (1..=500).map(|seed| Scenario::parse(&draw(seed)).unwrap()).collect();
     assert_eq!(cases.iter().map(|case| case.nodes.len()).collect::<BTreeSet<_>>(), (2..=6).collect());
     let text: String = (1..=500).map(draw).collect();
     let count = |kind: &str| text.matches(&format!("kind = \"{kind}\"")).count();
-    assert!(2 * (count("wipe") + count("rollback") + count("damage")) > text.matches("[[fault]]").count());
+    let of_disks = ["wipe", "new-log", "rollback", "copy-back", "damage"].map(count);
+    let of_clients = ["subscribe-now", "lose-floors", "foreign-token", "absurd-floor"].map(count);
+    assert!(of_disks.iter().chain(&of_clients).all(|&times| times > 20));
+    let others = text.matches("[[fault]]").count() - of_clients.iter().sum::<usize>();
+    assert!(3 * of_disks.iter().sum::<usize>() > others);
     assert!(count("retire") > 0 && cases.iter().any(|case| case.team.disk_budget.is_some()));
+}
+
+#[test]
+fn the_reports_of_two_ranges_merge_into_that_of_both() {
+    let play = |seeds| rille_sim::swarm(Focus::Disks, seeds, std::num::NonZeroUsize::MIN, |_, _| {});
+    let mut merged = play(4..=6);
+    merged.merge(play(1..=3));
+    assert_eq!(merged.to_string(), play(1..=6).to_string());
 }

@@ -25,7 +25,11 @@ pub struct AirTally {
     pub queue_drops: u64,
     pub bytes: u64,
     pub control_bytes: f64,
-    /// The rest covers the duration.
+    /// The rest covers the duration. These two count pairs of a frame and a listener.
+    #[serde(default)]
+    pub receptions: u64,
+    #[serde(default)]
+    pub collisions: u64,
     pub usable_s: f64,
     pub seconds: Airtime,
 }
@@ -36,6 +40,8 @@ impl AirTally {
         self.queue_drops += other.queue_drops;
         self.bytes += other.bytes;
         self.control_bytes += other.control_bytes;
+        self.receptions += other.receptions;
+        self.collisions += other.collisions;
         self.usable_s += other.usable_s;
         self.seconds = self.seconds.zip(&other.seconds, |mine, theirs| mine + theirs);
     }
@@ -47,6 +53,8 @@ struct Payload {
     all: f64,
     /// Each frame's time, times the share of its listeners that missed it.
     missed: f64,
+    /// The part of that which other frames caused.
+    collided: f64,
 }
 
 /// Counts frames.
@@ -76,8 +84,10 @@ impl Air {
         }
         let sending = frame.airtime.saturating_sub(frame.overhead).as_secs_f64();
         let all = sending * ratio(payload_bytes.into(), frame.ip_bytes.into(), 0.0);
-        let payload =
-            Payload { all, missed: all * (1.0 - ratio(frame.heard.into(), frame.listeners.into(), 0.0)) };
+        let part = |listeners: u8| all * ratio(listeners.into(), frame.listeners.into(), 0.0);
+        let payload = Payload { all, missed: all - part(frame.heard), collided: part(frame.collided) };
+        self.tally.receptions += u64::from(frame.listeners);
+        self.tally.collisions += u64::from(frame.collided);
         self.tally.seconds.frame_overhead += frame.overhead.as_secs_f64();
         self.tally.seconds.headers += sending - all;
         match frame.parts {
@@ -85,6 +95,7 @@ impl Air {
             None => {
                 self.unlabelled.all += payload.all;
                 self.unlabelled.missed += payload.missed;
+                self.unlabelled.collided += payload.collided;
             }
         }
     }
@@ -97,7 +108,8 @@ impl Air {
         seconds.headers += payload.all * part(parts.header);
         seconds.feedback += payload.all * part(parts.control);
         seconds.urgent += payload.all * part(parts.urgent);
-        seconds.lost += payload.missed * bulk;
+        seconds.lost += (payload.missed - payload.collided).max(0.0) * bulk;
+        seconds.collided += payload.collided * bulk;
         seconds.useful += (payload.all - payload.missed) * bulk;
     }
 

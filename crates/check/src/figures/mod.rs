@@ -16,7 +16,7 @@ pub use delays::Delays;
 use serde::{Deserialize, Serialize};
 pub use shares::{Shares, TypeTally};
 
-use crate::{Process, TeamFigures};
+use crate::{LatestFigures, Process, TeamFigures};
 
 /// The sums over one team or many.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Tally {
     pub teams: Vec<TeamFigures>,
     pub types: BTreeMap<String, TypeTally>,
     pub urgent: UrgentTally,
+    #[serde(default)]
+    pub latest: LatestFigures,
     pub claims: ClaimTally,
     pub air: AirTally,
     pub usage: Usage,
@@ -36,6 +38,7 @@ impl Tally {
             self.types.entry(name).or_default().merge(&tally);
         }
         self.urgent.merge(&other.urgent);
+        self.latest.merge(other.latest);
         self.claims.merge(&other.claims);
         self.air.merge(&other.air);
         self.usage.merge(other.usage);

@@ -3,18 +3,21 @@
 //! A write starts as a [`Call`]. It enters its [`Stream`] when its identity is first seen, in its receipt or
 //! in a delivery. So streams are in the origin's order even if calls overlap, and a write that a crash cut
 //! off is owed to nobody until it turns up.
+//!
+//! No two writes of a stream may have the same key and payload. That is how a record without a receipt, or a copy of
+//! a `latest` value under another identity, is tied to its write.
 
-mod disks;
+mod conditions;
 mod stream;
 
 use std::collections::BTreeMap;
 
-use disks::Disks;
+pub use conditions::Conditions;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Team, Time, TypeId};
 use rustc_hash::FxHashMap;
 pub use stream::{Entry, Rank, Run, Stream, Write};
 
-use crate::{Digest, NodeChange, Phase, Record, RecordId};
+use crate::{Digest, Phase, Record, RecordId};
 
 /// A call to `write` that has no receipt.
 #[derive(Clone)]
@@ -25,23 +28,18 @@ pub struct Call {
     pub kind: TypeId,
     /// The record to be, without sequence and version.
     pub write: Write,
-    era: Era,
+    /// The number of the first call of its batch, if it is part of one.
+    pub batch: Option<u64>,
+    /// How many disks its node had lost.
+    life: u32,
     /// The identity under which an application has been given it already.
     turned_up: Option<RecordId>,
-}
-
-/// How many power cuts and lost disks a node has behind it.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Era {
-    power_cuts: u32,
-    life: u32,
-    /// History and backlog may come from boots of their own, which end without a power cut.
-    is_setup: bool,
 }
 
 /// One origin's values of one `latest` key.
 pub struct Slot {
     pub origin: NodeId,
+    pub kind: TypeId,
     pub key: String,
 }
 
@@ -55,6 +53,8 @@ pub struct Match {
 /// Every write of a run.
 pub struct History {
     policies: Vec<Policy>,
+    /// For each type.
+    is_urgent: Vec<bool>,
     pub streams: Vec<Stream>,
     pub slots: Vec<Slot>,
     /// For each stream.
@@ -64,15 +64,13 @@ pub struct History {
     pub open: BTreeMap<u64, Call>,
     /// The calls that were cut off, with those names.
     cut_off: Vec<(u64, Call)>,
-    eras: Vec<Era>,
-    disks: Vec<Disks>,
-    /// The nodes whose `latest` values a teammate may send again, unchanged.
-    pub retired: NodeSet,
-    boots: FxHashMap<(NodeId, BootId), Era>,
-    /// Second identities of `latest` values that were stamped again, with the first.
-    restamped: FxHashMap<RecordId, RecordId>,
-    /// For each slot and version that a value was stamped with, the origin's life in which that was first done.
-    raised: FxHashMap<(u32, u64), u32>,
+    /// How many disks each node has lost.
+    lives: Vec<u32>,
+    /// The life in which each boot began. Damage starts a new life in the middle of a boot.
+    boots: FxHashMap<(NodeId, BootId), u32>,
+    /// Further identities of `latest` values, each with the first identity and its own version.
+    copies: FxHashMap<RecordId, (RecordId, u64)>,
+    pub conditions: Conditions,
 }
 
 impl History {
@@ -81,18 +79,17 @@ impl History {
         let streams: Vec<_> = team.everyone().iter().flat_map(stream).collect();
         Self {
             policies: team.types.iter().map(|def| def.policy).collect(),
+            is_urgent: team.types.iter().map(|def| def.limits.is_some()).collect(),
             slot_numbers: vec![FxHashMap::default(); streams.len()],
             streams,
             slots: Vec::new(),
             calls_made: 0,
             open: BTreeMap::new(),
             cut_off: Vec::new(),
-            eras: vec![Era::default(); team.nodes.len()],
-            disks: vec![Disks::new(); team.nodes.len()],
-            retired: NodeSet::EMPTY,
+            lives: vec![0; team.nodes.len()],
             boots: FxHashMap::default(),
-            restamped: FxHashMap::default(),
-            raised: FxHashMap::default(),
+            copies: FxHashMap::default(),
+            conditions: Conditions::default(),
         }
     }
 
@@ -106,15 +103,27 @@ impl History {
     }
 
     /// The slots of `key`, one for each origin that has written it.
-    pub fn slots_of(&self, kind: TypeId, key: &str) -> impl Iterator<Item = u32> {
-        let origins = NodeSet::all(self.eras.len()).iter();
-        origins.filter_map(move |origin| self.slot_numbers[self.stream_index(origin, kind)].get(key).copied())
+    pub fn slots_of(&self, kind: TypeId, key: &str) -> impl Iterator<Item = usize> {
+        let numbers = move |origin| self.slot_numbers[self.stream_index(origin, kind)].get(key);
+        NodeSet::all(self.lives.len()).iter().filter_map(numbers).map(|&slot| slot as usize)
+    }
+
+    /// The writes of a slot, in no promised order.
+    pub fn writes_of(&self, slot: usize) -> impl Iterator<Item = Entry> {
+        let Slot { origin, kind, .. } = self.slots[slot];
+        self.stream(origin, kind).entries().filter(move |entry| entry.write.slot as usize == slot)
+    }
+
+    /// One of them, with all that has been learned of it.
+    pub fn write_of(&self, slot: usize, run: usize, seq: u64) -> Entry {
+        let stream = self.stream(self.slots[slot].origin, self.slots[slot].kind);
+        stream.entry(run, &stream.runs[run].writes[stream.runs[run].count_before(seq)])
     }
 
     fn slot(&mut self, origin: NodeId, kind: TypeId, key: String) -> u32 {
         let index = self.stream_index(origin, kind);
         *self.slot_numbers[index].entry(key).or_insert_with_key(|key| {
-            self.slots.push(Slot { origin, key: key.clone() });
+            self.slots.push(Slot { origin, kind, key: key.clone() });
             self.slots.len() as u32 - 1
         })
     }
@@ -145,11 +154,26 @@ impl History {
             replicated: false,
         };
         self.calls_made += 1;
-        let era = Era { is_setup: phase != Phase::Run, ..self.eras[origin.index()] };
-        let call = Call { number: self.calls_made, origin, kind, write, era, turned_up: None };
+        let (number, life) = (self.calls_made, self.life(origin));
+        let call = Call { number, origin, kind, write, batch: None, life, turned_up: None };
         self.cut_off(name);
         self.open.insert(name, call.clone());
         call
+    }
+
+    /// Makes one batch of these open calls.
+    pub fn join(&mut self, names: &[u64]) {
+        let mut first = None;
+        for name in names {
+            if let Some(call) = self.open.get_mut(name) {
+                call.batch = Some(*first.get_or_insert(call.number));
+            }
+        }
+    }
+
+    /// The calls that were cut off, and have had no receipt since.
+    pub fn unanswered(&self) -> impl Iterator<Item = &Call> {
+        self.cut_off.iter().map(|(_, call)| call)
     }
 
     pub fn cut_off(&mut self, name: u64) {
@@ -158,12 +182,10 @@ impl History {
 
     pub fn power_off(&mut self, node: NodeId) {
         self.cut_off.extend(self.open.extract_if(.., |_, call| call.origin == node));
-        self.eras[node.index()].power_cuts += 1;
     }
 
-    pub fn lose_disk(&mut self, at: Time, node: NodeId, loss: NodeChange) {
-        self.disks[node.index()].lose(at, loss);
-        self.eras[node.index()].life += 1;
+    pub fn lose_disk(&mut self, node: NodeId) {
+        self.lives[node.index()] += 1;
     }
 
     /// Ends the call `name`, which has been answered.
@@ -179,157 +201,95 @@ impl History {
         if (id.origin, id.kind) != (call.origin, call.kind) {
             return Err("its receipt names another node or type");
         }
-        if call.turned_up != Some(id) {
-            self.correct_guess(call, id)?;
-        }
-        let first_sight = self.find(id).is_none().then(|| self.insert(call, id, version));
-        let may_rise = self.life(id.origin) > 0;
-        let write = self.write_mut(id).expect("it was found or has just been inserted");
-        if !is_same_or_raised(version, write.version, may_rise) {
+        let first = call.turned_up.unwrap_or(id);
+        let delivered = self.find(first).map(|entry| entry.write.version);
+        if call.turned_up != Some(id) && self.find(id).is_some() {
+            return Err("its identity had been used before");
+        } else if let Some(delivered) = delivered.filter(|_| first != id) {
+            // A copy has overtaken the receipt.
+            if !self.may_copy(id, version, delivered) {
+                return Err("it was delivered under another identity too");
+            }
+            self.copies.extend([(first, (first, delivered)), (id, (first, version))]);
+        } else if delivered.is_some_and(|delivered| !self.is_same_version(id, version, delivered)) {
             return Err("it was delivered with another version than that of its receipt");
         }
-        (write.version, write.called, write.phase) = (version, call.write.called, call.write.phase);
-        write.set_saved(at);
+        let first_sight = delivered.is_none().then(|| self.insert(call, id, version, true));
+        let entry = self.find(id).expect("it was found or has just been inserted");
+        self.update(&entry, |run, position| {
+            run.writes[position].version = version;
+            run.writes[position].set_saved(at);
+        });
         Ok(Match { entry: self.find(id).expect("it was there a moment ago"), first_sight })
-    }
-
-    /// Equal records, such as empty ones, can be told apart only by their receipts. If deliveries were tied to
-    /// the wrong calls, this swaps them.
-    fn correct_guess(&mut self, call: &Call, id: RecordId) -> Result<(), &'static str> {
-        let taken = self.find(id).map(|_| id);
-        if taken.is_none() && call.turned_up.is_none() {
-            return Ok(());
-        }
-        let may_restamp = self.may_restamp(id);
-        let twin = self.unanswered(id, call.write.content).find(|other| other.turned_up == taken);
-        match twin {
-            Some(twin) => twin.turned_up = call.turned_up,
-            None if taken.is_some() => return Err("its identity had been used before"),
-            None if !may_restamp => return Err("it was delivered under another identity too"),
-            None => {}
-        }
-        Ok(())
     }
 
     /// Finds the write that `record` came from. The error says why there is none.
     pub fn identify(&mut self, record: &Record) -> Result<Match, &'static str> {
         let (id, content) = (record.id, content(&record.key, record.payload));
-        if id.origin.index() >= self.eras.len() || id.kind.index() >= self.policies.len() {
+        if id.origin.index() >= self.lives.len() || id.kind.index() >= self.policies.len() {
             return Err("the team has no such node or type");
         }
-        let may_rise = self.life(id.origin) > 0;
-        if let Some(entry) = self.find(id).or_else(|| self.find(*self.restamped.get(&id)?)) {
-            return match entry.write {
-                write if write.content != content => Err("its key or payload is not what was written"),
-                write if !is_same_or_raised(write.version, record.version, may_rise) => {
-                    Err("its version has changed")
-                }
-                _ => Ok(Match { entry, first_sight: None }),
+        if let Some(entry) = self.find(id) {
+            let version = self.copies.get(&id).map_or(entry.write.version, |&(_, version)| version);
+            return if entry.write.content != content {
+                Err("its key or payload is not what was written")
+            } else if !self.is_same_version(id, version, record.version) {
+                Err("its version has changed")
+            } else {
+                Ok(Match { entry, first_sight: None })
             };
         }
-
-        // A value that is sent again under its own version is not the record of some call that was cut off.
-        let is_copy = |entry: &Entry| (entry.write.content, entry.write.version) == (content, record.version);
-        let stream = self.stream(id.origin, id.kind);
-        if self.may_restamp(id) && stream.entries().any(|entry| is_copy(&entry)) {
-            // An equal value of a later disk may have been stamped with just that version.
-            return self.restamped_from(record, content);
-        } else if self.policies[id.kind.index()] == Policy::Latest
-            && self.retired.contains(id.origin)
-            && let Some(entry) = { stream.entries().find(is_copy) }
-        {
-            return Ok(self.note_restamped(id, entry));
-        }
-
-        // Among equal records, prefer the oldest call that was made in that boot's time.
-        // Damage starts a new life in the middle of a boot, so only power cuts tell boots apart.
-        let boot_cuts = self.boots.get(&(id.origin, id.boot)).map(|era| era.power_cuts);
-        let is_taken = |cuts| {
-            self.boots
-                .iter()
-                .any(|(&(node, _), era)| (node, era.power_cuts) == (id.origin, cuts) && !era.is_setup)
+        let is_its_call = |call: &&mut Call| {
+            (call.origin, call.kind, call.write.content, call.turned_up)
+                == (id.origin, id.kind, content, None)
         };
-        let now_cuts = self.eras[id.origin.index()].power_cuts;
-        let misfit = |Era { power_cuts, .. }| match boot_cuts {
-            Some(boot_cuts) => (power_cuts != boot_cuts, false),
-            None => (is_taken(power_cuts), power_cuts != now_cuts),
-        };
-        let calls = self.open.values().chain(self.cut_off.iter().map(|(_, call)| call));
-        let misfits: BTreeMap<_, _> = calls
-            .filter(|call| call.write.content == content)
-            .map(|call| (call.number, misfit(call.era)))
-            .collect();
-        // A call that was made in another boot's time explains less than a value that has been stamped again.
-        if misfits.values().all(|(is_foreign, _)| *is_foreign)
-            && let Ok(restamped) = self.restamped_from(record, content)
-        {
-            return Ok(restamped);
-        }
-        let candidates = self.unanswered(id, content).filter(|call| call.turned_up.is_none());
-        if let Some(call) = candidates.min_by_key(|call| (misfits[&call.number], call.number)) {
+        let mut calls = self.open.values_mut().chain(self.cut_off.iter_mut().map(|(_, call)| call));
+        if let Some(call) = calls.find(is_its_call) {
             call.turned_up = Some(id);
             let call = call.clone();
-            let first_sight = Some(self.insert(&call, id, record.version));
+            let first_sight = Some(self.insert(&call, id, record.version, false));
             return Ok(Match { entry: self.find(id).expect("it has just been inserted"), first_sight });
         }
-        self.restamped_from(record, content)
-    }
-
-    /// Takes `record` for the newest equal value that had no higher version.
-    ///
-    /// A disk raises only its own values, so those and exact copies are preferred to what another disk wrote.
-    fn restamped_from(&mut self, record: &Record, content: u64) -> Result<Match, &'static str> {
-        let (id, stream) = (record.id, self.stream(record.id.origin, record.id.kind));
-        let same_value =
-            |entry: &Entry| entry.write.content == content && entry.write.version <= record.version;
-        let life = self.boots.get(&(id.origin, id.boot)).map_or(self.life(id.origin), |era| era.life);
-        let fit = |entry: &Entry| {
-            let is_own = self.disks[id.origin.index()].are_same(entry.rank.life, life);
-            (is_own || entry.write.version == record.version, entry.rank)
-        };
-        let original = self.may_restamp(id).then(|| stream.entries().filter(same_value).max_by_key(fit));
-        let entry = original.flatten().ok_or("no application wrote it, or its write was refused")?;
-        if record.version > entry.write.version {
-            let first = self.raised.entry((entry.write.slot, record.version)).or_insert(life);
-            *first = life.min(*first);
+        let stream = self.stream(id.origin, id.kind);
+        let entry = { stream.entries().find(|entry| entry.write.content == content) }
+            .ok_or("no application wrote it, or its write was refused")?;
+        // Without a receipt, what was seen first may have been the copy.
+        let least = if entry.write.saved() == Time::NEVER { record.version } else { u64::MAX };
+        if !self.may_copy(id, entry.write.version.min(least), record.version) {
+            return Err("no application wrote it under that identity, and it cannot be a copy");
         }
-        Ok(self.note_restamped(id, entry))
+        let first = RecordId { boot: stream.runs[entry.run].boot, seq: entry.write.seq, ..id };
+        self.copies.insert(id, (first, record.version));
+        Ok(Match { entry, first_sight: None })
     }
 
-    fn note_restamped(&mut self, id: RecordId, entry: Entry) -> Match {
-        let boot = self.stream(id.origin, id.kind).runs[entry.run].boot;
-        self.restamped.insert(id, RecordId { boot, seq: entry.write.seq, ..id });
-        Match { entry, first_sight: None }
+    /// Any node may repeat a `latest` value as it is. Only an origin that has lost a disk may give it a higher version.
+    fn may_copy(&self, id: RecordId, written: u64, copied: u64) -> bool {
+        self.policies[id.kind.index()] == Policy::Latest
+            && (copied == written || copied > written && self.life(id.origin) > 0)
     }
 
-    /// The life in which the origin stamped the value `entry` with `version`, unless it was written with that.
-    pub fn raised_in(&self, entry: &Entry, version: u64) -> Option<u32> {
-        (version > entry.write.version).then(|| self.raised.get(&(entry.write.slot, version)).copied())?
-    }
-
-    fn may_restamp(&self, id: RecordId) -> bool {
-        self.policies[id.kind.index()] == Policy::Latest && self.life(id.origin) > 0
+    /// A record's version never changes, but a time-sensitive one may be lifted above those of a lost disk.
+    fn is_same_version(&self, id: RecordId, written: u64, delivered: u64) -> bool {
+        delivered == written
+            || delivered > written && self.is_urgent[id.kind.index()] && self.life(id.origin) > 0
     }
 
     /// How many disks `node` has lost.
     pub fn life(&self, node: NodeId) -> u32 {
-        self.eras[node.index()].life
-    }
-
-    /// The calls without an answer that wrote `content` to the stream of `id`.
-    fn unanswered(&mut self, id: RecordId, content: u64) -> impl Iterator<Item = &mut Call> {
-        let calls = self.open.values_mut().chain(self.cut_off.iter_mut().map(|(_, call)| call));
-        calls
-            .filter(move |call| (call.origin, call.kind, call.write.content) == (id.origin, id.kind, content))
+        self.lives[node.index()]
     }
 
     /// Returns the number of the call.
-    fn insert(&mut self, call: &Call, id: RecordId, version: u64) -> u64 {
+    fn insert(&mut self, call: &Call, id: RecordId, version: u64, has_receipt: bool) -> u64 {
+        // A copy says nothing of the boot that carries it.
+        let may_be_copy = self.policies[id.kind.index()] == Policy::Latest && !has_receipt;
+        let life = self.boots.get(&(id.origin, id.boot)).copied().unwrap_or(call.life);
+        if !may_be_copy {
+            self.boots.insert((id.origin, id.boot), life);
+        }
         let index = self.stream_index(id.origin, id.kind);
         let stream = &mut self.streams[index];
-        let era = self.boots.entry((id.origin, id.boot)).or_insert(call.era);
-        era.is_setup &= call.era.is_setup;
-        let life = era.life;
         let run = stream.run_of(id.boot).unwrap_or_else(|| {
             let writes = Vec::new();
             stream.runs.push(Run {
@@ -347,23 +307,11 @@ impl History {
     }
 
     pub fn find(&self, id: RecordId) -> Option<Entry> {
+        let id = self.copies.get(&id).map_or(id, |&(first, _)| first);
         let stream = self.stream(id.origin, id.kind);
         let index = stream.run_of(id.boot)?;
         let run = &stream.runs[index];
         Some(stream.entry(index, &run.writes[run.position(id.seq)?]))
-    }
-
-    fn write_mut(&mut self, id: RecordId) -> Option<&mut Write> {
-        let index = self.stream_index(id.origin, id.kind);
-        let run = self.streams[index].runs.iter_mut().rfind(|run| run.boot == id.boot)?;
-        let position = run.position(id.seq)?;
-        run.writes.get_mut(position)
-    }
-
-    /// `entry` with all that has been learned of its write since it was copied.
-    pub fn refresh(&self, entry: &Entry) -> Entry {
-        let run = &self.stream(entry.origin, entry.kind).runs[entry.run];
-        Entry { write: run.writes[run.count_before(entry.write.seq)], ..*entry }
     }
 
     /// Changes the write that `entry` is a copy of, and its run.
@@ -390,11 +338,6 @@ impl Call {
     pub fn has_turned_up(&self) -> bool {
         self.turned_up.is_some()
     }
-}
-
-/// After a lost disk, an origin may stamp a record above those of its lost past.
-fn is_same_or_raised(written: u64, delivered: u64, may_rise: bool) -> bool {
-    delivered == written || may_rise && delivered > written
 }
 
 fn content(key: &str, payload: Digest) -> u64 {

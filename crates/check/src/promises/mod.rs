@@ -1,6 +1,7 @@
-//! One file for each promise, one for what may be pruned, and one for needless negative answers.
+//! The promises, what may be pruned, and what a working node never does: starve a class, or refuse needlessly.
 
 pub mod needless;
+pub mod p1_batches;
 pub mod p1_saved;
 pub mod p2_replicated;
 pub mod p3_order;
@@ -9,6 +10,7 @@ pub mod p5_expiry;
 pub mod p6_deadline;
 pub mod p7_claims;
 mod pruning;
+pub mod starvation;
 
 use rille_types::NodeId;
 

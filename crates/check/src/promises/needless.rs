@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{NodeId, Policy, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::p7_claims::Call;
 use crate::facts::Facts;
@@ -33,6 +33,8 @@ const RECORD_OVERHEAD_BYTES: u64 = 64;
 pub struct Refusals {
     /// For each type that a running node refuses to read, since when.
     catching_up: BTreeMap<(NodeId, TypeId), Time>,
+    /// The nodes that a client has given cause to think that they are behind.
+    misled: NodeSet,
     /// When a bulk `all` record was last handed over, if it was older than [`PRUNING_TIME`] by then.
     backlog_moved: Time,
     /// Adding up the records is slow, so refusals for room are judged only now and then.
@@ -95,7 +97,7 @@ impl Refusals {
         (node, kind): (NodeId, TypeId),
         for_floors: bool,
     ) {
-        if facts.history.life(node) == 0 {
+        if facts.history.life(node) == 0 && !self.misled.contains(node) {
             violations.add(Promise::Service, at, node, || {
                 format!("is catching up on {}, though its disk is intact", facts.def(kind).name)
             });
@@ -104,6 +106,10 @@ impl Refusals {
         } else {
             self.catching_up.entry((node, kind)).or_insert(at);
         }
+    }
+
+    pub fn misled(&mut self, node: NodeId) {
+        self.misled.insert(node);
     }
 
     pub fn caught_up(&mut self, node: NodeId, kind: TypeId) {

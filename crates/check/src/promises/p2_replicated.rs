@@ -22,9 +22,13 @@ pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &
     });
 }
 
-/// A wait ended in "expired". That is also the only answer left for a record that its origin has lost.
+/// A wait ended in "expired". That is also the only answer left for a record that its origin has lost, and for a
+/// `latest` value that has lost to an older one.
 pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
-    if facts.expiry(entry.kind).is_none() && !p1_saved::left_origin(facts, entry) {
+    let may_have_lost = facts.def(entry.kind).policy == Policy::Latest
+        && facts.history.life(entry.origin) > 0
+        && !facts.history.conditions.are_met();
+    if facts.expiry(entry.kind).is_none() && !p1_saved::left_origin(facts, entry) && !may_have_lost {
         violations.add(Promise::P2, at, entry.origin, || {
             format!(
                 "was told that {} has expired, but it is neither time-sensitive nor lost",

@@ -1,6 +1,7 @@
 //! P3: `all` records reach every application exactly once, in the origin's order, or it is told of a gap.
 //!
-//! A `none` stream is held to the same, with its origin as the only reader.
+//! A `none` stream is held to the same, with its origin as the only reader. A subscription that starts now may begin
+//! anywhere among the records written before it, and is held to the same from its first record on.
 
 use rille_types::{NodeId, Policy, Time};
 
@@ -8,7 +9,7 @@ use super::pruning::{self, Progress};
 use super::{blame, may_be_lost};
 use crate::facts::Facts;
 use crate::history::{Entry, Stream, Write};
-use crate::violation::Violations;
+use crate::violation::{Violations, seconds};
 use crate::{Phase, Promise, RecordId};
 
 /// How far one application has read one run.
@@ -40,8 +41,42 @@ fn bit(stream: &Stream, run: usize) -> u64 {
     1 << (stream.runs[run].life % u64::BITS)
 }
 
-/// Where every application stands in every stream.
+impl Reader {
+    /// Whether a subscription that started at `start` may have begun after `entry`.
+    fn may_begin_after(&self, stream: &Stream, start: Start, entry: &Entry) -> bool {
+        let mut runs = self.cursors.iter().zip(&stream.runs);
+        start.is_after(entry) && !runs.any(|(cursor, run)| cursor.had_record && run.life == entry.rank.life)
+    }
+}
+
+/// Where a subscription started.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Start {
+    Beginning,
+    /// After what its node held at this time.
+    At(Time),
+    /// There is none.
+    Never,
+}
+
+impl Start {
+    fn is_after(self, entry: &Entry) -> bool {
+        matches!(self, Self::At(at) if entry.write.called <= at)
+    }
+
+    /// What to put before the evidence.
+    fn prefix(self) -> String {
+        match self {
+            Self::At(at) => format!("a subscriber since {:.3} s ", seconds(at)),
+            Self::Beginning | Self::Never => String::new(),
+        }
+    }
+}
+
+/// Where one subscription on each node stands in every stream.
 pub struct Order {
+    /// For each node.
+    starts: Vec<Start>,
     /// For each stream, and each node.
     readers: Vec<Vec<Reader>>,
     /// The stream that was last found unfinished, which probably still is.
@@ -54,19 +89,22 @@ struct Step<'a> {
     violations: &'a mut Violations,
     at: Time,
     node: NodeId,
+    start: Start,
     stream: &'a Stream,
     /// Every application's place in the stream.
     readers: &'a mut [Reader],
 }
 
 impl Order {
-    pub fn new(facts: &Facts) -> Self {
+    pub fn new(facts: &Facts, start: Start) -> Self {
         let readers = vec![Reader::default(); facts.team_size()];
-        Self { readers: vec![readers; facts.history.streams.len()], unfinished: 0 }
+        let starts = vec![start; facts.team_size()];
+        Self { starts, readers: vec![readers; facts.history.streams.len()], unfinished: 0 }
     }
 
     /// `node`'s application starts afresh.
-    pub fn forget(&mut self, node: NodeId) {
+    pub fn restart(&mut self, node: NodeId, start: Start) {
+        self.starts[node.index()] = start;
         self.readers.iter_mut().for_each(|readers| readers[node.index()] = Reader::default());
     }
 
@@ -87,7 +125,7 @@ impl Order {
         let readers = &mut self.readers[stream];
         let stream = &facts.history.streams[stream];
         readers[node.index()].cursors.resize(stream.runs.len(), Cursor::default());
-        Step { facts, violations, at, node, stream, readers }
+        Step { facts, violations, at, node, start: self.starts[node.index()], stream, readers }
     }
 
     pub fn delivered(
@@ -104,8 +142,11 @@ impl Order {
             step.pass_runs_before(entry.run);
         }
         if entry.write.seq < step.reader().cursors[entry.run].next {
-            let how = if entry.write.given.contains(node) { "again" } else { "after later records or a gap" };
-            return violations.add(Promise::P3, at, node, || format!("got {} {how}", facts.describe(entry)));
+            let is_repeat = step.start == Start::Beginning && entry.write.given.contains(node);
+            let how = if is_repeat { "again" } else { "after later records or a gap" };
+            let start = step.start;
+            let evidence = || format!("{}got {} {how}", start.prefix(), facts.describe(entry));
+            return violations.add(Promise::P3, at, node, evidence);
         }
         step.pass(entry.run, entry.write.seq);
         let (life, reader) = (bit(step.stream, entry.run), step.reader());
@@ -128,7 +169,18 @@ impl Order {
             self.step(facts, violations, at, node, facts.history.stream_index(place.origin, place.kind));
         let run = step.stream.run_of(place.boot);
         step.reader().told |= run.map_or(u64::MAX, |run| bit(step.stream, run));
-        if let Some(run) = run {
+        let has_cause = facts.expiry(place.kind).is_some()
+            || facts.setup.team.disk_budget.is_some()
+            || !facts.world.losses.is_empty();
+        if run.is_none() && !has_cause {
+            step.violations.add(Promise::P3, at, node, || {
+                let (origin, name) = (facts.name(place.origin), &facts.def(place.kind).name);
+                format!(
+                    "was told of a gap in {origin}'s {name}, in the boot {}, which wrote none",
+                    place.boot
+                )
+            });
+        } else if let Some(run) = run {
             // One gap can stand for many pruned boots.
             if facts.setup.may_prune {
                 step.pass_runs_before(run);
@@ -166,14 +218,16 @@ impl Order {
     fn owed<'a>(&'a self, facts: &'a Facts, node: NodeId, index: usize) -> impl Iterator<Item = Entry> + 'a {
         let stream = &facts.history.streams[index];
         let lasting = facts.def(stream.kind).policy != Policy::Latest && facts.expiry(stream.kind).is_none();
-        let is_owed = lasting && facts.audience(stream.origin, stream.kind).contains(node);
-        let cursors = &self.readers[index][node.index()].cursors;
+        let (start, reader) = (self.starts[node.index()], &self.readers[index][node.index()]);
+        let is_owed =
+            lasting && start != Start::Never && facts.audience(stream.origin, stream.kind).contains(node);
         let unread = (0..stream.runs.len()).filter(move |_| is_owed).flat_map(move |run| {
-            let Cursor { next, is_cut, .. } = cursors.get(run).copied().unwrap_or_default();
+            let Cursor { next, is_cut, .. } = reader.cursors.get(run).copied().unwrap_or_default();
             let unread = between(stream, run, next, u64::MAX).iter().skip(usize::from(is_cut));
             unread.map(move |write| stream.entry(run, write))
         });
-        unread.filter(|entry| !may_be_lost(facts, entry))
+        unread
+            .filter(move |entry| !reader.may_begin_after(stream, start, entry) && !may_be_lost(facts, entry))
     }
 
     pub fn is_settled(&mut self, facts: &Facts) -> bool {
@@ -189,7 +243,8 @@ impl Order {
     pub fn demand_all(&self, facts: &Facts, violations: &mut Violations, end: Time) {
         for index in 0..facts.history.streams.len() {
             for node in facts.setup.team.everyone().iter() {
-                object(facts, violations, end, node, self.owed(facts, node, index), "never got");
+                let start = self.starts[node.index()];
+                object(facts, violations, end, (node, start), self.owed(facts, node, index), "never got");
             }
         }
     }
@@ -217,6 +272,10 @@ impl Step<'_> {
     }
 
     fn may_be_pruned(&self, entry: &Entry) -> bool {
+        // The subscriptions that started at the beginning show whether anything is pruned too early.
+        if self.start != Start::Beginning {
+            return self.facts.setup.team.disk_budget.is_some();
+        }
         let those = |test: &dyn Fn(Cursor) -> bool| {
             let cursor = |node: NodeId| self.readers[node.index()].cursors.get(entry.run).copied();
             self.facts
@@ -250,18 +309,22 @@ impl Step<'_> {
 
     /// Moves the cursor of `run` to `next`, and objects to the writes that this skips without an excuse.
     fn pass(&mut self, run: usize, next: u64) {
-        let Self { facts, at, node, stream, .. } = *self;
+        let Self { facts, at, node, start, stream, .. } = *self;
         let told = self.reader().told & bit(stream, run) != 0;
         let cursor = self.reader().cursors[run];
         let skipped = between(stream, run, cursor.next, next).iter().map(|write| stream.entry(run, write));
-        let unexcused: Vec<_> = skipped.filter(|entry| !(told && self.may_be_gap(entry))).collect();
+        let is_excused = |entry: &Entry| {
+            self.readers[node.index()].may_begin_after(stream, start, entry)
+                || told && (start.is_after(entry) || self.may_be_gap(entry))
+        };
+        let unexcused: Vec<_> = skipped.filter(|entry| !is_excused(entry)).collect();
         if next > cursor.next {
             self.reader().cursors[run] =
                 Cursor { next, had_gap: cursor.had_gap || told, is_cut: false, ..cursor };
         }
         let what =
             if told { "was told of a needless gap in place of" } else { "was not told that it skipped" };
-        object(facts, self.violations, at, node, unexcused.into_iter(), what);
+        object(facts, self.violations, at, (node, start), unexcused.into_iter(), what);
     }
 }
 
@@ -285,18 +348,20 @@ fn object(
     facts: &Facts,
     violations: &mut Violations,
     at: Time,
-    node: NodeId,
+    (node, start): (NodeId, Start),
     missing: impl Iterator<Item = Entry>,
     what: &str,
 ) {
     let mut missing = missing.filter(|entry| entry.write.phase != Phase::History);
     if let Some(first) = missing.next() {
-        let promise = if facts.expiry(first.kind).is_some() {
+        let promise = if facts.expiry(first.kind).is_some() || start != Start::Beginning {
             Promise::P3
         } else {
             blame(facts, &first, node, Promise::P3)
         };
         let count = 1 + missing.count() as u64;
-        violations.add_many(promise, at, node, count, || format!("{what} {}", facts.describe(&first)));
+        violations.add_many(promise, at, node, count, || {
+            format!("{}{what} {}", start.prefix(), facts.describe(&first))
+        });
     }
 }

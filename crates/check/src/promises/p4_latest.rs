@@ -1,24 +1,39 @@
-//! P4: `latest` values never regress, a write beats what its writer had seen, and the team converges.
+//! P4: which `latest` value wins.
 //!
-//! Versions come from the code under test, so regression is judged by the true order of the writes as well.
+//! **Always,** no client is shown a version below one that it has seen, a write gets a higher version than those, and
+//! the team ends with the highest version that survives. (`history` sees to it that a record's version never changes.)
+//!
+//! **While the [`Conditions`](crate::history::Conditions) are met,** a node's later write beats its earlier ones, a
+//! write beats what its writer had seen, and no reader goes back. That is judged by the true order of the calls, since
+//! versions come from the code under test. Outside the conditions, a team that ends on an older value is only counted.
+
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use rille_types::{NodeId, Time, TypeId};
 use rustc_hash::FxHashMap;
 
-use super::{blame, may_be_lost, p1_saved};
+use super::{blame, may_be_lost};
 use crate::facts::Facts;
-use crate::history::{Call, Entry, Rank};
+use crate::history::{Call, Entry};
 use crate::violation::{Violations, seconds};
-use crate::{Phase, Promise};
+use crate::{LatestFigures, NodeChange, Phase, Promise};
 
-/// A value as an application saw it.
+/// Versions from here on belong to a team that has had a disk fault.
+const FIRST_EPOCH: u64 = 1 << 43;
+/// Outside the conditions, the team gets this long to put the newer value on top before it counts as having failed to.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Only the last values of a key can be its final winner, so only the last replies to them are kept.
+const REPLIES_KEPT: usize = 32;
+
+/// A write of some slot, under one of its versions, as an application saw it.
 #[derive(Clone, Copy)]
 struct Sight {
     at: Time,
-    /// Higher than its write's, if it was stamped again.
     version: u64,
-    rank: Rank,
-    content: u64,
+    called: Time,
+    run: usize,
+    seq: u64,
 }
 
 /// What one application has seen of one slot.
@@ -26,16 +41,27 @@ struct Sight {
 struct Seen {
     /// The last value that its subscription gave it.
     delivered: Option<Sight>,
-    /// The highest version that it has met: delivered, read or in a receipt.
-    highest: Option<Sight>,
-    /// The last write that it has met, in their true order. After a lost disk that may have a lower version.
-    newest: Option<Sight>,
+    /// The highest that it has met, in any way, and must not fall below.
+    floor: Option<Sight>,
+    /// The highest version that it has met, even if it has lost that floor.
+    highest: u64,
+}
+
+/// A write whose writer had seen another origin's value of the key.
+#[derive(Clone, Copy)]
+struct Reply {
+    seen: Sight,
+    slot: usize,
+    write: Sight,
 }
 
 /// One origin's values of one key.
 #[derive(Clone)]
 struct Values {
-    newest: Option<Entry>,
+    /// The write with the highest version, and the one that was called last.
+    highest: Option<Sight>,
+    last: Option<Sight>,
+    replies: VecDeque<Reply>,
     /// For each node.
     seen: Vec<Seen>,
 }
@@ -44,10 +70,21 @@ struct Values {
 #[derive(Default)]
 pub struct Latest {
     slots: Vec<Values>,
-    /// For each call without a receipt, the `(version, origin)` that it must beat.
-    to_beat: FxHashMap<u64, (u64, NodeId)>,
+    /// For each call without a receipt, what its writer had seen of each slot of the key.
+    to_beat: FxHashMap<u64, Vec<(usize, Sight)>>,
+    /// When each application last lost its floors.
+    floors_lost: FxHashMap<NodeId, Time>,
     /// The slot that was last found unfinished, which probably still is.
     unfinished: usize,
+}
+
+/// A read of one key.
+pub struct Read<'a> {
+    pub node: NodeId,
+    pub called: Time,
+    pub kind: TypeId,
+    pub key: &'a str,
+    pub each_origin: bool,
 }
 
 impl Latest {
@@ -56,26 +93,41 @@ impl Latest {
         self.slots.iter_mut().for_each(|values| values.seen[node.index()] = Seen::default());
     }
 
+    /// It keeps its token, but no longer presents the versions that it has seen.
+    pub fn lose_floors(&mut self, at: Time, node: NodeId) {
+        self.floors_lost.insert(node, at);
+    }
+
+    /// Whether `node` must still keep its application from falling below `sight`: by its floors, or its intact disk.
+    fn binds(&self, facts: &Facts, node: NodeId, sight: &Sight) -> bool {
+        facts.history.life(node) == 0 || self.floors_lost.get(&node).is_none_or(|&lost| lost < sight.at)
+    }
+
+    fn floor(&self, facts: &Facts, node: NodeId, slot: usize) -> Option<Sight> {
+        self.slots[slot].seen[node.index()].floor.filter(|floor| self.binds(facts, node, floor))
+    }
+
     pub fn called(&mut self, facts: &Facts, call: &Call) {
         let slots = &facts.history.slots;
         self.slots.resize_with(slots.len(), || Values {
-            newest: None,
+            highest: None,
+            last: None,
+            replies: VecDeque::new(),
             seen: vec![Seen::default(); facts.team_size()],
         });
-        let seen =
-            facts.history.slots_of(call.kind, &slots[call.write.slot as usize].key).filter_map(|slot| {
-                let sight = self.slots[slot as usize].seen[call.origin.index()].highest?;
-                Some((sight.version, slots[slot as usize].origin))
-            });
-        if let Some(winner) = seen.max() {
-            self.to_beat.insert(call.number, winner);
-        }
+        let of_key = facts.history.slots_of(call.kind, &slots[call.write.slot as usize].key);
+        let seen = of_key.filter_map(|slot| Some((slot, self.floor(facts, call.origin, slot)?))).collect();
+        self.to_beat.insert(call.number, seen);
     }
 
-    pub fn first_sight(&mut self, entry: &Entry) {
-        let newest = &mut self.slots[entry.write.slot as usize].newest;
-        if newest.is_none_or(|newest| newest.rank < entry.rank) {
-            *newest = Some(*entry);
+    pub fn first_sight(&mut self, at: Time, entry: &Entry) {
+        let sight = Sight::of(at, entry, entry.write.version);
+        let Values { highest, last, .. } = &mut self.slots[entry.write.slot as usize];
+        if highest.is_none_or(|highest| highest.version <= sight.version) {
+            *highest = Some(sight);
+        }
+        if last.is_none_or(|last| last.called <= sight.called) {
+            *last = Some(sight);
         }
     }
 
@@ -87,55 +139,38 @@ impl Latest {
         call: &Call,
         entry: &Entry,
     ) {
-        let version = entry.write.version;
-        if let Some((seen, writer)) =
-            self.to_beat.remove(&call.number).filter(|&seen| seen >= (version, entry.origin))
-        {
+        let (slot, write) = (entry.write.slot as usize, Sight::of(at, entry, entry.write.version));
+        let lasting = facts.expiry(entry.kind).is_none();
+        for (seen_slot, seen) in self.to_beat.remove(&call.number).unwrap_or_default() {
+            let writer = facts.history.slots[seen_slot].origin;
+            if write.version <= seen.version {
+                violations.add(Promise::P4, at, entry.origin, || {
+                    let (record, writer) = (facts.describe(entry), facts.name(writer));
+                    format!("{record} does not beat {writer}'s version {}, which it had seen", seen.version)
+                });
+            } else if lasting && seen_slot != slot {
+                let replies = &mut self.slots[seen_slot].replies;
+                if replies.len() == REPLIES_KEPT {
+                    replies.pop_front();
+                }
+                replies.push_back(Reply { seen, slot, write });
+            }
+        }
+        if lasting && write.version >= FIRST_EPOCH && !facts.history.conditions.has_had_fault() {
             violations.add(Promise::P4, at, entry.origin, || {
-                let writer = facts.name(writer);
-                format!(
-                    "{} does not beat {writer}'s version {seen}, which it had seen",
-                    facts.describe(entry)
-                )
+                format!("{} is in a later epoch, though no disk has had a fault", facts.describe(entry))
             });
         }
-        self.met(entry.origin, entry, Sight::of(at, entry, version));
+        self.met(facts, entry.origin, slot, write);
     }
 
-    fn met(&mut self, node: NodeId, entry: &Entry, sight: Sight) {
-        let Seen { highest, newest, .. } = &mut self.slots[entry.write.slot as usize].seen[node.index()];
-        if highest.is_none_or(|highest| highest.version < sight.version) {
-            *highest = Some(sight);
+    fn met(&mut self, facts: &Facts, node: NodeId, slot: usize, sight: Sight) {
+        let is_higher = self.floor(facts, node, slot).is_none_or(|floor| floor.version < sight.version);
+        let seen = &mut self.slots[slot].seen[node.index()];
+        seen.highest = seen.highest.max(sight.version);
+        if is_higher {
+            seen.floor = Some(sight);
         }
-        if newest.is_none_or(|newest| newest.rank < sight.rank) {
-            *newest = Some(sight);
-        }
-    }
-
-    /// An application is given a value. Its origin must not have stamped that above a write that came after it.
-    fn shown(
-        &mut self,
-        facts: &Facts,
-        violations: &mut Violations,
-        node: NodeId,
-        entry: &Entry,
-        sight: Sight,
-    ) {
-        let newest = self.slots[entry.write.slot as usize].seen[node.index()].newest;
-        if let Some(later) = newest.filter(|newest| newest.rank > entry.rank)
-            && facts.history.raised_in(entry, sight.version).is_some_and(|life| life >= later.rank.life)
-            && !is_raised_in_order(facts, entry, sight.version)
-        {
-            violations.add(Promise::P4, sight.at, node, || {
-                format!(
-                    "got {}, stamped with version {}, {}",
-                    facts.describe(entry),
-                    sight.version,
-                    later.after()
-                )
-            });
-        }
-        self.met(node, entry, sight);
     }
 
     pub fn delivered(
@@ -146,13 +181,17 @@ impl Latest {
         node: NodeId,
         (entry, version): (&Entry, u64),
     ) {
-        let sight = Sight::of(at, entry, version);
-        let delivered = &mut self.slots[entry.write.slot as usize].seen[node.index()].delivered;
-        if let Some(before) = delivered.replace(sight).filter(|before| sight.is_behind(before)) {
-            violations
-                .add(Promise::P4, at, node, || format!("got {} {}", facts.describe(entry), before.after()));
+        let (slot, sight) = (entry.write.slot as usize, Sight::of(at, entry, version));
+        let delivered = self.slots[slot].seen[node.index()].delivered.replace(sight);
+        // A subscription may lag behind reads and receipts, but not put an older write above them.
+        let floor = self.floor(facts, node, slot).filter(|floor| floor.version <= version);
+        let mut seen = delivered.filter(|before| self.binds(facts, node, before)).into_iter().chain(floor);
+        if let Some(before) = seen.find(|before| sight.goes_back(facts, slot, before)) {
+            violations.add(Promise::P4, at, node, || {
+                format!("got {} as version {version} {}", facts.describe(entry), before.after())
+            });
         }
-        self.shown(facts, violations, node, entry, sight);
+        self.met(facts, node, slot, sight);
     }
 
     /// Judges the answer to a read, whose values come with their versions.
@@ -167,96 +206,164 @@ impl Latest {
         let Read { node, called, kind, key, each_origin } = *read;
         let lasting = facts.expiry(kind).is_none();
         for slot in facts.history.slots_of(kind, key) {
-            let origin = facts.history.slots[slot as usize].origin;
-            let seen = self.slots[slot as usize].seen[node.index()].highest;
-            let Some(before) = seen.filter(|before| before.at <= called) else { continue };
-            let regressed = match values.iter().find(|(entry, _)| entry.origin == origin) {
-                Some(&(entry, version)) => Sight::of(at, &entry, version).is_behind(&before),
-                None if each_origin => lasting,
-                None => {
-                    lasting
-                        && values
-                            .iter()
-                            .all(|(entry, version)| (*version, entry.origin) < (before.version, origin))
-                }
+            let origin = facts.history.slots[slot].origin;
+            let Some(before) = self.floor(facts, node, slot).filter(|floor| floor.at <= called) else {
+                continue;
             };
-            if regressed {
+            let loses = |(entry, version): &(Entry, u64)| (*version, entry.origin) < (before.version, origin);
+            let goes_back = match values.iter().find(|(entry, _)| entry.origin == origin) {
+                Some((entry, version)) => Sight::of(at, entry, *version).goes_back(facts, slot, &before),
+                None => lasting && (each_origin || values.iter().all(loses)),
+            };
+            if goes_back {
                 violations.add(Promise::P4, at, node, || {
                     let (name, writer) = (&facts.def(kind).name, facts.name(origin));
                     format!("read an older value of {writer}'s {name} {key:?}, or none, {}", before.after())
                 });
             }
         }
-        for &(entry, version) in values {
-            self.shown(facts, violations, node, &entry, Sight::of(at, &entry, version));
+        for (entry, version) in values {
+            self.met(facts, node, entry.write.slot as usize, Sight::of(at, entry, *version));
         }
     }
 
-    /// The value that everybody must end with, and those who do not have it.
-    fn owed<'a>(&'a self, facts: &'a Facts, slot: usize) -> impl Iterator<Item = (NodeId, Entry)> + 'a {
+    /// The highest value of a lasting slot that some disk must still have.
+    fn top(&self, facts: &Facts, slot: usize) -> Option<Sight> {
         let values = &self.slots[slot];
-        let newest = values.newest.filter(|newest| facts.expiry(newest.kind).is_none());
-        let survivor = newest.and_then(|newest| newest_survivor(facts, facts.history.refresh(&newest)));
-        survivor.filter(|entry| entry.write.phase != Phase::History).into_iter().flat_map(move |entry| {
-            // An origin must stamp a value that its disk still has, and one that a single fault has taken from it. It must
-            // not stamp one above a later write, even a lost one.
-            let is_last = newest.is_some_and(|newest| newest.rank == entry.rank);
-            let losses = facts.world.losses.iter().filter(|loss| loss.node == entry.origin);
-            let can_restamp = is_last && !p1_saved::left_origin(facts, &entry)
-                || !losses.skip(1).any(|loss| loss.at >= entry.write.called);
-            let sights = values.seen.iter().filter_map(|seen| seen.delivered);
-            let stamps =
-                sights.filter(|sight| can_restamp && sight.rank == entry.rank).map(|sight| sight.version);
-            let version = stamps.max().unwrap_or(entry.write.version);
-            let is_enough = move |sight: Sight| {
-                // Two disks can write the same bytes under the same version, and nobody can tell those apart.
-                sight.rank > entry.rank
-                    || (sight.version, sight.content) == (version, entry.write.content)
-                    || sight.version >= version && (sight.rank == entry.rank || !can_restamp)
-            };
-            // A client that has had the receipt of a newer value, which is now lost, must not be given this one.
-            let bars = move |sight: Sight| sight.rank > entry.rank && sight.version > version;
+        let highest = values.highest.filter(|_| facts.expiry(facts.history.slots[slot].kind).is_none())?;
+        let written = match may_be_lost(facts, &highest.entry(facts, slot)) {
+            false => Some(highest),
+            true => survivors(facts, slot).max_by_key(|sight| sight.version),
+        };
+        let held = facts.setup.team.everyone().iter().filter_map(|node| {
+            let is_kept = |sight: &Sight| facts.world.last_loss(node) < Some(sight.called);
+            values.seen[node.index()].delivered.filter(is_kept)
+        });
+        written.into_iter().chain(held).max_by_key(|sight| sight.version)
+    }
+
+    /// The value that everybody must end with, for each node that does not have it.
+    fn owed<'a>(&'a self, facts: &'a Facts, slot: usize) -> impl Iterator<Item = (NodeId, Entry)> + 'a {
+        let top = self.top(facts, slot).map(|top| (top.version, top.entry(facts, slot)));
+        let top = top.filter(|(_, entry)| entry.write.phase != Phase::History);
+        top.into_iter().flat_map(move |(version, entry)| {
             let lacks = move |node: &NodeId| {
-                let seen = values.seen[node.index()];
-                !seen.delivered.is_some_and(is_enough) && !seen.highest.is_some_and(bars)
+                let Seen { delivered, highest, .. } = self.slots[slot].seen[node.index()];
+                // A client that has seen a higher version, which no disk has any more, must not be given this one.
+                highest <= version && delivered.is_none_or(|sight| sight.version < version)
             };
             facts.audience(entry.origin, entry.kind).iter().filter(lacks).map(move |node| (node, entry))
         })
     }
 
-    pub fn is_settled(&mut self, facts: &Facts) -> bool {
+    /// The value on top of `slot`, if it beats a surviving write that came after it, and that write.
+    fn wrong_winner(&self, facts: &Facts, slot: usize) -> Option<(Entry, Entry)> {
+        let (values, top) = (&self.slots[slot], self.top(facts, slot)?);
+        let winner = top.entry(facts, slot);
+        let is_last = values.last.is_some_and(|last| last.is_same_write(&top));
+        let own = (!is_last).then(|| survivors(facts, slot).find(|later| top.precedes(facts, slot, later)));
+        let is_beaten = |reply: &&Reply| {
+            let origin = facts.history.slots[reply.slot].origin;
+            (top.is_same_write(&reply.seen) || top.precedes(facts, slot, &reply.seen))
+                && !may_be_lost(facts, &reply.write.entry(facts, reply.slot))
+                && self.top(facts, reply.slot).map(|top| (top.version, origin))
+                    < Some((top.version, winner.origin))
+        };
+        let reply =
+            || values.replies.iter().find(is_beaten).map(|reply| reply.write.entry(facts, reply.slot));
+        Some((winner, own.flatten().map(|later| later.entry(facts, slot)).or_else(reply)?))
+    }
+
+    pub fn is_settled(&mut self, facts: &Facts, now: Time) -> bool {
+        let awaits_order = facts.history.conditions.are_met() || now < facts.end_of_traffic() + PATIENCE;
         let mut slots = (self.unfinished..self.slots.len()).chain(0..self.unfinished);
-        let found = slots.find(|&slot| self.owed(facts, slot).next().is_some());
+        let found = slots.find(|&slot| {
+            self.owed(facts, slot).next().is_some()
+                || awaits_order && self.wrong_winner(facts, slot).is_some()
+        });
         self.unfinished = found.unwrap_or(0);
         found.is_none()
     }
 
     /// The time to settle is over.
-    pub fn demand_all(&self, facts: &Facts, violations: &mut Violations, end: Time) {
-        for (node, entry) in (0..self.slots.len()).flat_map(|slot| self.owed(facts, slot)) {
-            violations.add(blame(facts, &entry, node, Promise::P4), end, node, || {
-                format!("did not end with {}", facts.describe(&entry))
-            });
+    pub fn demand_all(&self, facts: &Facts, violations: &mut Violations, end: Time) -> LatestFigures {
+        let is_outside = !facts.history.conditions.are_met();
+        let mut ends_on_older = false;
+        for slot in 0..self.slots.len() {
+            for (node, entry) in self.owed(facts, slot) {
+                violations.add(blame(facts, &entry, node, Promise::P4), end, node, || {
+                    format!("did not end with {}", facts.describe(&entry))
+                });
+            }
+            let Some((winner, loser)) = self.wrong_winner(facts, slot) else { continue };
+            ends_on_older = true;
+            if is_order_promised(facts, winner.origin) {
+                violations.add(Promise::P4, end, loser.origin, || {
+                    let (winner, loser) = (facts.describe(&winner), facts.describe(&loser));
+                    format!("in the end {winner} beats {loser}, whose writer had made or seen it")
+                });
+            }
+        }
+        LatestFigures {
+            outside_conditions: is_outside.into(),
+            ended_on_older: (is_outside && ends_on_older).into(),
         }
     }
 }
 
-/// A read of one key.
-pub struct Read<'a> {
-    pub node: NodeId,
-    pub called: Time,
-    pub kind: TypeId,
-    pub key: &'a str,
-    pub each_origin: bool,
+/// Whether later writes must beat the values of `origin`. Only a fault of its own disk can lift an older one.
+fn is_order_promised(facts: &Facts, origin: NodeId) -> bool {
+    facts.history.conditions.are_met() || facts.history.life(origin) == 0
+}
+
+/// The writes of `slot` that no lost disk excuses.
+fn survivors(facts: &Facts, slot: usize) -> impl Iterator<Item = Sight> {
+    let kept = facts.history.writes_of(slot).filter(|entry| !may_be_lost(facts, entry));
+    kept.map(|entry| Sight::of(entry.write.called, &entry, entry.write.version))
+}
+
+/// When the call of a write was over: at its receipt, or at the power cut that took the answer.
+fn call_ended(facts: &Facts, entry: &Entry) -> Time {
+    let cuts =
+        facts.world.changes.iter().filter(|cut| (cut.1, cut.2) == (entry.origin, NodeChange::PowerOff));
+    cuts.map(|cut| cut.0).filter(|&at| at >= entry.write.called).fold(entry.write.saved(), Time::min)
 }
 
 impl Sight {
     fn of(at: Time, entry: &Entry, version: u64) -> Self {
-        Self { at, version, rank: entry.rank, content: entry.write.content }
+        Self { at, version, called: entry.write.called, run: entry.run, seq: entry.write.seq }
     }
 
-    fn is_behind(&self, before: &Self) -> bool {
-        self.version < before.version || self.rank.life == before.rank.life && self.rank < before.rank
+    fn entry(&self, facts: &Facts, slot: usize) -> Entry {
+        facts.history.write_of(slot, self.run, self.seq)
+    }
+
+    fn is_same_write(&self, other: &Self) -> bool {
+        (self.run, self.seq) == (other.run, other.seq)
+    }
+
+    /// Whether its write came before the other. Calls that overlap have the order of their receipts, or none.
+    fn precedes(&self, facts: &Facts, slot: usize, other: &Self) -> bool {
+        if self.called > other.called || self.is_same_write(other) {
+            return false;
+        }
+        let (first, second) = (self.entry(facts, slot), other.entry(facts, slot));
+        if self.run == other.run && first.write.saved().max(second.write.saved()) != Time::NEVER {
+            return self.seq < other.seq;
+        }
+        (first.write.phase, self.called) < (second.write.phase, other.called)
+            && call_ended(facts, &first) <= other.called
+    }
+
+    fn goes_back(&self, facts: &Facts, slot: usize, before: &Self) -> bool {
+        let must_keep_order = || {
+            let (now, then) = (self.entry(facts, slot), before.entry(facts, slot));
+            match facts.expiry(now.kind) {
+                None => is_order_promised(facts, now.origin),
+                Some(_) => now.rank.life == then.rank.life,
+            }
+        };
+        self.version < before.version || self.precedes(facts, slot, before) && must_keep_order()
     }
 
     fn after(&self) -> String {
@@ -266,23 +373,4 @@ impl Sight {
             seconds(self.at)
         )
     }
-}
-
-/// Whether the disk that wrote `entry` raised it to `version`, and gave every later write of its slot a higher one.
-/// A subscription that lags may give such a copy after the receipts of those writes, like any other earlier value.
-fn is_raised_in_order(facts: &Facts, entry: &Entry, version: u64) -> bool {
-    let entries = facts.history.stream(entry.origin, entry.kind).entries();
-    let mut later = entries.filter(|other| other.write.slot == entry.write.slot && other.rank > entry.rank);
-    facts.history.raised_in(entry, version) == Some(entry.rank.life)
-        && later.all(|other| other.write.version > version)
-}
-
-/// The newest write of `newest`'s slot that no lost disk excuses.
-fn newest_survivor(facts: &Facts, newest: Entry) -> Option<Entry> {
-    if !may_be_lost(facts, &newest) {
-        return Some(newest);
-    }
-    let entries = facts.history.stream(newest.origin, newest.kind).entries();
-    let of_slot = entries.filter(|entry| entry.write.slot == newest.write.slot);
-    of_slot.filter(|entry| !may_be_lost(facts, entry)).max_by_key(|entry| entry.rank)
 }

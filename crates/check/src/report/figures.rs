@@ -143,6 +143,9 @@ pub struct AirFigures {
     pub amplification: f64,
     /// All frames sent.
     pub frames: u64,
+    /// Of the pairs of a frame and a listener, the share that another frame destroyed.
+    #[serde(default)]
+    pub collided_share: f64,
     /// Frames that a full queue dropped.
     pub queue_drops: u64,
     /// The seconds of the duration in which any link was usable.
@@ -160,6 +163,7 @@ impl AirFigures {
             bytes: tally.bytes,
             amplification: rounded(ratio(tally.bytes as f64, written_bytes as f64, 0.0), 4),
             frames: tally.frames,
+            collided_share: rounded(ratio(tally.collisions as f64, tally.receptions as f64, 0.0), 5),
             queue_drops: tally.queue_drops,
             usable_s: rounded(tally.usable_s, 3),
             account: tally.seconds.zip(&tally.seconds, |seconds, _| of_usable(seconds)),
@@ -167,7 +171,26 @@ impl AirFigures {
     }
 }
 
-/// The uses of the channel's time. A frame's bulk bytes are divided equally among its listeners.
+/// How many of the teams that settled had disk faults outside the conditions under which the newest `latest` value
+/// is promised to win.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatestFigures {
+    /// Those teams.
+    pub outside_conditions: u64,
+    /// Those of them that ended with some key on an older value.
+    pub ended_on_older: u64,
+}
+
+impl LatestFigures {
+    /// Adds the counts of other teams.
+    pub fn merge(&mut self, other: Self) {
+        self.outside_conditions += other.outside_conditions;
+        self.ended_on_older += other.ended_on_older;
+    }
+}
+
+/// The uses of the channel's time. A frame's bulk bytes are divided equally among its listeners. Frames that overlap
+/// each count, so with carrier sense the parts can add up to more than the whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Airtime {
     /// Bulk bytes that were new to a listener.
@@ -176,8 +199,11 @@ pub struct Airtime {
     pub duplicate: f64,
     /// Bulk bytes in a mix that a listener could not undo.
     pub undecodable: f64,
-    /// Bulk bytes that a listener did not hear, or that had none.
+    /// Bulk bytes that a listener lost to noise, or that had none.
     pub lost: f64,
+    /// Bulk bytes that a listener missed because of another frame.
+    #[serde(default)]
+    pub collided: f64,
     /// IP, UDP and Rille headers.
     pub headers: f64,
     /// The radio's fixed cost for each frame.
@@ -192,12 +218,13 @@ pub struct Airtime {
 
 impl Airtime {
     /// Each use, with its name in words.
-    pub fn parts(&self) -> [(&'static str, f64); 9] {
+    pub fn parts(&self) -> [(&'static str, f64); 10] {
         [
             ("useful", self.useful),
             ("duplicate", self.duplicate),
             ("undecodable", self.undecodable),
             ("lost", self.lost),
+            ("collided", self.collided),
             ("headers", self.headers),
             ("frame overhead", self.frame_overhead),
             ("urgent", self.urgent),
@@ -212,9 +239,20 @@ impl Airtime {
 
     pub(crate) fn zip(&self, other: &Self, join: impl Fn(f64, f64) -> f64) -> Self {
         let (mine, theirs) = (self.parts(), other.parts());
-        let [useful, duplicate, undecodable, lost, headers, frame_overhead, urgent, feedback, idle] =
+        let [useful, duplicate, undecodable, lost, collided, headers, frame_overhead, urgent, feedback, idle] =
             std::array::from_fn(|index| join(mine[index].1, theirs[index].1));
-        Self { useful, duplicate, undecodable, lost, headers, frame_overhead, urgent, feedback, idle }
+        Self {
+            useful,
+            duplicate,
+            undecodable,
+            lost,
+            collided,
+            headers,
+            frame_overhead,
+            urgent,
+            feedback,
+            idle,
+        }
     }
 }
 

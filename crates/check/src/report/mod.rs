@@ -52,6 +52,9 @@ pub struct Report {
     pub types: BTreeMap<String, TypeFigures>,
     /// Time-sensitive records.
     pub urgent: UrgentFigures,
+    /// `latest` values after disk faults.
+    #[serde(default)]
+    pub latest: LatestFigures,
     /// Claims.
     pub claims: ClaimFigures,
     /// The channel.
@@ -111,6 +114,7 @@ impl Report {
             goodput_bps: ratio(given as f64 * 8.0, tally.air.usable_s, 0.0).round(),
             types: tally.types.iter().map(|(name, tally)| (name.clone(), TypeFigures::of(tally))).collect(),
             urgent: UrgentFigures::of(&tally.urgent),
+            latest: tally.latest,
             claims: ClaimFigures::of(&tally.claims),
             air: AirFigures::of(&tally.air, tally.teams.iter().map(|team| team.written_bytes).sum()),
             settle_s: of_teams(|team| team.settle_s).fold(0.0, f64::max),

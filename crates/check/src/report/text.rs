@@ -22,8 +22,8 @@ impl Display for Report {
             writeln!(f, "{name:<width$}{share:>9.3}{owed:>11}   {}", figures.delay_ms)?;
         }
         let account = self.air.account.parts().map(|(name, share)| format!("{name} {}", percent(share)));
-        writeln!(f, "\n{:<17}{}", "usable airtime", account[..4].join(", "))?;
-        writeln!(f, "{:<17}{}", "", account[4..].join(", "))?;
+        writeln!(f, "\n{:<17}{}", "usable airtime", account[..5].join(", "))?;
+        writeln!(f, "{:<17}{}", "", account[5..].join(", "))?;
 
         writeln!(f, "\n{}", self.verdict())?;
         for promise in self.violations_by_promise.keys() {
@@ -113,6 +113,12 @@ impl Report {
                 air.amplification
             ),
         ));
+        if air.collided_share > 0.0 {
+            rows.push((
+                "  collisions",
+                format!("{} of frames at their listeners", percent(air.collided_share)),
+            ));
+        }
         if air.queue_drops > 0 {
             rows.push(("  queue drops", air.queue_drops.to_string()));
         }

@@ -54,8 +54,9 @@ impl Timeline {
 fn fault(change: NodeChange) -> Option<&'static str> {
     match change {
         NodeChange::Pause => Some("pause"),
-        NodeChange::Wipe => Some("wipe"),
-        NodeChange::Rollback(_) => Some("rollback"),
+        NodeChange::Wipe | NodeChange::NewLog => Some("wipe"),
+        NodeChange::Rollback(_) | NodeChange::Restore(_) => Some("rollback"),
+        NodeChange::Damage => Some("damage"),
         NodeChange::Retire => Some("retire"),
         NodeChange::PowerOff | NodeChange::PowerOn | NodeChange::Resume => None,
     }

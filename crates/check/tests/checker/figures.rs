@@ -93,13 +93,13 @@ fn the_account_of_the_air_adds_up_whoever_tells_the_parts() {
             airtime,
             overhead,
             listeners: 2,
+            collided: 0,
             heard: 2,
             parts: labelled.then_some(parts),
         };
         for index in 0..1000 {
-            story
-                .at(f64::from(index) * 0.02)
-                .observe(Observation::Frame(Frame { heard: 2 - (index % 2) as u8, ..frame }));
+            let (heard, collided) = (2 - (index % 2) as u8, u8::from(index % 8 == 1));
+            story.at(f64::from(index) * 0.02).observe(Observation::Frame(Frame { heard, collided, ..frame }));
         }
         story.at(20.0).link(&[]);
         story.at(30.0).observe(Observation::Frame(Frame { listeners: 0, heard: 0, ..frame }));
@@ -110,9 +110,9 @@ fn the_account_of_the_air_adds_up_whoever_tells_the_parts() {
 
         let air = report.air;
         assert_eq!((air.bytes, air.amplification, air.control_share), (1_001_000, 2.002, 0.05));
-        assert_eq!((air.usable_s, air.busy_share), (20.0, 0.5));
-        // Of the 20 s, bulk took 6.4 s, of which a quarter was lost.
-        let seconds = [4.8 * 0.7, 4.8 * 0.2, 4.8 * 0.1, 1.6, 0.4, 2.0, 0.8, 0.4, 10.0];
+        assert_eq!((air.usable_s, air.busy_share, air.collided_share), (20.0, 0.5, 0.0625));
+        // Of the 20 s, bulk took 6.4 s, of which a quarter was missed, and a quarter of that through collisions.
+        let seconds = [4.8 * 0.7, 4.8 * 0.2, 4.8 * 0.1, 1.2, 0.4, 0.4, 2.0, 0.8, 0.4, 10.0];
         for ((_, share), seconds) in air.account.parts().into_iter().zip(seconds) {
             assert_near(share, seconds / 20.0);
         }

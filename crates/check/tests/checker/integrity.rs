@@ -10,7 +10,7 @@ fn objects_to_a_record_that_differs_from_what_was_written() {
         (|record| record.payload = Digest::of(b"basalu"), "not what was written"),
         (|record| record.key.push('s'), "not what was written"),
         (|record| record.version += 1, "version has changed"),
-        (|record| record.id.seq += 1, "no application wrote it"),
+        (|record| (record.id.seq, record.version) = (9, 9), "no application wrote it"),
         (|record| record.id.origin = NodeId(9), "no such node"),
     ];
     for (damage, words) in damages {
@@ -24,13 +24,15 @@ fn objects_to_a_record_that_differs_from_what_was_written() {
 }
 
 #[test]
-fn after_a_lost_disk_a_version_may_rise_but_not_fall() {
-    let mut story = Story::unsettled();
-    story.wipe(A);
-    let record = story.write_version(A, 5);
-    story.deliver(&Record { version: 6, ..record.clone() }, &[B]);
-    story.deliver(&Record { version: 4, ..record }, &[C]);
-    assert_eq!(story.breaks(Promise::Integrity, "version has changed").violation_count, 1);
+fn after_a_lost_disk_only_a_time_sensitive_version_may_rise() {
+    for (kind, version, violations) in [(POSE, 6, 0), (POSE, 4, 1), (TILE, 6, 1), (TILE, 4, 1)] {
+        let mut story = Story::unsettled();
+        story.wipe(A);
+        let record = Record { version: 5, ..story.call(A, kind) };
+        story.save(&record);
+        story.deliver(&Record { version, ..record }, &[B]);
+        assert_eq!(story.checker.violation_count(), violations);
+    }
 }
 
 #[test]

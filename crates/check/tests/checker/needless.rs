@@ -79,3 +79,14 @@ fn a_disk_may_be_full_only_of_records_that_are_new_or_owed() {
     refused(30.0, &[A, B]).keeps_all();
     refused(30.0, &[A, B, C]).breaks(Promise::Service, "for want of room");
 }
+
+#[test]
+fn objects_to_a_class_that_stands_still_between_neighbours() {
+    for (delay, is_linked) in [(15.0, true), (30.0, true), (30.0, false)] {
+        let mut story = Story::unsettled();
+        story.link(if is_linked { &[(A, B)] } else { &[] });
+        let record = story.write(A, FINDING);
+        story.at(delay).deliver(&record, &[B]);
+        assert_eq!(story.checker.violation_count(), u64::from(delay > 20.0 && is_linked));
+    }
+}

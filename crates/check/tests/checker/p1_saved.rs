@@ -51,3 +51,19 @@ fn a_rollback_excuses_only_the_writes_after_its_time() {
     story.at(20.0).restart(A, Some(NodeChange::Rollback(Time(5_000_000))));
     assert_eq!(story.breaks(Promise::P1, "written at 1.000 s").violation_count, 1);
 }
+
+#[test]
+fn a_crash_must_leave_a_batch_whole_or_absent() {
+    for kept in 0..=2 {
+        let mut story = Story::new();
+        let batch = [FINDING, TILE].map(|kind| story.call(A, kind));
+        story.observe(rille_check::Observation::Batch(batch.iter().map(|record| record.id.seq).collect()));
+        story.at(1.0).restart(A, None);
+        batch[..kept].iter().for_each(|record| story.deliver(record, &[A, B, C]));
+        if kept == 1 {
+            story.breaks(Promise::P1, "saved in part");
+        } else {
+            story.keeps_all();
+        }
+    }
+}

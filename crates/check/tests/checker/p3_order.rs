@@ -213,3 +213,35 @@ fn the_list_is_capped_and_the_count_is_not() {
     let report = story.breaks(Promise::P3, "again");
     assert_eq!((report.violations.len(), report.violation_count, report.violations[0].seed), (25, 1000, 7));
 }
+
+#[test]
+fn a_subscriber_that_starts_now_gets_the_rest_in_order() {
+    let joiner_gets = |order: &[usize]| {
+        let mut story = Story::new();
+        let first = story.at(1.0).write(A, FINDING);
+        story.at(2.0).restart(A, None);
+        let second = story.write(A, FINDING);
+        story.at(3.0).observe(Observation::Joined(B));
+        let records = [first, second, story.at(4.0).write(A, FINDING)];
+        records.iter().for_each(|record| story.deliver(record, &[A, B, C]));
+        for &place in order {
+            story.observe(Observation::JoinerGot { node: B, record: records[place].clone() });
+        }
+        story
+    };
+    for order in [&[0, 1, 2][..], &[1, 2], &[2]] {
+        joiner_gets(order).keeps_all();
+    }
+    joiner_gets(&[2, 0]).breaks(Promise::P3, "after later records");
+    joiner_gets(&[0, 2]).breaks(Promise::P3, "was not told that it skipped");
+    joiner_gets(&[0, 1]).breaks(Promise::P3, "a subscriber since 3.000 s never got");
+}
+
+#[test]
+fn objects_to_a_gap_in_a_boot_that_never_was() {
+    let mut story = Story::unsettled();
+    let id = story.write(A, FINDING).id;
+    let place = rille_check::RecordId { boot: rille_types::BootId::from_u64(77), ..id };
+    story.observe(Observation::Gap { node: B, place });
+    story.breaks(Promise::P3, "which wrote none");
+}

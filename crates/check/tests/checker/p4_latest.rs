@@ -1,4 +1,4 @@
-use rille_check::{Digest, NodeChange, Phase, Promise, Record, RecordId};
+use rille_check::{LatestFigures, NodeChange, Observation, Promise, Record, RecordId, Setup};
 use rille_types::{BootId, Time};
 
 use crate::story::*;
@@ -67,256 +67,158 @@ fn objects_to_a_team_that_does_not_converge() {
     assert_eq!(story.breaks(Promise::P4, "did not end with").violations[0].node, "c");
 }
 
-#[test]
-fn after_a_lost_disk_the_newer_value_must_be_stamped_above_the_older() {
-    for restamp in [true, false] {
-        let mut story = Story::new();
-        let old = story.write_version(A, 900);
-        story.deliver(&old, &[B]);
-        story.at(1.0).wipe(A);
-        let new = story.at(3.0).write_version(A, 5);
-        story.deliver(&new, &[A, C]);
-        story.deliver(&old, &[C]);
-        if restamp {
-            story.deliver(&Record { id: RecordId { seq: 99, ..new.id }, version: 901, ..new }, &[A, B, C]);
-            story.keeps_all();
-        } else {
-            assert_eq!(story.breaks(Promise::P4, "did not end with").violation_count, 2);
-        }
-    }
+/// The same value under another identity.
+fn copy(record: &Record, version: u64) -> Record {
+    Record { id: RecordId { boot: BootId::from_u64(version), ..record.id }, version, ..record.clone() }
 }
 
-#[test]
-fn one_rollback_does_not_excuse_an_older_value_with_a_higher_version() {
-    let mut story = Story::new();
-    let [stale, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
-    story.deliver(&new, &[A]);
-    story.at(6.0).restart(A, Some(NodeChange::Rollback(Time(5_000_000))));
-    let id = RecordId { boot: BootId::from_u64(2), ..stale.id };
-    story.deliver(&Record { id, version: 901, ..stale }, &[B, C]);
-    story.breaks(Promise::P1, "did not end with");
-}
-
-#[test]
-fn a_second_fault_that_leaves_the_newer_value_on_the_disk_excuses_nothing() {
-    let mut story = Story::new();
-    let old = story.write_version(A, 900);
+/// A's value with version 900 reaches B. After `faults`, each at its time, A writes one with version 5.
+fn newer_value_with_a_lower_version(setup: Setup, faults: &[(f64, NodeChange)]) -> (Story, [Record; 2]) {
+    let mut story = Story::with(setup);
+    let old = story.at(10.0).write_version(A, 900);
     story.deliver(&old, &[B]);
-    story.at(1.0).wipe(A);
-    let new = story.at(3.0).write_version(A, 5);
-    story.at(7.0).restart(A, Some(NodeChange::Rollback(Time(6_000_000))));
-    story.deliver(&new, &[A, C]);
-    story.deliver(&old, &[A, C]);
-    assert!(!story.is_settled());
+    for &(at, fault) in faults {
+        story.at(at).restart(A, Some(fault));
+    }
+    story.observe(Observation::FloorsLost(A));
+    let new = story.at(90.0).write_version(A, 5);
+    story.deliver(&new, &[C]);
+    (story, [old, new])
 }
 
 #[test]
-fn a_backup_is_not_asked_to_raise_a_value_that_it_must_not_raise() {
-    for raises in [false, true] {
-        let mut story = Story::new();
-        let old = story.write_version(A, 900);
-        story.deliver(&old, &[B]);
-        story.at(1.0).wipe(A);
-        let kept = story.at(3.0).write_version(A, 5);
-        let lost = story.at(6.5).write_version(A, 6);
-        story.deliver(&lost, &[A]);
-        story.at(7.0).restart(A, Some(NodeChange::Rollback(Time(6_000_000))));
-        story.deliver(&kept, &[C]);
+fn the_newer_value_must_win_within_the_conditions_and_is_only_counted_outside() {
+    let second = |seconds: u64| Time(seconds * 1_000_000);
+    let (wipe, silent, known) = (NodeChange::Wipe, NodeChange::Rollback, NodeChange::Restore);
+    let cases: [(&[_], bool, bool); 12] = [
+        (&[(20.0, wipe)], false, true),
+        (&[(20.0, NodeChange::NewLog)], false, true),
+        (&[(20.0, known(second(8)))], false, true),
+        (&[(20.0, silent(second(8)))], true, true),
+        (&[(20.0, wipe), (40.0, known(second(30))), (60.0, NodeChange::Damage)], false, true),
+        // A silent restore with wrong clocks, from before the team met, or as the second fault.
+        (&[(20.0, silent(second(8)))], false, false),
+        (&[(20.0, silent(second(1)))], true, false),
+        (&[(20.0, wipe), (40.0, silent(second(30)))], true, false),
+        // A fault that follows too soon, or follows one that may not have come to light.
+        (&[(20.0, wipe), (23.0, wipe)], true, false),
+        (&[(20.0, NodeChange::Damage), (40.0, wipe)], true, false),
+        (&[(20.0, silent(second(8))), (40.0, wipe)], true, false),
+        // A backup from just after a fault.
+        (&[(20.0, wipe), (40.0, known(second(22)))], true, false),
+    ];
+    for (faults, clocks_are_right, is_promised) in cases {
+        let (mut story, [old, _]) =
+            newer_value_with_a_lower_version(Setup { clocks_are_right, ..setup() }, faults);
         story.deliver(&old, &[A, C]);
-        if raises {
-            let id = RecordId { boot: BootId::from_u64(9), ..kept.id };
-            story.deliver(&Record { id, version: 901, ..kept }, &[A, B, C]);
-            story.breaks(Promise::P4, "after it had seen a newer value");
-        } else {
+        assert_eq!(story.at(200.0).is_settled(), !is_promised, "{faults:?}");
+        let report = story.finish();
+        let count = u64::from(!is_promised);
+        assert_eq!(report.latest, LatestFigures { outside_conditions: count, ended_on_older: count });
+        let has = |words| report.violations.iter().any(|violation| violation.evidence.contains(words));
+        assert_eq!(
+            [has("after it had seen a newer value"), has("in the end")],
+            [is_promised; 2],
+            "{faults:?}"
+        );
+    }
+}
+
+#[test]
+fn a_copy_with_a_higher_version_puts_the_newer_value_on_top() {
+    for receivers in [&[A, B, C][..], &[A, C]] {
+        let (mut story, [_, new]) = newer_value_with_a_lower_version(setup(), &[(20.0, NodeChange::Wipe)]);
+        story.deliver(&copy(&new, 901), receivers);
+        if receivers.contains(&B) {
             story.keeps_all();
+        } else {
+            assert_eq!(story.breaks(Promise::P4, "did not end with").violations[0].node, "b");
         }
     }
 }
 
 #[test]
-fn objects_to_stamping_a_stale_value_above_a_newer_one() {
+fn outside_the_conditions_the_team_must_still_agree() {
+    let faults = [(20.0, NodeChange::Wipe), (21.0, NodeChange::Wipe)];
+    let (mut story, [old, _]) = newer_value_with_a_lower_version(setup(), &faults);
+    story.deliver(&old, &[A]);
+    assert_eq!(story.finish().violations[0].node, "c");
+}
+
+#[test]
+fn objects_to_a_copy_that_beats_the_reply_to_it() {
+    let mut story = Story::new();
+    story.at(1.0).wipe(A);
+    let value = story.at(3.0).write_version(A, 5);
+    story.deliver(&value, &[B]);
+    let reply = story.at(4.0).write_version(B, 6);
+    story.deliver(&reply, &[A, B, C]);
+    story.deliver(&copy(&value, 901), &[A, B, C]);
+    assert!(!story.is_settled());
+    story.breaks(Promise::P4, "whose writer had made or seen it");
+}
+
+#[test]
+fn objects_to_lifting_a_stale_value_above_a_newer_one() {
     let mut story = Story::unsettled();
     let [stale, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
     story.deliver(&new, &[B]);
     story.at(3.0).wipe(A);
-    let id = RecordId { boot: BootId::from_u64(2), ..stale.id };
-    story.deliver(&Record { id, version: 901, ..stale }, &[B]);
+    story.deliver(&copy(&stale, 901), &[B]);
     story.breaks(Promise::P4, "after it had seen a newer value");
 }
 
-const EMPTY: Digest = Digest { bytes: 0, hash: 0 };
-
 #[test]
-fn a_value_of_a_lost_disk_stands_for_a_newer_one_only_with_the_same_bytes_and_version() {
-    for (payload, is_same) in [(EMPTY, true), (Digest { bytes: 1, hash: 1 }, false)] {
-        let mut story = Story::new();
-        let old = Record { version: 1, ..story.begin(A, TILE, "key", EMPTY, Phase::Run) };
-        story.save(&old);
-        story.deliver(&old, &[B]);
-        story.at(1.0).wipe(A);
-        let new = Record { version: 1, ..story.at(3.0).begin(A, TILE, "key", payload, Phase::Run) };
-        story.save(&new);
-        story.deliver(&new, &[A, C]);
-        assert_eq!(story.is_settled(), is_same);
-    }
-}
-
-#[test]
-fn an_unanswered_write_of_the_first_boot_is_not_taken_for_an_equal_one_from_before_the_run() {
-    let mut story = Story::unsettled();
-    let in_setup =
-        |record: Record| Record { id: RecordId { boot: BootId::from_u64(9), ..record.id }, ..record };
-    for payload in [EMPTY, Digest { bytes: 1, hash: 1 }] {
-        let record = in_setup(story.begin(A, TILE, "key", payload, Phase::Backlog));
-        story.save(&record);
-    }
-    let cut_off = story.at(1.0).begin(A, TILE, "key", EMPTY, Phase::Run);
-    story.at(2.0).restart(A, Some(NodeChange::Rollback(Time::ZERO)));
-    story.deliver(&cut_off, &[A]);
-    story.keeps_all();
-}
-
-#[test]
-fn an_unanswered_write_is_not_taken_for_an_equal_one_of_another_boot() {
-    let mut story = Story::unsettled();
-    story.at(1.0).begin(A, TILE, "key", EMPTY, Phase::Run);
-    story.write(A, FINDING);
-    story.at(2.0).restart(A, None);
-    let between = story.write(A, TILE);
-    story.at(3.0).restart(A, None);
-    let last = story.begin(A, TILE, "key", EMPTY, Phase::Run);
-    story.at(4.0).restart(A, None);
-    story.deliver(&between, &[A]);
-    story.deliver(&last, &[A]);
-    story.keeps_all();
-}
-
-#[test]
-fn a_value_stamped_again_is_not_excused_by_an_unanswered_write_of_a_boot_that_also_wrote_the_backlog() {
-    let mut story = Story::unsettled();
-    for payload in [EMPTY, Digest { bytes: 1, hash: 1 }] {
-        let record = story.begin(A, TILE, "key", payload, Phase::Backlog);
-        story.save(&record);
-    }
-    story.at(1.0).write(A, FINDING);
-    let cut_off = story.begin(A, TILE, "key", EMPTY, Phase::Run);
-    story.at(2.0).restart(A, Some(NodeChange::Rollback(Time::ZERO)));
-    let id = RecordId { boot: BootId::from_u64(9), ..cut_off.id };
-    story.deliver(&Record { id, version: 901, ..cut_off }, &[A]);
-    story.breaks(Promise::P4, "stamped with version 901");
-}
-
-#[test]
-fn a_value_may_be_stamped_with_the_version_of_an_equal_one_that_is_lost() {
-    let mut story = Story::new();
-    let old = story.write_version(A, 900);
-    story.deliver(&old, &[B]);
-    let lost = Record { version: 901, ..story.begin(A, TILE, "key", EMPTY, Phase::Run) };
-    story.save(&lost);
-    story.at(1.0).wipe(A);
-    let new = story.at(3.0).begin(A, TILE, "key", EMPTY, Phase::Run);
-    story.save(&new);
-    story.deliver(&Record { id: RecordId { seq: 99, ..new.id }, version: 901, ..new }, &[A, B, C]);
-    story.keeps_all();
-}
-
-#[test]
-fn a_value_that_is_stamped_again_is_not_taken_for_an_unanswered_write_of_a_lost_disk() {
-    let mut story = Story::new();
-    let old = story.write_version(A, 900);
-    story.deliver(&old, &[B]);
-    story.begin(A, TILE, "key", EMPTY, Phase::Run);
-    story.at(1.0).wipe(A);
-    let new = story.at(3.0).begin(A, TILE, "key", EMPTY, Phase::Run);
-    story.save(&new);
-    story.deliver(&Record { id: RecordId { seq: 99, ..new.id }, version: 901, ..new }, &[A, B, C]);
-    story.keeps_all();
-}
-
-#[test]
-fn an_unanswered_write_after_damage_belongs_to_the_same_boot() {
-    let mut story = Story::unsettled();
-    let first = story.at(1.0).begin(A, TILE, "key", EMPTY, Phase::Run);
-    story.save(&first);
-    let between = story.write(A, TILE);
-    story.at(2.0).change(A, NodeChange::Rollback(Time::ZERO));
-    let last = story.begin(A, TILE, "key", EMPTY, Phase::Run);
-    story.at(3.0).restart(A, None);
-    story.deliver(&between, &[A]);
-    story.deliver(&last, &[A]);
-    story.keeps_all();
-}
-
-#[test]
-fn only_a_retired_nodes_value_may_be_sent_again_for_it_and_only_unchanged() {
-    let copied = |is_retired, rise| {
+fn a_slow_subscriber_may_get_a_copy_only_if_that_is_below_every_later_write() {
+    for version in [901, 961] {
         let mut story = Story::unsettled();
-        let value = story.write(A, TILE);
-        if is_retired {
-            story.change(A, NodeChange::Retire);
-        }
-        let id = RecordId { boot: BootId::from_u64(99), ..value.id };
-        story.deliver(&Record { id, version: value.version + rise, ..value }, &[B]);
-        story
-    };
-    copied(true, 0).keeps_all();
-    copied(true, 1).breaks(Promise::Integrity, "no application wrote it");
-    copied(false, 0).breaks(Promise::Integrity, "no application wrote it");
-}
-
-#[test]
-fn a_value_that_a_backup_stamps_again_is_not_taken_for_an_equal_one_of_another_disk() {
-    let restored = |backup_taken| {
-        let mut story = Story::unsettled();
-        let first = story.at(1.0).begin(A, TILE, "key", EMPTY, Phase::Run);
-        story.save(&first);
-        story.at(3.0).wipe(A);
-        let equal = story.at(4.0).begin(A, TILE, "key", EMPTY, Phase::Run);
-        story.save(&equal);
-        let newer = story.at(6.0).write_version(A, 900);
-        story.deliver(&newer, &[B]);
-        story.at(7.0).restart(A, Some(NodeChange::Rollback(backup_taken)));
-        let id = RecordId { boot: BootId::from_u64(99), ..first.id };
-        story.deliver(&Record { id, version: 901, ..first }, &[B]);
-        story
-    };
-    restored(Time(2_000_000)).breaks(Promise::P4, "stamped with version 901");
-    restored(Time(5_000_000)).breaks(Promise::P4, "after it had seen a newer value");
-}
-
-#[test]
-fn objects_to_a_raised_value_only_if_it_was_raised_after_a_later_write() {
-    let mut story = Story::unsettled();
-    let old = story.at(1.0).write(A, TILE);
-    story.at(2.0).wipe(A);
-    let middle = story.write(A, TILE);
-    let raised = Record { id: RecordId { seq: 99, ..middle.id }, version: 901, ..middle };
-    story.at(3.0).wipe(A);
-    let new = story.write(A, TILE);
-    story.deliver(&new, &[B, C]);
-    story.deliver(&raised, &[B]);
-    assert_eq!(story.checker.violation_count(), 0);
-
-    story.at(4.0).restart(A, Some(NodeChange::Rollback(Time(1_500_000))));
-    let id = RecordId { boot: BootId::from_u64(99), ..old.id };
-    story.read(C, TILE, false, &[&Record { id, version: 902, ..old }]);
-    story.breaks(Promise::P4, "stamped with version 902");
-}
-
-#[test]
-fn a_slow_subscriber_may_get_a_raised_value_only_if_that_is_below_every_later_write() {
-    for raised in [901, 951] {
-        let mut story = Story::unsettled();
-        story.write_version(A, 900);
         story.at(1.0).wipe(A);
         let first = story.at(3.0).write_version(A, 5);
-        story.at(4.0).write_version(A, 950);
         story.at(5.0).write_version(A, 960);
-        story.deliver(&Record { id: RecordId { seq: 99, ..first.id }, version: raised, ..first }, &[A]);
-        if raised < 950 {
-            story.keeps_all();
-        } else {
-            story.breaks(Promise::P4, "stamped with version 951");
-        }
+        story.deliver(&copy(&first, version), &[A]);
+        assert_eq!(story.checker.violation_count(), u64::from(version > 960));
     }
+}
+
+#[test]
+fn only_a_lost_disk_explains_a_higher_version() {
+    for rise in [0, 1] {
+        let mut story = Story::unsettled();
+        let value = story.write_version(A, 77);
+        story.deliver(&copy(&value, 77 + rise), &[B]);
+        assert_eq!(story.checker.violation_count(), rise);
+    }
+    let mut story = Story::unsettled();
+    story.write_version(A, 1 << 43);
+    story.breaks(Promise::P4, "no disk has had a fault");
+}
+
+#[test]
+fn a_client_without_floors_may_go_back_only_with_its_disk() {
+    for (loses_floors, loses_disk) in [(true, true), (true, false), (false, true)] {
+        let mut story = Story::unsettled();
+        let [old, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
+        story.deliver(&new, &[B]);
+        story.at(3.0).restart(B, loses_disk.then_some(NodeChange::Restore(Time(1))));
+        if loses_floors {
+            story.observe(Observation::FloorsLost(B));
+        }
+        story.at(4.0).read(B, TILE, false, &[&old]);
+        assert_eq!(story.checker.violation_count(), u64::from(!(loses_floors && loses_disk)));
+    }
+}
+
+#[test]
+fn a_write_without_a_receipt_keeps_its_place_when_its_copy_comes_first() {
+    let mut story = Story::unsettled();
+    story.at(1.0).wipe(A);
+    let cut_off = story.at(3.0).call(A, TILE);
+    story.at(4.0).restart(A, None);
+    story.deliver(&copy(&cut_off, 900), &[B]);
+    story.deliver(&cut_off, &[C]);
+    let later = story.at(6.0).write_version(A, 901);
+    story.deliver(&later, &[B, C]);
+    assert_eq!(story.checker.violation_count(), 0);
+    story.deliver(&copy(&cut_off, 902), &[B]);
+    story.breaks(Promise::P4, "after it had seen a newer value");
 }

@@ -43,6 +43,7 @@ pub fn setup() -> Setup {
         settle: duration,
         deadline_is_possible: true,
         is_calm: true,
+        clocks_are_right: false,
         may_prune: false,
         named_cursors: NodeSet::EMPTY,
         applications_may_lag: false,

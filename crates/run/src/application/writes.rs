@@ -100,7 +100,8 @@ impl Session<'_> {
 
     fn scenario_sets_limit(&self, kind: TypeId, refusal: &Error) -> bool {
         match refusal {
-            Error::TooLarge(_) | Error::OverRate(_) => self.scenario.sets_limits(kind),
+            Error::TooLarge(_) => self.scenario.sets_limits(kind),
+            Error::OverRate(_) => self.scenario.may_be_over_rate(kind),
             Error::DiskFull(_) => self.scenario.team.disk_budget.is_some(),
             _ => false,
         }

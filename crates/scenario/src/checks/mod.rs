@@ -136,6 +136,7 @@ impl NodeTable {
             clock_offset_ms: self.clock.offset.micros / 1000,
             drift_ppm: within("clock.drift_ppm", self.clock.drift_ppm, -100_000.0..=100_000.0)?,
             cursor: self.cursor,
+            batch_every: self.batch_every.map(|gap| period("batch_every", gap)).transpose()?,
         })
     }
 }
@@ -268,10 +269,12 @@ impl ClaimsTable {
 impl FaultTable {
     fn check(&self, team: &Team) -> Result<Fault, Mistake> {
         use FaultWord::*;
-        let lasts = !matches!(self.kind, Crash | ClockStep | FailedSync | Damage | Retire);
+        let goes_back = matches!(self.kind, Rollback | CopyBack);
+        let lasts = goes_back
+            || matches!(self.kind, Kill | Pause | Cut | Wipe | NewLog | SlowSync | FullDisk | Stall);
         let keys = [
             ("for", self.length.is_some(), lasts),
-            ("to", self.to.is_some(), self.kind == Rollback),
+            ("to", self.to.is_some(), goes_back),
             ("by", self.by.is_some(), self.kind == ClockStep),
             ("sync", self.sync.is_some(), self.kind == SlowSync),
             ("free", self.free.is_some(), self.kind == FullDisk),
@@ -290,12 +293,19 @@ impl FaultTable {
                 "make `to` earlier than `at`",
             ));
         }
+        let to = instant("to", self.to.unwrap_or_default())?;
         let kind = match self.kind {
             Kill => FaultKind::Kill,
             Pause => FaultKind::Pause,
             Cut => FaultKind::Cut,
             Wipe => FaultKind::Wipe,
-            Rollback => FaultKind::Rollback(instant("to", self.to.unwrap_or_default())?),
+            NewLog => FaultKind::NewLog,
+            Rollback => FaultKind::Rollback(to, Notice::None),
+            CopyBack => FaultKind::Rollback(to, Notice::CopiedFiles),
+            SubscribeNow => FaultKind::Trouble(Trouble::Client(Quirk::SubscribeNow)),
+            LoseFloors => FaultKind::Trouble(Trouble::Client(Quirk::LoseFloors)),
+            ForeignToken => FaultKind::Trouble(Trouble::Client(Quirk::ForeignToken)),
+            AbsurdFloor => FaultKind::Trouble(Trouble::Client(Quirk::AbsurdFloor)),
             Crash => FaultKind::Trouble(Trouble::Crash),
             ClockStep => FaultKind::Trouble(Trouble::ClockStep(self.by.unwrap_or_default().micros / 1000)),
             SlowSync => FaultKind::Trouble(Trouble::SlowSync(length("sync", self.sync.unwrap_or_default())?)),

@@ -29,6 +29,10 @@ impl Memory {
         Self { token, values: vec![IndexMap::default(); types] }
     }
 
+    pub fn lose_floors(&mut self) {
+        self.values.iter_mut().flat_map(IndexMap::values_mut).for_each(Vec::clear);
+    }
+
     /// Notes a version, and whether it was the subscription that gave it.
     pub fn see(&mut self, id: RecordId, key: &str, version: u64, delivered: bool) {
         let keys = &mut self.values[id.kind.index()];

@@ -1,7 +1,9 @@
 //! The program that runs beside each node. It uses the node's public calls only, and tells the checker all that
 //! it sends and gets.
 
+mod joiner;
 mod memory;
+mod stranger;
 mod subscriber;
 
 use std::collections::BTreeMap;
@@ -13,10 +15,12 @@ use rand::seq::IteratorRandom;
 use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, Observation, Outcome, Phase, Request};
 use rille_core::{CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Write};
-use rille_scenario::{PlannedClaim, PlannedWrite, Scenario, TaskKeeper};
+use rille_scenario::{PlannedClaim, PlannedWrite, Quirk, Scenario, TaskKeeper};
 use rille_types::{NodeId, Policy, Team, Time};
 
+use self::joiner::Joiner;
 use self::memory::Memory;
+use self::stranger::Stranger;
 use self::subscriber::Subscriber;
 use crate::recorder::{self, Path, Recorder};
 
@@ -25,6 +29,7 @@ const LONGEST_GAP_BETWEEN_READS: Duration = Duration::from_secs(2);
 const WAIT_SHARE: f64 = 0.1;
 const URGENT_WAIT_SHARE: f64 = 0.01;
 const MOST_OPEN_WAITS: usize = 64;
+const MOST_CONCURRENT_BATCHES: usize = 3;
 
 /// A running node at one instant, as its application sees it.
 pub struct Context<'a> {
@@ -65,11 +70,22 @@ pub struct Application {
     claims: Plan<PlannedClaim>,
     /// For each type, whether the scenario limits it.
     limited: Vec<bool>,
+    /// For each type, whether the scenario gives cause to refuse it as over the rate.
+    may_be_over_rate: Vec<bool>,
+    batch_every: Option<Duration>,
+    /// The bulk records for the next batches.
+    gathered: Vec<PlannedWrite>,
+    /// What it is to do at the next chance.
+    pub quirks: Vec<Quirk>,
+    /// A planted bug.
+    withholds_floors: bool,
+    joiner: Joiner,
+    stranger: Stranger,
     pub tasks: TaskKeeper,
     memory: Memory,
     subscriber: Subscriber,
     /// The open calls, with the checker's numbers for them.
-    open_writes: BTreeMap<CallId, u64>,
+    open_writes: BTreeMap<CallId, Vec<u64>>,
     open_claims: BTreeMap<CallId, (u64, Request)>,
     open_waits: BTreeMap<CallId, Receipt>,
     /// Waits that a boot took with it, to ask of the next.
@@ -92,6 +108,13 @@ impl Application {
             writes: writes.peekable(),
             claims: claims.peekable(),
             limited: scenario.team.type_ids().map(|kind| scenario.sets_limits(kind)).collect(),
+            may_be_over_rate: scenario.team.type_ids().map(|kind| scenario.may_be_over_rate(kind)).collect(),
+            batch_every: scenario.nodes[me.index()].batch_every,
+            gathered: Vec::new(),
+            quirks: Vec::new(),
+            withholds_floors: false,
+            joiner: Joiner::default(),
+            stranger: Stranger::default(),
             tasks: TaskKeeper::new(scenario, me),
             subscriber: Subscriber::new(named_cursor, &token),
             memory: Memory::new(scenario.team.types.len(), token),
@@ -110,6 +133,11 @@ impl Application {
     pub fn connect(&mut self, cx: &mut Context) {
         // What was planned while there was no node to call is not made up for.
         while self.writes.next_if(|write| write.at < cx.now).is_some() {}
+        if self.withholds_floors {
+            self.memory.lose_floors();
+        }
+        self.joiner.connect(cx);
+        self.show_quirks(cx);
         self.subscriber.connect(&mut self.memory, cx);
         for receipt in std::mem::take(&mut self.cut_waits) {
             cx.recorder.count(Path::WaitAcrossBoots);
@@ -119,17 +147,39 @@ impl Application {
 
     /// A boot has ended, and its open calls with it.
     pub fn disconnect(&mut self, recorder: &mut Recorder) {
+        recorder.add(Path::BatchCutOff, self.open_batches() as u64);
         recorder.add(Path::WriteCutOff, std::mem::take(&mut self.open_writes).len() as u64);
         recorder.add(Path::ClaimCutOff, std::mem::take(&mut self.open_claims).len() as u64);
         self.cut_waits.extend(std::mem::take(&mut self.open_waits).into_values());
         self.tasks.disconnected();
+        self.gathered.clear();
         self.subscriber.disconnect();
+        self.joiner.disconnect();
+        self.stranger.disconnect();
+    }
+
+    pub fn withhold_token(&mut self) {
+        self.subscriber.withholds_token = true;
+    }
+
+    pub fn withhold_floors(&mut self) {
+        self.withholds_floors = true;
+    }
+
+    fn open_batches(&self) -> usize {
+        self.open_writes.values().filter(|calls| calls.len() > 1).count()
+    }
+
+    /// Whether a crash that is due should take the commit that is ending. With batches, it waits for one.
+    pub fn is_time_to_crash(&mut self) -> bool {
+        self.batch_every.is_none() || self.open_batches() > 0 && self.rng.random()
     }
 
     /// Starts afresh, beside a node with an empty disk.
     pub fn wipe(&mut self) {
         self.memory = Memory::new(self.limited.len(), Token::default());
         self.subscriber.wipe();
+        self.joiner = Joiner::default();
         self.cut_waits.clear();
         self.tasks.wiped();
     }
@@ -149,13 +199,50 @@ impl Application {
         let write = self.writes.peek().map_or(Time::NEVER, |write| write.at);
         let claim = self.claims.peek().map_or(Time::NEVER, |claim| claim.at);
         let tasks = if self.awake { self.tasks.poll_at() } else { Time::NEVER };
-        write.min(claim).min(tasks).min(self.next_read).min(self.subscriber.poll_at())
+        let quirks = if self.quirks.is_empty() { Time::NEVER } else { Time::ZERO };
+        write
+            .min(self.batches_due())
+            .min(quirks)
+            .min(claim)
+            .min(tasks)
+            .min(self.next_read)
+            .min(self.subscriber.poll_at())
+    }
+
+    fn batches_due(&self) -> Time {
+        self.gathered.first().zip(self.batch_every).map_or(Time::NEVER, |(first, gap)| first.at + gap)
+    }
+
+    fn show_quirks(&mut self, cx: &mut Context) {
+        for quirk in std::mem::take(&mut self.quirks) {
+            match quirk {
+                Quirk::SubscribeNow => self.joiner.join(cx),
+                Quirk::ForeignToken => self.stranger.present_token(&self.memory, &mut self.rng, cx),
+                Quirk::AbsurdFloor => self.stranger.present_floors(&self.memory, &mut self.rng, cx),
+                Quirk::LoseFloors => {
+                    self.memory.lose_floors();
+                    cx.recorder.count(Path::FloorsLost);
+                    cx.observe(Observation::FloorsLost(cx.me));
+                }
+            }
+            self.subscriber.readable = true;
+        }
     }
 
     /// Makes the calls that are due.
     pub fn act(&mut self, cx: &mut Context) {
+        self.show_quirks(cx);
         while let Some(write) = self.writes.next_if(|write| write.at <= cx.now) {
-            self.write(write, cx);
+            if self.batch_every.is_some() && cx.team.types[write.kind.index()].limits.is_none() {
+                self.gathered.push(write);
+            } else {
+                self.write(&[write], cx);
+            }
+        }
+        if self.batches_due() <= cx.now {
+            let gathered = std::mem::take(&mut self.gathered);
+            let batches = self.rng.random_range(1..=MOST_CONCURRENT_BATCHES);
+            gathered.chunks(gathered.len().div_ceil(batches)).for_each(|batch| self.write(batch, cx));
         }
         while let Some(claim) = self.claims.next_if(|claim| claim.at <= cx.now) {
             self.tasks.claim(claim);
@@ -181,6 +268,8 @@ impl Application {
         }
         if self.subscriber.readable && self.stalls == 0 {
             self.subscriber.drain(&mut self.memory, cx);
+            self.joiner.drain(cx);
+            self.stranger.drain(cx);
             heard = true;
         }
         heard
@@ -206,20 +295,24 @@ impl Application {
         }
     }
 
-    fn write(&mut self, planned: PlannedWrite, cx: &mut Context) {
-        let after = self.memory.highest(planned.kind, &planned.key);
-        let kind = planned.kind;
-        let (call, write) = announce(planned, cx.me, Phase::Run, cx.now, cx.recorder);
-        let refusal = match cx.node.write(cx.local, cx.wall_ms, vec![Write { after, ..write }]) {
-            Ok(id) => {
-                self.open_writes.insert(id, call);
-                return;
-            }
+    fn write(&mut self, batch: &[PlannedWrite], cx: &mut Context) {
+        let announced = batch.iter().map(|planned| {
+            let after = self.memory.highest(planned.kind, &planned.key);
+            let (call, write) = announce(planned.clone(), cx.me, Phase::Run, cx.now, cx.recorder);
+            (call, Write { after, ..write })
+        });
+        let (calls, writes): (Vec<_>, Vec<_>) = announced.unzip();
+        if calls.len() > 1 {
+            cx.observe(Observation::Batch(calls.clone()));
+        }
+        let refusal = match cx.node.write(cx.local, cx.wall_ms, writes) {
+            Ok(id) => return drop(self.open_writes.insert(id, calls)),
             Err(refusal) => refusal,
         };
+        let kind = batch[0].kind.index();
         let fair = match refusal {
-            Refusal::TooLarge(_) if self.limited[kind.index()] => Some(Path::WriteRefusedForSize),
-            Refusal::OverRate(_) if self.limited[kind.index()] => Some(Path::WriteRefusedForRate),
+            Refusal::TooLarge(_) if self.limited[kind] => Some(Path::WriteRefusedForSize),
+            Refusal::OverRate(_) if self.may_be_over_rate[kind] => Some(Path::WriteRefusedForRate),
             Refusal::DiskFull(_) if cx.may_be_full => Some(Path::WriteRefusedForRoom),
             _ => None,
         };
@@ -227,14 +320,24 @@ impl Application {
             cx.observe(Observation::NoRoom(cx.me));
         }
         fair.into_iter().for_each(|path| cx.recorder.count(path));
-        cx.observe(Observation::WriteRefused { call, reason: refusal.to_string(), expected: fair.is_some() });
+        for call in calls {
+            cx.observe(Observation::WriteRefused {
+                call,
+                reason: refusal.to_string(),
+                expected: fair.is_some(),
+            });
+        }
     }
 
     fn saved(&mut self, id: CallId, receipts: Vec<Receipt>, cx: &mut Context) {
-        let (Some(call), Ok([receipt])) = (self.open_writes.remove(&id), <[Receipt; 1]>::try_from(receipts))
-        else {
+        let Some(calls) = self.open_writes.remove(&id).filter(|calls| calls.len() == receipts.len()) else {
             return cx.fail(format!("the receipts for {id:?} match no open write"));
         };
+        cx.recorder.add(Path::BatchSaved, u64::from(calls.len() > 1));
+        calls.into_iter().zip(receipts).for_each(|(call, receipt)| self.take_receipt(call, receipt, cx));
+    }
+
+    fn take_receipt(&mut self, call: u64, receipt: Receipt, cx: &mut Context) {
         cx.observe(Observation::WriteSaved {
             call,
             id: recorder::record_id(receipt.id),

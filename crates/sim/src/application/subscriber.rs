@@ -18,6 +18,8 @@ pub struct Subscriber {
     open: Option<SubscriptionId>,
     /// Whether the subscription may have events.
     pub readable: bool,
+    /// A planted bug.
+    pub withholds_token: bool,
     cursor: Option<Cursor>,
     /// How often the application has started afresh. A restored disk may hold the cursors of those before it.
     generation: u32,
@@ -57,7 +59,7 @@ enum Novelty {
 impl Subscriber {
     pub fn new(named_cursor: bool, start: &Token) -> Self {
         let cursor = named_cursor.then(|| Cursor { start: Progress::of(start), ..Cursor::default() });
-        Self { open: None, readable: false, cursor, generation: 0 }
+        Self { open: None, readable: false, withholds_token: false, cursor, generation: 0 }
     }
 
     /// Starts afresh, under a new name.
@@ -74,6 +76,7 @@ impl Subscriber {
         }
         let start = match self.cursor {
             Some(_) => Start::Cursor(cursor_name(self.generation)),
+            None if self.withholds_token => Start::Now,
             None => Start::Token(memory.token.clone()),
         };
         let floors = memory.subscription_floors(cx.team);

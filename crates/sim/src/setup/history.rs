@@ -31,11 +31,12 @@ pub fn spread(
 ) -> Result<(), SetupError> {
     let team = Arc::new(Team { radio: FAST_RADIO, ..(*scenario.team).clone() });
     // Millions of records that no application will ever be given would only cost the checker memory.
-    let is_read = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Wipe)
-        || scenario
-            .loads
-            .iter()
-            .any(|load| load.history > 0 && team.types[load.kind.index()].policy != Policy::All);
+    let is_read =
+        scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Wipe | FaultKind::NewLog))
+            || scenario
+                .loads
+                .iter()
+                .any(|load| load.history > 0 && team.types[load.kind.index()].policy != Policy::All);
     let mut benches = Vec::new();
     for (me, storage) in scenario.node_ids().zip(disks) {
         let mut bench = Bench::open(scenario, team.clone(), me, storage, "history boot")?;

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use rille_scenario::{Change, FaultKind, Scenario, Trouble};
+use rille_scenario::{Change, FaultKind, HEADER_BYTES, Scenario, Trouble};
 use rille_types::{NodeId, NodeSet, Policy, Time};
 
-use super::draw::HEADER_BYTES;
-
 const DEADLINE: f64 = 0.5;
+/// Time-sensitive records are thinned or refused before they take more than this share of the air.
+const MOST_ACCEPTED: f64 = 0.7;
 /// The chance of a late record that luck alone may leave. A case has about 10⁴ deliveries, and a swarm 10⁴ cases.
 const BAD_LUCK: f64 = 1e-9;
 
@@ -15,25 +15,13 @@ const BAD_LUCK: f64 = 1e-9;
 /// need, on what the other urgent records leave of the channel. No node's behaviour enters into it.
 pub fn deadline_is_possible(scenario: &Scenario) -> bool {
     let radio = &scenario.radio;
-    let rates = scenario.topology.iter().filter_map(|entry| entry.rate_bps);
-    let rate_bps = rates.fold(radio.rate_bps, u64::min) as f64;
     let room = radio.mtu as f64 - HEADER_BYTES;
-    let airtime = |bytes: f64| {
-        let frames = (bytes / room).ceil().max(1.0);
-        frames * radio.frame_overhead.as_secs_f64() + (bytes + frames * HEADER_BYTES) * 8.0 / rate_bps
-    };
+    let airtime = |bytes| scenario.airtime(bytes);
     let neighbours = scenario.nodes.len() as f64 - 1.0;
-    let copies = if radio.broadcast { 1.0 } else { neighbours };
-
-    // A frame that is held for long or damaged is as good as lost, and in a burst each loss makes the next likely.
-    let links = scenario.topology.iter().flat_map(|entry| entry.loss.iter().flatten().flatten());
-    let loss = links.copied().fold(radio.loss, f64::max);
+    let (copies, loss, usual_tries) = (scenario.copies(), scenario.worst_loss(), scenario.usual_tries());
+    // In a burst each loss makes the next likely.
     let in_burst = if loss > 0.0 { loss.max(1.0 - 1.0 / radio.loss_burst) } else { 0.0 };
-    let failure =
-        |loss: f64| 1.0 - (1.0 - loss) * (1.0 - radio.mischief.delay) * (1.0 - scenario.frame_damage);
-    let most_tries = (BAD_LUCK.ln() / failure(in_burst).ln()).ceil().max(1.0);
-    // The tries until the last neighbour has it.
-    let usual_tries = 1.0 + (neighbours.ln() + 0.6) / -failure(loss).ln();
+    let most_tries = (BAD_LUCK.ln() / scenario.failure(in_burst).ln()).ceil().max(1.0);
 
     let (mut busy, mut longest) = (0.0, 0.0f64);
     for load in &scenario.loads {
@@ -53,7 +41,7 @@ pub fn deadline_is_possible(scenario: &Scenario) -> bool {
         if definition.policy == Policy::All {
             let crossing = |absence: f64| {
                 let records = absence.min(limits.expiry.as_secs_f64()) / every.as_secs_f64();
-                airtime(records * (least + most) / 2.0) / (1.0 - failure(radio.loss))
+                airtime(records * (least + most) / 2.0) / (1.0 - scenario.failure(radio.loss))
             };
             // A new record waits for the living ones that its listener missed. Each origin writes one within `every`
             // of the link's return, so all of their backlogs must cross by then and the deadline.
@@ -78,7 +66,9 @@ pub fn deadline_is_possible(scenario: &Scenario) -> bool {
     let greeting = (neighbours + 1.0) * copies * airtime(0.0) * usual_tries;
     let sending =
         airtime(room) + greeting + longest * (copies + most_tries) + 2.0 * airtime(0.0) * most_tries;
-    busy < 1.0 && saving + sending / (1.0 - busy) <= DEADLINE
+    // That exchange and the record itself cross the radio's delays.
+    let delays = 3.0 * (radio.latency + radio.jitter + radio.send_jitter).as_secs_f64();
+    saving + delays + sending / (1.0 - busy.min(MOST_ACCEPTED)) <= DEADLINE
 }
 
 /// For some origins, the seconds of their records that a listener has missed.

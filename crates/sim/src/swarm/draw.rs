@@ -5,26 +5,27 @@ use std::ops::RangeInclusive;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use rille_scenario::Scenario;
+use rille_scenario::{HEADER_BYTES, Scenario};
 
 use super::Focus;
 use super::deadline::deadline_is_possible;
-
-/// About what headers take of each frame.
-pub(super) const HEADER_BYTES: f64 = 90.0;
 
 /// The scenario file of the swarm's case `seed`.
 pub fn swarm_case(focus: Focus, seed: u64) -> String {
     let mut draw = Draw::new(focus, seed);
     draw.radio();
     draw.nodes();
-    draw.links();
+    if !draw.is_spaced {
+        draw.links();
+    }
     draw.types();
     draw.claims();
     match focus {
+        _ if draw.is_spaced => draw.spaced_disk_faults(),
         Focus::Everything => draw.faults(),
         Focus::Disks => draw.disk_faults(),
     }
+    draw.aside(Draw::clients);
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
     format!("check_deadline = {}\n{text}", deadline_is_possible(&scenario))
@@ -42,6 +43,13 @@ pub(super) enum Theme {
 
 pub(super) struct Draw {
     pub rng: Pcg64Mcg,
+    /// See [`aside`](Self::aside).
+    side_rng: Pcg64Mcg,
+    /// Whether the whole team is together between its disk faults.
+    pub is_spaced: bool,
+    pub clocks_are_right: bool,
+    /// The nodes that write batches.
+    pub batchers: Vec<usize>,
     pub focus: Focus,
     pub theme: Theme,
     pub size: usize,
@@ -93,8 +101,13 @@ impl Draw {
         let duration = rng.random_range(20..=if size > 16 { 40 } else { focus.pick(120, 60) }).into();
         let tables = String::new();
         let (rate_bps, mtu, overhead, broadcast, bulk_bytes) = (0.0, 0, 0.0, true, 0.0);
+        let mut side_rng = Pcg64Mcg::seed_from_u64(!seed);
         Self {
             rng,
+            is_spaced: side_rng.random_bool(focus.pick(0.0, 0.4)),
+            clocks_are_right: side_rng.random_bool(0.2),
+            side_rng,
+            batchers: Vec::new(),
             focus,
             theme,
             size,
@@ -107,6 +120,14 @@ impl Draw {
             bulk_bytes,
             tables,
         }
+    }
+
+    /// Draws from a second sequence, which leaves the rest of a seed's case as it is without those draws.
+    pub fn aside<T>(&mut self, draw: impl FnOnce(&mut Self) -> T) -> T {
+        std::mem::swap(&mut self.rng, &mut self.side_rng);
+        let drawn = draw(self);
+        std::mem::swap(&mut self.rng, &mut self.side_rng);
+        drawn
     }
 
     pub fn chance(&mut self, share: f64) -> bool {
@@ -205,18 +226,35 @@ impl Draw {
         }
         let max_delay = self.any_scale(0.1..=120.0);
         self.set("max_delay", time(max_delay));
+        self.aside(Self::access_and_delays);
         self.table("[disk]");
         let sync = self.mostly(0.005, 0.001..=0.1);
         self.set("sync", time(sync));
     }
 
+    fn access_and_delays(&mut self) {
+        if self.chance(0.35) {
+            self.set("access", "\"carrier-sense\"");
+        }
+        for (key, longest) in [("latency", 0.2), ("jitter", 0.1), ("send_jitter", 0.02)] {
+            if self.chance(0.15) {
+                let delay = self.any_scale(0.001..=longest);
+                self.set(key, time(delay));
+            }
+        }
+    }
+
     fn nodes(&mut self) {
-        let sleepers = self.one_of([0.0, 0.3, 1.0]);
+        let sleepers = if self.is_spaced { 0.0 } else { self.one_of([0.0, 0.3, 1.0]) };
+        let batchers = self.aside(|draw| draw.one_of([0.0, 0.0, 0.3, 1.0]));
         for node in 0..self.size {
             self.table("[[node]]");
             self.set("name", name(node));
             let (offset, drift) = (self.clock_offset(), self.rng.random_range(-100..=100));
-            self.set("clock", format_args!("{{ offset = {}, drift_ppm = {drift} }}", time(offset)));
+            if !self.clocks_are_right {
+                self.set("clock", format_args!("{{ offset = {}, drift_ppm = {drift} }}", time(offset)));
+            }
+            self.aside(|draw| draw.batches(node, batchers));
             if self.chance(sleepers) {
                 let every = self.any_scale(5.0..=self.duration);
                 let (length, first) = (every * self.uniform(0.01..=0.5), every * self.uniform(0.0..=1.0));

@@ -23,6 +23,9 @@ const DISK_KINDS: [&str; 3] = ["wipe", "rollback", "damage"];
 /// Between disk faults, these make the boots that nobody hears of and the teammates that miss a past.
 const ABSENCES: [&str; 4] = ["kill", "cut", "cut", "crash"];
 
+/// The seconds between spaced disk faults: 10 for the absences around one, and 8 together.
+const SPACING: f64 = 18.0;
+
 impl Draw {
     pub fn links(&mut self) {
         if self.chance(0.6) {
@@ -101,6 +104,30 @@ impl Draw {
         self.retirement(0.5);
     }
 
+    /// A disk fault every so often, with the whole team together in between. Around each, nodes miss each other.
+    pub fn spaced_disk_faults(&mut self) {
+        let frail = self.some_nodes(self.disk_faults);
+        let mut at = SPACING / 2.0 + self.uniform(0.0..=SPACING / 4.0);
+        while at < self.duration {
+            let node = self.victim(&frail, true);
+            for _ in 0..self.rng.random_range(0..=4) {
+                let (is_victim, kind) = (self.chance(0.5), self.one_of(["cut", "cut", "kill"]));
+                let absent = self.victim(&[node], is_victim);
+                let (from, length) = (at + self.uniform(-3.0..=2.0), self.uniform(0.1..=5.0));
+                self.lasting_fault(from, absent, kind, length);
+            }
+            // Nothing is promised after a silent restore or damage and another fault, so those come last.
+            let is_last = at + SPACING >= self.duration;
+            let kind = match is_last && self.chance(0.5) {
+                true => self.one_of(["damage", "rollback"]),
+                false => self.one_of(["wipe", "wipe", "new-log", "copy-back", "copy-back"]),
+            };
+            let length = self.any_scale(0.01..=2.0);
+            self.lasting_fault(at, node, kind, length);
+            at += SPACING;
+        }
+    }
+
     fn victim(&mut self, frail: &[usize], is_frail: bool) -> usize {
         match is_frail {
             true => frail[self.rng.random_range(0..frail.len())],
@@ -122,20 +149,36 @@ impl Draw {
         }
     }
 
-    fn fault(&mut self, at: f64, node: usize, kind: &str) {
+    pub fn fault(&mut self, at: f64, node: usize, kind: &str) {
+        let length = match kind {
+            _ if !lasts(kind) => 0.0,
+            "cut" if self.focus == Focus::Disks => self.uniform(1.0..=self.duration / 2.0),
+            _ => self.any_scale(0.01..=self.duration / 2.0),
+        };
+        let kind = self.aside(|draw| match kind {
+            "wipe" => draw.one_of(["wipe", "wipe", "wipe", "new-log"]),
+            "rollback" => draw.one_of(["rollback", "copy-back", "copy-back"]),
+            _ => kind,
+        });
+        self.lasting_fault(at, node, kind, length);
+    }
+
+    /// The length counts only for the kinds that have one.
+    pub fn lasting_fault(&mut self, at: f64, node: usize, kind: &str, length: f64) {
+        let may_lose_floors = matches!(kind, "rollback" | "copy-back" | "damage" | "kill");
+        if may_lose_floors && self.aside(|draw| draw.chance(0.6)) {
+            // Just after the fault, so that a node without power is asked only when it is back.
+            self.lasting_fault(at + 0.001, node, "lose-floors", 0.0);
+        }
         self.table("[[fault]]");
         self.set("at", time(at));
         self.set("node", name(node));
         self.set("kind", format_args!("\"{kind}\""));
-        if !matches!(kind, "crash" | "clock-step" | "failed-sync" | "damage" | "retire") {
-            let length = match self.focus == Focus::Disks && kind == "cut" {
-                true => self.uniform(1.0..=self.duration / 2.0),
-                false => self.any_scale(0.01..=self.duration / 2.0),
-            };
+        if lasts(kind) {
             self.set("for", time(length));
         }
         let (key, value) = match kind {
-            "rollback" => ("to", time(at * self.uniform(0.0..=1.0))),
+            "rollback" | "copy-back" => ("to", time(at * self.uniform(0.0..=1.0))),
             "clock-step" => ("by", time(self.clock_offset())),
             "slow-sync" => ("sync", time(self.any_scale(0.02..=5.0))),
             "full-disk" => ("free", (self.any_scale(1e3..=4e6) as u64).to_string()),
@@ -143,4 +186,9 @@ impl Draw {
         };
         self.set(key, value);
     }
+}
+
+fn lasts(kind: &str) -> bool {
+    let of_disks = ["wipe", "new-log", "rollback", "copy-back", "slow-sync", "full-disk"];
+    of_disks.contains(&kind) || ["kill", "pause", "cut", "stall"].contains(&kind)
 }

@@ -2,9 +2,10 @@
 
 use rand::Rng;
 use rand::seq::SliceRandom;
+use rille_scenario::HEADER_BYTES;
 use rille_types::MAX_RECORD_BYTES;
 
-use super::draw::{Draw, HEADER_BYTES, Theme, list, name, time};
+use super::draw::{Draw, Theme, list, name, time};
 
 /// A case costs about a second if its nodes take this many bulk frames between them.
 const BULK_RECEPTIONS: f64 = 40_000.0;
@@ -71,6 +72,26 @@ impl Draw {
             self.set_share("max_rate", rate.max(0.5));
         }
         self.load(kind, policy, writers, 1.0 / rate, most_bytes);
+    }
+
+    /// Adds a time-sensitive type that asks for most of the air or several times all of it, for as long as is affordable.
+    pub fn overload(&mut self) {
+        let policy = self.one_of(["latest", "all"]);
+        self.table("[[type]]");
+        self.set("name", "\"overload\"");
+        self.set("policy", format_args!("\"{policy}\""));
+        self.set("urgency", "\"time-sensitive\"");
+        self.set("expiry", time(2.0));
+        let priority = self.rng.random_range(0..=2);
+        self.set("priority", priority);
+        let most_bytes = (self.rate_bps / 500.0).min(4000.0).round();
+        let rate = self.any_scale(0.5..=4.0) / (self.airtime(most_bytes / 2.0) * self.copies());
+        let writers = self.rng.random_range(1..=self.size);
+        self.load("\"overload\"", policy, writers, writers as f64 / rate, most_bytes);
+        let length = (2.0 * URGENT_RECEPTIONS / self.size as f64 / rate).min(self.duration);
+        let from = self.uniform(0.0..=self.duration - length);
+        self.set("from", time(from));
+        self.set("until", time(from + length));
     }
 
     /// Adds a load that writes about `bytes` in all.

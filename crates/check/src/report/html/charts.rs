@@ -143,7 +143,7 @@ pub fn urgent(tally: &UrgentTally) -> Markup {
 }
 
 pub fn air(account: &Airtime) -> Markup {
-    let colours = [BLUE, ORANGE, YELLOW, RED, GREY, DARK, GREEN, PINK, PALE];
+    let colours = [BLUE, ORANGE, YELLOW, RED, SKY, GREY, DARK, GREEN, PINK, PALE];
     let parts = account.parts().into_iter().zip(colours);
     let parts: Vec<_> =
         parts.map(|((name, share), colour)| (format!("{name} {}", percent(share)), share, colour)).collect();

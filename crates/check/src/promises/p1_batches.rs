@@ -1,0 +1,43 @@
+//! P1: a crash leaves a batch whole or absent.
+//!
+//! If any record of a batch that was cut off turns up, the others must, unless something else explains their absence.
+
+use rille_types::{Policy, Time};
+
+use crate::Promise;
+use crate::facts::Facts;
+use crate::history::Call;
+use crate::violation::Violations;
+
+/// The calls whose record is missing, though another of their batch has turned up.
+fn missing(facts: &Facts) -> impl Iterator<Item = &Call> {
+    let calls = || facts.history.unanswered().filter(|call| call.batch.is_some());
+    let mut begun: Vec<_> = calls().filter(|call| call.has_turned_up()).map(|call| call.batch).collect();
+    begun.dedup();
+    calls()
+        .filter(move |call| !call.has_turned_up() && begun.contains(&call.batch) && !is_excused(facts, call))
+}
+
+fn is_excused(facts: &Facts, call: &Call) -> bool {
+    let is_superseded = || {
+        let mut writes = facts.history.writes_of(call.write.slot as usize);
+        facts.history.life(call.origin) > 0 || writes.any(|other| other.write.called >= call.write.called)
+    };
+    facts.expiry(call.kind).is_some()
+        || facts.world.lost_disks(call.write.called).contains(call.origin)
+        || facts.def(call.kind).policy == Policy::Latest && is_superseded()
+}
+
+pub fn is_settled(facts: &Facts) -> bool {
+    missing(facts).next().is_none()
+}
+
+/// The time to settle is over.
+pub fn demand_all(facts: &Facts, violations: &mut Violations, end: Time) {
+    for call in missing(facts) {
+        violations.add(Promise::P1, end, call.origin, || {
+            let record = facts.describe_call(call.origin, call.kind, call.write.called);
+            format!("a batch was saved in part: it lacks {record}")
+        });
+    }
+}

@@ -1,0 +1,75 @@
+//! No accepted load stops the rest: mission-critical records always keep a share of the air, and so do key records.
+//!
+//! No promise says how large a share. So the checker objects only if no teammate gets any record of a class for far
+//! longer than its largest takes, while one waits at a neighbour.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, Time, Urgency};
+
+use crate::Promise;
+use crate::facts::Facts;
+use crate::history::Entry;
+use crate::violation::{Violations, seconds};
+
+/// Time enough for neighbours to learn what each lacks.
+const LEAST_WAIT: Duration = Duration::from_secs(20);
+/// A class is starved if it gets less than this share of the nominal rate.
+const LEAST_SHARE: f64 = 0.01;
+
+/// Mission-critical records, then key records.
+#[derive(Default)]
+pub struct Starvation([Class; 2]);
+
+#[derive(Default)]
+struct Class {
+    largest_bytes: u32,
+    last_delivery: Time,
+}
+
+impl Starvation {
+    fn class(&mut self, facts: &Facts, entry: &Entry) -> &mut Class {
+        &mut self.0[usize::from(facts.def(entry.kind).urgency == Urgency::Key)]
+    }
+
+    pub fn written(&mut self, facts: &Facts, entry: &Entry) {
+        let class = self.class(facts, entry);
+        class.largest_bytes = class.largest_bytes.max(entry.write.bytes);
+    }
+
+    pub fn delivered(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        node: NodeId,
+        entry: &Entry,
+    ) {
+        if node == entry.origin {
+            return;
+        }
+        let (Facts { setup, world, .. }, class) = (facts, self.class(facts, entry));
+        let since = std::mem::replace(&mut class.last_delivery, at).max(entry.write.called);
+        // Every origin may be sending its largest record at once, to each teammate in turn.
+        let copies = if setup.team.radio.broadcast { 1 } else { facts.team_size() };
+        let bits = f64::from(class.largest_bytes) * (8 * facts.team_size() * copies) as f64;
+        let limit =
+            LEAST_WAIT + Duration::from_secs_f64(bits / (LEAST_SHARE * setup.team.radio.rate_bps as f64));
+        if at < since + limit
+            || !setup.is_calm
+            || setup.team.disk_budget.is_some()
+            || !world.losses.is_empty()
+        {
+            return;
+        }
+        let spans = world.spans(at, |moment| moment.places[entry.origin.index()].neighbours.contains(node));
+        if let Some(&(from, until)) = spans.iter().find(|&&(from, until)| from.max(since) + limit <= until) {
+            violations.add(Promise::Service, until, node, || {
+                let (record, from) = (facts.describe(entry), seconds(from.max(since)));
+                format!(
+                    "waited for {record} at a neighbour since {from:.3} s, while nothing of its urgency moved"
+                )
+            });
+        }
+    }
+}
