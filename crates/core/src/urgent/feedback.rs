@@ -9,6 +9,7 @@ use rille_types::{MAX_NODES, NodeId, NodeSet, Time, TypeId};
 
 use super::Urgent;
 use super::feed::Feed;
+use super::lateness::Sign;
 use crate::link::Links;
 use crate::tempo::ms;
 use crate::wire::{Draft, Envelope, Feedback, Frontier, Holding, Item, TICK_MICROS};
@@ -108,6 +109,11 @@ impl Urgent {
                         feed.bases.take_answer(from, envelope.boot, seq, has);
                     }
                 }
+                Feedback::Expired { kind, origin } if origin == self.me => {
+                    if let Some(kind) = session.kinds.ours(&self.schema, kind) {
+                        self.lateness.note(session.heard_at, Sign::ExpiredThere, kind, from);
+                    }
+                }
                 Feedback::Report(ref report) => self.reports.take(links, envelope, report),
                 _ => {}
             }
@@ -127,6 +133,9 @@ impl Urgent {
                 // An answer leaves out nothing that its sender has of the node that asked.
                 if holding.is_some() || is_whole || is_own && is_answer {
                     acknowledge(feed, from, holding, is_own, covers);
+                    if is_own && links.neighbours.contains(from) && session.kinds.shares(feed.kind) {
+                        self.lateness.check(feed, from, session);
+                    }
                 }
             }
         }

@@ -14,6 +14,7 @@ mod confirm;
 mod feed;
 mod feedback;
 mod floors;
+mod lateness;
 mod load;
 mod parts;
 mod problems;
@@ -38,6 +39,7 @@ use self::budget::Budget;
 use self::confirm::Confirmations;
 use self::feed::Feed;
 use self::feedback::Questions;
+use self::lateness::Lateness;
 use self::load::Load;
 use self::reports::Reports;
 use self::thinning::Thinning;
@@ -73,6 +75,7 @@ pub struct Urgent {
     questions: Questions,
     budget: Budget,
     load: Load,
+    lateness: Lateness,
     pub reports: Reports,
     /// For each `latest` type that this boot has written.
     thinning: BTreeMap<TypeId, Thinning>,
@@ -103,6 +106,7 @@ impl Urgent {
             confirmations: Confirmations::default(),
             questions: Questions::default(),
             budget: Budget::new(&schema.team, &tempo, now),
+            lateness: Lateness::default(),
             load: Load::new(&schema, tempo.clone()),
             reports: Reports::new(&schema.team, &tempo, store.me),
             thinning: BTreeMap::new(),

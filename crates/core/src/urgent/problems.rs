@@ -5,6 +5,7 @@ use std::time::Duration;
 use rille_types::Time;
 
 use super::Urgent;
+use super::lateness::Sign;
 use super::thinning::VERSION_GAP;
 
 /// A problem is shown for this long after its last sign, so that an operator or a scrape of the metrics sees it.
@@ -27,6 +28,19 @@ impl Urgent {
                 self.schema[kind].name
             )
         });
-        thinned.chain(refused)
+        let late = self.lateness.since(now - SHOWN_FOR).into_iter().map(|((sign, kind), nodes)| {
+            let names: Vec<_> = nodes.iter().map(|node| format!("{:?}", self.schema.team.nodes[node.index()])).collect();
+            let (kind, nodes) = (&self.schema[kind].name, names.join(", "));
+            let too_short = "The type's `expiry` is too short for the radio's delay and the disk's fsync.";
+            match sign {
+                Sign::Late => format!(
+                    "Records of {kind:?} reach {nodes} late or never. Look for loss or a slow channel, a slow disk \
+                     here, or too short an `expiry`."
+                ),
+                Sign::ExpiredThere => format!("Records of {kind:?} expire on their way to {nodes}. {too_short}"),
+                Sign::ExpiredHere => format!("Records of {kind:?} expire on their way from {nodes}. {too_short}"),
+            }
+        });
+        thinned.chain(refused).chain(late)
     }
 }

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use rille_types::{Policy, Time};
 
 use super::feed::Held;
-use super::{BRIEF, Urgent, assemble, coding};
+use super::lateness::Sign;
+use super::{BRIEF, DEADLINE, Urgent, assemble, coding};
 use crate::Record;
 use crate::link::{Links, Session};
 use crate::store::Store;
@@ -37,6 +38,11 @@ impl Urgent {
         let feed = &mut self.feeds[index];
         // Only a late frame or a loose anchor makes it look expired. If it were taken, no better copy would come.
         let is_doubtful = held.expires <= now && !feed.is_past_hope(now, &held);
+        // A new link's bound on the age is loose, and its first records may have waited for it.
+        let was_linked = links.neighbours.contains(origin) && held.born_at() > session.since + DEADLINE;
+        if held.expires <= now && part.relayed.is_none() && was_linked && !feed.has(part.seq) {
+            self.lateness.note(now, Sign::ExpiredHere, kind, origin);
+        }
         let is_new = !feed.has(part.seq) && !is_doubtful;
         if is_new {
             feed.insert(held);

@@ -34,11 +34,18 @@ pub struct Reports {
 struct Entry {
     waiting: Waiting,
     demands: Vec<Demand>,
-    made_at: Time,
+    /// The earliest that it can have been made, in microseconds of our clock, which may have started later.
+    made_at: i64,
     /// The total demand when it was last news, and when that was.
     news: (f64, Time),
     /// For each node, when it was last told.
     told: Vec<Time>,
+}
+
+impl Entry {
+    fn age(&self, now: Time) -> Duration {
+        Duration::from_micros((now.0 as i64 - self.made_at).max(0) as u64)
+    }
 }
 
 impl Reports {
@@ -58,11 +65,12 @@ impl Reports {
     pub fn set_waiting(&mut self, now: Time, owed: &[[u64; 2]]) {
         let most = [0, 1].map(|class| owed.iter().map(|owed| owed[class]).max().unwrap_or(0));
         let each = owed.iter().take(self.entries.len()).map(|owed| owed.iter().sum()).collect();
-        self.entry(self.me, now).waiting = Waiting { most, each };
+        let own = self.entry(self.me);
+        (own.waiting, own.made_at) = (Waiting { most, each }, now.0 as i64);
     }
 
     pub fn set_demands(&mut self, now: Time, demands: Vec<Demand>) {
-        self.update(now, self.me, now, demands);
+        self.update(now, self.me, now.0 as i64, demands);
     }
 
     /// Forgets retired nodes.
@@ -76,12 +84,11 @@ impl Reports {
             return;
         }
         let made = session.anchor.earliest(envelope.stamp.0 as i64 - report.age.as_micros() as i64);
-        let made_at = Time(made.max(0) as u64).min(session.heard_at);
+        let made_at = made.min(session.heard_at.0 as i64);
         let is_newer = self.entries[node.index()].as_ref().is_none_or(|entry| entry.made_at < made_at);
-        // One from before this boot's clock began has no age that could be passed on.
-        if node == envelope.sender || is_newer && made > 0 {
+        if node == envelope.sender || is_newer {
             self.update(session.heard_at, node, made_at, report.demands.clone());
-            self.entry(node, made_at).waiting = report.waiting.clone();
+            self.entry(node).waiting = report.waiting.clone();
         }
     }
 
@@ -141,7 +148,7 @@ impl Reports {
         if !listeners.iter().any(is_due) {
             return false;
         }
-        let (age, waiting, demands) = (now - entry.made_at, entry.waiting.clone(), entry.demands.clone());
+        let (age, waiting, demands) = (entry.age(now), entry.waiting.clone(), entry.demands.clone());
         let fits = draft.push(&Item::Feedback(Feedback::Report(Report { node, age, waiting, demands })));
         if fits {
             listeners.iter().for_each(|listener| entry.told[listener.index()] = now);
@@ -149,9 +156,9 @@ impl Reports {
         fits
     }
 
-    fn update(&mut self, now: Time, node: NodeId, made_at: Time, demands: Vec<Demand>) {
+    fn update(&mut self, now: Time, node: NodeId, made_at: i64, demands: Vec<Demand>) {
         let (least_news, total) = (self.least_news(), demands.iter().map(Demand::total).sum::<f64>());
-        let entry = self.entry(node, made_at);
+        let entry = self.entry(node);
         // A steady flow's meter ripples by up to a third.
         if (total - entry.news.0).abs() > least_news.max(total.max(entry.news.0) / 3.0) {
             entry.news = (total, now);
@@ -165,15 +172,15 @@ impl Reports {
     }
 
     fn is_present(&self, now: Time, entry: &Entry) -> bool {
-        now < entry.made_at + self.relay_period * 3
+        entry.age(now) < self.relay_period * 3
     }
 
-    fn entry(&mut self, node: NodeId, made_at: Time) -> &mut Entry {
+    fn entry(&mut self, node: NodeId) -> &mut Entry {
         let size = self.entries.len();
         self.entries[node.index()].get_or_insert_with(|| Entry {
             waiting: Waiting::default(),
             demands: Vec::new(),
-            made_at,
+            made_at: 0,
             news: (0.0, Time::ZERO),
             told: vec![Time::ZERO; size],
         })

@@ -250,6 +250,7 @@ impl Urgent {
         }
         self.fill_confirmations(now, links, audience, draft);
         self.fill_bases(links, audience, draft);
+        self.lateness.fill(audience, draft);
         self.reports.fill_relayed(now, links, audience, draft);
         Filled { has_more: left.is_some(), needs_way }
     }

@@ -233,6 +233,11 @@ pub enum Feedback {
         stamp: Time,
     },
     Report(Report),
+    /// A record of `origin` had expired when it reached the sender.
+    Expired {
+        kind: TypeId,
+        origin: NodeId,
+    },
     /// Whether the sender has the base of part `seq`.
     Base {
         kind: TypeId,
@@ -382,6 +387,9 @@ impl Feedback {
                 out.push(tagged(tag::FEEDBACK, &[false, false, false, true]));
                 report.encode(out);
             }
+            Self::Expired { kind, origin } => {
+                out.extend([tagged(tag::FEEDBACK, &[false, true, false, true]), kind.0, origin.0])
+            }
             Self::Base { kind, origin, seq, has } => {
                 out.extend([tagged(tag::FEEDBACK, &[true, *has, false, true]), kind.0, origin.0]);
                 out.put_varint(*seq);
@@ -391,7 +399,10 @@ impl Feedback {
 
     pub(super) fn decode(input: &mut Take, flags: [bool; 4]) -> Option<Self> {
         Some(match flags {
-            [false, .., true] => Self::Report(Report::decode(input)?),
+            [false, false, _, true] => Self::Report(Report::decode(input)?),
+            [false, true, _, true] => {
+                Self::Expired { kind: TypeId(input.byte()?), origin: take_node(input)? }
+            }
             [true, has, _, true] => Self::Base {
                 kind: TypeId(input.byte()?),
                 origin: take_node(input)?,
