@@ -1,0 +1,52 @@
+# More time-sensitive records than the air carries
+
+In `overload`, six rovers write 724 bytes at 30 Hz, which is 110% of the channel. 0.3.0 accepted every write, because each
+type of each node had a quarter of the channel whatever the team's size. On seed 1, 125,135 of 129,027 deliveries were late, no
+finding arrived, no claim was answered, and status showed nothing. In `old-warnings`, 590 kB of warnings that had outlived an
+outage made 3,618 poses and other warnings late.
+
+## Who may send how much
+
+| option | why not, or what it gave |
+| --- | --- |
+| A fixed share of 1/N for each node | Not built. It refuses a lone writer at 9% of an idle channel, and knows no priority between nodes. |
+| Measure the parts that are heard | Not built. Leaves of a star do not hear each other, loss biases it, and after an outage it starts from nothing. |
+| **Each node reports its demand, and all work out the same max-min shares** | Chosen. Reports cost 0.2% of the air in `kestrel-short` (feedback rose from 2.9% to 3.1%), and also carry what each node has waiting. |
+
+The meter is an exponential average over the 500 ms deadline, and is itself the rate limit. With a longer time, a burst that is
+accepted could not cross in time. The 70% and 50% are from the design's "about half", with the rest left for frame headers and
+feedback.
+
+## Where a version is skipped
+
+Skipping inside the feed would leave holes that listeners report and that relays and repeats would try to fill. So versions are
+held ahead of the feed, and numbered when they leave. A `latest` record's sequence is now its version, since its part number is
+not known when the write is answered. The version that leaves carries the birth of the oldest that it stands in for, so that
+its repeats come in time for that one.
+
+## What each step gave
+
+`overload` on the queueing radio, with 0.3.0's pacer. Late deliveries on seeds 1 to 5, and the mean shares:
+
+| | late | picture / delivered |
+| --- | --- | --- |
+| 0.3.0, seed 1 | 125,135 | 0 / 0 |
+| Shares from reports, and thinning | 8,479; 94; 425; 3,822; 4,784 | 0.61 / 0.32 |
+| A node that is alone takes only a small share | 0; 94; 425; 0; 0 | 0.65 / 0.34 |
+| A slow start, which replaces that rule | 0 on all | 0.67 / 0.35 |
+
+The wrong guess was that reports alone are enough. Nodes that had never met each took the whole allowance and filled their radios'
+queues, and nodes that start together all see meters that are still rising. Both are one fault: acting on reports that lag. A
+flow's optional share now starts at a quarter of 1/N and doubles every 500 ms, which also covers the return of a link.
+
+## Backlogs
+
+A backlog went ahead of other streams' repeats, and at any rate that the pacer allowed. It now does so only while a record that
+can still be in time waits behind it, and all of it could cross within the deadline. Otherwise it comes after every young part,
+with 40% of the air for the team. `old-warnings` has no late delivery on seeds 1 to 5, and `delivered_share` is 0.376 on seed 1
+against 0.378.
+
+## What it costs elsewhere
+
+On two seeds each, `kestrel-short`, `patchy-short` and `tube-short` moved by at most 0.004 in either share. A star of six hidden bulk
+senders had a late pose in 3 of 100 fresh seeds both before and after.
