@@ -10,10 +10,11 @@ import subprocess
 import sys
 import time
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
 
 from hosts import new_host
-from radio import Channel
+from radio import Air, Channel
 from scenario import Scenario, Table
 from score import score
 
@@ -39,9 +40,23 @@ def stop(process: subprocess.Popen[bytes]) -> None:
     process.wait()
 
 
-def run(name: str, path: Path, seed: int | None, duration: float | None, warmup: float, out: Path) -> Table:
+def on_model(scenario: Scenario, taps: list[int], zero: float) -> Air:
+    return Channel(scenario, taps, zero).play()
+
+
+def run(
+    name: str,
+    path: Path,
+    seed: int | None,
+    duration: float | None,
+    warmup: float,
+    out: Path,
+    radio: Callable[[Scenario, list[int], float], Air] = on_model,
+    adapter: tuple[str, Table] | None = None,
+) -> Table:
+    """`radio` joins the hosts' TAP devices until the run ends. `adapter` stands in for an entry of configs.toml."""
     scenario = Scenario(path, seed, duration)
-    system, config = configuration(name)
+    system, config = adapter or configuration(name)
     folder = out.resolve() / f"{name}_{scenario.name}_{scenario.seed}"
     shutil.rmtree(folder, ignore_errors=True)
     homes = [folder / str(node) for node in scenario.nodes]
@@ -67,7 +82,7 @@ def run(name: str, path: Path, seed: int | None, duration: float | None, warmup:
             taps.append(tap)
             processes.append(process)
         os.nice(-10)  # the radio goes before the nodes
-        air = Channel(scenario, taps, zero).play()
+        air = radio(scenario, taps, zero)
         os.nice(10)
         died = [scenario.names[node] for node in scenario.nodes if processes[node].poll() is not None]
     report = {
