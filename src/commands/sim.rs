@@ -7,9 +7,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
 use rille_program::terminal::safe;
 use rille_scenario::Scenario;
-use rille_sim::{Focus, Simulation};
+use rille_sim::{Focus, Simulation, SwarmReport};
 use tracing_subscriber::filter::Targets;
 
 use super::report::Output;
@@ -41,6 +42,9 @@ pub struct Args {
     #[arg(long, value_name = "FIRST..LAST", default_value = "1..100", value_parser = seed_range)]
     #[arg(conflicts_with_all = ["scenario", "seed", "html"])]
     seeds: RangeInclusive<u64>,
+    /// Add up what swarms on other seeds printed with --json, and play nothing
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["scenario", "seed", "seeds"])]
+    merge: Vec<PathBuf>,
     /// The most threads to use, which does not change the report [default: one for each core, but a scenario of
     /// under an hour gets only one]
     #[arg(long, value_name = "N")]
@@ -80,23 +84,38 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         None if scenario.duration < LONG => NonZeroUsize::MIN,
         None => std::thread::available_parallelism()?,
     };
-    let play = || Simulation::new(&scenario).map(|simulation| simulation.finish_on(threads).report);
+    let prepare = |simulation: Simulation| if args.swarm { simulation } else { simulation.skip_invariants() };
+    let play = || Simulation::new(&scenario).map(|simulation| prepare(simulation).finish_on(threads).report);
     args.output.give(|| Ok(rille_sim::traced(&scenario.team, args.trace.unwrap_or_default(), play)?))
 }
 
 fn swarm(args: &Args) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(args.output.html.is_none(), "a page shows one case: add --seed N");
+    let report = if args.merge.is_empty() { play_swarm(args)? } else { merge_swarms(&args.merge)? };
+    let text = if args.output.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    std::io::stdout().write_all(text.as_bytes())?;
+    Ok(if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn merge_swarms(paths: &[PathBuf]) -> anyhow::Result<SwarmReport> {
+    let mut sum = SwarmReport::default();
+    for path in paths {
+        let text = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let report = serde_json::from_slice(&text);
+        sum.merge(report.with_context(|| format!("{} is not what `--swarm --json` prints", path.display()))?);
+    }
+    Ok(sum)
+}
+
+fn play_swarm(args: &Args) -> anyhow::Result<SwarmReport> {
     let jobs = args.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
     let (total, watched) = (args.seeds.end() - args.seeds.start() + 1, std::io::stderr().is_terminal());
-    let report = rille_sim::swarm(args.focus, args.seeds.clone(), jobs, |played, failure| {
+    Ok(rille_sim::swarm(args.focus, args.seeds.clone(), jobs, |played, failure| {
         if let Some(failure) = failure {
             eprint!("{failure}");
         }
         if watched {
             eprint!("{played} of {total}\r");
         }
-    });
-    let text = if args.output.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
-    std::io::stdout().write_all(text.as_bytes())?;
-    Ok(if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }))
 }
