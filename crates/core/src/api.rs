@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rille_claims::{Outcome, TaskView};
 use rille_types::{BootId, NodeId, Time, TypeId};
 
-/// Versions from a client or a wall clock count only up to this, which leaves room above them for ever.
-pub const MAX_VERSION: u64 = 1 << 52;
+/// A version from a client counts only up to this, which leaves room above it for ever. Twice as much is refused.
+pub const MAX_VERSION: u64 = 1 << 55;
 
 /// A record to save.
 #[derive(Clone, Debug)]

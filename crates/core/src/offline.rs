@@ -10,7 +10,6 @@ use rille_types::{BootId, NodeId, Policy, Team, TypeId};
 
 use crate::schema::Schema;
 use crate::store::reader::{Reader, Step};
-use crate::store::values::hidden::HIDDEN;
 use crate::store::{Event, Store};
 use crate::{OpenError, Record, RecordId};
 
@@ -134,7 +133,7 @@ impl Archive {
         loop {
             let start = cursor.offset;
             match cursor.reader.next(&mut self.store, no, start) {
-                Step::Record { content, end } if content.key.starts_with(HIDDEN) => cursor.offset = end,
+                Step::Record { content, end } if content.is_obsolete() => cursor.offset = end,
                 Step::Record { content, end } => {
                     cursor.offset = end;
                     let saved_ms = self.saved_ms(cursor, start..end)?;

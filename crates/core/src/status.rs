@@ -97,6 +97,8 @@ pub struct Counters {
     pub damaged_reads: u64,
     /// Holes that every teammate has said it cannot fill.
     pub holes_given_up: u64,
+    /// `latest` values that this disk wrote, and that lost to one from another disk of this node.
+    pub values_overtaken: u64,
 }
 
 /// What the bytes of frames were for. The parts add up to the UDP payload.

@@ -6,7 +6,7 @@ use rille_types::{NodeId, NodeSet};
 use super::{Bulk, Context, NodeView};
 use crate::Counters;
 use crate::store::Transit;
-use crate::wire::{Item, Label, Summary};
+use crate::wire::{Item, Label, Summary, ValueItem};
 
 impl Bulk {
     /// Takes one item of a frame of `from`. Items that are not about runs are ignored.
@@ -22,6 +22,11 @@ impl Bulk {
             Item::Void { run, range, beyond } => {
                 if let Some(no) = self.resolve(cx, from, run) {
                     cx.store.learn_end(no, range.end + beyond);
+                    if cx.store.schema.is_bulk_latest(cx.store[no].name.kind)
+                        && cx.store[no].done.gaps(range).next().is_some()
+                    {
+                        self.level.note_skipped(no, range.end + beyond, from);
+                    }
                     self.take_void(cx, from, no, range);
                 }
             }
@@ -62,13 +67,40 @@ impl Bulk {
                 }
             }
             Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),
-            Item::AskLevel { epoch } => self.level.asked(cx, from, *epoch),
-            Item::Level { node, epoch, behind, kinds } if *node == me => {
-                // Waits for replication may be held up until now.
-                for head in self.level.catching_up().iter().filter_map(|kind| cx.store.head(*kind)) {
-                    self.hearsay.note_own(head);
+            Item::AskLevel { round } => self.level.asked(cx, from, *round),
+            Item::Level { node, round, behind, kinds } if *node == me => {
+                self.level.answered(cx, from, *round, *behind, kinds);
+                self.conclude_level(cx);
+            }
+            Item::Value(item) => self.take_value_item(cx, from, item),
+            _ => {}
+        }
+    }
+
+    fn take_value_item(&mut self, cx: &mut Context, from: NodeId, item: &ValueItem) {
+        let (me, schema) = (cx.store.me, &cx.store.schema);
+        let stream = |kind, origin| {
+            let kind = cx.links.session(from).kinds.ours(schema, kind)?;
+            (schema.is_bulk_latest(kind) && schema.team.everyone().contains(origin)).then_some((kind, origin))
+        };
+        match *item {
+            ValueItem::Standing { standing, asks } => {
+                self.standings.take_standing(cx, from, standing, asks);
+            }
+            ValueItem::Question(boot) => {
+                self.standings.take_question(from, boot);
+                self.teller.hasten(cx.now, NodeSet::of(from));
+            }
+            ValueItem::Answer { node, answer } if node == me => cx.store.take_answer(from, answer),
+            ValueItem::Digest { kind, origin, digest, asked } => {
+                if let Some(stream) = stream(kind, origin) {
+                    self.take_digest(cx, from, stream, digest, asked.contains(me));
                 }
-                self.level.answered(cx, from, *epoch, *behind, kinds);
+            }
+            ValueItem::Bucket { node, kind, origin, digest, bucket, ref contents } if node == me => {
+                if let Some(stream) = stream(kind, origin) {
+                    self.take_bucket(cx, from, (stream, digest), bucket, contents);
+                }
             }
             _ => {}
         }
@@ -107,6 +139,8 @@ impl Bulk {
         self.add_views(cx);
         self.names.forget(node);
         self.level.forget(node);
+        self.standings.forget(node);
+        self.repair.forget(node);
         self.neighbours.remove(node);
         for (no, _) in cx.store.bulk_runs() {
             let view = &mut self.views[no as usize];

@@ -2,13 +2,17 @@
 //!
 //! Every boot asks. The neighbour notes what it holds at that moment, and answers for each type once that much has
 //! been acknowledged. A node that knows that its disk is behind refuses reads of a type until then.
+//!
+//! Invariant: a type is level only when each value that was skipped on the way has been replaced. A void does not name
+//! its successor, so that takes all that the void's sender had of the stream.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 
-use super::Context;
+use super::{Bulk, Context};
 use crate::store::Store;
 use crate::wire::{Draft, Item};
 
@@ -20,16 +24,25 @@ pub struct Level {
     /// Whether the disk is known to be behind.
     behind: bool,
     /// Tells answers to this question from those to one that was asked before the disk was known to be behind.
-    epoch: u8,
-    /// For each type, the nodes that have answered while they were catching up themselves.
-    unsure: Vec<NodeSet>,
+    round: u8,
+    /// For each type, who has answered.
+    answers: Vec<Answers>,
+    /// The runs in which values have been skipped: how far their successors may lie, and who said so.
+    skipped: BTreeMap<RunNo, (u64, NodeId)>,
     asked_at: Vec<Time>,
     /// For each node, its open question.
     questions: Vec<Option<Question>>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Answers {
+    nodes: NodeSet,
+    /// Whether one of them was not catching up itself, or they are the whole team.
+    are_enough: bool,
+}
+
 struct Question {
-    epoch: u8,
+    round: u8,
     /// The runs that it had not acknowledged, and how much of each was here.
     owed: Vec<(RunNo, u64)>,
     due: bool,
@@ -41,8 +54,9 @@ impl Level {
         Self {
             open: latest_types(store),
             behind: store.is_behind(),
-            epoch: 0,
-            unsure: vec![NodeSet::EMPTY; store.schema.types.len()],
+            round: store.is_behind().into(),
+            answers: vec![Answers::default(); store.schema.types.len()],
+            skipped: BTreeMap::new(),
             asked_at: vec![Time::ZERO; size],
             questions: (0..size).map(|_| None).collect(),
         }
@@ -61,33 +75,44 @@ impl Level {
         if self.behind { &self.open } else { &[] }
     }
 
+    /// Whether this boot has been catching up at any time.
+    pub fn was_behind(&self) -> bool {
+        self.round > 0
+    }
+
     /// Whether this disk is behind, and has yet to regain all that any one teammate has of a type.
     pub fn awaits_past(&self, kind: TypeId) -> bool {
-        self.catching_up().contains(&kind) && self.unsure[kind.index()].is_empty()
+        self.catching_up().contains(&kind) && self.answers[kind.index()].nodes.is_empty()
     }
 
     /// Starts catching up, because the store has seen signs of a past that it lacks.
     pub fn fall_behind(&mut self, store: &mut Store) {
         if self.catching_up().is_empty() {
             tracing::info!("this node's disk is behind its own past; catching up");
-            (self.open, self.behind, self.epoch) = (latest_types(store), true, self.epoch.wrapping_add(1));
-            self.unsure.fill(NodeSet::EMPTY);
+            (self.open, self.behind, self.round) = (latest_types(store), true, self.round % u8::MAX + 1);
+            self.answers.fill(Answers::default());
             store.set_behind(true);
         }
+    }
+
+    /// Notes that `from`, which has a run up to `end`, has had this node skip values in it.
+    pub(super) fn note_skipped(&mut self, no: RunNo, end: u64, from: NodeId) {
+        let skipped = self.skipped.entry(no).or_insert((end, from));
+        *skipped = (end, from).max(*skipped);
     }
 
     pub(super) fn forget(&mut self, node: NodeId) {
         self.questions[node.index()] = None;
     }
 
-    pub(super) fn asked(&mut self, cx: &Context, from: NodeId, epoch: u8) {
+    pub(super) fn asked(&mut self, cx: &Context, from: NodeId, round: u8) {
         let question = &mut self.questions[from.index()];
         match question {
-            Some(question) if question.epoch == epoch => question.due = true,
+            Some(question) if question.round == round => question.due = true,
             _ => {
                 let runs = cx.store.runs().filter(|(_, run)| cx.store.schema.is_bulk_latest(run.name.kind));
                 let owed = runs.map(|(no, run)| (no, run.durable())).filter(|(_, held)| *held > 0).collect();
-                *question = Some(Question { epoch, owed, due: true });
+                *question = Some(Question { round, owed, due: true });
             }
         }
     }
@@ -101,27 +126,21 @@ impl Level {
         }
     }
 
-    pub(super) fn answered(&mut self, cx: &mut Context, from: NodeId, epoch: u8, behind: bool, kinds: &[u8]) {
-        if epoch != self.epoch {
-            return;
-        }
+    pub(super) fn answered(&mut self, cx: &Context, from: NodeId, round: u8, behind: bool, kinds: &[u8]) {
         let theirs = &cx.links.session(from).kinds;
-        for kind in kinds.iter().filter_map(|kind| theirs.ours(&cx.store.schema, TypeId(*kind))) {
-            self.unsure[kind.index()].insert(from);
+        let kinds = kinds.iter().filter_map(|kind| theirs.ours(&cx.store.schema, TypeId(*kind)));
+        for kind in kinds.filter(|_| round == self.round) {
+            let answers = &mut self.answers[kind.index()];
+            answers.nodes.insert(from);
             // One empty disk is no measure for another, unless the whole team has no more.
-            if !behind || self.unsure[kind.index()].covers(cx.store.teammates()) {
-                self.open.retain(|open| *open != kind);
-            }
-        }
-        if self.open.is_empty() && std::mem::take(&mut self.behind) {
-            tracing::info!("caught up");
-            cx.store.set_behind(false);
+            answers.are_enough |= !behind || answers.nodes.covers(cx.store.teammates());
         }
     }
 
     pub(super) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         let overdue = listeners.iter().any(|node| self.asked_at[node.index()] + ASK_GAP <= cx.now);
-        if !self.open.is_empty() && overdue && draft.push(&Item::AskLevel { epoch: self.epoch }) {
+        let is_unanswered = self.open.iter().any(|kind| !self.answers[kind.index()].are_enough);
+        if is_unanswered && overdue && draft.push(&Item::AskLevel { round: self.round }) {
             listeners.iter().for_each(|node| self.asked_at[node.index()] = cx.now);
         }
         let behind = !self.catching_up().is_empty();
@@ -133,7 +152,37 @@ impl Level {
             kinds.retain(|kind| question.owed.iter().all(|(no, _)| cx.store[*no].name.kind != *kind));
             let kinds: Vec<u8> = kinds.into_iter().map(|kind| kind.0).collect();
             question.due = !kinds.is_empty()
-                && !draft.push(&Item::Level { node, epoch: question.epoch, behind, kinds: &kinds });
+                && !draft.push(&Item::Level { node, round: question.round, behind, kinds: &kinds });
+        }
+    }
+}
+
+impl Bulk {
+    /// Closes the types that have been answered, and in which every skipped value has been replaced.
+    pub(super) fn conclude_level(&mut self, cx: &mut Context) {
+        let level = &mut self.level;
+        // During a hold, this node's own past is not in the table yet.
+        if level.open.is_empty() && !level.behind || cx.store.hold_stage().is_some() {
+            return;
+        }
+        let is_answered = |no: &RunNo| level.answers[cx.store[*no].name.kind.index()].are_enough;
+        let mut open: Vec<_> = level.skipped.extract_if(.., |no, _| is_answered(no)).collect();
+        while let Some((no, (end, from))) = open.pop() {
+            if cx.store[no].durable() < end {
+                level.note_skipped(no, end, from);
+                continue;
+            }
+            // A successor may also lie in the run of a later boot.
+            for &child in &cx.store[no].children {
+                let prefix = self.views.get(child as usize).map_or(0, |view| view.nodes[from.index()].prefix);
+                open.push((child, (prefix.min(cx.store[child].end), from)));
+            }
+        }
+        let is_skipped = |kind: &TypeId| level.skipped.keys().any(|no| cx.store[*no].name.kind == *kind);
+        level.open.retain(|kind| !level.answers[kind.index()].are_enough || is_skipped(kind));
+        if level.open.is_empty() && std::mem::take(&mut level.behind) {
+            tracing::info!("caught up");
+            cx.store.set_behind(false);
         }
     }
 }

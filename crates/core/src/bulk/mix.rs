@@ -58,8 +58,7 @@ impl Bulk {
         let Offers { bytes: offers, voids, .. } = offers;
         let mut frame = Frame { draft, listeners, flown: cx.now + latency };
         for (no, range) in voids.drain(..) {
-            // If a rollback takes the successor, only this shows the origin that it must send the value again.
-            let written = if cx.store.is_current(no) { cx.store[no].durable() } else { 0 };
+            let written = cx.store[no].durable();
             let void =
                 |run| Item::Void { run, range: range.clone(), beyond: written.saturating_sub(range.end) };
             if !self.names.push(cx.store, no, listeners, frame.draft, void) {

@@ -5,6 +5,7 @@
 //! Every message only adds to what is known, so one that is lost, repeated or late costs air and never an answer.
 
 mod ask;
+mod bisect;
 mod clique;
 mod dropped;
 mod duty;
@@ -17,9 +18,11 @@ mod level;
 mod mix;
 mod names;
 mod offer;
+mod repair;
 mod rest;
 mod shelf;
 mod spread;
+mod standing;
 mod survey;
 mod tell;
 mod transit;
@@ -45,8 +48,10 @@ use self::large::LargeFrames;
 pub use self::level::Level;
 use self::names::Names;
 pub use self::offer::Offers;
+use self::repair::Repair;
 use self::shelf::Shelf;
 use self::spread::Spread;
+use self::standing::Standings;
 use self::survey::Survey;
 use self::tell::Teller;
 use self::transit::TransitNews;
@@ -82,7 +87,9 @@ pub struct Bulk {
     transit: TransitNews,
     shelf: Shelf,
     reports: Vec<Report>,
+    standings: Standings,
     pub level: Level,
+    pub repair: Repair,
     pub vouch: Vouch,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
@@ -160,7 +167,9 @@ impl Bulk {
             transit: TransitNews::default(),
             shelf: Shelf::default(),
             reports: Vec::new(),
+            standings: Standings::new(size),
             level: Level::new(store),
+            repair: Repair::default(),
             vouch: Vouch::default(),
             news: false,
             ahead_of_key: 0,
@@ -265,6 +274,8 @@ impl Bulk {
         self.tell_of_room(cx);
         self.chase_holes(cx);
         self.follow_up(cx);
+        self.conclude_level(cx);
+        self.tend_repair(cx);
         self.let_rest(cx);
     }
 
@@ -276,6 +287,7 @@ impl Bulk {
     /// Adds whatever this node has to say about runs.
     pub fn fill_control(&mut self, cx: &mut Context, outlet: usize, listeners: NodeSet, draft: &mut Draft) {
         self.add_views(cx);
+        self.standings.fill(cx, listeners, draft);
         self.names.fill(listeners, draft);
         self.fill_summaries(cx, outlet, listeners, draft);
         self.fill_transit(cx, listeners, draft);
@@ -285,6 +297,7 @@ impl Bulk {
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
         self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
         self.level.fill(cx, listeners, draft);
+        self.repair.fill(cx, listeners, draft);
         self.fill_hearsay(cx, outlet, listeners, draft);
     }
 }

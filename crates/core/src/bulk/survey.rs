@@ -95,6 +95,7 @@ impl Bulk {
         // Only fsynced records leave their origin.
         let top =
             if cx.store.is_current(no) { run.settled.last().map_or(0, |range| range.end) } else { run.top() };
+        let top = top.min(cx.store.held_from(no));
         let mut surveyor = Surveyor {
             cx,
             no,

@@ -100,6 +100,13 @@ impl Teller {
         self.reaching(listeners).count()
     }
 
+    /// Has a frame leave soon for `nodes`, for the sake of another item.
+    pub fn hasten(&mut self, now: Time, nodes: NodeSet) {
+        for outlet in self.outlets.iter_mut().filter(|outlet| !(outlet.audience & nodes).is_empty()) {
+            outlet.due.0 = outlet.due.0.min(now);
+        }
+    }
+
     /// Whether something for `nodes` that was due at `then` is still untold.
     pub fn is_behind(&self, nodes: NodeSet, then: Time) -> bool {
         self.reaching(nodes).any(|outlet| outlet.due.0 < then)

@@ -77,7 +77,6 @@ impl Node {
         if self.commits.due() > now {
             return None;
         }
-        self.store.wall_ms = wall_ms;
         let writes = self.writer.stage(&mut self.store, self.urgent.is_brisk(now));
         self.commits.due = self.writer.has_backlog().then_some(now);
         self.commits.running = Some(Running {
@@ -105,7 +104,7 @@ impl Node {
         }
         self.notices.extend(notices);
         self.runs_grew(now, &grown);
-        self.check_waits(now, &grown);
+        self.check_waits(&grown);
         if self.store.wants_upkeep() {
             self.commits.within(now, Duration::ZERO);
         }

@@ -17,20 +17,19 @@ mod waits;
 mod window;
 mod write;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rille_log::{Disk, Log, RunNo};
-use rille_types::{BootId, NodeId, Team, TeamKey, Time, TypeId};
+use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 
 use self::claims::ClaimsHost;
 use self::commit::Commits;
 use self::outlet::Outlet;
 pub use self::receive::Sender;
 use self::search::Search;
-use self::values::Unconfirmed;
 use self::waits::Waits;
 use self::window::Window;
 use self::write::Writer;
@@ -49,7 +48,6 @@ use crate::{CallId, Counters, FrameBytes, Notice, SubscriptionId};
 const TICK: Duration = Duration::from_millis(500);
 const SLOW_TICKS: u64 = 60;
 const REPORT_TICKS: u64 = 4;
-const DOUBT_TICKS: u64 = 10;
 
 /// Who a node is.
 #[derive(Clone)]
@@ -110,9 +108,6 @@ pub struct Node {
     writer: Writer,
     commits: Commits,
     waits: Waits,
-    unconfirmed: Unconfirmed,
-    /// The types in which a value from a lost past waits for a commit, or to be level with a teammate.
-    held_pasts: BTreeSet<TypeId>,
     outlets: Vec<Outlet>,
     search: Search,
     window: Option<Window>,
@@ -163,8 +158,6 @@ impl Node {
             writer: Writer::new(&store, now),
             commits: Commits::default(),
             waits: Waits::default(),
-            unconfirmed: Unconfirmed::default(),
-            held_pasts: BTreeSet::new(),
             outlets,
             search: Search::new(&tempo, now),
             window: Window::new(&schema, &tempo),
@@ -190,8 +183,9 @@ impl Node {
         }
         // The claims say who is retired, and so whose acknowledgements count.
         node.store.retired = node.claims.machine.retired();
-        node.unconfirmed = Unconfirmed::of(&node.store);
         node.runs_grew(now, &runs);
+        node.store.start_hold();
+        node.follow_store(now);
         node.step_claims(now);
         let (bulk, mut cx) = node.bulk(now);
         bulk.let_rest(&mut cx);
@@ -220,7 +214,7 @@ impl Node {
 
     /// Passes newly durable bytes on to all that reads or sends them.
     fn runs_grew(&mut self, now: Time, runs: &[RunNo]) {
-        let applied = self.apply(now, runs);
+        self.apply(now, runs);
         for &no in runs {
             let (bulk, cx) = self.bulk(now);
             bulk.grown(&cx, no);
@@ -231,7 +225,7 @@ impl Node {
             }
         }
         self.run_claims(now, runs);
-        self.wake_subscriptions(&[runs, &applied].concat());
+        self.wake_subscriptions(runs);
         self.follow_store(now);
     }
 
@@ -248,11 +242,9 @@ impl Node {
         while let Some(event) = self.store.poll_event() {
             match event {
                 Event::Damaged(no) => self.repair(now, no),
-                Event::GaveUp(kind) => self.write_wants(now, kind),
-                Event::LostPast => {
-                    self.repeat_unconfirmed(now);
-                    self.bulk.level.fall_behind(&mut self.store);
-                }
+                Event::ValuesLost => self.bar_older_values(),
+                Event::LostPast => self.bulk.level.fall_behind(&mut self.store),
+                Event::HoldMoved => self.follow_hold(now),
             }
         }
         if let Some(class) = self.store.staged_class() {
@@ -267,7 +259,6 @@ impl Node {
         tracing::warn!(run = ?self.store[no].name, kept = ?self.store[no].done, "stored bytes are damaged; asking peers for them");
         self.counters.damaged_reads += 1;
         self.store.close_local_holes(no);
-        self.bar_older_values(no);
         let (bulk, cx) = self.bulk(now);
         bulk.damaged(&cx, no);
     }
@@ -295,9 +286,8 @@ impl Node {
         let (bulk, mut cx) = self.bulk(now);
         bulk.tick(&mut cx);
         self.ask_vouchers();
-        if self.ticks.is_multiple_of(DOUBT_TICKS) {
-            self.settle_doubts(now);
-        }
+        self.check_all_waits();
+        self.copy_held_values(now);
         self.store.drop_replaced();
         self.store.refresh_room();
         let tight = self.store.is_tight(self.writer.refused_bytes);
@@ -311,7 +301,7 @@ impl Node {
         if tight {
             self.prune(now);
         }
-        if self.store.wants_upkeep() || self.held_pasts.iter().any(|kind| self.bulk.level.is_level(*kind)) {
+        if self.store.wants_upkeep() {
             self.commits.within(now, Duration::ZERO);
         } else if self.store.has_uncommitted() {
             self.commits.within(now, commit::LAZY);

@@ -7,7 +7,7 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 use super::Node;
 use super::write::check_name;
 use crate::store::Current;
-use crate::store::{PAGE_BYTES, PAGE_KEYS};
+use crate::store::{MAX_CLOCK, PAGE_BYTES, PAGE_KEYS};
 use crate::subscription::{Subscription, cursors};
 use crate::{
     CallId, Event, Floor, Giants, Keys, Notice, Read, Record, RecordId, Refusal, Start, Subscribe,
@@ -149,17 +149,13 @@ impl Node {
         Ok(Values { records, next, in_step: self.bulk.level.is_level(read.kind) })
     }
 
-    /// Learns from the versions that a client has seen, which this node's disk may have lost.
+    /// Starts catching up if a client has seen more of this node than its disk has. A floor changes no version.
     fn take_floors(&mut self, now: Time, floors: &[Floor]) -> Result<(), Refusal> {
         for floor in floors {
             self.check_stream(floor.kind, floor.origin)?;
             self.check_version(floor.version)?;
-            if floor.origin == self.store.me && floor.version > self.store.clock() {
-                self.store.note_lost_past();
-            }
-            self.store.raise_clock(floor.version);
-            self.store.heed_floor(floor);
         }
+        floors.iter().for_each(|floor| self.store.heed_floor(floor));
         self.follow_store(now);
         Ok(())
     }
@@ -185,13 +181,25 @@ impl Node {
         })
     }
 
+    /// The token without its places in this node's own `latest` streams, if it may be from before a disk fault. Its
+    /// subscriber may have skipped a value for a successor that the disk has lost, which makes that value current again.
+    fn rewound(&self, token: &Token) -> Token {
+        let (me, mut rewound) = (self.store.me, token.clone());
+        let is_stale =
+            |kind| self.schema.is_bulk_latest(kind) && !token.0.contains_key(&(kind, me, self.store.boot));
+        if self.bulk.level.was_behind() {
+            rewound.0.retain(|&(kind, origin, _), _| origin != me || !is_stale(kind));
+        }
+        rewound
+    }
+
     /// Opens a subscription. Also returns the token of its starting place.
     pub fn subscribe(&mut self, now: Time, request: Subscribe) -> Result<(SubscriptionId, Token), Refusal> {
         let Subscribe { kinds, start, floors } = request;
         kinds.iter().try_for_each(|kind| self.type_def(*kind).map(drop))?;
         self.take_floors(now, &floors)?;
         let token = match &start {
-            Start::Token(token) => self.check_token(token).map(|()| token.clone())?,
+            Start::Token(token) => self.check_token(token).map(|()| self.rewound(token))?,
             Start::Now => Subscription::token_of_all(&mut self.store, &self.urgent.board, &kinds),
             Start::Cursor(name) => {
                 check_cursor_name(name)?;
@@ -200,8 +208,10 @@ impl Node {
                 cursors::load(&self.store, name).1
             }
         };
-        for (&(_, origin, boot), mark) in token.0.iter().filter(|(_, mark)| mark.version > 0) {
-            self.take_version(now, origin, boot, mark.version);
+        for (&(kind, origin, boot), mark) in token.0.iter().filter(|(_, mark)| mark.version > 0) {
+            if !self.schema.is_bulk_latest(kind) {
+                self.take_version(now, origin, boot, mark.version.min(MAX_CLOCK));
+            }
         }
         let mut subscription = Subscription::new(&mut self.store, &self.urgent.board, &kinds, &token, floors);
         if matches!(start, Start::Now) {

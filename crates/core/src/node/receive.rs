@@ -110,7 +110,7 @@ impl Node {
             self.bulk.meet_again(from);
         }
         let acknowledged = self.bulk.take_acknowledged();
-        self.check_waits(now, &acknowledged);
+        self.check_waits(&acknowledged);
         self.wake_subscriptions(&[]);
         Some(Sender::Fresh(from))
     }

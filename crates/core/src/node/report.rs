@@ -41,6 +41,7 @@ impl Node {
         Counters {
             urgent_repeats: self.urgent.repeat_count,
             holes_given_up: self.bulk.holes_given_up(),
+            values_overtaken: self.store.values_overtaken,
             ..self.counters
         }
     }
@@ -166,6 +167,11 @@ impl Node {
             }),
             (!self.store.has_room(Class::Key)).then(|| {
                 format!("The disk or its budget is full, so bulk records are refused. {}", self.store.why_full())
+            }),
+            self.store.is_hold_stuck().then(|| {
+                "This node's disk is empty or old, and so is that of every teammate that it has met. Its `latest` writes \
+                 wait here until it meets another. If none can come, run `rille resume`."
+                    .into()
             }),
             self.store.retired.contains(self.store.me).then(|| "The team has retired this node.".into()),
         ];

@@ -6,10 +6,9 @@ use rille_log::RunNo;
 use rille_types::{Policy, Time};
 
 use super::Node;
-use crate::store::Current;
-use crate::store::Store;
+use crate::store::{Current, Store};
 use crate::wire::{Ancestry, RunName};
-use crate::{CallId, Notice, Receipt, Refusal};
+use crate::{CallId, Notice, Receipt, RecordId, Refusal};
 
 #[derive(Default)]
 pub struct Waits {
@@ -22,6 +21,11 @@ impl Waits {
     fn insert(&mut self, call: CallId, (no, end): (RunNo, u64), receipt: Receipt) {
         self.places.insert(call, (no, end));
         self.receipts.insert((no, end, call), receipt);
+    }
+
+    /// The first run from `no` on that has waits.
+    fn first_run(&self, no: RunNo) -> Option<RunNo> {
+        self.receipts.range((no, 0, CallId(0))..).next().map(|(&(no, ..), _)| no)
     }
 
     fn remove(&mut self, call: CallId) -> Option<Receipt> {
@@ -61,7 +65,8 @@ impl Node {
         let (no, call) = (self.store.meet(name, Ancestry::Unknown), self.next_call());
         self.store.learn_end(no, id.seq);
         self.waits.insert(call, (no, id.seq), receipt);
-        self.check_waits(now, &[no]);
+        self.follow_store(now);
+        self.check_waits(&[no]);
         Ok(call)
     }
 
@@ -71,10 +76,17 @@ impl Node {
         self.urgent.cancel_wait(call);
     }
 
+    /// Answers the waits that were held up by anything but their own streams.
+    pub(super) fn check_all_waits(&mut self) {
+        let next = |no: &RunNo| self.waits.first_run(no + 1);
+        let runs: Vec<_> = std::iter::successors(self.waits.first_run(0), next).collect();
+        self.check_waits(&runs);
+    }
+
     /// Answers the waits on the streams of runs that have grown or been acknowledged.
-    pub(super) fn check_waits(&mut self, now: Time, changed: &[RunNo]) {
+    pub(super) fn check_waits(&mut self, changed: &[RunNo]) {
         let mut next = 0;
-        while let Some((&(no, ..), _)) = self.waits.receipts.range((next, 0, CallId(0))..).next() {
+        while let Some(no) = self.waits.first_run(next) {
             next = no + 1;
             let stream = |run: &RunNo| (self.store[*run].name.kind, self.store[*run].name.origin);
             if !changed.iter().any(|run| stream(run) == stream(&no)) {
@@ -83,7 +95,10 @@ impl Node {
             let mut from = (no, 0, CallId(0));
             let last = (no, replicated(&self.store, no).min(self.store[no].durable()), CallId(u64::MAX));
             while let Some((&(_, end, call), receipt)) = self.waits.receipts.range(from..=last).next() {
-                let verdict = self.judge(now, no, end, &receipt.clone());
+                let verdict = match self.store.is_ordered(no) {
+                    true => self.judge_record(no, end),
+                    false => self.judge_value(no, end, &receipt.clone()),
+                };
                 from = (no, end, CallId(call.0 + 1));
                 match verdict {
                     Verdict::Replicated => self.notices.push_back(Notice::Replicated(call)),
@@ -95,7 +110,7 @@ impl Node {
                         next = if (run, new_end) < (no, end) { next.min(run) } else { next };
                         continue;
                     }
-                    Verdict::Overtaken => continue,
+                    Verdict::Open => continue,
                     Verdict::Unvouched => break,
                 }
                 self.waits.remove(call);
@@ -103,54 +118,51 @@ impl Node {
         }
     }
 
-    /// What has become of a record whose place a peer has acknowledged. A peer acknowledges a void too.
-    fn judge(&mut self, now: Time, no: RunNo, end: u64, receipt: &Receipt) -> Verdict {
+    /// What has become of an `all` record whose place a peer has acknowledged. A peer acknowledges a void too.
+    fn judge_record(&mut self, no: RunNo, end: u64) -> Verdict {
         let store = &mut self.store;
-        let RunName { kind, origin, .. } = store[no].name;
-        // The peer may have dropped a value at once, for a higher version from this node's lost past.
-        if self.bulk.level.awaits_past(kind) {
-            return Verdict::Unvouched;
-        }
-        let is_latest = store.schema[kind].policy == Policy::Latest;
         let voucher = needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end));
-        // A neighbour may know what has become of an `all` record that this disk has skipped as pruned.
-        let Some(is_kept) = store.is_kept(no, end).or(voucher.flatten().filter(|_| !is_latest)) else {
-            return Verdict::Unvouched;
-        };
-        if is_kept && !(is_latest && is_overtaken(store, no, end, receipt)) {
-            match voucher {
-                Some(Some(true)) if !is_latest && store.loss(no).is_forfeit(end) => return Verdict::AfterGap,
-                None | Some(Some(true)) => return Verdict::Replicated,
-                Some(None) => return Verdict::Unvouched,
-                Some(Some(false)) => {}
-            }
+        // A neighbour may know what has become of a record that this disk has skipped as pruned.
+        match (store.is_kept(no, end).or(voucher.flatten()), voucher) {
+            (None, _) | (Some(true), Some(None)) => Verdict::Unvouched,
+            (Some(false), _) | (_, Some(Some(false))) => Verdict::Lost,
+            (_, Some(_)) if store.loss(no).is_forfeit(end) => Verdict::AfterGap,
+            _ => Verdict::Replicated,
         }
-        let own = Current { version: receipt.version, run: no, start: end, end };
-        match store.current(kind, &receipt.key, origin) {
-            // The team has given this value up, or skipped it for a successor that may be lost.
-            Some(value) if is_kept && (value.run, value.end) == (no, end) => {
-                self.repeat(now, value).map_or(Verdict::Unvouched, |(run, end)| Verdict::Moved(run, end))
-            }
-            Some(value) if replaces(store, value, own) => Verdict::Moved(value.run, value.end),
-            // Damage has taken the value, or the one that it was dropped for.
-            _ if store.wanted(kind, &receipt.key, origin) >= Some(receipt.version) => Verdict::Lost,
-            // A value is raised as soon as it is overtaken, unless damage has taken it.
-            Some(value)
-                if !is_kept
-                    && value.version > receipt.version
-                    && !self.writer.versions_in_flight(kind).contains_key(&receipt.key) =>
-            {
+    }
+
+    /// The same for a `latest` value. The place is the receipt's, or that of a successor or a copy.
+    fn judge_value(&mut self, no: RunNo, end: u64, Receipt { id, key, version }: &Receipt) -> Verdict {
+        let (store, RecordId { kind, origin, boot, seq }) = (&mut self.store, *id);
+        // Until the lost past is in the table, nothing says whether it has overtaken the value.
+        let is_known = !self.bulk.level.awaits_past(kind) && store.hold_stage().is_none();
+        let Some(is_kept) = store.is_kept(no, end).filter(|_| is_known) else { return Verdict::Unvouched };
+        let written = store.find(&RunName { kind, origin, boot }).map_or((no, end), |run| (run, seq));
+        let current = store.current(kind, key, origin).filter(|value| value.version >= *version);
+        let is_overtaken =
+            |value: &Current| (value.version > *version || !is_kept) && store.has_overtaken(*value, written);
+        let Some(value) = current.filter(|value| !is_overtaken(value)) else {
+            let may_come = current.is_none() && !store.stream(kind, origin).all(|run| store[run].is_whole());
+            return if may_come || store.versions.is_pending(kind, key) {
+                Verdict::Open
+            } else {
                 Verdict::Lost
-            }
-            _ if is_latest && store.is_of_this_disk(no, end) => Verdict::Overtaken,
-            _ => Verdict::Lost,
+            };
+        };
+        match needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end)) {
+            None | Some(Some(true)) if is_kept => Verdict::Replicated,
+            Some(None) if is_kept => Verdict::Unvouched,
+            _ if (value.run, value.end) != (no, end) => Verdict::Moved(value.run, value.end),
+            // The neighbour has skipped this place, so repair sends it a copy.
+            _ if self.bulk.repair.is_agreed(store, kind, origin) => Verdict::Replicated,
+            _ => Verdict::Open,
         }
     }
 
     /// Asks neighbours about the first record of each run that waits only for their word.
     pub(super) fn ask_vouchers(&mut self) {
         let mut next = 0;
-        while let Some((&(no, ..), _)) = self.waits.receipts.range((next, 0, CallId(0))..).next() {
+        while let Some(no) = self.waits.first_run(next) {
             next = no + 1;
             let acknowledged = (no, 0, CallId(0))..=(no, replicated(&self.store, no), CallId(u64::MAX));
             let mut ends = self.waits.receipts.range(acknowledged).map(|(&(_, end, _), _)| end);
@@ -171,33 +183,14 @@ enum Verdict {
     AfterGap,
     /// The wait goes on for a newer value or a copy, which ends at this place.
     Moved(RunNo, u64),
-    /// A value from a lost past has overtaken it, so it is about to be written again.
-    Overtaken,
+    /// A successor or a copy is on its way.
+    Open,
     /// No neighbour has said yet whether it holds the bytes, or has returned those that are lacking here.
     Unvouched,
 }
 
 fn needs_voucher(store: &Store, no: RunNo, end: u64) -> bool {
     store.loss(no).is_forfeit(end) || !store.is_current(no) && store.known_replicated(no) < end
-}
-
-/// Whether a wait is still at the place of a value of this disk that has given way to one from a lost past, or to a
-/// copy that is raised above that.
-fn is_overtaken(store: &Store, no: RunNo, end: u64, Receipt { id, key, version }: &Receipt) -> bool {
-    let is_written_here =
-        |value: Current| store.is_of_this_disk(value.run, value.end) && store.original(value) == Some(value);
-    let current = store.current(id.kind, key, id.origin);
-    current.is_some_and(|value| value.version > *version && !is_written_here(value))
-        && (store[no].name.boot, end) == (id.boot, id.seq)
-        && store.is_of_this_disk(no, end)
-}
-
-/// Whether the current `value` of its key can stand in for `own`.
-fn replaces(store: &mut Store, value: Current, own: Current) -> bool {
-    value.version >= own.version
-        && (value.run, value.end) != (own.run, own.end)
-        && !store.voids(value.run).overlaps(&(value.start..value.end))
-        && (store.is_of_this_disk(value.run, value.end) || !store.written_after(own, value.run))
 }
 
 /// The longest prefix of an own run that a peer has fsynced, for `all` with everything before it in the stream.

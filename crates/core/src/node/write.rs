@@ -11,7 +11,7 @@ use super::Node;
 use crate::bucket::Bucket;
 use crate::store::payload::Payload;
 use crate::store::record::Content;
-use crate::store::{Section, Store};
+use crate::store::{MAX_CLOCK, Section, Store};
 use crate::tempo::Class;
 use crate::urgent;
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, Write};
@@ -123,18 +123,6 @@ impl Writer {
         !self.queue.is_empty()
     }
 
-    /// For each key of a type that has writes waiting for a commit, their highest version.
-    pub fn versions_in_flight(&self, kind: TypeId) -> BTreeMap<String, u64> {
-        let mut versions = BTreeMap::new();
-        for receipt in
-            self.queue.iter().flat_map(|write| &write.receipts).filter(|receipt| receipt.id.kind == kind)
-        {
-            let newest = versions.entry(receipt.key.clone()).or_default();
-            *newest = receipt.version.max(*newest);
-        }
-        versions
-    }
-
     /// Stages a commit's worth, each run in order. Returns the writes that this completes.
     pub fn stage(&mut self, store: &mut Store, brisk: bool) -> Vec<Accepted> {
         let mut left = if brisk { BRISK_COMMIT_BYTES } else { QUIET_COMMIT_BYTES };
@@ -199,7 +187,7 @@ impl Node {
     }
 
     pub(super) fn check_version(&self, version: u64) -> Result<(), Refusal> {
-        match version <= self.store.clock().max(MAX_VERSION) {
+        match version < MAX_VERSION * 2 {
             true => Ok(()),
             false => Err(Refusal::Invalid(format!("{version} is not a version that a node has given out"))),
         }
@@ -269,9 +257,14 @@ impl Node {
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
-            store.raise_clock(after);
-            let version =
-                if is_urgent || def.policy != Policy::All { store.next_version(wall_ms) } else { 0 };
+            let version = if self.schema.is_bulk_latest(kind) {
+                store.stamp(kind, &key, after, wall_ms)
+            } else if is_urgent || def.policy != Policy::All {
+                store.raise_clock(after.min(MAX_CLOCK));
+                store.next_version(wall_ms)
+            } else {
+                0
+            };
             let urgent_payload = is_urgent.then(|| payload.clone());
             let content =
                 Content { key, version, payload: packed.unwrap_or_else(|| Payload::plain(payload)) };
@@ -305,14 +298,14 @@ impl Node {
         self.notices.extend(call.map(|call| Notice::Saved(call, receipts)));
     }
 
-    /// Writes a record that has its version already. Returns its run and its end.
-    pub(super) fn write_copy(&mut self, now: Time, kind: TypeId, content: &Content) -> (RunNo, u64) {
+    /// Writes a record that has its version already.
+    pub(super) fn write_copy(&mut self, now: Time, kind: TypeId, content: &Content) {
+        self.store.begin_write(kind, &content.key, content.version);
         let mut write = Accepted::new(None, now);
         let id = write.add(&mut self.store, kind, content);
         write.receipts.push(Receipt { id, key: content.key.clone(), version: content.version });
         self.writer.queue.push_back(write);
         self.commits.within(now, Duration::ZERO);
-        (self.store.own_run(kind), id.seq)
     }
 }
 

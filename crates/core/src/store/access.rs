@@ -97,11 +97,16 @@ impl Store {
 
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
         table::save(&mut self.log, &[table::CLOCK], &self.clock);
+        self.versions.save(&mut self.log, self.me);
+        self.noted_file.refresh(&mut self.log);
+        self.begin_hold_commit();
         self.log.begin_commit(wall_ms)
     }
 
     pub fn finish_commit(&mut self, outcome: Committed) -> io::Result<()> {
-        self.log.finish_commit(outcome)
+        self.log.finish_commit(outcome)?;
+        self.finish_hold_commit();
+        Ok(())
     }
 
     /// The prefix of an own run that peers had acknowledged while a bare prefix could be trusted.
@@ -115,12 +120,6 @@ impl Store {
     }
 
     pub fn set_behind(&mut self, behind: bool) {
-        if !behind {
-            return self.log.delete(&[table::BEHIND]);
-        }
-        self.log.put(&[table::BEHIND], &[]);
-        if self.log.get(&[table::FIRST_LOSS]).is_none() {
-            table::save(&mut self.log, &[table::FIRST_LOSS], &self.clock);
-        }
+        if behind { self.log.put(&[table::BEHIND], &[]) } else { self.log.delete(&[table::BEHIND]) }
     }
 }

@@ -86,14 +86,14 @@ impl Store {
         std::iter::successors(self[no].parent, |(parent, _)| self[*parent].parent)
     }
 
+    /// Whether a place, a run and an offset, comes no later than another on one chain.
+    pub fn precedes(&self, (no, offset): (RunNo, u64), later: (RunNo, u64)) -> bool {
+        std::iter::once(later).chain(self.ancestors(later.0)).any(|(run, len)| run == no && offset <= len)
+    }
+
     /// The first known run of the chain that `no` is on.
     pub fn root(&self, no: RunNo) -> RunNo {
         self.ancestors(no).last().map_or(no, |(run, _)| run)
-    }
-
-    /// What precedes the first known run of the chain that `no` is on.
-    pub fn root_ancestry(&self, no: RunNo) -> Ancestry {
-        self[self.root(no)].ancestry
     }
 
     /// Whether saying that a child is rooted says all that there is to say about this run.

@@ -1,7 +1,6 @@
 //! What the store finds out while it is being used, for the node to act on.
 
 use rille_log::RunNo;
-use rille_types::TypeId;
 
 use super::Store;
 
@@ -10,10 +9,12 @@ use super::Store;
 pub enum Event {
     /// The run has lost bytes to damage, for the protocol to fetch again.
     Damaged(RunNo),
-    /// The team has given up bytes of this `latest` type.
-    GaveUp(TypeId),
+    /// Damage has taken current values for good.
+    ValuesLost,
     /// Something has shown a past of this node that its disk does not have.
     LostPast,
+    /// The hold has begun, moved on a stage or ended.
+    HoldMoved,
 }
 
 impl Store {

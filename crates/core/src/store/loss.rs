@@ -49,9 +49,6 @@ impl Store {
         // Where the voids of a `latest` run lie is of no use: most stand for superseded values.
         let holes = self.is_ordered(no).then_some(bytes).into_iter().collect();
         self.learn_loss(no, &Loss { holes, vague: 0..0, forfeit });
-        if !self.is_ordered(no) {
-            self.events.insert(super::Event::GaveUp(self[no].name.kind));
-        }
     }
 
     pub fn learn_loss(&mut self, no: RunNo, news: &Loss) {

@@ -6,9 +6,13 @@
 
 mod access;
 mod acks;
+mod birth;
 mod chain;
 mod current;
+pub mod digest;
+mod enter;
 mod event;
+mod hold;
 mod invariants;
 mod living;
 mod loss;
@@ -25,7 +29,9 @@ mod stale;
 mod table;
 mod transit;
 mod unfinished;
-pub mod values;
+mod upgrade;
+mod versions;
+mod wounds;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, Range};
@@ -35,18 +41,29 @@ use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
 pub use access::Section;
+pub use birth::mark_restored;
 pub use current::{PAGE_BYTES, PAGE_KEYS};
 pub use event::Event;
-pub use open::format;
+pub use hold::{Answer, Stage};
+pub use open::{check_identity, format};
 pub use run::Run;
 pub use table::Current;
 pub use transit::Transit;
+pub use versions::Standing;
 
+use self::birth::NotedFile;
+use self::digest::Digests;
+use self::hold::Hold;
 use self::living::Living;
 use self::loss::Losses;
 use self::pledge::Pledges;
+use self::versions::Versions;
+use self::wounds::Wounds;
 use crate::schema::Schema;
 use crate::wire::{Ancestry, RunName};
+
+/// A wall clock or a client moves the store's clock only this far, which leaves room above it for ever.
+pub const MAX_CLOCK: u64 = 1 << 52;
 
 /// Ranges that became done, and are durable once their commit is.
 pub type Staged = Vec<(RunNo, Range<u64>)>;
@@ -71,8 +88,6 @@ pub struct Store {
     staged: Staged,
     /// Runs whose acknowledgements have changed since they were saved.
     unsaved_acks: BTreeSet<RunNo>,
-    /// The own runs that this boot has written a witness or a scar for.
-    witnessed: BTreeSet<RunNo>,
     /// The runs whose links were lost and have come back. They may have been read before their ancestors.
     pub relinked: BTreeSet<RunNo>,
     pledges: Pledges,
@@ -81,13 +96,17 @@ pub struct Store {
     losses: Losses,
     living: BTreeMap<RunNo, Living>,
     sweeps: BTreeMap<RunNo, prune::Sweep>,
-    unmet: values::Unmet,
-    /// The ends of the copies whose originals only one commit names so far.
-    new_copies: Vec<(RunNo, u64)>,
-    /// The highest version given out or seen. Every commit saves it.
+    pub versions: Versions,
+    pub digests: Digests,
+    hold: Option<Hold>,
+    /// The hold that this boot is to begin, until it has.
+    first_stage: Option<Stage>,
+    noted_file: NotedFile,
+    wounds: Wounds,
+    /// How many of this disk's values have lost to one from another disk of this node, in this boot.
+    pub values_overtaken: u64,
+    /// The highest version given out or seen, of time-sensitive and `none` types. Every commit saves it.
     clock: u64,
-    /// The Unix time at the start of the last commit.
-    pub wall_ms: u64,
     events: BTreeSet<Event>,
 }
 
@@ -111,6 +130,16 @@ impl Store {
 
     pub fn runs_of(&self, kind: TypeId) -> impl Iterator<Item = (RunNo, &Run)> {
         self.by_kind[kind.index()].iter().map(|no| (*no, &self[*no]))
+    }
+
+    /// One origin's runs of a type.
+    pub fn stream(&self, kind: TypeId, origin: NodeId) -> impl Iterator<Item = RunNo> {
+        self.runs_of(kind).filter(move |(_, run)| run.name.origin == origin).map(|(no, _)| no)
+    }
+
+    /// The run that this disk last wrote of a type.
+    pub fn head(&self, kind: TypeId) -> Option<RunNo> {
+        table::load(&self.log, &self.type_key(table::HEAD, kind)).filter(|head| self.get(*head).is_some())
     }
 
     /// The runs that may have changed since [`forget_changes`](Self::forget_changes).
@@ -194,7 +223,7 @@ impl Store {
 
     /// A version above every one that this node has given out or seen.
     pub fn next_version(&mut self, wall_ms: u64) -> u64 {
-        self.clock = (self.clock + 1).max(wall_ms.min(crate::MAX_VERSION));
+        self.clock = (self.clock + 1).max(wall_ms.min(MAX_CLOCK));
         self.clock
     }
 

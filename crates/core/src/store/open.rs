@@ -6,10 +6,15 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
+use super::birth::{self, NotedFile};
+use super::digest::Digests;
+use super::hold::Hold;
 use super::loss::Losses;
 use super::pledge::Pledges;
-use super::table::{self, Current, Identity, StoredRun, StoredType};
-use super::{Run, Store};
+use super::table::{self, Identity, StoredRun, StoredType};
+use super::versions::Versions;
+use super::wounds::Wounds;
+use super::{Run, Stage, Store};
 use crate::OpenError;
 use crate::schema::Schema;
 use crate::wire::{Ancestry, RunName};
@@ -21,11 +26,13 @@ pub fn format(log: &mut Log, team: &Team, me: NodeId) {
 
 impl Store {
     pub fn open(mut log: Log, schema: Arc<Schema>, me: NodeId, boot: BootId) -> Result<Self, OpenError> {
-        let blank = !check_identity(&log, &schema.team, me)?;
+        let stored_format = check_identity(&log, &schema.team, me)?;
+        let blank = stored_format.is_none();
         if blank {
             format(&mut log, &schema.team, me);
         }
-        let damaged = log.opened_damaged();
+        let (damaged, restored) = (log.opened_damaged(), birth::take_restored(&mut log));
+        let size = schema.team.nodes.len();
         super::unfinished::discard(&mut log);
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
@@ -38,8 +45,13 @@ impl Store {
             sweeps: BTreeMap::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
             changed: BTreeSet::new(),
-            unmet: BTreeMap::new(),
-            new_copies: Vec::new(),
+            versions: Versions::load(&log, me, size, schema.types.len()),
+            digests: Digests::new(schema.types.len(), size),
+            hold: Hold::load(&log),
+            first_stage: None,
+            noted_file: NotedFile::default(),
+            wounds: Wounds::default(),
+            values_overtaken: 0,
             log,
             schema,
             me,
@@ -50,22 +62,22 @@ impl Store {
             own_ancestry: Vec::new(),
             staged: Vec::new(),
             unsaved_acks: BTreeSet::new(),
-            witnessed: BTreeSet::new(),
             relinked: BTreeSet::new(),
-            wall_ms: 0,
             events: BTreeSet::new(),
         };
         store.load_runs(damaged);
-        if damaged {
-            // The clock's entry may be gone, and a new write must still outrank the values that are left.
-            let values =
-                table::tagged(&store.log, table::CURRENT).map(|(_, value)| table::decode::<Current>(value));
-            store.raise_clock(values.map(|value| value.version).max().unwrap_or(0));
+        // Format 1 has no holds, and may have left the writes of a node that was catching up below its lost past.
+        let is_behind = blank || damaged || restored || stored_format == Some(1) && store.is_behind();
+        store.first_stage = Some(match () {
+            () if is_behind => Stage::Behind,
+            () if store.runs.is_empty() && store.log.get(&[table::STANDING]).is_none() => Stage::NewLog,
+            () => Stage::Start,
+        });
+        if stored_format == Some(1) {
+            store.upgrade_from_format_1();
         }
+        store.load_values();
         store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();
-        if blank || damaged {
-            store.note_lost_past();
-        }
         Ok(store)
     }
 
@@ -112,20 +124,6 @@ impl Store {
                 self.save_run(no);
             }
         }
-        self.extend_runs_to_values();
-    }
-
-    /// Damage may have taken the end of a run. A value there needs a hole, so that it is fetched again or given up.
-    fn extend_runs_to_values(&mut self) {
-        let entries =
-            [table::CURRENT, table::SPARE].into_iter().flat_map(|tag| table::tagged(&self.log, tag));
-        let values = entries.map(|(_, value)| table::decode::<Current>(value));
-        let is_beyond = |value: &Current| {
-            self.get(value.run).is_some_and(|run| self.schema.is_bulk(run.name.kind) && run.end < value.end)
-        };
-        for value in values.filter(is_beyond).collect::<Vec<_>>() {
-            self.learn_end(value.run, value.end);
-        }
     }
 
     /// Frees the bytes of runs whose entries damage has taken. Peers send them again under their names.
@@ -149,11 +147,11 @@ impl Store {
     }
 }
 
-/// Returns whether the log says whose it is.
-fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<bool, OpenError> {
-    let Some(bytes) = log.get(&[table::IDENTITY]) else { return Ok(false) };
+/// Returns the table's format, if the log says whose it is.
+pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>, OpenError> {
+    let Some(bytes) = log.get(&[table::IDENTITY]) else { return Ok(None) };
     let format: u32 = table::decode(bytes);
-    if format != table::FORMAT {
+    if format > table::FORMAT {
         return Err(OpenError::Mismatch(format!(
             "the log's records have format {format}, and this version of rille reads format {}: upgrade rille",
             table::FORMAT
@@ -174,7 +172,7 @@ fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<bool, OpenError>
             team.nodes[me.index()]
         )));
     }
-    Ok(true)
+    Ok(Some(format))
 }
 
 /// A number follows from the type's name, so that damage to a type's entry does not cut it off from its runs.

@@ -17,7 +17,7 @@ const SAMPLES: usize = 512;
 const TRIAL_BYTES: usize = 16 << 10;
 const DEFLATE_LEVEL: u8 = 6;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Payload {
     pub(super) bytes: Bytes,
     pub(super) compressed: bool,

@@ -15,7 +15,7 @@ const KEYED: u64 = 1;
 const COMPRESSED: u64 = 2;
 /// From this size on the length has a checksum of its own, so that nobody waits for the end of a false record.
 const GUARDED_BYTES: usize = 256;
-/// With room for the version, and for what a hidden record puts before the key.
+/// With room for the version, and for what an obsolete record has before the key.
 pub const MAX_BODY_BYTES: usize = MAX_RECORD_BYTES + MAX_KEY_BYTES + 64;
 /// Enough to read any record's length.
 pub const MAX_HEAD_BYTES: usize = 12;
@@ -29,6 +29,11 @@ pub struct Content {
 }
 
 impl Content {
+    /// Whether it is a note from node to node, as versions up to 0.3.0 wrote them to `latest` types.
+    pub fn is_obsolete(&self) -> bool {
+        self.key.starts_with('\0')
+    }
+
     /// `None` only if an origin has checksummed bytes that do not inflate.
     pub fn into_record(self, id: RecordId) -> Option<Record> {
         Some(Record {

@@ -27,7 +27,7 @@ impl Store {
             self.stage(no, gap.clone());
         }
         if !needed.is_empty() {
-            self.reopen_doubt(no);
+            self.bury_wounded(no, range);
             if self.is_ordered(no) {
                 // Without an entry, a restart would take these bytes for lost.
                 self.learn_loss(no, &Loss::default());
@@ -55,8 +55,6 @@ impl Store {
             let is_only_copy = self.is_current(no) && !self.schema.is_urgent(kind);
             if is_only_copy {
                 self.log.repeat(&self.type_key(table::HEAD, kind));
-                self.log.repeat(&[table::FIRST_LOSS]);
-                self.save_date(no);
             }
             if is_only_copy || self[no].namings < NAMINGS {
                 self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));
@@ -89,7 +87,6 @@ impl Store {
                 self.update_rooted(no);
             }
         }
-        self.repeat_originals();
         self.note_damage();
         grown
     }
@@ -135,6 +132,7 @@ impl Store {
             run.settled = run.settled.intersection(&done).collect();
             run.done = done;
             self.update_rooted(no);
+            self.find_wounds(no);
             self.events.insert(Event::Damaged(no));
         }
     }

@@ -19,7 +19,8 @@ impl Store {
         if self.schema[run.name.kind].policy != Policy::Latest {
             return self.note_prunable(loser);
         }
-        let is_unsent = self.is_current(loser.run) && loser.start >= run.sent;
+        let is_unsent =
+            self.is_current(loser.run) && loser.start >= run.sent || loser.start >= self.held_from(loser.run);
         if is_unsent {
             // No teammate will ever have the loser, so the record that waited for it now waits for the winner.
             let key = table::place_key(table::REPLACED, loser);
@@ -45,7 +46,7 @@ impl Store {
         }
     }
 
-    /// After a disk fault a winner may be lost or raised, and then only the loser's own acknowledgements count.
+    /// After a disk fault a winner may be lost, and then only the loser's own acknowledgements count.
     fn keep_for_all(&mut self, loser: Current) {
         table::save(&mut self.log, &table::place_key(table::STALE, loser), &loser.end);
     }

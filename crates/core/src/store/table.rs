@@ -8,15 +8,19 @@ use serde::{Deserialize, Serialize};
 use crate::wire::Ancestry;
 
 /// The version of everything in this file, and of the records in runs.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 /// [`Identity`].
 pub const IDENTITY: u8 = b'I';
 /// Present while the node is catching up.
 pub const BEHIND: u8 = b'B';
-/// The highest version that this node had given out when it first knew that its disk was behind.
-pub const FIRST_LOSS: u8 = b'D';
-/// The highest version that this node has given out.
+/// The [`Standing`](super::Standing), and the highest bulk `latest` version that this node has given out.
+pub const STANDING: u8 = b'e';
+/// The [hold](super::hold), if it must last through a restart.
+pub const HOLD: u8 = b'h';
+/// The [birth time](super::birth) of a file of the log, or that the log is a backup.
+pub const BIRTH: u8 = b'b';
+/// The highest version that this node has given out, of time-sensitive and `none` types.
 pub const CLOCK: u8 = b'V';
 /// Type name: [`StoredType`].
 pub const TYPE: u8 = b'T';
@@ -30,12 +34,9 @@ pub const RUN: u8 = b'R';
 pub const UNFINISHED: u8 = b'u';
 /// Run number: how many runs precede it.
 pub const DEPTH: u8 = b'O';
-/// Run number: the Unix time at which this disk began that `latest` run, if its clock was set.
-pub const DATE: u8 = b'd';
 /// Run number: present if its link was lost and has come back.
 pub const RELINKED: u8 = b'K';
-/// Run number: how long an own run was last heard to be, beyond what this disk had of it. 0 if a client has
-/// shown only that there was more.
+/// Run number: how long an own run was last heard to be, beyond what this disk had of it.
 pub const HEARD_END: u8 = b'E';
 /// Run number: what each node has acknowledged.
 pub const ACKED: u8 = b'A';
@@ -53,20 +54,10 @@ pub const OUTCOME: u8 = b'M';
 pub const INQUIRING: u8 = b'Y';
 /// Type number, key, a zero byte, origin: [`Current`].
 pub const CURRENT: u8 = b'L';
-/// Run number and start of a value that was sent again: its next place, as a [`Current`].
-pub const SPARE: u8 = b'X';
-/// Run number and end of an own value: the [`Current`] that it is a copy of, or `None` if it must never rise.
-pub const ORIGINAL: u8 = b'J';
 /// Run number and start of an own value: that value and the one it replaced, which is kept until a peer has this one.
 pub const REPLACED: u8 = b'r';
 /// Run number and start: the end of a superseded own record that is kept until every peer has it.
 pub const STALE: u8 = b'S';
-/// Type number and origin: the runs whose voids this node has listed in a doubt.
-pub const DOUBTED: u8 = b'Q';
-/// Type number, origin and doubter: the version of the last doubt that this node has answered.
-pub const ANSWERED: u8 = b'W';
-/// Run number and start of a teammate's want: the version that this node has had sent again for it.
-pub const SUPPLIED: u8 = b'w';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';
 /// Cursor name: its types and marks.
@@ -136,4 +127,22 @@ pub fn save(log: &mut Log, key: &[u8], value: &impl Serialize) {
 /// The entries with this tag, without it.
 pub fn tagged(log: &Log, tag: u8) -> impl Iterator<Item = (&[u8], &[u8])> {
     log.entries_from(&[tag]).map_while(move |(key, value)| Some((key.strip_prefix(&[tag])?, value)))
+}
+
+pub fn delete_tagged(log: &mut Log, tag: u8) {
+    let keys: Vec<_> = tagged(log, tag).map(|(rest, _)| key(tag, rest)).collect();
+    keys.iter().for_each(|key| log.delete(key));
+}
+
+/// The keys, origins and [`CURRENT`] values of the type with this prefix, from the key `first` on.
+pub fn values<'a>(
+    log: &'a Log,
+    [high, low]: [u8; 2],
+    first: &str,
+) -> impl Iterator<Item = (&'a str, NodeId, Current)> + use<'a> {
+    let tag = [CURRENT, high, low];
+    log.entries_from(&[&tag, first.as_bytes()].concat()).map_while(move |(entry, value)| {
+        let (key, [_, origin]) = entry.strip_prefix(&tag)?.split_last_chunk()?;
+        Some((str::from_utf8(key).ok()?, NodeId(*origin), decode(value)))
+    })
 }

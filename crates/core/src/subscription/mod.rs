@@ -25,8 +25,8 @@ pub struct Subscription {
     /// For each of those streams, the highest version read from boots that have been replaced.
     outlived: BTreeMap<(TypeId, NodeId), u64>,
     floors: BTreeMap<(TypeId, NodeId), BTreeMap<String, u64>>,
-    /// The highest version that the node had met when the subscription began.
-    first_clock: u64,
+    /// For each origin, the highest version that the node had met when the subscription began.
+    first_tops: Vec<u64>,
     /// Whether its reader waits to be told of more.
     dry: bool,
     /// Whether it has been dry since [`keeps_up`](Self::keeps_up) was last asked.
@@ -53,7 +53,7 @@ impl Subscription {
             marks,
             outlived: BTreeMap::new(),
             floors: BTreeMap::new(),
-            first_clock: store.clock(),
+            first_tops: store.versions.tops().to_vec(),
             dry: false,
             was_dry: true,
         };
@@ -63,7 +63,8 @@ impl Subscription {
 
     /// Whether it may have given a current value, or one that this has replaced.
     pub fn may_have_had(&self, store: &Store, value: Current) -> bool {
-        self.first_clock < value.version || self.runs.passed(store, value.run) >= value.end
+        self.first_tops[store[value.run].name.origin.index()] < value.version
+            || self.runs.passed(store, value.run) >= value.end
     }
 
     /// Withholds the values of a key that are not above a version.

@@ -12,7 +12,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::store::Store;
 use crate::store::reader::{Reader, Step};
 use crate::store::record::Content;
-use crate::store::values::hidden::HIDDEN;
 use crate::wire::{Ancestry, RunName};
 use crate::{Event, Giants, Mark, Record, RecordId, Token};
 
@@ -263,7 +262,7 @@ impl RunCursor {
     /// Whether the `latest` record that ends at `end` is an application's current value, and is shown at this place.
     fn shows_value(&self, store: &mut Store, no: RunNo, end: u64, content: &Content) -> bool {
         let RunName { kind, origin, .. } = store[no].name;
-        let current = store.current(kind, &content.key, origin).filter(|_| !content.key.starts_with(HIDDEN));
+        let current = store.current(kind, &content.key, origin);
         // Of a value that was sent twice, the table lists the copy that came first, which differs between disks. So
         // the earlier place always counts. A later one counts if the token may have passed the first while it was void.
         current.is_some_and(|current| {

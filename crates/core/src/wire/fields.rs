@@ -23,7 +23,7 @@ pub mod tag {
     pub const UNKNOWN: u8 = 10;
     pub const HEARSAY: u8 = 11;
     pub const LACK: u8 = 12;
-    pub const ASK_LEVEL: u8 = 13;
+    pub const VALUES: u8 = 13;
     pub const LEVEL: u8 = 14;
     pub const FULL: u8 = 15;
 }

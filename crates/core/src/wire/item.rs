@@ -9,7 +9,7 @@ use rille_types::{BootId, NodeId, NodeSet, Radio, TypeId};
 
 use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_offset, take_range};
 use super::said::Said;
-use super::{Echo, Feedback, Label, Loss, Mix, Part, Summary};
+use super::{Echo, Feedback, Label, Loss, Mix, Part, Summary, ValueItem};
 use crate::codec::{Put, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,7 +52,7 @@ pub enum Item<'a> {
     Void {
         run: Label,
         range: Range<u64>,
-        /// From the run's writer: how much it has written after them.
+        /// How much more of the run the sender has. Any successors of superseded values lie there, or in later runs.
         beyond: u64,
     },
     /// The sender has pruned or voided these bytes, so a mix must not count on them.
@@ -110,15 +110,16 @@ pub enum Item<'a> {
     },
     /// Asks neighbours to say when the sender has all that they hold now.
     AskLevel {
-        epoch: u8,
+        round: u8,
     },
     /// The answer to that, for some types. `behind`: the sender is itself catching up.
     Level {
         node: NodeId,
-        epoch: u8,
+        round: u8,
         behind: bool,
         kinds: &'a [u8],
     },
+    Value(ValueItem),
 }
 
 impl<'a> Item<'a> {
@@ -212,9 +213,10 @@ impl<'a> Item<'a> {
                 put_range(out, 0, range);
             }
             Self::Full { mission_critical } => out.push(tagged(tag::FULL, &[*mission_critical])),
-            Self::AskLevel { epoch } => out.extend([tag::ASK_LEVEL, *epoch]),
-            Self::Level { node, epoch, behind, kinds } => {
-                out.extend([tagged(tag::LEVEL, &[*behind]), node.0, *epoch]);
+            Self::Value(item) => item.encode(out),
+            Self::AskLevel { round } => out.extend([tagged(tag::LEVEL, &[false, true]), *round]),
+            Self::Level { node, round, behind, kinds } => {
+                out.extend([tagged(tag::LEVEL, &[*behind]), node.0, *round]);
                 out.put_sized(kinds);
             }
         }
@@ -299,10 +301,11 @@ impl<'a> Item<'a> {
                     is_second: flags[3],
                 },
             },
-            tag::ASK_LEVEL => Self::AskLevel { epoch: input.byte()? },
+            tag::VALUES => Self::Value(ValueItem::decode(input, first >> 4)?),
+            tag::LEVEL if flags[1] => Self::AskLevel { round: input.byte()? },
             tag::LEVEL => Self::Level {
                 node: take_node(input)?,
-                epoch: input.byte()?,
+                round: input.byte()?,
                 behind: flags[0],
                 kinds: input.sized()?,
             },

@@ -9,6 +9,7 @@ mod runs;
 mod said;
 mod seal;
 mod urgent;
+mod values;
 
 pub use item::{Item, Receipt, Terms};
 pub use label::{Ancestry, Label, RunName};
@@ -17,6 +18,7 @@ pub use preamble::{Bid, COUNT_MASK, Preamble, Rumour};
 pub use runs::*;
 pub use seal::{Envelope, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use urgent::*;
+pub use values::*;
 
 use self::said::Said;
 use crate::FrameBytes;

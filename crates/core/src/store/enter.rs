@@ -1,0 +1,124 @@
+//! Enters durable records in the table of current values (P4).
+//!
+//! Of two values of one key and origin, the higher *rank* is current: the version, and then the payload. The other is
+//! [superseded](super::stale). A record of equal rank is a copy, and both stay, because a peer may lack either.
+
+use std::cmp::Ordering;
+
+use rille_log::RunNo;
+use rille_types::BootId;
+
+use super::Store;
+use super::reader::{Reader, Step};
+use super::record::Content;
+use super::table::Current;
+use crate::wire::{Ancestry, RunName};
+
+impl Store {
+    /// Enters a run's newly durable records. Returns the values that this node must write again, under these versions.
+    pub fn apply(&mut self, no: RunNo) -> Vec<Content> {
+        let (mut reader, mut again, before) = (Reader::default(), Vec::new(), self[no].applied);
+        while !self.is_deferred(no) {
+            let start = self[no].applied;
+            self[no].applied = match reader.next(self, no, start) {
+                Step::Record { content, end } if content.is_obsolete() => end,
+                Step::Record { content, end } => {
+                    again.extend(
+                        self.enter(&content, Current { version: content.version, run: no, start, end }),
+                    );
+                    end
+                }
+                Step::Gap { end } => {
+                    if self.is_current(no) {
+                        self.versions.forget_pending(self[no].name.kind);
+                    }
+                    end
+                }
+                Step::Wait { .. } => break,
+            };
+        }
+        if self[no].applied != before {
+            self.save_run(no);
+        }
+        again
+    }
+
+    fn enter(&mut self, content: &Content, new: Current) -> Option<Content> {
+        let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
+        let old = self.current(kind, key, origin);
+        tracing::trace!(name = ?self[new.run].name, key, ?new, ?old, "value");
+        if !self.schema.is_bulk(kind) {
+            self.raise_clock(new.version);
+        } else if self.is_current(new.run) {
+            self.versions.entered(kind, key, new.version);
+        } else if self.versions.hear(origin, new.version) && origin == self.me {
+            self.fall_behind();
+        }
+        let order = old.map(|old| (old, self.compare(content, old)));
+        if order.is_none_or(|(_, order)| order.is_none_or(Ordering::is_gt)) {
+            self.set_current(kind, key, origin, old, Some(new));
+        }
+        let (loser, winner) = match order? {
+            (old, Some(Ordering::Greater)) => (old, new),
+            (old, Some(Ordering::Less)) => (new, old),
+            _ => return None,
+        };
+        let again = self.weigh_own_loss(key, loser, winner);
+        self.supersede(loser, winner);
+        again
+    }
+
+    /// How a record ranks against a value of its key and origin. `None` if damage hides that.
+    fn compare(&mut self, content: &Content, value: Current) -> Option<Ordering> {
+        match content.version.cmp(&value.version) {
+            Ordering::Equal => Some(content.payload.cmp(&self.fetch(value)?.payload)),
+            order => Some(order),
+        }
+    }
+
+    /// Whether `content` is the current `value` or a copy of it.
+    pub fn is_copy(&mut self, value: Current, content: &Content) -> bool {
+        self.compare(content, value) == Some(Ordering::Equal)
+    }
+
+    /// Looks for a write of this disk that loses to one from another disk of its node, which takes a silent restore.
+    /// A write of this boot is surely the newer, and is returned to be written again. Any other is counted.
+    fn weigh_own_loss(&mut self, key: &str, loser: Current, winner: Current) -> Option<Content> {
+        let RunName { kind, origin, .. } = self[loser.run].name;
+        if origin != self.me
+            || !self.schema.is_bulk(kind)
+            || !self.has_overtaken(winner, (loser.run, loser.end))
+            || self.versions.is_pending(kind, key)
+        {
+            return None;
+        }
+        // After damage, the winner may be a teammate's copy of a later write of this boot.
+        let is_newer = self.is_current(loser.run) && !self.wounds.has_hit_this_boot;
+        let again = is_newer.then(|| self.fetch(loser)).flatten();
+        if again.is_none() {
+            tracing::warn!(
+                key,
+                "a value from another disk of this node has replaced one that this disk wrote"
+            );
+            self.values_overtaken += 1;
+        }
+        again.map(|content| Content { version: winner.version + 1, ..content })
+    }
+
+    /// Whether this disk wrote the record that ends at a place, and an own `value` does not follow it.
+    pub fn has_overtaken(&self, value: Current, place: (RunNo, u64)) -> bool {
+        !self.is_current(value.run)
+            && !self.precedes(place, (value.run, value.end))
+            && self.head(self[place.0].name.kind).is_some_and(|head| self.precedes(place, (head, u64::MAX)))
+    }
+
+    /// Appends a copy of a value to a run of its origin that only this boot writes. Returns that run.
+    pub fn copy_to_proxy(&mut self, value: Current) -> Option<RunNo> {
+        let content = self.fetch(value)?;
+        // Under this boot's own name, a copy of an own value would pass for a new write.
+        let boot = BootId(self.boot.0.map(|byte| !byte));
+        let no = self.meet(RunName { boot, ..self[value.run].name }, Ancestry::Proxy);
+        self.append(no, &content);
+        Some(no)
+    }
+}

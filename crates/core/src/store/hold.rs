@@ -1,0 +1,257 @@
+//! Keeps a node's bulk `latest` writes to itself until it knows that their versions are high enough (P4).
+//!
+//! A node that has lost its past cannot know which versions it has used. So every start begins a *hold*, which ends with
+//! a neighbour's [`Answer`]. If the node turns out to be behind, it starts a new epoch and copies the held writes into
+//! it. Otherwise they are sent as they are.
+//!
+//! Invariants:
+//! - No held byte is sent, so no teammate ever sees a version that is then replaced.
+//! - During a hold, no other own record is entered in the table, so the lost past cannot supersede a held write.
+//! - A hold counts as ended only once that is durable.
+
+use std::collections::BTreeMap;
+
+use rille_log::{Log, RunNo};
+use rille_types::{BootId, NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use super::table::{self, Current};
+use super::versions::{Standing, moved_to_epoch};
+use super::{Event, Store};
+use crate::wire::RunName;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// The disk looks intact. This stage is not saved.
+    Start,
+    /// The log has never met a teammate, and may stand in for one that has.
+    NewLog,
+    /// The disk is known to lack some of its node's past.
+    Behind,
+    /// The held writes are being copied to the epoch that has this first version.
+    Copying(u64),
+    /// The end waits for the next commit.
+    Ending,
+    /// The end is in the running commit.
+    Committing,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Hold {
+    stage: Stage,
+    /// The node's own top when it began.
+    top: u64,
+    /// The first boot of which every value is held. A teammate that has any of them shows that the hold has ended
+    /// before, and so that this disk is a backup.
+    first_boot: Option<BootId>,
+    /// For each own run, where its held bytes start.
+    from: BTreeMap<RunNo, u64>,
+    /// The teammates that have answered in this boot, and are behind themselves.
+    #[serde(skip)]
+    answered: NodeSet,
+}
+
+/// What a neighbour says to a node in a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The highest version that it has heard from the asker.
+    pub top: u64,
+    /// Whether it has values of the hold's first boot, or of one that follows that.
+    pub knows_boot: bool,
+    /// Whether it is in a hold of [`Stage::Behind`] itself.
+    pub is_behind: bool,
+}
+
+impl Hold {
+    pub(super) fn load(log: &Log) -> Option<Self> {
+        table::load(log, &[table::HOLD])
+    }
+}
+
+impl Store {
+    /// Begins this boot's hold, or goes on with a saved one, once the disk's own records are in the table.
+    pub fn start_hold(&mut self) {
+        match self.first_stage.take() {
+            Some(Stage::Behind) => {
+                // Damage may have brought back a hold that had ended, with an epoch that has been used since.
+                if let Some(hold) = self.hold.as_mut().filter(|hold| matches!(hold.stage, Stage::Copying(_)))
+                {
+                    hold.stage = Stage::Behind;
+                }
+                self.fall_behind();
+            }
+            Some(stage) if self.hold.is_none() => self.begin_hold(stage),
+            _ => {}
+        }
+    }
+
+    /// Notes a sign that this node has used versions which its disk does not know.
+    pub(super) fn fall_behind(&mut self) {
+        if self.first_stage.is_some() {
+            return;
+        }
+        if !matches!(self.hold_stage(), Some(Stage::Behind | Stage::Copying(_))) {
+            self.begin_hold(Stage::Behind);
+            let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
+            let name = |kind| RunName { kind, origin: self.me, boot: self.boot };
+            for no in kinds.filter_map(|kind| self.find(&name(kind))).collect::<Vec<_>>() {
+                self.hold_from(no, self[no].sent);
+            }
+        }
+        self.note_lost_past();
+    }
+
+    fn begin_hold(&mut self, stage: Stage) {
+        let (top, from) = (self.versions.top(self.me), BTreeMap::new());
+        self.hold = Some(Hold { stage, top, first_boot: None, from, answered: NodeSet::EMPTY });
+        self.set_stage(stage);
+    }
+
+    /// Adds an own run from `offset` on to the hold, if there is one and it does not have the run yet.
+    pub(super) fn hold_from(&mut self, no: RunNo, offset: u64) {
+        if self.hold.as_ref().is_none_or(|hold| hold.from.contains_key(&no)) {
+            return;
+        }
+        let has_sent = self.runs().any(|(no, run)| {
+            run.sent > 0 && self.is_current(no) && self.schema.is_bulk_latest(run.name.kind)
+        });
+        let Some(hold) = &mut self.hold else { return };
+        hold.from.insert(no, offset);
+        hold.first_boot = hold.first_boot.or((!has_sent).then_some(self.boot));
+        self.save_hold();
+    }
+
+    fn set_stage(&mut self, stage: Stage) {
+        self.hold.iter_mut().for_each(|hold| hold.stage = stage);
+        self.save_hold();
+        self.events.insert(Event::HoldMoved);
+    }
+
+    fn save_hold(&mut self) {
+        match &self.hold {
+            Some(hold @ Hold { stage: Stage::NewLog | Stage::Behind | Stage::Copying(_), .. }) => {
+                table::save(&mut self.log, &[table::HOLD], hold)
+            }
+            _ => self.log.delete(&[table::HOLD]),
+        }
+    }
+
+    pub fn hold_stage(&self) -> Option<Stage> {
+        self.hold.as_ref().map(|hold| hold.stage)
+    }
+
+    /// Whether the hold goes on only because every neighbour that has answered is behind too.
+    pub fn is_hold_stuck(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.stage == Stage::Behind && !hold.answered.is_empty())
+    }
+
+    /// The offset from which a run's bytes must not be sent.
+    pub fn held_from(&self, no: RunNo) -> u64 {
+        self.hold.as_ref().and_then(|hold| hold.from.get(&no).copied()).unwrap_or(u64::MAX)
+    }
+
+    /// Whether a run's records must stay out of the table until the hold has ended.
+    pub(super) fn is_deferred(&self, no: RunNo) -> bool {
+        let RunName { kind, origin, .. } = self[no].name;
+        let is_held = |hold: &Hold| hold.from.contains_key(&no) || self.is_current(no);
+        origin == self.me
+            && self.schema.is_bulk_latest(kind)
+            && self.hold.as_ref().is_some_and(|hold| !is_held(hold))
+    }
+
+    /// If the hold waits for an answer, the boot to ask about.
+    pub fn hold_question(&self) -> Option<Option<BootId>> {
+        let asks = |hold: &&Hold| matches!(hold.stage, Stage::Start | Stage::NewLog | Stage::Behind);
+        self.hold.as_ref().filter(asks).map(|hold| hold.first_boot.filter(|boot| *boot != self.boot))
+    }
+
+    pub fn answer_hold(&self, asker: NodeId, boot: Option<BootId>) -> Answer {
+        let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
+        let mut runs: Vec<_> =
+            kinds.filter_map(|kind| self.find(&RunName { kind, origin: asker, boot: boot? })).collect();
+        let mut descendants = std::iter::from_fn(|| {
+            let run = &self[runs.pop()?];
+            runs.extend(&run.children);
+            Some(run)
+        });
+        Answer {
+            top: self.versions.top(asker),
+            knows_boot: descendants.any(|run| run.top() > 0),
+            is_behind: self.hold_stage() == Some(Stage::Behind),
+        }
+    }
+
+    /// Takes a neighbour's answer, after its [`Standing`].
+    pub fn take_answer(&mut self, from: NodeId, answer: Answer) {
+        let Some(Hold { stage, top, .. }) = self.hold else { return };
+        let has_met = self.versions.standing().met.contains(self.me);
+        match stage {
+            Stage::Start | Stage::NewLog if answer.top > top || stage == Stage::NewLog && has_met => {
+                self.set_stage(Stage::Behind);
+                self.note_lost_past();
+            }
+            Stage::Start | Stage::NewLog => return self.set_stage(Stage::Ending),
+            Stage::Behind => {}
+            _ => return,
+        }
+        let (teammates, Some(mut hold)) = (self.teammates(), self.hold.take()) else { return };
+        if answer.knows_boot {
+            // The earlier boots' writes have had their turn, and may have been replaced since.
+            hold.from.retain(|no, _| self.get(*no).is_some() && self.is_current(*no));
+            hold.first_boot = None;
+        }
+        hold.answered.insert(from);
+        let is_enough = !answer.is_behind || hold.answered.covers(teammates);
+        self.hold = Some(hold);
+        match is_enough {
+            true => drop(self.release_hold()),
+            false => self.save_hold(),
+        }
+    }
+
+    /// Starts a new epoch from what is known by now. Returns whether the node was behind and waiting for that.
+    pub fn release_hold(&mut self) -> bool {
+        let is_behind = self.hold_stage() == Some(Stage::Behind);
+        if is_behind {
+            let start = self.versions.start_epoch(self.me);
+            tracing::info!(epoch = self.versions.standing().epoch, "starting a new epoch");
+            self.set_stage(Stage::Copying(start));
+        }
+        is_behind
+    }
+
+    /// The held values that are ready to be written again, each with its new version. Ends the hold once none is left.
+    pub fn values_to_copy(&mut self) -> Vec<(Current, u64)> {
+        let Some(Stage::Copying(start)) = self.hold_stage() else { return Vec::new() };
+        let (mut ready, mut is_done) = (Vec::new(), !self.versions.has_pending_below(start));
+        for kind in self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)) {
+            for (key, value) in self.values_of(kind, self.me) {
+                if value.version < start && value.start >= self.held_from(value.run) && self.is_intact(value)
+                {
+                    is_done = false;
+                    if !self.versions.is_pending(kind, key) {
+                        ready.push((value, moved_to_epoch(value.version, start)));
+                    }
+                }
+            }
+        }
+        if is_done {
+            self.set_stage(Stage::Ending);
+        }
+        ready.sort_unstable_by_key(|(_, version)| *version);
+        ready
+    }
+
+    pub(super) fn begin_hold_commit(&mut self) {
+        if let Some(hold) = self.hold.as_mut().filter(|hold| hold.stage == Stage::Ending) {
+            hold.stage = Stage::Committing;
+        }
+    }
+
+    pub(super) fn finish_hold_commit(&mut self) {
+        if self.hold.take_if(|hold| hold.stage == Stage::Committing).is_some() {
+            self.versions.learn(Standing { epoch: 0, met: NodeSet::of(self.me) });
+            self.events.insert(Event::HoldMoved);
+        }
+    }
+}

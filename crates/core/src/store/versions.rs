@@ -1,0 +1,150 @@
+//! Gives bulk `latest` writes their versions (P4).
+//!
+//! A version is an *epoch* and a time. The team stays in epoch 0 until a disk fails. The node that has lost its past
+//! then starts a new one, in which its writes beat all that it has forgotten: see [`hold`](super::hold).
+//!
+//! Invariants:
+//! - A record's version never changes. A write that needs a higher one is written again.
+//! - A write's version is above every version of its key that is in the table or on its way there.
+//! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
+
+use std::collections::BTreeMap;
+
+use rille_log::Log;
+use rille_types::{NodeId, NodeSet, TypeId};
+use serde::{Deserialize, Serialize};
+
+use super::{Store, table};
+use crate::{Floor, MAX_VERSION};
+
+/// The versions in one epoch. Half of them are Unix milliseconds, up to the year 2109, and the rest leave room to count.
+const EPOCH_SPAN: u64 = 1 << 43;
+const LAST_EPOCH: u64 = MAX_VERSION / EPOCH_SPAN - 1;
+
+/// What a node knows of the team's past. Neighbours tell each other, and each keeps the most of both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub epoch: u64,
+    /// The nodes that have been answered by a teammate, and so may have sent values.
+    pub met: NodeSet,
+}
+
+impl Standing {
+    pub fn join(self, other: Self) -> Self {
+        Self { epoch: self.epoch.max(other.epoch).min(LAST_EPOCH), met: self.met | other.met }
+    }
+
+    /// The standing of a disk that holds a value of this version.
+    pub(super) fn of_version(version: u64) -> Self {
+        Self { epoch: version / EPOCH_SPAN, met: NodeSet::EMPTY }
+    }
+}
+
+pub struct Versions {
+    standing: Standing,
+    /// For each origin, the highest version heard from it.
+    tops: Vec<u64>,
+    /// For each type and key, the highest version that this node has written and not yet entered in the table.
+    pending: Vec<BTreeMap<String, u64>>,
+    /// The highest own version that a client has shown, and that this disk had not given out.
+    shown: u64,
+}
+
+impl Versions {
+    pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
+        let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
+        let mut tops = vec![0; team_size];
+        tops[me.index()] = own_top;
+        Self { standing, tops, pending: vec![BTreeMap::new(); types], shown: 0 }
+    }
+
+    pub fn save(&self, log: &mut Log, me: NodeId) {
+        table::save(log, &[table::STANDING], &(self.standing, self.top(me)));
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub fn learn(&mut self, standing: Standing) {
+        self.standing = self.standing.join(standing);
+    }
+
+    pub fn top(&self, origin: NodeId) -> u64 {
+        self.tops[origin.index()]
+    }
+
+    pub fn tops(&self) -> &[u64] {
+        &self.tops
+    }
+
+    /// Returns whether the version is above the origin's top.
+    pub(super) fn hear(&mut self, origin: NodeId, version: u64) -> bool {
+        let top = &mut self.tops[origin.index()];
+        std::mem::replace(top, version.max(*top)) < version
+    }
+
+    /// Starts an epoch above all that have been heard of. Returns its first version.
+    pub(super) fn start_epoch(&mut self, me: NodeId) -> u64 {
+        self.learn(Standing { epoch: self.standing.epoch + 1, ..self.standing });
+        let start = self.standing.epoch * EPOCH_SPAN;
+        self.hear(me, start);
+        start
+    }
+
+    /// Whether a write of the key is on its way to the table.
+    pub fn is_pending(&self, kind: TypeId, key: &str) -> bool {
+        self.pending[kind.index()].contains_key(key)
+    }
+
+    pub(super) fn has_pending_below(&self, version: u64) -> bool {
+        self.pending.iter().flat_map(BTreeMap::values).any(|pending| *pending < version)
+    }
+
+    /// Notes that a write of this boot is in the table.
+    pub(super) fn entered(&mut self, kind: TypeId, key: &str, version: u64) {
+        let pending = &mut self.pending[kind.index()];
+        if pending.get(key).is_some_and(|pending| *pending <= version) {
+            pending.remove(key);
+        }
+    }
+
+    /// Forgets the writes of a type that damage has kept out of the table.
+    pub(super) fn forget_pending(&mut self, kind: TypeId) {
+        self.pending[kind.index()].clear();
+    }
+}
+
+/// The same time of the epoch that begins at `start`.
+pub fn moved_to_epoch(version: u64, start: u64) -> u64 {
+    start + version % EPOCH_SPAN
+}
+
+impl Store {
+    /// The version of a new write, whose client has seen `after`. The caller must reserve its place next.
+    pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
+        let pending = self.versions.pending[kind.index()].get(key).copied();
+        let known = self.values_of_key(kind, key).map(|value| value.version).chain(pending).max();
+        let now = self.versions.standing.epoch * EPOCH_SPAN + wall_ms.min(EPOCH_SPAN / 2);
+        let version = now.max(known.unwrap_or(0).max(after.min(MAX_VERSION)) + 1);
+        self.begin_write(kind, key, version);
+        version
+    }
+
+    /// Notes that the disk is old, if a client has seen a version of this node's that it has not given out.
+    pub fn heed_floor(&mut self, &Floor { kind, origin, version, .. }: &Floor) {
+        let given = if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock() };
+        if origin == self.me && version > given.max(self.versions.shown) {
+            self.versions.shown = version;
+            self.note_lost_past();
+        }
+    }
+
+    /// Notes a write that has its version. The caller must reserve its place next.
+    pub fn begin_write(&mut self, kind: TypeId, key: &str, version: u64) {
+        self.versions.pending[kind.index()].insert(key.to_owned(), version);
+        self.versions.hear(self.me, version);
+        let no = self.own_run(kind);
+        self.hold_from(no, self[no].end);
+    }
+}

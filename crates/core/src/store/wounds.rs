@@ -1,0 +1,108 @@
+//! Follows the current `latest` values whose bytes damage has taken.
+//!
+//! Such a value stays in the table while teammates are asked for it. If its place becomes void instead, it is lost here:
+//! its entry goes, so that any other value of its key can take its place.
+//!
+//! Invariant: no entry of a bulk type has a void place.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rille_log::RunNo;
+
+use super::table::{self, Current};
+use super::{Event, Store};
+use crate::wire::RunName;
+
+#[derive(Default)]
+pub struct Wounds {
+    /// The values that were current when their damage was found, by run and start.
+    values: BTreeMap<(RunNo, u64), (String, Current)>,
+    /// Those that are lost, until the node takes them.
+    lost: Vec<(String, Current)>,
+    /// Whether damage has hit a `latest` run of this boot.
+    pub(super) has_hit_this_boot: bool,
+}
+
+impl Store {
+    /// Checks the table's values against the runs, and works out the digests and the tops.
+    pub(super) fn load_values(&mut self) {
+        if self.log.opened_damaged() {
+            // Every record is entered again, and one that was superseded may then be current.
+            [table::REPLACED, table::STALE]
+                .into_iter()
+                .for_each(|tag| table::delete_tagged(&mut self.log, tag));
+        }
+        for kind in self.schema.ids().filter(|kind| self.schema.is_tabled(*kind)).collect::<Vec<_>>() {
+            let (mut dead, mut damaged, mut highest) = (Vec::new(), Vec::new(), 0);
+            for (key, origin, value) in table::values(&self.log, self.type_prefix(kind), "") {
+                highest = value.version.max(highest);
+                if !self.schema.is_bulk(kind) {
+                    continue;
+                }
+                self.versions.hear(origin, value.version);
+                if key.starts_with('\0') || self.get(value.run).is_none() || self.is_void(value) {
+                    dead.push(self.current_key(kind, key, origin));
+                    continue;
+                }
+                self.digests.replace(kind, origin, key, [None, Some(value.version)]);
+                if !self.is_intact(value) {
+                    damaged.push((key.to_owned(), value));
+                }
+            }
+            if !self.schema.is_bulk(kind) {
+                self.raise_clock(highest);
+            }
+            dead.iter().for_each(|key| self.log.delete(key));
+            for (key, value) in damaged {
+                // Damage may have taken the run's end. The value needs a hole, to be fetched again or given up.
+                self.learn_end(value.run, value.end);
+                self.wounds.values.insert((value.run, value.start), (key, value));
+            }
+        }
+    }
+
+    /// Notes the values that a run has just lost the bytes of.
+    pub(super) fn find_wounds(&mut self, no: RunNo) {
+        let RunName { kind, origin, .. } = self[no].name;
+        if !self.schema.is_bulk_latest(kind) {
+            return;
+        }
+        let damaged =
+            self.values_of(kind, origin).filter(|(_, value)| value.run == no && !self.is_intact(*value));
+        let damaged: Vec<_> =
+            damaged.map(|(key, value)| ((no, value.start), (key.to_owned(), value))).collect();
+        self.wounds.values.extend(damaged);
+        self.wounds.has_hit_this_boot |= self.is_current(no);
+        // The table does not know the versions of records that it has yet to enter.
+        if origin == self.me && self[no].done.gaps(&(self[no].applied..self.known_end(no))).next().is_some() {
+            self.fall_behind();
+        }
+    }
+
+    /// Removes the damaged values that a new void has cut.
+    pub(super) fn bury_wounded(&mut self, no: RunNo, void: &Range<u64>) {
+        let RunName { kind, origin, .. } = self[no].name;
+        let cut =
+            self.wounds.values.extract_if((no, 0)..(no, void.end), |_, (_, value)| value.end > void.start);
+        for (_, (key, value)) in cut.collect::<Vec<_>>() {
+            if self.current(kind, &key, origin) != Some(value) {
+                continue;
+            } else if !self.is_void(value) {
+                self.wounds.values.insert((no, value.start), (key, value));
+                continue;
+            }
+            self.set_current(kind, &key, origin, Some(value), None);
+            self.wounds.lost.push((key, value));
+            self.events.insert(Event::ValuesLost);
+            if origin == self.me {
+                self.fall_behind();
+            }
+        }
+    }
+
+    /// The keys and values behind [`Event::ValuesLost`].
+    pub fn take_lost_values(&mut self) -> Vec<(String, Current)> {
+        std::mem::take(&mut self.wounds.lost)
+    }
+}

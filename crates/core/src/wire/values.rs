@@ -1,0 +1,169 @@
+//! The items by which nodes agree on `latest` values. They share one kind, and the tag's high bits tell them apart.
+
+use rille_types::{BootId, NodeId, NodeSet, TypeId};
+
+use super::fields::{tag, take_node, take_nodes};
+use crate::codec::{Put, Take};
+use crate::store::{Answer, Standing};
+
+/// The children of a bucket of key hashes.
+pub const FAN_OUT: usize = 8;
+/// The most keys in a list. It then fits beside the other items in the least room that a frame has for them.
+pub const LIST_KEYS: usize = 6;
+
+const STANDING: u8 = 0;
+const STANDING_ASKS: u8 = 1;
+const QUESTION: u8 = 2;
+const QUESTION_WITH_BOOT: u8 = 3;
+/// With 1 added for `knows_boot`, and 2 for `is_behind`.
+const ANSWER: u8 = 4;
+const DIGEST: u8 = 8;
+const SUMS: u8 = 9;
+const LIST: u8 = 10;
+const LAST_LIST: u8 = 11;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ValueItem {
+    /// `asks`: the listeners are to tell theirs.
+    Standing { standing: Standing, asks: bool },
+    /// The sender is in a hold, and asks about this boot of its own.
+    Question(Option<BootId>),
+    /// Follows the sender's standing in its frame.
+    Answer { node: NodeId, answer: Answer },
+    /// The digest of a stream's values. The `asked` have all of the stream that the sender has, and are to compare it.
+    Digest { kind: TypeId, origin: NodeId, digest: u32, asked: NodeSet },
+    /// One step of the search for the keys that differ, after a `digest` that did.
+    Bucket { node: NodeId, kind: TypeId, origin: NodeId, digest: u32, bucket: u64, contents: Contents },
+}
+
+/// What a node has in a bucket of key hashes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Contents {
+    /// The digest of each child.
+    Sums([u32; FAN_OUT]),
+    /// Each key's hash and version. `is_last`: it answers a list, and needs no answer.
+    List { keys: Vec<(u64, u64)>, is_last: bool },
+}
+
+impl ValueItem {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        let tagged = |form: u8| tag::VALUES | form << 4;
+        match self {
+            Self::Standing { standing, asks } => {
+                out.push(tagged(if *asks { STANDING_ASKS } else { STANDING }));
+                out.put_varint(standing.epoch);
+                out.put_varint(standing.met.0.into());
+            }
+            Self::Question(boot) => {
+                out.push(tagged(if boot.is_some() { QUESTION_WITH_BOOT } else { QUESTION }));
+                out.extend(boot.iter().flat_map(|boot| boot.0));
+            }
+            Self::Answer { node, answer: Answer { top, knows_boot, is_behind } } => {
+                out.extend([tagged(ANSWER + u8::from(*knows_boot) + 2 * u8::from(*is_behind)), node.0]);
+                out.put_varint(*top);
+            }
+            Self::Digest { kind, origin, digest, asked } => {
+                out.extend([tagged(DIGEST), kind.0, origin.0]);
+                out.extend(digest.to_le_bytes());
+                out.put_varint(asked.0.into());
+            }
+            Self::Bucket { node, kind, origin, digest, bucket, contents } => {
+                let form = match contents {
+                    Contents::Sums(_) => SUMS,
+                    Contents::List { is_last: false, .. } => LIST,
+                    Contents::List { is_last: true, .. } => LAST_LIST,
+                };
+                out.extend([tagged(form), node.0, kind.0, origin.0]);
+                out.extend(digest.to_le_bytes());
+                out.put_varint(*bucket);
+                contents.encode(out);
+            }
+        }
+    }
+
+    pub(super) fn decode(input: &mut Take, form: u8) -> Option<Self> {
+        Some(match form {
+            STANDING | STANDING_ASKS => Self::Standing {
+                standing: Standing { epoch: input.varint()?, met: take_nodes(input)? },
+                asks: form == STANDING_ASKS,
+            },
+            QUESTION => Self::Question(None),
+            QUESTION_WITH_BOOT => Self::Question(Some(input.boot()?)),
+            ANSWER..DIGEST => Self::Answer {
+                node: take_node(input)?,
+                answer: Answer { top: input.varint()?, knows_boot: form & 1 != 0, is_behind: form & 2 != 0 },
+            },
+            DIGEST => Self::Digest {
+                kind: TypeId(input.byte()?),
+                origin: take_node(input)?,
+                digest: input.u32()?,
+                asked: take_nodes(input)?,
+            },
+            SUMS..=LAST_LIST => Self::Bucket {
+                node: take_node(input)?,
+                kind: TypeId(input.byte()?),
+                origin: take_node(input)?,
+                digest: input.u32()?,
+                bucket: input.varint().filter(|bucket| *bucket > 0)?,
+                contents: Contents::decode(input, form)?,
+            },
+            _ => return None,
+        })
+    }
+}
+
+impl Contents {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Sums(sums) => out.extend(sums.iter().flat_map(|sum| sum.to_le_bytes())),
+            Self::List { keys, .. } => {
+                out.push(keys.len() as u8);
+                for (hash, version) in keys {
+                    out.extend(hash.to_le_bytes());
+                    out.put_varint(*version);
+                }
+            }
+        }
+    }
+
+    fn decode(input: &mut Take, form: u8) -> Option<Self> {
+        if form == SUMS {
+            let sums: Option<Vec<_>> = (0..FAN_OUT).map(|_| input.u32()).collect();
+            return Some(Self::Sums(sums?.try_into().ok()?));
+        }
+        let keys = (0..input.byte()?).map(|_| Some((u64::from_le_bytes(input.array()?), input.varint()?)));
+        Some(Self::List { keys: keys.collect::<Option<_>>()?, is_last: form == LAST_LIST })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_item_is_read_as_it_was_written_and_never_from_less() {
+        let (node, kind, origin, digest) = (NodeId(31), TypeId(99), NodeId(2), 0xdead_beef);
+        let standing = Standing { epoch: 4095, met: NodeSet(u32::MAX) };
+        let bucket = |contents| ValueItem::Bucket { node, kind, origin, digest, bucket: 0o1234, contents };
+        let mut items = vec![
+            ValueItem::Question(None),
+            ValueItem::Question(Some(BootId::from_u64(77))),
+            ValueItem::Digest { kind, origin, digest, asked: NodeSet(5) },
+            bucket(Contents::Sums([1, 2, 3, 4, 5, 6, 7, u32::MAX])),
+        ];
+        for flag in [false, true] {
+            let answer = Answer { top: 1 << 55, knows_boot: flag, is_behind: !flag };
+            let keys = vec![(u64::MAX, 1 << 55); LIST_KEYS * usize::from(flag)];
+            items.push(ValueItem::Standing { standing, asks: flag });
+            items.push(ValueItem::Answer { node, answer });
+            items.push(bucket(Contents::List { keys, is_last: flag }));
+        }
+        for item in items {
+            let mut out = Vec::new();
+            item.encode(&mut out);
+            let decode = |len: usize| ValueItem::decode(&mut Take(&out[1..len]), out[0] >> 4);
+            assert!((1..out.len()).all(|len| decode(len).is_none()), "{item:?}");
+            assert_eq!(decode(out.len()), Some(item));
+        }
+    }
+}
