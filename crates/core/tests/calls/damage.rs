@@ -38,24 +38,22 @@ fn a_claim_is_answered_when_damage_takes_its_only_message() {
 }
 
 #[test]
-fn the_third_place_of_a_value_stands_in_for_two_damaged_ones() {
+fn a_teammates_copy_stands_in_for_two_damaged_places_of_a_value() {
     let value = [0xa5; 3000];
     let mut team = Script::new(2, None);
+    team.run(2);
     team.in_range[1] = false;
-    team.write(0, LATEST, "key", &value);
-    // A boot that finds damage sends its unconfirmed values again.
-    for filler in [[1; 100], [2; 100]] {
-        team.write(0, NONE, "", &filler);
-        team.run(10);
-        team.write(0, NONE, "", b"");
-        team.damage_first(0, &filler);
-        team.restart(0);
-        team.run(10);
-    }
-    for _ in 0..2 {
-        team.damage_first(0, &value);
-    }
+    let receipt = team.write(0, LATEST, "key", &value);
+    let backup = team.disks[0].snapshot();
+    // The team gives up the first place, so the backup sends a copy.
+    team.replace_disk(0, SimDisk::new(9));
+    team.nodes[0].wait_replicated(team.now, receipt).unwrap();
     team.in_range[1] = true;
+    team.run(20);
+    team.replace_disk(0, backup);
+    team.run(20);
+    (0..2).for_each(|_| team.damage_first(0, &value));
+    assert_eq!(team.history(0, LATEST), [], "the read finds the damage");
     team.run(30);
     assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key")), [0, 1].map(|_| Some(value.to_vec())));
 }
@@ -149,7 +147,7 @@ fn a_damaged_last_value_is_given_up_although_its_origin_restarts_twice() {
 }
 
 #[test]
-fn a_wait_ends_when_a_lost_past_overtakes_a_value_that_is_too_damaged_to_be_raised() {
+fn a_wait_ends_when_a_lost_past_overtakes_a_value_that_is_too_damaged_to_be_copied() {
     let mut team = Script::new(2, None);
     for _ in 0..5 {
         team.write(0, LATEST, "key", b"before");

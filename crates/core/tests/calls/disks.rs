@@ -81,12 +81,16 @@ fn a_new_value_beats_one_from_the_lost_past_that_its_origin_is_never_shown() {
 #[test]
 fn a_value_that_is_written_again_rises_no_higher_than_it_must() {
     let mut team = Script::new(2, None);
+    team.run(2);
+    let backup = team.disks[0].snapshot();
     let lost = team.write_all(0, LATEST, &[("key", &b"old"[..]); 10]).unwrap().remove(9);
     team.run(2);
     team.in_range[1] = false;
-    team.replace_disk(0, SimDisk::new(9));
-    team.write(0, LATEST, "key", b"new");
+    team.replace_disk(0, backup);
     team.write_all(0, LATEST, &[("other", &b""[..]); 100]).unwrap();
+    // The backup has given out higher versions by now, so the teammate's answer does not show that it is old.
+    team.restart(0);
+    team.write(0, LATEST, "key", b"new");
     team.in_range[1] = true;
     team.run(5);
     let value = team.read(1, LATEST, Keys::One("key".into())).records.remove(0);
@@ -138,7 +142,7 @@ fn a_value_that_the_team_has_given_up_is_sent_again_before_it_counts_as_replicat
 }
 
 #[test]
-fn a_backup_gives_way_to_a_boot_whose_witness_comes_after_its_value() {
+fn a_backup_gives_way_to_what_an_emptied_disk_wrote_out_of_range() {
     let mut team = Script::new(2, None);
     team.write(0, LATEST, "key", b"old");
     // Long enough for the acknowledgement to be saved.
@@ -286,7 +290,7 @@ fn a_value_that_has_the_version_of_a_lost_one_rises_above_it() {
     team.run(10);
     for node in 0..2 {
         let value = team.read(node, LATEST, Keys::One("key".into())).records.remove(0);
-        assert_eq!((&value.payload[..], value.version), (&b"new"[..], lost.version + 1));
+        assert_eq!((&value.payload[..], value.version), (&b"new"[..], lost.version + (1 << 43)));
     }
 }
 

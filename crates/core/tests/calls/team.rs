@@ -29,7 +29,7 @@ pub struct Script {
     pub notices: Vec<Vec<Notice>>,
     /// Whether a commit lasts until the next step, so that calls can come while it runs.
     pub slow_commits: bool,
-    /// What the wall clocks show when a commit starts. Writes ignore it.
+    /// What the wall clocks show. They stand still unless a test moves them.
     pub wall_ms: u64,
     commits: Vec<Option<Commit>>,
     boots: u64,
@@ -164,7 +164,6 @@ impl Script {
         }
     }
 
-    /// The wall clock stands still, so versions only count up.
     pub fn call_write(
         &mut self,
         node: usize,
@@ -177,7 +176,7 @@ impl Script {
             payload: payload.to_vec().into(),
             after: 0,
         };
-        self.nodes[node].write(self.now, 1, records.iter().map(write).collect())
+        self.nodes[node].write(self.now, self.wall_ms, records.iter().map(write).collect())
     }
 
     /// Returns once the records are saved.

@@ -47,7 +47,9 @@ impl Pair {
         let mut nodes = [0, 1].map(|index| {
             let (me, boot) = (NodeId(index), BootId::from_u64(boot * 2 + u64::from(index)));
             let config = Config { team: team.clone(), key: TeamKey(KEY), me, boot };
-            Node::open(config, Arc::new(SimDisk::new(1)), Time::ZERO).unwrap()
+            let disk = Arc::new(SimDisk::new(1));
+            Node::format(&team, me, disk.clone()).unwrap();
+            Node::open(config, disk, Time::ZERO).unwrap()
         });
         let request = Subscribe {
             kinds: team.type_ids().collect(),

@@ -1,0 +1,383 @@
+//! Which `latest` value wins after a disk was emptied, damaged or restored.
+
+use std::sync::Arc;
+
+use rille_core::{Floor, Keys, MAX_VERSION, Node, Notice, Read, Receipt, Refusal, Start, Token, Write};
+use rille_log::SimDisk;
+use rille_types::{NodeId, Policy, TypeId};
+
+use crate::team::*;
+
+/// The start of 2027.
+const TODAY_MS: u64 = 1_798_761_600_000;
+const HOUR_MS: u64 = 3_600_000;
+const EPOCH: u64 = 1 << 43;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Emptied,
+    Announced,
+    Copied,
+    NewLog,
+}
+
+const KNOWN_FAULTS: [Fault; 4] = [Fault::Emptied, Fault::Announced, Fault::Copied, Fault::NewLog];
+
+/// Replaces node 0's disk in a way that it can know of.
+fn strike(team: &mut Script, fault: Fault, backup: &SimDisk) {
+    let disk = match fault {
+        Fault::Emptied | Fault::NewLog => SimDisk::new(9),
+        Fault::Announced => backup.snapshot(),
+        Fault::Copied => backup.copy_files(),
+    };
+    match fault {
+        Fault::Announced => Node::mark_restored(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap(),
+        Fault::NewLog => Node::format(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap(),
+        Fault::Emptied | Fault::Copied => {}
+    }
+    team.replace_disk(0, disk);
+}
+
+/// A team that has met, and a backup of node 0.
+fn met(size: usize) -> (Script, SimDisk) {
+    let mut team = Script::new(size, None);
+    team.run(7);
+    let backup = team.disks[0].snapshot();
+    (team, backup)
+}
+
+/// Writes the key by a clock that is right, but for `ahead_ms`.
+fn put(team: &mut Script, node: usize, ahead_ms: u64, payload: &str) -> Receipt {
+    team.wall_ms = TODAY_MS + team.now.0 / 1000 + ahead_ms;
+    team.write(node, LATEST, "key", payload.as_bytes())
+}
+
+fn read_key(kind: TypeId, floors: Vec<Floor>) -> Read {
+    Read { kind, keys: Keys::One("key".into()), each_origin: false, floors }
+}
+
+/// Brings all nodes into range, and expects them to agree on this value of the key. Returns its version.
+#[track_caller]
+fn assert_ends_with(team: &mut Script, payload: &str) -> u64 {
+    team.in_range.fill(true);
+    team.run(20);
+    let values: Vec<_> =
+        (0..team.nodes.len()).map(|node| team.read(node, LATEST, Keys::One("key".into())).records).collect();
+    assert!(values.iter().all(|value| value[0].payload == payload), "{values:?}");
+    assert!(values.iter().all(|value| value[0].version == values[0][0].version), "{values:?}");
+    values[0][0].version
+}
+
+#[test]
+fn a_team_without_faults_keeps_the_versions_of_its_receipts() {
+    let mut team = Script::new(3, None);
+    team.in_range[0] = false;
+    for round in 0..3 {
+        put(&mut team, 0, 0, "alone");
+        team.restart(0);
+        let receipt = put(&mut team, 0, 0, "value");
+        assert_eq!(receipt.version, team.wall_ms);
+        // Each step of the first meeting is cut short in turn.
+        for steps in 0..150 {
+            team.in_range[0] = true;
+            (0..steps).for_each(|_| team.step());
+            assert_eq!(team.nodes[0].status(team.now).catching_up, [], "round {round}");
+            team.restart(0);
+        }
+        assert_eq!(assert_ends_with(&mut team, "value"), receipt.version);
+    }
+}
+
+#[test]
+fn a_write_after_a_known_fault_beats_the_lost_past_and_loses_to_a_reply() {
+    for (fault, restarts) in KNOWN_FAULTS.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
+        let (mut team, backup) = met(3);
+        team.in_range[1] = false;
+        put(&mut team, 0, HOUR_MS, "old");
+        team.run(2);
+        team.in_range.fill(false);
+        strike(&mut team, fault, &backup);
+        put(&mut team, 0, 0, "new");
+        if restarts {
+            team.restart(0);
+        }
+        team.in_range = vec![true, true, false];
+        team.run(5);
+        assert_eq!(team.get(1, LATEST, "key").unwrap(), b"new", "{fault:?}");
+        put(&mut team, 1, 0, "reply");
+        assert_ends_with(&mut team, "reply");
+        let each = Read { each_origin: true, ..read_key(LATEST, Vec::new()) };
+        assert_eq!(team.nodes[2].read(team.now, &each).unwrap().records[0].payload, "new", "{fault:?}");
+    }
+}
+
+#[test]
+fn each_of_many_known_faults_starts_an_epoch_whatever_the_clock_says() {
+    let (mut team, backup) = met(3);
+    for (round, fault) in (1..).zip(KNOWN_FAULTS.repeat(2)) {
+        team.in_range[0] = false;
+        strike(&mut team, fault, &backup);
+        put(&mut team, 0, (10 - round) * HOUR_MS, &round.to_string());
+        assert_eq!(assert_ends_with(&mut team, &round.to_string()) / EPOCH, round, "{fault:?}");
+    }
+}
+
+#[test]
+fn an_epoch_is_carried_to_a_node_that_has_none_of_its_values() {
+    let (mut team, backup) = met(4);
+    team.in_range = vec![true, true, false, false];
+    strike(&mut team, Fault::Emptied, &backup);
+    team.run(3);
+    for in_range in [[false, true, true, false], [false, false, true, true]] {
+        team.in_range = in_range.into();
+        team.run(3);
+    }
+    assert_eq!(put(&mut team, 3, 0, "value").version / EPOCH, 1);
+}
+
+#[test]
+fn a_teammate_sees_a_held_write_only_in_its_new_epoch_wherever_its_origin_restarts() {
+    for steps in (0..400).step_by(7) {
+        let (mut team, backup) = met(2);
+        put(&mut team, 0, HOUR_MS, "old");
+        team.run(1);
+        team.in_range[0] = false;
+        strike(&mut team, Fault::Emptied, &backup);
+        let receipt = put(&mut team, 0, 0, "new");
+        // These take several commits to copy.
+        let large = vec![1; 600_000];
+        team.write_all(0, LATEST, &[("a", &large), ("b", &large), ("c", &large)]).unwrap();
+        let (subscription, _) = team.subscribe(1, LATEST, Start::Now);
+        (team.in_range[0], team.slow_commits) = (true, true);
+        (0..steps).for_each(|_| team.step());
+        team.restart(0);
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(6);
+        let records = team.drain(1, subscription).into_iter().filter_map(|event| event.record);
+        let epochs: Vec<_> = records.map(|record| (record.key, record.version / EPOCH)).collect();
+        assert!(epochs.len() == 4 && epochs.iter().all(|(_, epoch)| *epoch > 0), "{steps}: {epochs:?}");
+        assert!(team.notices[0].contains(&Notice::Replicated(call)), "{steps}");
+    }
+}
+
+#[test]
+fn a_held_write_is_replicated_only_once_a_teammate_has_its_copy() {
+    let (mut team, backup) = met(2);
+    team.write(0, LATEST, "large", &[1; 1_000_000]);
+    put(&mut team, 0, HOUR_MS, "old");
+    team.run(5);
+    strike(&mut team, Fault::Emptied, &backup);
+    let receipt = put(&mut team, 0, 0, "new");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    assert!((0..10_000).any(|_| {
+        team.step();
+        team.notices[0].contains(&Notice::Replicated(call))
+    }));
+    strike(&mut team, Fault::Emptied, &backup);
+    assert_ends_with(&mut team, "new");
+}
+
+#[test]
+fn nodes_that_are_all_behind_wait_for_a_sound_one_or_for_the_operator() {
+    let (mut team, _) = met(3);
+    team.in_range[2] = false;
+    (0..2).for_each(|node| team.replace_disk(node, SimDisk::new(9)));
+    put(&mut team, 0, 0, "new");
+    team.run(10);
+    assert_eq!(team.history(1, LATEST), []);
+    assert!(team.nodes[0].problems(team.now).iter().any(|problem| problem.contains("rille resume")));
+    assert!(!team.nodes[2].resume(team.now) && team.nodes[0].resume(team.now));
+    team.run(3);
+    assert_eq!(team.history(1, LATEST), records(["new"]));
+    assert_eq!([0, 1].map(|node| team.nodes[node].problems(team.now).len()), [0, 0]);
+}
+
+#[test]
+fn a_whole_team_that_is_behind_needs_no_operator() {
+    let (mut team, _) = met(2);
+    (0..2).for_each(|node| team.replace_disk(node, SimDisk::new(9)));
+    put(&mut team, 0, 0, "new");
+    assert_ends_with(&mut team, "new");
+}
+
+#[test]
+fn two_silent_restores_with_right_clocks_end_with_the_newer_value() {
+    let (mut team, _) = met(2);
+    put(&mut team, 0, 0, "first");
+    team.run(3);
+    let first = team.disks[0].snapshot();
+    team.in_range[1] = false;
+    team.restart(0);
+    put(&mut team, 0, 0, "older");
+    let second = team.disks[0].snapshot();
+    team.replace_disk(0, first);
+    team.in_range[1] = true;
+    team.run(3);
+    put(&mut team, 0, 0, "newer");
+    team.run(5);
+    team.replace_disk(0, second);
+    assert_ends_with(&mut team, "newer");
+}
+
+#[test]
+fn a_backup_of_a_hold_does_not_bring_its_writes_into_a_new_epoch() {
+    for is_emptied in [false, true] {
+        let mut team = Script::new(2, None);
+        team.in_range[0] = false;
+        if is_emptied {
+            team.replace_disk(0, SimDisk::new(9));
+        }
+        put(&mut team, 0, 0, "older");
+        let backup = team.disks[0].snapshot();
+        team.in_range[0] = true;
+        team.run(3);
+        put(&mut team, 0, 0, "newer");
+        team.run(3);
+        team.replace_disk(0, backup);
+        assert_ends_with(&mut team, "newer");
+    }
+}
+
+/// Node 0's clock goes back by an hour, and its disk silently, after only the last node has got a value.
+fn write_on_a_silent_backup() -> (Script, Receipt) {
+    let (mut team, backup) = met(3);
+    team.in_range[1] = false;
+    put(&mut team, 0, HOUR_MS, "old");
+    team.run(2);
+    team.in_range.fill(false);
+    team.replace_disk(0, backup);
+    let receipt = put(&mut team, 0, 0, "new");
+    (team, receipt)
+}
+
+#[test]
+fn a_write_on_a_silent_backup_wins_if_the_past_shows_in_its_own_boot() {
+    // The first teammate to answer knows of the past, or does not.
+    for first in [2, 1] {
+        let (mut team, receipt) = write_on_a_silent_backup();
+        (team.in_range[0], team.in_range[first]) = (true, true);
+        team.run(3);
+        assert_ends_with(&mut team, "new");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(3);
+        assert!(team.notices[0].contains(&Notice::Replicated(call)));
+        assert_eq!(team.nodes[0].counters().values_overtaken, 0);
+    }
+}
+
+#[test]
+fn a_write_on_a_silent_backup_that_loses_after_a_restart_is_reported() {
+    let (mut team, receipt) = write_on_a_silent_backup();
+    team.restart(0);
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    assert_ends_with(&mut team, "old");
+    assert!(team.notices[0].contains(&Notice::Expired(call)));
+    assert_eq!(team.nodes[0].counters().values_overtaken, 1);
+}
+
+#[test]
+fn a_value_beats_an_earlier_one_of_its_own_disk_whatever_damage_takes() {
+    for seed in 0..200 {
+        let mut team = Script::new(2, None);
+        put(&mut team, 0, HOUR_MS, "old");
+        // The old value enters the table with a later commit, if there is time for one.
+        team.run([1, 10][seed as usize % 2]);
+        team.write(0, ALL, "", b"");
+        team.in_range[1] = false;
+        team.disks[0].damage(seed);
+        team.restart(0);
+        put(&mut team, 0, 0, "new");
+        if seed % 4 < 2 {
+            team.restart(0);
+        }
+        team.in_range[1] = true;
+        team.run(15);
+        assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key").unwrap()), [b"new"; 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn no_floor_changes_a_version() {
+    let (mut team, _) = met(2);
+    let pose = team.add_urgent_type(Policy::Latest, std::time::Duration::from_secs(5));
+    team.run(3);
+    for (kind, origin, version) in [(LATEST, 0, 1 << 52), (LATEST, 1, MAX_VERSION), (pose, 0, MAX_VERSION)] {
+        let floors = vec![Floor { kind, key: "key".into(), origin: NodeId(origin), version }];
+        let answer = team.nodes[0].read(team.now, &read_key(kind, floors));
+        assert!(answer.is_err() || answer.is_ok_and(|values| values.records.is_empty()));
+        team.run(3);
+        for (node, kind) in [(0, LATEST), (1, LATEST), (0, pose), (1, pose)] {
+            assert!(team.write(node, kind, "key", b"value").version < 100);
+        }
+    }
+    assert!(assert_ends_with(&mut team, "value") < 100);
+}
+
+#[test]
+fn a_write_after_the_highest_version_affects_no_other_key_and_no_emptied_disk() {
+    let (mut team, backup) = met(2);
+    let write = |after| vec![Write { kind: LATEST, key: "key".into(), payload: "high".into(), after }];
+    team.nodes[0].write(team.now, 1, write(MAX_VERSION)).unwrap();
+    let highest = assert_ends_with(&mut team, "high");
+    assert_eq!([0, 1].map(|node| team.write(node, LATEST, &node.to_string(), b"").version), [1, 1]);
+    strike(&mut team, Fault::Emptied, &backup);
+    team.nodes[0].write(team.now, 1, write(highest)).unwrap();
+    assert!(matches!(team.nodes[0].write(team.now, 1, write(u64::MAX)), Err(Refusal::Invalid(_))));
+    assert!(assert_ends_with(&mut team, "high") >= highest);
+}
+
+#[test]
+fn a_node_is_catching_up_until_it_has_the_successor_of_a_value_that_it_was_told_to_skip() {
+    for (fault, delay) in KNOWN_FAULTS.into_iter().flat_map(|fault| [0, 100, 250].map(|delay| (fault, delay)))
+    {
+        let mut team = Script::new(3, None);
+        put(&mut team, 1, 0, "stale");
+        team.run(7);
+        let backup = team.disks[0].snapshot();
+        team.write(1, LATEST, "filler", &[1; 2_000_000]);
+        put(&mut team, 1, 0, "known");
+        team.run(5);
+        strike(&mut team, fault, &backup);
+        (0..delay).for_each(|_| team.step());
+        team.write(1, LATEST, "key", &[2; 4_000_000]);
+        let (mut was_catching_up, read) = (false, read_key(LATEST, Vec::new()));
+        let answer = (0..20_000).find_map(|_| {
+            team.step();
+            let answer = team.nodes[0].read(team.now, &read).ok();
+            was_catching_up |= answer.is_none();
+            answer.filter(|answer| was_catching_up || answer.in_step)
+        });
+        let records = answer.unwrap().records;
+        assert!(records.len() == 1 && records[0].payload != "stale", "{fault:?} after {delay} steps");
+    }
+}
+
+#[test]
+fn repair_brings_back_each_of_many_values_whose_successors_are_lost() {
+    let (mut team, _) = met(3);
+    let keys: Vec<_> = (0..3000).map(|key| key.to_string()).collect();
+    let batch =
+        |payload: &'static [u8], step| keys.iter().step_by(step).map(|key| (&**key, payload)).collect();
+    let [kept, lost]: [Vec<_>; 2] = [batch(b"kept", 1), batch(b"lost", 10)];
+    team.write_all(0, LATEST, &kept).unwrap();
+    team.run(3);
+    // The origin tells an emptied disk to skip some values, and is emptied before it has sent their successors.
+    team.in_range.fill(false);
+    team.write(0, LATEST, "filler", &[1; 5_000_000]);
+    team.write_all(0, LATEST, &lost).unwrap();
+    team.replace_disk(1, SimDisk::new(8));
+    team.in_range = vec![true, true, false];
+    assert!((0..500).any(|_| {
+        (0..10).for_each(|_| team.step());
+        team.history(1, LATEST).len() == 2700
+    }));
+    let (subscription, _) = team.subscribe(1, LATEST, Start::Token(Token::default()));
+    team.drain(1, subscription);
+    team.replace_disk(0, SimDisk::new(9));
+    team.in_range.fill(true);
+    team.run(120);
+    assert_eq!(team.drain(1, subscription).len(), 300);
+    for node in 0..3 {
+        assert_eq!(team.history(node, LATEST), vec![Some(b"kept".to_vec()); 3000], "node {node}");
+    }
+}
