@@ -48,3 +48,30 @@ A second cause showed on the same busy disk: the bridge wrote one message for ea
 
 With all of this, 40 of 40 simultaneous runs passed on three cores, and 40 of 40 with the loss, where the old
 bridge passed 35. The two original runs were not traced, so that they had one of these causes is an inference.
+
+## Fast DDS, latches and releases
+
+**The greeting leaked.** The message addressed to nobody stays in a transient-local writer's history, and RustDDS 0.15.1's
+repair path forgets its address, so a late Fast DDS subscriber got an empty message.
+
+| Option | Why not |
+| --- | --- |
+| No greeting on latched topics | A volatile subscriber of such a topic could again lose the start of the backlog. |
+| Greet with the first real message | A late subscriber gets that twice. |
+| Greet from a second transient-local writer | A subscriber that comes while it exists still gets the empty message. |
+| Wait for acknowledgements on `ros_discovery_info` | Needs no false message, but waits for unrelated programs, and I could not try it on ROS. |
+| **Greet from a volatile writer that is made after the real one** | Chosen. A volatile writer tells late readers to skip its past, and discovery is in order. It is made only if a volatile subscriber exists, as others may log its QoS. |
+
+**Two publishers on `/tf_static`** shared one key, so one won. A key for each DDS GUID would leave a stale transform behind at
+each restart, for good. Merging the messages needs their definition. So live publishers fill the first of a few numbered keys, and
+the last moves into the place of one that leaves. That costs one message sent again.
+
+**GIDs.** `ros2-client` fixes their size when it is compiled. The bridge now writes that one message itself, by `ROS_DISTRO`, and
+sends none if that is unset: a wrong size is worse than a node that is not listed.
+
+**The three seconds** before a backlog stay as the default, since nothing tells the bridge that a second subscriber is coming, and
+dropping them would lose that one's backlog in silence. `subscribers = N` waits for matches alone. Six simultaneous runs of the
+old test all passed, so I found no flake that the wait explains.
+
+I had expected Fast DDS to forget a writer that the bridge drops. It keeps counting it: RustDDS's notice has no key hash, which I
+take to be the cause.

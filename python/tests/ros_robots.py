@@ -1,7 +1,10 @@
-"""Plays robots' ROS 2 programs with Cyclone DDS, against bridges and nodes. `test_ros2.py` runs it.
+"""Plays robots' ROS 2 programs against bridges and nodes. `test_ros2.py` runs it.
 
-It must have a network namespace of its own, so that DDS discovery reaches nothing else.
+It must have network and mount namespaces of its own, so that DDS discovery reaches nothing else.
 """
+
+# Cyclone's `sequence` and `array` take arguments that its own annotations do not allow.
+# mypy: disable-error-code="type-arg, valid-type"
 
 import contextlib
 import socket
@@ -13,30 +16,27 @@ from pathlib import Path
 from typing import Any
 
 from conftest import BINARY, LONG, Node, eventually, free_addresses
-from cyclonedds.domain import DomainParticipant
 from cyclonedds.idl import IdlStruct
-from cyclonedds.idl.types import float64
-from cyclonedds.pub import DataWriter
-from cyclonedds.qos import Policy, Qos
-from cyclonedds.sub import DataReader
-from cyclonedds.topic import Topic
+from cyclonedds.idl.types import array, float64, sequence, uint8
+from dds import Cyclone, Endpoint, FastDds, Program, Qos
 
 import rille
 
 BRIDGE_FILE = """format = 1
 topic = [
     { name = "/position", message = "geometry_msgs/msg/Point", type = "pose" },
-    { name = "/science/notes", message = "std_msgs/msg/String", type = "finding" },
-    { name = "/chatter", message = "std_msgs/msg/String", type = "finding" },
-    { name = "/log", message = "std_msgs/msg/String", type = "finding" },
-    { name = "/map", message = "std_msgs/msg/String", type = "map.coarse", qos = "transient-local" },
+    { name = "/science/notes", message = "std_msgs/String", type = "finding", subscribers = 1 },
+    { name = "/chatter", message = "std_msgs/String", type = "finding", subscribers = 1 },
+    { name = "/log", message = "std_msgs/String", type = "finding" },
+    { name = "/orders", message = "std_msgs/String", type = "finding", subscribers = 2 },
+    { name = "/events", message = "std_msgs/String", type = "finding", qos = "transient-local" },
+    { name = "/map", message = "std_msgs/String", type = "map.coarse", qos = "transient-local" },
+    { name = "/tf_static", message = "std_msgs/String", type = "map.coarse", qos = "transient-local" },
 ]
 """
-RELIABLE = Qos(Policy.Reliability.Reliable(10**10), Policy.History.KeepAll)
-LATCHED = Qos(Policy.Reliability.Reliable(10**10), Policy.Durability.TransientLocal)
-SENSOR = Qos(Policy.Reliability.BestEffort)
-# Seconds after which the bridge has given up a silent Cyclone DDS program, whose lease is ten.
-PAST_LEASE = 13
+SENSOR, RELIABLE, LATCHED = Qos.SENSOR, Qos.RELIABLE, Qos.LATCHED
+# The lander's release has GIDs of 24 bytes, and the rover's of 16.
+DISTROS = {1: "humble", 2: "jazzy"}
 
 
 @dataclass
@@ -51,20 +51,42 @@ class Point(IdlStruct, typename="geometry_msgs::msg::dds_::Point_"):
     z: float64
 
 
+@dataclass
+class NodeInfo(IdlStruct, typename="rmw_dds_common::msg::dds_::NodeEntitiesInfo_"):
+    namespace: str
+    name: str
+    readers: sequence[uint8]
+    writers: sequence[uint8]
+
+
+@dataclass
+class HumbleInfo(IdlStruct, typename="rmw_dds_common::msg::dds_::ParticipantEntitiesInfo_"):
+    gid: array[uint8, 24]
+    nodes: sequence[NodeInfo]
+
+
+@dataclass
+class JazzyInfo(IdlStruct, typename="rmw_dds_common::msg::dds_::ParticipantEntitiesInfo_"):
+    gid: array[uint8, 16]
+    nodes: sequence[NodeInfo]
+
+
 class Robot:
     """A node, its bridge, and a ROS domain of its own."""
 
-    def __init__(self, directory: Path, domain: int, cleanup: contextlib.ExitStack) -> None:
+    def __init__(self, directory: Path, domain: int, program: Program, cleanup: contextlib.ExitStack) -> None:
         self.node, self.domain, self.cleanup = Node(directory), domain, cleanup
         cleanup.callback(self.node.kill)
         self.node.start()
-        self.participant = DomainParticipant(domain)
+        self.program = program
 
     def start_bridge(self, *more: str) -> None:
         file = self.node.directory / "bridge.toml"
         file.write_text(BRIDGE_FILE)
         options = ["--node", str(self.node.directory), "--domain", str(self.domain), *more]
-        self.bridge = subprocess.Popen([BINARY.with_name("rille-ros2"), file, *options])
+        self.bridge = subprocess.Popen(
+            [BINARY.with_name("rille-ros2"), file, "--distro", DISTROS[self.domain], *options]
+        )
         self.cleanup.callback(self.bridge.kill)
 
     def stop_bridge(self) -> None:
@@ -74,28 +96,33 @@ class Robot:
     def has_passed_everything(self, topic: str) -> bool:
         return not list(self.node.client.subscribe("finding", cursor="ros2:" + topic, follow=False))
 
-    def publisher(self, topic: str, message: type, qos: Qos) -> DataWriter[Any]:
-        return DataWriter(self.participant, Topic(self.participant, "rt" + topic, message), qos)
+    def publisher(self, topic: str, message: type[IdlStruct], qos: Qos) -> Endpoint:
+        return self.program.open("publisher", "rt" + topic, message, qos)
 
-    def subscriber(self, topic: str, message: type, qos: Qos) -> DataReader[Any]:
-        return DataReader(self.participant, Topic(self.participant, "rt" + topic, message), qos)
+    def subscriber(self, topic: str, message: type[IdlStruct], qos: Qos) -> Endpoint:
+        return self.program.open("subscriber", "rt" + topic, message, qos)
+
+    def send(self, topic: str, sent: list[str]) -> None:
+        """Writes records as the bridge would."""
+        for text in sent:
+            self.node.client.write("finding", topic, String(text).serialize())
 
     def records(self, kind: str) -> list[rille.Record]:
         events = self.node.client.subscribe(kind, follow=False)
         return [event for event in events if isinstance(event, rille.Record)]
 
 
-def arrived(reader: DataReader[Any]) -> list[Any]:
-    return [sample for sample in reader.take(1000) if isinstance(sample, String | Point)]
-
-
-def texts(reader: DataReader[Any], count: int) -> list[str]:
-    found: list[str] = []
+def messages(reader: Endpoint, count: int) -> list[Any]:
+    found: list[Any] = []
     deadline = time.monotonic() + LONG
     while len(found) < count and time.monotonic() < deadline:
-        found += [sample.data for sample in arrived(reader)]
+        found += reader.take()
         time.sleep(0.02)
     return found
+
+
+def texts(reader: Endpoint, count: int) -> list[str]:
+    return [message.data for message in messages(reader, count)]
 
 
 def play(lander: Robot, rover: Robot) -> None:
@@ -114,7 +141,7 @@ def play(lander: Robot, rover: Robot) -> None:
     rover.start_bridge()
 
     print("an `all` type carries every message in order, as rosbag would store it")
-    eventually(lambda: notes.get_matched_subscriptions() and heard.get_matched_publications())
+    eventually(lambda: notes.matched() and heard.matched())
     sent = [f"basalte é {'x' * index}" for index in range(300)]
     for text in sent:
         notes.write(String(text))
@@ -131,7 +158,7 @@ def play(lander: Robot, rover: Robot) -> None:
 
     def is_seen(point: Point) -> bool:
         position.write(point)
-        return point in arrived(seen)
+        return point in seen.take()
 
     eventually(lambda: is_seen(Point(1.5, -2.0, 0.25)))
     lander.node.restart()
@@ -149,20 +176,16 @@ def play(lander: Robot, rover: Robot) -> None:
 
     print("nothing came back, or went to the wrong topic")
     time.sleep(1)
-    assert [arrived(reader) for reader in [heard, *strays]] == [[]] * 5
+    assert [reader.take() for reader in [heard, *strays]] == [[]] * 5
     assert [record.id.origin for record in rover.records("finding")] == ["rover-1"] * (len(sent) + 2)
 
 
 def play_absent_subscribers(lander: Robot, rover: Robot) -> None:
-    def send(topic: str, sent: list[str]) -> None:
-        for text in sent:
-            rover.node.client.write("finding", topic, String(text).serialize())
-
     print("a backlog waits for a late subscriber, and holds up no other topic")
     lander.stop_bridge()
     backlog = [f"entry {index}" for index in range(50)]
-    send("/log", backlog)
-    send("/science/notes", ["after the backlog"])
+    rover.send("/log", backlog)
+    rover.send("/science/notes", ["after the backlog"])
     heard = lander.subscriber("/rover_1/science/notes", String, RELIABLE)
     lander.start_bridge()
     assert texts(heard, 1) == ["after the backlog"]
@@ -172,18 +195,78 @@ def play_absent_subscribers(lander: Robot, rover: Robot) -> None:
 
     print("what comes between one subscriber and the next goes to the next")
     eventually(lambda: lander.has_passed_everything("/log"))
-    del log
-    send("/log", ["between"])
-    send("/science/notes", ["after that"])
+    log.close()
+    rover.send("/log", ["between"])
+    rover.send("/science/notes", ["after that"])
     assert texts(heard, 1) == ["after that"]
     assert texts(lander.subscriber("/rover_1/log", String, RELIABLE), 1) == ["between"]
 
     print("a topic that nobody subscribes to does not keep the node from pruning")
     lander.stop_bridge()
-    send("/log", ["unwanted"])
+    rover.send("/log", ["unwanted"])
     eventually(lambda: String.deserialize(lander.records("finding")[-1].payload) == String("unwanted"))
     lander.start_bridge("--patience", "1s")
     eventually(lambda: lander.has_passed_everything("/log"))
+
+
+def play_gathering(lander: Robot, rover: Robot) -> None:
+    print("a backlog waits for as many subscribers as the file names")
+    rover.send("/orders", ["halt"])
+    first = lander.subscriber("/rover_1/orders", String, RELIABLE)
+    eventually(lambda: first.matched() and lander.records("finding")[-1].key == "/orders")
+    second = lander.subscriber("/rover_1/orders", String, RELIABLE)
+    assert [texts(first, 1), texts(second, 1)] == [["halt"]] * 2
+
+    print("a transient-local `all` topic gives early and late subscribers just what was written")
+    rover.send("/events", ["one", "two"])
+    early = lander.subscriber("/rover_1/events", String, RELIABLE)
+    assert texts(early, 2) == ["one", "two"]
+    late = lander.subscriber("/rover_1/events", String, LATCHED)
+    assert texts(late, 2) == ["one", "two"]
+    rover.send("/events", ["three"])
+    assert [texts(early, 1), texts(late, 1)] == [["three"]] * 2
+
+
+def play_latches(lander: Robot, rover: Robot) -> None:
+    def stored() -> dict[str, str]:
+        records = [record for record in lander.node.client.scan("map.coarse", "/tf_static") if record.payload]
+        return {record.key: String.deserialize(record.payload).data for record in records}
+
+    def late_subscriber_gets(*expected: str) -> None:
+        eventually(lambda: sorted(stored().values()) == sorted(expected))
+        late = lander.subscriber("/rover_1/tf_static", String, LATCHED)
+        # A writer hands over a replaced message too, before its successor, until it next trims its history.
+        missing = set(expected)
+        while missing:
+            found = texts(late, 1)
+            assert found, missing
+            missing -= set(found)
+        # Fast DDS does not understand the notice by which RustDDS withdraws a writer.
+        eventually(lambda: isinstance(lander.program, FastDds) or late.matched() == len(expected))
+        late.close()
+
+    print("each transient-local publisher of a `latest` topic keeps its message")
+    rover.stop_bridge()
+    publishers = {part: rover.publisher("/tf_static", String, LATCHED) for part in ["arm", "camera", "lidar"]}
+    for part, publisher in publishers.items():
+        publisher.write(String(part))
+    rover.start_bridge()
+    late_subscriber_gets("arm", "camera", "lidar")
+
+    print("those that leave are forgotten, also while the bridge is stopped, and leave no keys in use")
+    publishers.pop(stored()["/tf_static"]).close()
+    late_subscriber_gets(*publishers)
+    rover.stop_bridge()
+    publishers.popitem()[1].close()
+    rover.start_bridge()
+    late_subscriber_gets(*publishers)
+    assert list(stored()) == ["/tf_static"]
+
+
+def play_graph(robot: Robot, info: type[IdlStruct]) -> None:
+    print(f"the bridge is a node to {DISTROS[robot.domain]}")
+    (found,) = messages(robot.program.open("subscriber", "ros_discovery_info", info, LATCHED), 1)
+    assert [(node.namespace, node.name) for node in found.nodes] == [("/", "rille_bridge")]
 
 
 def play_silence(lander: Robot, rover: Robot) -> None:
@@ -192,31 +275,42 @@ def play_silence(lander: Robot, rover: Robot) -> None:
     lander.start_bridge()
     chatter = rover.publisher("/chatter", String, RELIABLE)
     heard = lander.subscriber("/rover_1/chatter", String, RELIABLE)
-    eventually(lambda: chatter.get_matched_subscriptions() and heard.get_matched_publications())
+    eventually(lambda: chatter.matched() and heard.matched())
     chatter.write(String("before"))
     assert texts(heard, 1) == ["before"]
     subprocess.run(["ip", "link", "set", "lo", "down"], check=True)
-    time.sleep(PAST_LEASE)
+    time.sleep(lander.program.lease + 3)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
     def is_heard() -> bool:
         chatter.write(String("after"))
-        return String("after") in arrived(heard)
+        return String("after") in heard.take()
 
     eventually(is_heard)
 
 
-def main(directory: Path) -> None:
+def main(directory: Path, fast_dds_peer: Path | None = None) -> None:
     assert [name for _, name in socket.if_nameindex()] == ["lo"]
     subprocess.run(["ip", "link", "set", "lo", "up", "multicast", "on"], check=True)
+    # Fast DDS leaves files there.
+    subprocess.run(["mount", "-t", "tmpfs", "none", "/dev/shm"], check=True)
     team = ["--nodes", "lander,rover-1", "--addresses", free_addresses(2)]
     subprocess.run([BINARY, "init", directory, *team], check=True)
     with contextlib.ExitStack() as cleanup:
-        robots = Robot(directory / "lander", 1, cleanup), Robot(directory / "rover-1", 2, cleanup)
-        play(*robots)
-        play_absent_subscribers(*robots)
-        play_silence(*robots)
+
+        def robot(name: str, domain: int) -> Robot:
+            program = FastDds(fast_dds_peer, domain) if fast_dds_peer else Cyclone(domain)
+            return Robot(directory / name, domain, program, cleanup)
+
+        lander, rover = robot("lander", 1), robot("rover-1", 2)
+        play(lander, rover)
+        play_graph(lander, HumbleInfo)
+        play_graph(rover, JazzyInfo)
+        play_gathering(lander, rover)
+        play_latches(lander, rover)
+        play_absent_subscribers(lander, rover)
+        play_silence(lander, rover)
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    main(*map(Path, sys.argv[1:]))

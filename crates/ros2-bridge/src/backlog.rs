@@ -14,7 +14,7 @@ use crate::ros::BULK_DEPTH;
 use crate::routes::Route;
 use crate::topic::Topic;
 
-/// Lets subscribers that start together share the backlog, which would otherwise go to the first alone.
+/// Where the file does not say how many subscribers to wait for, this lets those that start together share the backlog.
 const GATHERING: Duration = Duration::from_secs(3);
 /// Moving the cursor costs an fsync, so it is done this long after a record.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_secs(1);
@@ -31,15 +31,22 @@ pub struct Backlog<'a> {
 impl Backlog<'_> {
     /// Publishes the records on `topic`. Returns only with an error.
     pub async fn deliver(self, topic: &Topic<'_>) -> Result<()> {
+        let wanted = self.route.subscribers;
         loop {
             // Without an end to this wait, a topic that nobody wants would keep the node from ever pruning.
-            let is_subscribed = timeout(self.patience, topic.subscribed()).await.is_ok();
+            let is_subscribed =
+                timeout(self.patience, topic.subscribed(wanted.map_or(1, u8::from))).await.is_ok();
             let relay = async {
                 if is_subscribed {
-                    sleep(GATHERING).await;
+                    if wanted.is_none() {
+                        sleep(GATHERING).await;
+                    }
                     topic.greet(self.patience).await?;
                 } else {
-                    tracing::info!("nobody subscribes to {}, so its messages are no longer kept", topic.name);
+                    tracing::info!(
+                        "{} lacks subscribers, and its messages no longer wait for them",
+                        topic.name
+                    );
                 }
                 self.relay(Some(topic)).await
             };

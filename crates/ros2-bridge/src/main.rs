@@ -2,7 +2,9 @@
 
 mod backlog;
 mod drops;
+mod graph;
 mod inbound;
+mod latches;
 mod leases;
 mod opaque;
 mod outbound;
@@ -42,6 +44,9 @@ struct Args {
     /// This robot's ROS domain
     #[arg(long, env = "ROS_DOMAIN_ID", default_value_t = 0, value_parser = domain)]
     domain: u16,
+    /// This robot's release of ROS, such as humble or jazzy. Without it, `ros2 node list` does not show the bridge
+    #[arg(long, env = "ROS_DISTRO", value_name = "NAME", default_value = "", hide_default_value = true)]
+    distro: String,
     /// How long the messages of a bulk `all` topic wait for a subscriber to appear, or to acknowledge them
     #[arg(long, value_name = "TIME", default_value = "10m")]
     patience: DurationText,
@@ -75,7 +80,7 @@ async fn run(args: Args) -> Result<()> {
     tracing::info!("bridging {} topics of {} in ROS domain {}", routes.len(), status.node, args.domain);
     let mut interruption = pin!(interruption()?);
     loop {
-        let ros = Ros::join(args.domain).context("cannot join the ROS domain")?;
+        let ros = Ros::join(args.domain, &args.distro).context("cannot join the ROS domain")?;
         let mut flows = Vec::new();
         for route in &routes {
             flows.push(outbound::carry(&ros, &client, route).boxed_local());

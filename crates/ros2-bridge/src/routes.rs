@@ -1,6 +1,7 @@
 //! The bridge file, checked against the team.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU8;
 
 use rille_client::{Policy, Status, Urgency};
 use rille_types::{FileError, Mistake, any_case, parse_toml};
@@ -20,8 +21,27 @@ pub struct Route {
     pub kind: String,
     pub policy: Policy,
     pub is_urgent: bool,
+    /// How many subscribers a backlog waits for, if the file says.
+    pub subscribers: Option<NonZeroU8>,
     /// Each teammate, and the topic on which its messages appear.
     pub teammates: Vec<(String, String)>,
+}
+
+impl Route {
+    /// Whether its messages wait in the node for subscribers.
+    pub fn has_backlog(&self) -> bool {
+        !self.is_urgent && self.policy != Policy::Latest
+    }
+
+    /// Whether each publisher's last message is kept, and not just the topic's.
+    pub fn has_latches(&self) -> bool {
+        !self.is_urgent && self.policy == Policy::Latest && self.qos == Qos::TransientLocal
+    }
+
+    /// Whether a late subscriber gets a teammate's earlier messages. A time-sensitive one might have expired.
+    pub fn is_latched(&self) -> bool {
+        !self.is_urgent && (self.policy == Policy::Latest || self.qos == Qos::TransientLocal)
+    }
 }
 
 /// What the bridge asks of the robot's publishers.
@@ -50,6 +70,7 @@ struct TopicTable {
     #[serde(rename = "type")]
     kind: String,
     qos: Option<AnyCaseQos>,
+    subscribers: Option<NonZeroU8>,
 }
 
 #[derive(Deserialize)]
@@ -106,7 +127,7 @@ fn ros_word(name: &str) -> String {
 }
 
 fn route(
-    TopicTable { name, message, kind, qos }: TopicTable,
+    TopicTable { name, message, kind, qos, subscribers }: TopicTable,
     team: &Status,
     namespaces: &[(String, String)],
     earlier: &[Route],
@@ -120,7 +141,7 @@ fn route(
     };
     let is_urgent = def.urgency() == Urgency::TimeSensitive;
     let teammates = namespaces.iter().filter(|(node, _)| *node != team.node);
-    Ok(Route {
+    let route = Route {
         message: message_type(&message)?,
         qos: qos.map_or(if is_urgent { Qos::BestEffort } else { Qos::Reliable }, |qos| qos.0),
         policy: def.policy(),
@@ -128,9 +149,18 @@ fn route(
             .map(|(node, namespace)| (node.clone(), format!("/{namespace}{topic}")))
             .collect(),
         is_urgent,
+        subscribers,
         topic,
         kind,
-    })
+    };
+    if subscribers.is_some() && !route.has_backlog() {
+        let cause = format!(
+            "the messages of {:?} do not wait for subscribers, as those of a bulk `all` type do",
+            route.kind
+        );
+        return Err(Mistake::new("subscribers", cause, "remove the line"));
+    }
+    Ok(route)
 }
 
 fn check_topic(topic: &str, namespaces: &[(String, String)], earlier: &[Route]) -> Result<(), Mistake> {
@@ -207,6 +237,7 @@ mod tests {
             ("'odom'", "'my odom'", "line 3: \"/my odom\" is not a ROS topic"),
             ("'pose'", "'poses'", "no type \"poses\""),
             ("msg/Odometry", "srv/GetMap", "not a message type"),
+            ("'pose'", "'pose'\nsubscribers = 2", "do not wait for subscribers"),
             ("= 1", "= 2", "format 2"),
         ] {
             let refusal = refusal(&FILE.replace(from, to), &["rover-1"]);

@@ -5,24 +5,32 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use futures_util::StreamExt;
-use ros2_client::dds::rustdds::no_key::DataWriter;
 use ros2_client::dds::rustdds::{DataWriterStatus, GUID, StatusEvented, WriteOptionsBuilder};
 use tokio::time::timeout;
 
 use crate::drops::Drops;
-use crate::opaque::{Message, Opaque};
-use crate::ros::Ros;
+use crate::opaque::Message;
+use crate::ros::{Ros, Writer};
 use crate::routes::Route;
+
+/// Far longer than DDS takes to match a new writer with subscribers that it knows of, which needs no network.
+const MATCHING: Duration = Duration::from_secs(5);
 
 pub struct Topic<'a> {
     pub name: &'a str,
-    writer: DataWriter<Message, Opaque>,
+    ros: &'a Ros,
+    route: &'a Route,
+    writer: Writer,
     drops: Drops,
 }
 
 impl<'a> Topic<'a> {
-    pub fn advertise(ros: &Ros, name: &'a str, route: &Route) -> Result<Self> {
-        Ok(Self { name, writer: ros.writer(name, route)?, drops: Drops::default() })
+    pub fn advertise(ros: &'a Ros, name: &'a str, route: &'a Route) -> Result<Self> {
+        Self::with_writer(ros, name, route, route.is_latched())
+    }
+
+    fn with_writer(ros: &'a Ros, name: &'a str, route: &'a Route, latched: bool) -> Result<Self> {
+        Ok(Self { name, ros, route, writer: ros.writer(name, route, latched)?, drops: Drops::default() })
     }
 
     pub async fn publish(&self, payload: Bytes) {
@@ -46,7 +54,23 @@ impl<'a> Topic<'a> {
     ///
     /// Each side of DDS finds the other by itself, and a volatile subscriber acknowledges unseen what was published
     /// before it did. So it is first made to acknowledge a message that is addressed to nobody.
+    ///
+    /// A latched writer would keep that message and hand it to a late subscriber, so a volatile one stands in for it.
+    /// Discovery is in order: whoever has found the stand-in has found the older writer.
     pub async fn greet(&self, patience: Duration) -> Result<()> {
+        if !self.route.is_latched() {
+            self.address_nobody(patience).await?;
+        } else if self.ros.has_volatile_subscriber(self.name) {
+            let stand_in = Self::with_writer(self.ros, self.name, self.route, false)?;
+            // The subscriber may have left meanwhile.
+            if timeout(MATCHING, stand_in.subscribed(1)).await.is_ok() {
+                stand_in.address_nobody(patience).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn address_nobody(&self, patience: Duration) -> Result<()> {
         let to_nobody = WriteOptionsBuilder::new().to_single_reader(GUID::GUID_UNKNOWN).build();
         let greeting = self.writer.async_write_with_options(Message::empty(), to_nobody);
         greeting.await.map_err(|error| anyhow!("cannot publish on {}: {error}", self.name))?;
@@ -54,9 +78,9 @@ impl<'a> Topic<'a> {
         Ok(())
     }
 
-    /// Waits until a subscriber arrives.
-    pub async fn subscribed(&self) {
-        self.subscribers_become(|count| count > 0).await;
+    /// Waits until there are `wanted` subscribers.
+    pub async fn subscribed(&self, wanted: u8) {
+        self.subscribers_become(|count| count >= wanted.into()).await;
     }
 
     /// Waits until the last subscriber leaves.
