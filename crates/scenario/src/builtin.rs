@@ -40,6 +40,8 @@ const BUILTIN: &[(&str, &str)] = embed!(
     "reunion",
     "star-unicast",
     "star-wifi",
+    "survey",
+    "survey-tube",
     "three-lost",
     "throng",
     "tube",

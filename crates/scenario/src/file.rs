@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use rille_content::Content;
 use rille_radio::Access;
 use rille_types::{DurationText, OffsetText, TypeTable, any_case};
 use serde::Deserialize;
@@ -184,7 +185,10 @@ pub struct LoadTable {
     #[serde(default, deserialize_with = "any_case")]
     pub arrivals: Arrivals,
     pub bytes: Sizes,
+    #[serde(default, deserialize_with = "content")]
+    pub content: Option<Content>,
     pub keys: Option<usize>,
+    pub versions: Option<u64>,
     #[serde(default)]
     pub zipf: f64,
     #[serde(default)]
@@ -196,6 +200,10 @@ pub struct LoadTable {
     #[serde(default)]
     pub from: DurationText,
     pub until: Option<DurationText>,
+}
+
+fn content<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Content>, D::Error> {
+    any_case(deserializer).map(Some)
 }
 
 #[derive(Default, PartialEq, Deserialize)]

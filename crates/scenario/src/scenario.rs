@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use rille_content::Content;
 use rille_radio::{Mischief, Settings};
 use rille_types::{NodeId, NodeSet, Team, TeamFile, TeamKey, Time, TypeId};
 
@@ -148,8 +149,12 @@ pub struct Load {
     pub periodic: bool,
     /// The payloads' sizes.
     pub bytes: RangeInclusive<usize>,
-    /// The number of keys.
+    /// What the payloads hold, unless they are random.
+    pub content: Option<Content>,
+    /// The number of keys that are in use at a time.
     pub keys: usize,
+    /// After how many writes a key gives way to a new one.
+    pub versions: u64,
     /// The skew of the keys.
     pub zipf: f64,
     /// Whether all writers use the same keys.

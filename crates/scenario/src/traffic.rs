@@ -1,6 +1,6 @@
 //! What each node's application writes and claims, and when.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 use std::ops::Range;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use rille_content::Source;
 use rille_types::{NodeId, Policy, Time, TypeId};
 
 use crate::random::{Zipf, exponential};
@@ -27,16 +28,26 @@ pub struct PlannedWrite {
     pub key: String,
     /// The length of its payload.
     pub size: usize,
-    /// With `size`, this fixes the payload.
-    pub payload_seed: u64,
+    payload: Payload,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Payload {
+    Random { seed: u64 },
+    Content(Bytes),
 }
 
 impl PlannedWrite {
-    /// Random bytes, the same each time.
+    /// The same bytes each time.
     pub fn payload(&self) -> Bytes {
-        let mut payload = vec![0; self.size];
-        Pcg64Mcg::seed_from_u64(self.payload_seed).fill_bytes(&mut payload);
-        payload.into()
+        match &self.payload {
+            Payload::Random { seed } => {
+                let mut payload = vec![0; self.size];
+                Pcg64Mcg::seed_from_u64(*seed).fill_bytes(&mut payload);
+                payload.into()
+            }
+            Payload::Content(bytes) => bytes.clone(),
+        }
     }
 }
 
@@ -131,24 +142,44 @@ struct Writer {
     keys: Zipf,
     /// The keys and sizes of its payloads under [`UNIQUE_BYTES`]. Each is used once, by one writer of a stream.
     short: Option<BTreeSet<(String, usize)>>,
+    /// For each rank of key: how often it has been drawn, and its key's content.
+    ranks: BTreeMap<usize, (u64, Option<Source>)>,
     rng: Pcg64Mcg,
 }
 
 impl Writer {
     fn new(scenario: &Scenario, load: &Load, node: NodeId, rng: Pcg64Mcg) -> Self {
-        let keyed = scenario.team.types[load.kind.index()].policy != Policy::All || load.keys > 1;
+        let keyed = scenario.team.types[load.kind.index()].policy != Policy::All
+            || load.keys > 1
+            || load.versions < u64::MAX;
         let prefix = keyed.then(|| if load.shared_keys { String::new() } else { format!("{}/", node.0) });
-        Self { load: load.clone(), prefix, keys: Zipf::new(load.keys, load.zipf), short: None, rng }
+        let keys = Zipf::new(load.keys, load.zipf);
+        Self { load: load.clone(), prefix, keys, short: None, ranks: BTreeMap::new(), rng }
     }
 
     fn write(&mut self, at: Time) -> PlannedWrite {
-        let key = self.prefix.as_ref().map(|prefix| format!("{prefix}{}", self.keys.draw(&mut self.rng)));
-        let key = key.unwrap_or_default();
-        let mut size = self.rng.random_range(self.load.bytes.clone());
+        let rank = if self.prefix.is_some() { self.keys.draw(&mut self.rng) } else { 0 };
+        let (draws, source) = self.ranks.entry(rank).or_default();
+        let number = *draws / self.load.versions * self.load.keys as u64 + rank as u64;
+        let key = self.prefix.as_ref().map(|prefix| format!("{prefix}{number}")).unwrap_or_default();
+        let (kind, mut size) = (self.load.kind, self.rng.random_range(self.load.bytes.clone()));
+        source.take_if(|_| draws.is_multiple_of(self.load.versions));
+        *draws += 1;
+        if let Some(content) = self.load.content {
+            let bytes =
+                source.get_or_insert_with(|| Source::new(content, size, self.rng.random())).next_version();
+            return PlannedWrite {
+                at,
+                kind,
+                key,
+                size: bytes.len(),
+                payload: Payload::Content(bytes.into()),
+            };
+        }
         if size < UNIQUE_BYTES && !self.short.as_mut().is_some_and(|used| used.insert((key.clone(), size))) {
             size = UNIQUE_BYTES;
         }
-        PlannedWrite { at, kind: self.load.kind, key, size, payload_seed: self.rng.random() }
+        PlannedWrite { at, kind, key, size, payload: Payload::Random { seed: self.rng.random() } }
     }
 }
 

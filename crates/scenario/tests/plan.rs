@@ -122,3 +122,19 @@ fn the_application_repeats_cut_off_calls_and_asks_after_a_wipe() {
     keeper.answered(seconds(16), &release, &Outcome::Done);
     assert_eq!(keeper.poll_at(), Time::NEVER);
 }
+
+#[test]
+fn a_key_with_content_keeps_its_size_and_gives_way_after_its_versions() {
+    let survey = Scenario::load("survey").unwrap();
+    let (rover, coarse) =
+        (survey.team.node_id("rover-1").unwrap(), survey.team.type_id("map.coarse").unwrap());
+    let tiles = survey.writes(rover).filter(|write| write.kind == coarse).take(150);
+    let mut keys = std::collections::BTreeMap::<_, Vec<_>>::new();
+    tiles.for_each(|write| keys.entry(write.key.clone()).or_default().push(write.payload()));
+    assert_eq!(keys.values().map(Vec::len).max(), Some(16));
+    assert!(keys.contains_key("2/20"));
+    let first = &keys["2/0"];
+    assert!(first.iter().all(|tile| tile.len() == 4096));
+    let same = first[14].iter().zip(&first[15]).filter(|(old, new)| old == new).count();
+    assert!((2048..4096).contains(&same), "{same}");
+}

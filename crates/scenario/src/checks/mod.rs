@@ -220,6 +220,9 @@ impl LoadTable {
         if least > most {
             return Err(Mistake::new("bytes", "the first size is above the second", "write [least, most]"));
         }
+        within("bytes", most, 0..=MAX_RECORD_BYTES)?;
+        let [least, most] =
+            [least, most].map(|bytes| self.content.map_or(bytes, |content| content.size(bytes)));
         for (key, records) in [("backlog", self.backlog), ("history", self.history)] {
             if records.saturating_mul(least.midpoint(most) as u64) > MOST_STOCK_BYTES {
                 let cause = format!(
@@ -242,7 +245,9 @@ impl LoadTable {
             nodes: nodes(team, "nodes", &self.nodes)?,
             every: self.every.map(|every| period("every", every)).transpose()?,
             periodic: self.arrivals == Arrivals::Periodic,
-            bytes: least..=within("bytes", most, 0..=MAX_RECORD_BYTES)?,
+            bytes: least..=most,
+            content: self.content,
+            versions: within("versions", self.versions.unwrap_or(u64::MAX), 1..=u64::MAX)?,
             keys: within("keys", self.keys.unwrap_or(1), CHOICES)?,
             zipf: within("zipf", self.zipf, SKEW)?,
             shared_keys: self.shared_keys,
