@@ -1,0 +1,158 @@
+//! Lossless coding of payloads, which need not say what they hold.
+//!
+//! ```
+//! let old = [vec![255; 2048], vec![0; 2048]].concat();
+//! let mut new = old.clone();
+//! new[1000] = 100;
+//!
+//! let whole = rille_codec::encode(&old).unwrap();
+//! let delta = rille_codec::encode_delta(&new, &old).unwrap();
+//! let chain = rille_codec::chain([&whole[..], &delta[..]]);
+//! assert!(chain.len() < 40);
+//! assert_eq!(rille_codec::decode(&chain, 4096).unwrap(), new);
+//! ```
+//!
+//! A coded payload starts with a tag that names its format, as `docs/disk-format.md` lists them. Stored records rest on
+//! these formats, so none ever changes, and `tests/fixtures` pins each.
+
+mod cache;
+mod deflate;
+mod glance;
+mod grid;
+#[doc(hidden)]
+pub mod training;
+
+use bytes::Bytes;
+pub use cache::set_cache_bytes;
+pub use glance::looks_compressible;
+
+/// A grid: its length, the CRC-32 of its bytes, and a stream of the grid coder's format 1.
+const GRID: u8 = 8;
+/// A payload of another tag and then deltas, each behind its length. A delta is a CRC-32 and a stream of format 1.
+const CHAIN: u8 = 9;
+/// No tag is as high as this, so a caller may give such first bytes meanings of its own.
+pub const TAGS: u8 = 16;
+
+/// The most deltas in a chain, which bounds the time that decoding takes.
+pub const MOST_DELTAS: usize = 15;
+/// For a larger payload, the better coder is found on this much of its middle.
+const TRIAL_BYTES: usize = 64 << 10;
+
+/// Why coded bytes could not be decoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// They hold more than the caller allows.
+    #[error("the payload is larger than allowed")]
+    TooLarge,
+    /// No encoder has made them, or a later version has.
+    #[error("the payload's coding is damaged or unknown")]
+    Invalid,
+}
+
+/// Codes `bytes` as a grid or with deflate, whichever is smaller. `None` unless that saves a sixteenth.
+pub fn encode(bytes: &[u8]) -> Option<Vec<u8>> {
+    let as_grid = |bytes: &[u8]| {
+        let mut head = vec![GRID];
+        put_varint(&mut head, bytes.len());
+        head.extend(checksum(bytes));
+        grid::encode(&head, bytes, None)
+    };
+    let trial = grid::busiest(bytes, TRIAL_BYTES);
+    let deflated = deflate::encode(trial);
+    let coded = match as_grid(trial) {
+        grid if trial.len() == bytes.len() => {
+            grid.filter(|grid| grid.len() < deflated.len()).unwrap_or(deflated)
+        }
+        // The piece may be too short to show a wide grid's rows, so a grid that is close wins.
+        Some(grid) if grid.len() < deflated.len() * 5 / 4 => {
+            as_grid(bytes).unwrap_or_else(|| deflate::encode(bytes))
+        }
+        _ => deflate::encode(bytes),
+    };
+    (coded.len() <= bytes.len() - bytes.len() / 16).then_some(coded)
+}
+
+/// Codes `bytes` against an earlier version. `None` if that has another length, or has little in common with them.
+pub fn encode_delta(bytes: &[u8], base: &[u8]) -> Option<Vec<u8>> {
+    let same = bytes.iter().zip(base).filter(|(new, old)| new == old).count();
+    (bytes.len() == base.len() && same * 4 >= bytes.len())
+        .then(|| grid::encode(&checksum(bytes), bytes, Some(base)))?
+}
+
+/// Joins what [`encode`] has made, and deltas that each build on the one before, into one coded payload.
+pub fn chain<'a>(links: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
+    let mut chain = vec![CHAIN];
+    for link in links {
+        put_varint(&mut chain, link.len());
+        chain.extend_from_slice(link);
+    }
+    chain
+}
+
+/// The inverse of [`chain`]. Any other coded payload is its own only link.
+pub fn links(coded: &[u8]) -> Result<Vec<&[u8]>, Error> {
+    let Some(mut rest) = coded.strip_prefix(&[CHAIN]) else { return Ok(vec![coded]) };
+    let mut links = Vec::new();
+    while links.is_empty() || !rest.is_empty() {
+        let len = take_varint(&mut rest)?;
+        links.push(rest.split_off(..len).filter(|_| links.len() <= MOST_DELTAS).ok_or(Error::Invalid)?);
+    }
+    Ok(links)
+}
+
+/// Whether decoding is as quick as inflating. Otherwise it takes up to a few tenths of a millisecond a kilobyte.
+pub fn is_deflated(coded: &[u8]) -> bool {
+    !matches!(coded.first(), Some(&GRID | &CHAIN))
+}
+
+/// The length of the payload, if that can be told without decoding it.
+pub fn decoded_len(coded: &[u8]) -> Option<usize> {
+    take_varint(&mut links(coded).ok()?[0].strip_prefix(&[GRID])?).ok()
+}
+
+/// The payload, if it has at most `limit` bytes. Time and memory are linear in that limit, whatever `coded` holds.
+pub fn decode(coded: &[u8], limit: usize) -> Result<Bytes, Error> {
+    if is_deflated(coded) {
+        return deflate::decode(coded, limit).map(Bytes::from);
+    }
+    let links = links(coded)?;
+    let (done, mut bytes) =
+        match (1..=links.len()).rev().find_map(|done| Some((done, cache::get(&links[..done])?))) {
+            Some((_, bytes)) if bytes.len() > limit => return Err(Error::TooLarge),
+            Some((done, bytes)) if done == links.len() => return Ok(bytes),
+            Some(found) => found,
+            None => (1, decode_first(links[0], limit)?.into()),
+        };
+    for delta in &links[done..] {
+        bytes = decode_grid(delta, bytes.len(), Some(&bytes))?.into();
+    }
+    cache::insert(&links, &bytes);
+    Ok(bytes)
+}
+
+fn decode_first(coded: &[u8], limit: usize) -> Result<Vec<u8>, Error> {
+    let Some(mut rest) = coded.strip_prefix(&[GRID]) else { return deflate::decode(coded, limit) };
+    match take_varint(&mut rest)? {
+        len if len > limit => Err(Error::TooLarge),
+        len => decode_grid(rest, len, None),
+    }
+}
+
+fn decode_grid(checked: &[u8], len: usize, base: Option<&[u8]>) -> Result<Vec<u8>, Error> {
+    let (sum, stream) = checked.split_first_chunk().ok_or(Error::Invalid)?;
+    grid::decode(stream, len, base).filter(|bytes| checksum(bytes) == *sum).ok_or(Error::Invalid)
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    crc32fast::hash(bytes).to_le_bytes()
+}
+
+fn put_varint(out: &mut Vec<u8>, number: usize) {
+    *out = postcard::to_extend(&(number as u64), std::mem::take(out)).expect("a vector has room");
+}
+
+fn take_varint(bytes: &mut &[u8]) -> Result<usize, Error> {
+    let number: u64;
+    (number, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| Error::Invalid)?;
+    number.try_into().map_err(|_| Error::TooLarge)
+}
