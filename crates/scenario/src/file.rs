@@ -258,6 +258,7 @@ pub enum FaultWord {
     Wipe,
     NewLog,
     Rollback,
+    Restore,
     CopyBack,
     Crash,
     ClockStep,

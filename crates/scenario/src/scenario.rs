@@ -218,7 +218,10 @@ pub enum FaultKind {
 
 impl FaultKind {
     fn needs_simulator(self) -> bool {
-        matches!(self, Self::Trouble(_) | Self::NewLog | Self::Rollback(_, Notice::CopiedFiles))
+        matches!(
+            self,
+            Self::Trouble(_) | Self::NewLog | Self::Rollback(_, Notice::Announced | Notice::CopiedFiles)
+        )
     }
 }
 
@@ -227,6 +230,8 @@ impl FaultKind {
 pub enum Notice {
     /// Nothing, as with an image of the whole disk.
     None,
+    /// Its operator, with `rille restored`.
+    Announced,
     /// Its files, which are copies.
     CopiedFiles,
 }

@@ -315,6 +315,11 @@ impl Machine {
     pub fn roll_back(&mut self, snapshot: usize, notice: Notice, now: Time) {
         let taken = self.storage.roll_back(snapshot, notice == Notice::CopiedFiles);
         self.application.disk_went_back();
+        if notice == Notice::Announced
+            && let Err(error) = Node::mark_restored(&self.team, self.me, self.storage.disk())
+        {
+            self.recorder.fail(now, self.me, format!("could not be marked as restored: {error}"));
+        }
         let is_known = notice != Notice::None;
         self.recorder.count(if is_known { Path::KnownRestore } else { Path::Rollback });
         self.tell(if is_known { NodeChange::Restore(taken) } else { NodeChange::Rollback(taken) }, now);

@@ -274,7 +274,7 @@ impl ClaimsTable {
 impl FaultTable {
     fn check(&self, team: &Team) -> Result<Fault, Mistake> {
         use FaultWord::*;
-        let goes_back = matches!(self.kind, Rollback | CopyBack);
+        let goes_back = matches!(self.kind, Rollback | Restore | CopyBack);
         let lasts = goes_back
             || matches!(self.kind, Kill | Pause | Cut | Wipe | NewLog | SlowSync | FullDisk | Stall);
         let keys = [
@@ -306,6 +306,7 @@ impl FaultTable {
             Wipe => FaultKind::Wipe,
             NewLog => FaultKind::NewLog,
             Rollback => FaultKind::Rollback(to, Notice::None),
+            Restore => FaultKind::Rollback(to, Notice::Announced),
             CopyBack => FaultKind::Rollback(to, Notice::CopiedFiles),
             SubscribeNow => FaultKind::Trouble(Trouble::Client(Quirk::SubscribeNow)),
             LoseFloors => FaultKind::Trouble(Trouble::Client(Quirk::LoseFloors)),

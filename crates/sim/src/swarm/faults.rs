@@ -120,7 +120,7 @@ impl Draw {
             let is_last = at + SPACING >= self.duration;
             let kind = match is_last && self.chance(0.5) {
                 true => self.one_of(["damage", "rollback"]),
-                false => self.one_of(["wipe", "wipe", "new-log", "copy-back", "copy-back"]),
+                false => self.one_of(["wipe", "wipe", "new-log", "restore", "copy-back"]),
             };
             let length = self.any_scale(0.01..=2.0);
             self.lasting_fault(at, node, kind, length);
@@ -157,7 +157,7 @@ impl Draw {
         };
         let kind = self.aside(|draw| match kind {
             "wipe" => draw.one_of(["wipe", "wipe", "wipe", "new-log"]),
-            "rollback" => draw.one_of(["rollback", "copy-back", "copy-back"]),
+            "rollback" => draw.one_of(["rollback", "restore", "copy-back"]),
             _ => kind,
         });
         self.lasting_fault(at, node, kind, length);
@@ -165,7 +165,7 @@ impl Draw {
 
     /// The length counts only for the kinds that have one.
     pub fn lasting_fault(&mut self, at: f64, node: usize, kind: &str, length: f64) {
-        let may_lose_floors = matches!(kind, "rollback" | "copy-back" | "damage" | "kill");
+        let may_lose_floors = matches!(kind, "rollback" | "restore" | "copy-back" | "damage" | "kill");
         if may_lose_floors && self.aside(|draw| draw.chance(0.6)) {
             // Just after the fault, so that a node without power is asked only when it is back.
             self.lasting_fault(at + 0.001, node, "lose-floors", 0.0);
@@ -178,7 +178,7 @@ impl Draw {
             self.set("for", time(length));
         }
         let (key, value) = match kind {
-            "rollback" | "copy-back" => ("to", time(at * self.uniform(0.0..=1.0))),
+            "rollback" | "restore" | "copy-back" => ("to", time(at * self.uniform(0.0..=1.0))),
             "clock-step" => ("by", time(self.clock_offset())),
             "slow-sync" => ("sync", time(self.any_scale(0.02..=5.0))),
             "full-disk" => ("free", (self.any_scale(1e3..=4e6) as u64).to_string()),
@@ -189,6 +189,6 @@ impl Draw {
 }
 
 fn lasts(kind: &str) -> bool {
-    let of_disks = ["wipe", "new-log", "rollback", "copy-back", "slow-sync", "full-disk"];
+    let of_disks = ["wipe", "new-log", "rollback", "restore", "copy-back", "slow-sync", "full-disk"];
     of_disks.contains(&kind) || ["kill", "pause", "cut", "stall"].contains(&kind)
 }
