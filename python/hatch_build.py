@@ -6,7 +6,7 @@ from grpc_tools import protoc
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 
-class GenerateMessages(BuildHookInterface):
+class GenerateMessages(BuildHookInterface[Any]):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
         package = f"{self.root}/src/rille"
         options = [f"--proto_path={self.root}", f"--python_out={package}", f"--pyi_out={package}"]
