@@ -47,7 +47,7 @@ records a rover, in the named layout. *Half* and *quarter* are the rate that the
   three; ns-3's three gave 119 to 174.
 - Nodes in range collide half as often again as on ns-3, which costs them 3%. A likely cause is that two starts within half a
   slot collide here, where ns-3 senses a frame sooner. It was not tested.
-- A wrong first reading: `star-wifi` gave 579 kbit/s, 31% too much. That file runs twice as long as the rig's row, and so
+- A wrong first reading: `star-wifi` gave 579 kbit/s, 31% too much. That file runs twice as long as the rig's row, and so probably
   finishes more of the records that it has begun.
 - Unicast is checked only against arithmetic (76.0 frames a second). The rig's unicast rows use 802.11g with two rates.
 - Fading, rate control, and nodes that sense but cannot decode each other are not modelled.
