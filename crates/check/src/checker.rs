@@ -7,6 +7,7 @@ use crate::figures::{self, Air, Shares, Tally, Usage};
 use crate::history::{Call, Entry, Match};
 use crate::promises::needless::{self, Refusals};
 use crate::promises::p3_order::{Order, Start};
+use crate::promises::p4_holdings::Holdings;
 use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
@@ -26,6 +27,7 @@ pub struct Checker {
     /// The subscriptions that started during the run.
     joiners: Order,
     latest: Latest,
+    holdings: Holdings,
     starvation: Starvation,
     deadline: Deadline,
     claims: Claims,
@@ -45,6 +47,7 @@ impl Checker {
             joiners: Order::new(&facts, Start::Never),
             starvation: Starvation::default(),
             latest: Latest::default(),
+            holdings: Holdings::default(),
             deadline: Deadline::default(),
             claims: Claims::default(),
             refusals: Refusals::default(),
@@ -112,6 +115,13 @@ impl Checker {
             Observation::Misled(node) => self.refusals.misled(node),
             Observation::Read { node, called, kind, key, each_origin, records } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
+            }
+            Observation::Holds { node, records } => {
+                let versions = records.iter().filter_map(|record| {
+                    Some((self.handed_over(at, node, record)?.write.slot as usize, record.version))
+                });
+                let versions = versions.collect();
+                self.holdings.replace(node, versions);
             }
             Observation::CatchingUp { node, kind, for_floors } => {
                 self.refusals.catching_up(&self.facts, &mut self.violations, at, (node, kind), for_floors);
@@ -308,6 +318,11 @@ impl Checker {
             && p1_batches::is_settled(&self.facts)
     }
 
+    /// Whether the nodes held the same `latest` values, the highest, when each was [last asked](Observation::Holds).
+    pub fn holdings_agree(&self) -> bool {
+        self.holdings.agree(&self.facts, &self.latest)
+    }
+
     /// How many violations have been found so far.
     pub fn violation_count(&self) -> u64 {
         self.violations.counts.values().sum()
@@ -326,6 +341,7 @@ impl Checker {
             self.order.demand_all(&self.facts, &mut self.violations, end);
             self.joiners.demand_all(&self.facts, &mut self.violations, end);
             latest = self.latest.demand_all(&self.facts, &mut self.violations, end);
+            self.holdings.demand_all(&self.facts, &self.latest, &mut self.violations, end);
             p1_batches::demand_all(&self.facts, &mut self.violations, end);
             self.claims.demand_all(&mut self.violations, end);
             self.refusals.demand_all(&self.facts, &mut self.violations, end);

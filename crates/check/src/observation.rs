@@ -190,6 +190,13 @@ pub enum Observation {
         /// The answer.
         records: Vec<Record>,
     },
+    /// A node was asked, without floors, for every origin's values of all `latest` types that are not time-sensitive.
+    Holds {
+        /// The node.
+        node: NodeId,
+        /// Its answers.
+        records: Vec<Record>,
+    },
     /// A read was refused with "catching up".
     CatchingUp {
         /// The reader.

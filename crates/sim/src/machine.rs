@@ -12,7 +12,7 @@ use rille_scenario::{Notice, Scenario, Trouble};
 use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 
 use crate::air::Frame;
-use crate::application::{Application, Context};
+use crate::application::{self, Application, Context};
 use crate::clock::Clock;
 use crate::recorder::{Cause, Effect, Path, Recorder};
 use crate::setup::Prepared;
@@ -242,6 +242,16 @@ impl Machine {
         let Some(process) = &mut self.process else { return };
         let totals = [std::mem::replace(&mut process.counted, process.node.counters()), process.counted];
         self.recorder.counters(now, self.me, totals, self.storage.take_written_bytes());
+    }
+
+    /// Shows the checker all `latest` values that the node holds.
+    pub fn record_holdings(&mut self, now: Time) {
+        let local = self.clock.monotonic(now);
+        let records =
+            self.process.as_mut().map(|process| application::holdings(&mut process.node, &self.team, local));
+        self.recorder
+            .observe(now, Observation::Holds { node: self.me, records: records.unwrap_or_default() });
+        self.nudge(now);
     }
 
     /// Ends the boot, if there is one. Returns the commit that was in flight.

@@ -20,6 +20,8 @@ use crate::trace;
 
 /// How often to look whether the team has settled.
 const SETTLE_STEP: Duration = Duration::from_millis(100);
+/// The same for what its nodes hold, which takes longer.
+const HOLDINGS_STEP: Duration = Duration::from_secs(2);
 /// Bounds the effects that wait for their turn while no link is up.
 const LONGEST_STINT: Duration = Duration::from_secs(1);
 /// The least step of time.
@@ -189,8 +191,13 @@ impl Simulation {
         self.run_until(end);
         self.record_counters();
         let deadline = end + self.scenario.settle;
-        while self.now < deadline && !self.is_settled() {
-            self.run_until(deadline.min(self.now + SETTLE_STEP));
+        while self.now < deadline {
+            let step = match self.is_settled() {
+                true if self.holdings_agree() => break,
+                true => HOLDINGS_STEP,
+                false => SETTLE_STEP,
+            };
+            self.run_until(deadline.min(self.now + step));
         }
         if !self.scenario.settle.is_zero() {
             self.demand_waits();
@@ -237,6 +244,18 @@ impl Simulation {
             application.tasks.is_idle(self.now) && application.awaited().next().is_none()
         };
         self.alive().iter().all(is_idle) && self.judge.catch_up().is_settled(self.now)
+    }
+
+    /// Without a fault, the subscriptions have shown what the nodes hold.
+    fn holdings_agree(&mut self) -> bool {
+        if self.scenario.faults.is_empty() {
+            return true;
+        }
+        for node in self.alive().iter() {
+            self.crew.with(node, |machine| machine.record_holdings(self.now));
+        }
+        self.pass_on_effects();
+        self.judge.catch_up().holdings_agree() && self.is_settled()
     }
 
     fn apply(&mut self, change: Change) {

@@ -45,6 +45,8 @@ struct Seen {
     floor: Option<Sight>,
     /// The highest version that it has met, even if it has lost that floor.
     highest: u64,
+    /// The highest that its subscription has given it.
+    highest_delivered: Option<u64>,
 }
 
 /// A write whose writer had seen another origin's value of the key.
@@ -182,7 +184,9 @@ impl Latest {
         (entry, version): (&Entry, u64),
     ) {
         let (slot, sight) = (entry.write.slot as usize, Sight::of(at, entry, version));
-        let delivered = self.slots[slot].seen[node.index()].delivered.replace(sight);
+        let seen = &mut self.slots[slot].seen[node.index()];
+        seen.highest_delivered = seen.highest_delivered.max(Some(version));
+        let delivered = seen.delivered.replace(sight);
         // A subscription may lag behind reads and receipts, but not put an older write above them.
         let floor = self.floor(facts, node, slot).filter(|floor| floor.version <= version);
         let mut seen = delivered.filter(|before| self.binds(facts, node, before)).into_iter().chain(floor);
@@ -242,15 +246,19 @@ impl Latest {
         written.into_iter().chain(held).max_by_key(|sight| sight.version)
     }
 
-    /// The value that everybody must end with, for each node that does not have it.
+    pub fn top_version(&self, facts: &Facts, slot: usize) -> Option<u64> {
+        self.top(facts, slot).map(|top| top.version)
+    }
+
+    /// The value that every subscription must have given, for each node whose has not.
     fn owed<'a>(&'a self, facts: &'a Facts, slot: usize) -> impl Iterator<Item = (NodeId, Entry)> + 'a {
         let top = self.top(facts, slot).map(|top| (top.version, top.entry(facts, slot)));
         let top = top.filter(|(_, entry)| entry.write.phase != Phase::History);
         top.into_iter().flat_map(move |(version, entry)| {
             let lacks = move |node: &NodeId| {
-                let Seen { delivered, highest, .. } = self.slots[slot].seen[node.index()];
+                let Seen { highest_delivered, highest, .. } = self.slots[slot].seen[node.index()];
                 // A client that has seen a higher version, which no disk has any more, must not be given this one.
-                highest <= version && delivered.is_none_or(|sight| sight.version < version)
+                highest <= version && highest_delivered < Some(version)
             };
             facts.audience(entry.origin, entry.kind).iter().filter(lacks).map(move |node| (node, entry))
         })

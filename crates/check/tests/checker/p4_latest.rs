@@ -222,3 +222,22 @@ fn a_write_without_a_receipt_keeps_its_place_when_its_copy_comes_first() {
     story.deliver(&copy(&cut_off, 902), &[B]);
     story.breaks(Promise::P4, "after it had seen a newer value");
 }
+
+#[test]
+fn a_restored_node_must_regain_a_value_that_its_subscriber_has_had() {
+    for is_regained in [true, false] {
+        let mut story = Story::new();
+        let [old, new] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
+        story.deliver(&new, &[A, B, C]);
+        story.at(3.0).restart(B, Some(NodeChange::Restore(Time(1_500_000))));
+        story.observe(Observation::FloorsLost(B));
+        story.at(4.0).deliver(&old, &[B]);
+        story.observe(Observation::Holds { node: B, records: vec![if is_regained { new } else { old }] });
+        assert_eq!(story.checker.holdings_agree(), is_regained);
+        if is_regained {
+            story.keeps_all();
+        } else {
+            story.breaks(Promise::P4, "does not hold");
+        }
+    }
+}

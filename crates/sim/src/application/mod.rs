@@ -419,6 +419,24 @@ impl Application {
     }
 }
 
+/// Every origin's lasting `latest` values on `node`, as far as it answers.
+pub fn holdings(node: &mut Node, team: &Team, local: Time) -> Vec<rille_check::Record> {
+    let mut records = Vec::new();
+    let kinds = team.type_ids().zip(&team.types);
+    for (kind, _) in kinds.filter(|(_, def)| def.policy == Policy::Latest && def.limits.is_none()) {
+        let mut page = Some(None);
+        while let Some(from) = page.take() {
+            let keys = Keys::Prefix { prefix: String::new(), from };
+            if let Ok(values) = node.read(local, &Read { kind, keys, each_origin: true, floors: Vec::new() })
+            {
+                records.extend(values.records.into_iter().map(recorder::record));
+                page = values.next.map(Some);
+            }
+        }
+    }
+    records
+}
+
 /// Makes the write that `planned` stands for, and tells the checker that it is about to be called.
 pub fn announce(
     planned: PlannedWrite,
