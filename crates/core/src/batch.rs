@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use rille_types::Team;
+use rille_types::{MAX_RECORD_BYTES, Team};
 
 use crate::Write;
-use crate::store::payload::{Payload, Prospect};
+use crate::store::payload::Payload;
 
-/// The records of one write. Compressing large ones takes long, so a driver may do that on another thread.
+/// The records of one write. Compressing them takes long, so a driver may do that on another thread.
 #[derive(Debug)]
 pub struct Batch {
     records: Vec<Write>,
     /// The records to compress, by their place in `records`.
-    prospects: Vec<(usize, Prospect)>,
+    prospects: Vec<usize>,
     /// Those that have been.
     packed: Vec<(usize, Payload)>,
     /// How long ago the application made the call. Its time-sensitive records are that old already.
@@ -24,7 +24,8 @@ impl Batch {
     pub fn new(team: &Team, records: Vec<Write>) -> Self {
         let prospect = |(index, record): (usize, &Write)| {
             team.types.get(record.kind.index()).filter(|def| def.compress && def.limits.is_none())?;
-            Some((index, Prospect::of(&record.payload)?))
+            let payload = &record.payload;
+            (payload.len() <= MAX_RECORD_BYTES && rille_codec::looks_compressible(payload)).then_some(index)
         };
         let prospects = records.iter().enumerate().filter_map(prospect).collect();
         Self { records, prospects, packed: Vec::new(), age: Duration::ZERO }
@@ -37,21 +38,14 @@ impl Batch {
 
     /// The sizes of the payloads that [`compress`](Self::compress) has yet to work on.
     pub fn to_compress(&self) -> impl Iterator<Item = usize> {
-        self.prospects.iter().map(|(index, _)| self.records[*index].payload.len())
+        self.prospects.iter().map(|index| self.records[*index].payload.len())
     }
 
     /// Does now what [`Node::write_batch`](crate::Node::write_batch) would otherwise do.
     pub fn compress(&mut self) {
-        for (index, prospect) in self.prospects.drain(..) {
-            self.packed.push((index, Payload::smallest(self.records[index].payload.clone(), prospect)));
+        for index in self.prospects.drain(..) {
+            self.packed.push((index, Payload::smallest(self.records[index].payload.clone())));
         }
-    }
-
-    /// The bytes that the payloads take in a run.
-    pub fn stored_bytes(self) -> usize {
-        self.into_stored()
-            .map(|(record, packed)| packed.map_or(record.payload.len(), |it| it.stored_len()))
-            .sum()
     }
 
     /// Each record, and its payload as it is to be stored, if that may differ.

@@ -1,37 +1,49 @@
-//! Payloads that take so long to inflate that a driver may do it on another thread.
+//! Payloads that take so long to decode that a driver may do it on another thread.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use rille_types::MAX_RECORD_BYTES;
 
 use crate::store::payload::Payload;
 use crate::store::record::Content;
 use crate::{Event, Record, RecordId, Values};
 
-/// A payload up to this size is inflated at once, which takes about a millisecond.
+/// A deflated payload up to this size is inflated at once, which takes about a millisecond. A grid never is.
 const INLINE_BYTES: usize = 256 << 10;
 
 /// The payloads that a read has left out. Its records are not fit to hand over until they are filled in.
 #[derive(Debug, Default)]
-pub struct Giants(Vec<(RecordId, Payload)>);
+pub struct Giants {
+    payloads: BTreeMap<RecordId, Payload>,
+    bytes: usize,
+}
 
 impl Giants {
     /// Whether the read's records are complete as they are.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.payloads.is_empty()
+    }
+
+    /// The most that the payloads take once they are filled in.
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// The record, with an empty payload if it is a giant.
     pub(crate) fn record(&mut self, id: RecordId, Content { key, version, payload }: Content) -> Record {
-        let opened = payload.clone().open_up_to(INLINE_BYTES).unwrap_or_else(|| {
-            self.0.push((id, payload));
+        let opened = payload.open_quickly(INLINE_BYTES).unwrap_or_else(|| {
+            self.bytes += payload.written_len().unwrap_or(MAX_RECORD_BYTES);
+            self.payloads.insert(id, payload);
             Bytes::new()
         });
         Record { id, key, version, payload: opened, expires: None }
     }
 
-    /// `None` only if an origin has checksummed bytes that do not inflate.
+    /// `None` only if an origin has checksummed bytes that do not decode.
     fn fill(&self, record: Record) -> Option<Record> {
-        match self.0.iter().find(|(id, _)| *id == record.id) {
-            Some((_, payload)) => Some(Record { payload: payload.clone().open()?, ..record }),
+        match self.payloads.get(&record.id) {
+            Some(payload) => Some(Record { payload: payload.clone().open()?, ..record }),
             None => Some(record),
         }
     }

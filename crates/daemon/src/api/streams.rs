@@ -56,9 +56,8 @@ impl Batch {
         batch
     }
 
-    /// A giant fills a message.
     fn bytes(&self) -> usize {
-        if self.giants.is_empty() { self.bytes } else { BATCH_BYTES }
+        self.bytes + self.giants.bytes()
     }
 }
 
