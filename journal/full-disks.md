@@ -1,0 +1,50 @@
+# Draining full disks
+
+## The problem
+
+In `full-budgets` eight nodes fill 16 MB each while alone, and then meet. 0.3.0 delivered nothing in an hour (1,199
+violations). Three nodes with 200 MB and records of 16 MiB did the same.
+
+A record is pruned only when every teammate has acknowledged all of it, so every node must hold it whole at one moment.
+0.3.0 kept an eighth of the budget for that, and moved all runs through it in step. With seven origins, the room filled
+with the first parts of seven records, and none could become whole. The broken invariant: *some record can always reach
+everybody*. It is the classic deadlock of jobs that each need a resource on every node.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| option | why not |
+| --- | --- |
+| Room for one record from each origin | No agreement is needed, but it takes 6.3 of 16 MB here, and a team of 32 could write no record above a sixtieth of its budget. |
+| Drop parts of records to make room | A whole record that has been acknowledged cannot be dropped (P2), and two nodes can each complete a different one. Acknowledgements that are passed on could also not be taken back. |
+| Everybody picks the oldest, or the lowest origin | Nodes know of different runs, and a wrong choice cannot be undone. |
+| In step, and the record that is furthest goes first | Each rule that is free of deadlock has a zone in which two records may both advance, and a sender that takes turns keeps them there. |
+| A fixed order of nodes, each after the one before | The first may be reachable only through the last. |
+| The team agrees on one stretch of one run (chosen) | It needs every teammate, but so does pruning. |
+
+The agreement is a register that keeps its greatest proposal and collects signatures (`bulk/transit.rs`). A node that
+holds the bytes moves the stretch's end to the end of a record as it signs.
+
+The room is now a quarter of the budget and at most 18 MiB, whatever the team's size. It was an eighth and at most 16 MiB
+for each node, so budgets above 144 MiB hold more than before, and smaller ones less. A record above a quarter of the
+budget is refused, where it used to be accepted and could block its stream.
+
+Senders used to keep trying a full node's first hole, to learn that it had room again. Now the node says so.
+
+## Result
+
+`full-budgets` has no violation on seeds 1 to 5, and settles in 1,720 s on average. The bytes alone need about 800 s: while
+all are full only one run moves, so there is nothing to mix, and each agreement leaves the air idle for a second or two.
+
+## Without a budget
+
+0.3.0 never pruned without a budget, on the view that the user had not agreed to lose history. A full disk then refused
+bulk for good, and the error blamed teammates that were owed nothing. Now the disk is the budget, as the team file's page
+always said, but pruning starts only 12 MiB before writes would be refused. The price is that another program which fills
+the disk makes the node drop history that nobody is owed. A named cursor still holds it.
+
+## What is left
+
+Current `latest` values are never pruned, so enough of them use the transit's room up. A cursor that nobody reads on one
+node stops that node from taking more, and so stops the transit for all.
