@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rille_types::{NodeId, NodeSet, Policy, Time};
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,25 @@ pub struct TypeTally {
     #[serde(with = "packed")]
     pub given: Vec<u64>,
     pub delays: Delays,
+    #[serde(default)]
+    pub ages: Ages,
+}
+
+/// The `latest` values that teammates held out of date at the samples, and for how long they had in all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ages {
+    count: u64,
+    sum_ms: u64,
+}
+
+impl Ages {
+    pub fn plus(self, other: Self) -> Self {
+        Self { count: self.count + other.count, sum_ms: self.sum_ms + other.sum_ms }
+    }
+
+    pub fn mean_s(self) -> Option<f64> {
+        (self.count > 0).then(|| rounded(self.sum_ms as f64 / 1e3 / self.count as f64, 3))
+    }
 }
 
 impl TypeTally {
@@ -30,6 +49,7 @@ impl TypeTally {
         add_each(&mut self.owed, &other.owed);
         add_each(&mut self.given, &other.given);
         self.delays.merge(&other.delays);
+        self.ages = self.ages.plus(other.ages);
     }
 
     /// The bytes given and owed at the end of the duration.
@@ -59,12 +79,14 @@ struct Ledger {
     /// What changed since the sample before. A write counts from its call, which is known only afterwards.
     changes: Vec<Change>,
     delays: Delays,
+    ages: Ages,
     /// One for each write and teammate.
     expected: u64,
 }
 
 /// One origin's values of one `latest` key.
 struct Versions {
+    kind: TypeId,
     /// Those that somebody still waits for, with their calls and who that is.
     waiting: Vec<(Rank, Time, NodeSet)>,
     /// The one that counts: its rank, its size, and who is owed it.
@@ -82,20 +104,27 @@ pub struct Shares {
     /// For each origin and receiver, until the end of the duration.
     pairs: Vec<Change>,
     slots: FxHashMap<u32, Versions>,
+    /// How many samples of the ages have been taken.
+    aged: usize,
     /// Payload bytes written to shared types, time-sensitive ones too.
     written_bytes: u64,
 }
 
 impl Shares {
     pub fn new(facts: &Facts) -> Self {
-        let ledger =
-            Ledger { changes: vec![Change::default(); SAMPLES], delays: Delays::default(), expected: 0 };
+        let ledger = Ledger {
+            changes: vec![Change::default(); SAMPLES],
+            delays: Delays::default(),
+            ages: Ages::default(),
+            expected: 0,
+        };
         Self {
             team_size: facts.team_size(),
             duration_us: facts.end_of_traffic().0.max(1),
             ledgers: vec![ledger; facts.setup.team.types.len()],
             pairs: vec![Change::default(); facts.team_size().pow(2)],
             slots: FxHashMap::default(),
+            aged: 0,
             written_bytes: 0,
         }
     }
@@ -106,6 +135,23 @@ impl Shares {
             for sum in [change, &mut self.pairs[entry.origin.index() * self.team_size + node.index()]] {
                 sum.owed += owed;
                 sum.given += given;
+            }
+        }
+    }
+
+    /// Takes the samples before `now`. A teammate's value is out of date from the first write that it still waits for.
+    fn sample_ages(&mut self, now: Time) {
+        let time_of = |sample: usize| Time(self.duration_us * sample as u64 / SAMPLES as u64);
+        while self.aged < SAMPLES && time_of(self.aged + 1) < now {
+            self.aged += 1;
+            let at = time_of(self.aged);
+            for versions in self.slots.values() {
+                let (ages, mut counted) = (&mut self.ledgers[versions.kind.index()].ages, NodeSet::EMPTY);
+                for &(_, called, waiting) in versions.waiting.iter().filter(|(_, called, _)| *called <= at) {
+                    let count = (waiting - counted).len() as u64;
+                    *ages = ages.plus(Ages { count, sum_ms: count * (at - called).as_millis() as u64 });
+                    counted |= waiting;
+                }
             }
         }
     }
@@ -122,8 +168,12 @@ impl Shares {
         let teammates = facts.audience(entry.origin, entry.kind) - NodeSet::of(entry.origin);
         self.ledgers[entry.kind.index()].expected += teammates.len() as u64;
         if def.policy == Policy::Latest {
-            let nothing =
-                || Versions { waiting: Vec::new(), newest: (rank, 0, NodeSet::EMPTY), given: Vec::new() };
+            let nothing = || Versions {
+                kind: entry.kind,
+                waiting: Vec::new(),
+                newest: (rank, 0, NodeSet::EMPTY),
+                given: Vec::new(),
+            };
             let versions = self.slots.entry(write.slot).or_insert_with(nothing);
             versions.waiting.push((rank, write.called, teammates));
             if rank < versions.newest.0 {
@@ -146,6 +196,7 @@ impl Shares {
         if !is_news || facts.world.retired.contains(node) {
             return;
         }
+        self.sample_ages(at);
         let delays = &mut self.ledgers[entry.kind.index()].delays;
         if facts.def(entry.kind).policy == Policy::Latest {
             let versions = self.slots.get_mut(&write.slot).expect("it was written before it was delivered");
@@ -171,11 +222,12 @@ impl Shares {
     }
 
     pub fn finish(
-        self,
+        mut self,
         facts: &Facts,
         end: Time,
         violations: u64,
     ) -> (TeamFigures, BTreeMap<String, TypeTally>) {
+        self.sample_ages(Time::NEVER);
         let counted = facts.setup.team.types.iter().zip(&self.ledgers);
         let counted = counted.filter(|(def, _)| def.policy != Policy::None && def.limits.is_none());
         let types: BTreeMap<_, _> = counted.map(|(def, ledger)| (def.name.clone(), ledger.tally())).collect();
@@ -215,6 +267,7 @@ impl Ledger {
             owed: running_sums(|change| change.owed),
             given: running_sums(|change| change.given),
             delays,
+            ages: self.ages,
         }
     }
 }

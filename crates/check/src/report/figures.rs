@@ -64,6 +64,8 @@ pub struct TypeFigures {
     pub owed_bytes: u64,
     /// From the call to write until a teammate's application has the record, or a newer version.
     pub delay_ms: Percentiles,
+    /// See [`Report::picture_age_s`](crate::Report::picture_age_s).
+    pub age_s: Option<f64>,
 }
 
 impl TypeFigures {
@@ -73,6 +75,7 @@ impl TypeFigures {
             delivered_share: share(given, owed),
             owed_bytes: owed,
             delay_ms: Percentiles::of(&tally.delays),
+            age_s: tally.ages.mean_s(),
         }
     }
 }

@@ -40,6 +40,8 @@ pub struct Report {
     pub picture_share: f64,
     /// That of the median team.
     pub median_picture_share: f64,
+    /// For how long the `latest` values that teammates lacked had been written, on average. `None` if they lacked none.
+    pub picture_age_s: Option<f64>,
     /// The share of the owed bytes that had arrived at the end of the duration.
     pub delivered_share: f64,
     /// The same for the receiver with the least.
@@ -98,6 +100,7 @@ impl Report {
             &pictures[pictures.len().saturating_sub(1) / 2..pictures.len().min(pictures.len() / 2 + 1)];
         let totals = tally.types.values().map(|tally| tally.totals());
         let (given, owed) = totals.fold((0, 0), |sums, (given, owed)| (sums.0 + given, sums.1 + owed));
+        let ages = tally.types.values().map(|tally| tally.ages).reduce(|sum, ages| sum.plus(ages));
         Self {
             format: FORMAT,
             scenario,
@@ -108,6 +111,7 @@ impl Report {
             violations_by_promise,
             picture_share: rounded(mean(pictures.iter().copied()).unwrap_or(1.0), 5),
             median_picture_share: rounded(mean(middle.iter().copied()).unwrap_or(1.0), 5),
+            picture_age_s: ages.and_then(|ages| ages.mean_s()),
             delivered_share: share(given, owed),
             worst_node_share: of_teams(|team| team.worst_node_share).fold(1.0, f64::min),
             worst_pair_share: of_teams(|team| team.worst_pair_share).fold(1.0, f64::min),

@@ -75,10 +75,13 @@ impl Report {
         } else {
             String::new()
         };
+        let age =
+            self.picture_age_s.map(|age| format!("; values that are out of date are so by {}", time(age)));
+        let age = age.unwrap_or_default();
         let worst =
             format!("worst node {:.3}, worst pair {:.3}", self.worst_node_share, self.worst_pair_share);
         let mut rows = vec![
-            ("picture share", format!("{:.3}{median}", self.picture_share)),
+            ("picture share", format!("{:.3}{median}{age}", self.picture_share)),
             ("delivered share", format!("{:.3} ({worst})", self.delivered_share)),
             (
                 "goodput",

@@ -53,6 +53,12 @@ fn only_the_newest_version_counts_and_types_weigh_equally() {
     assert_near(report.delivered_share, 3020.0 / 6020.0);
     let tile = &report.types["tile"];
     assert_eq!((tile.delivered_share, tile.owed_bytes), (0.5, 6000));
+    // B lacks a version from 20.5 s to 40.5 s. C lacks one from 20.5 s, and after 35.5 s the one of 30.5 s.
+    let age = (20.0 * 10.0 + 15.0 * 7.5 + 65.0 * 37.5) / 100.0;
+    assert_eq!(
+        (report.picture_age_s, tile.age_s, report.types["finding"].age_s),
+        (Some(age), Some(age), None)
+    );
     // 0, 0, 10, 15 and 20 s, and one that never came.
     assert_eq!((tile.delay_ms.count, tile.delay_ms.p50, tile.delay_ms.p95), (6, Some(10_000.0), None));
 }
