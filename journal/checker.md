@@ -79,3 +79,54 @@ in 1,116 further seeds with budgets or named cursors.
 | 11db2b6 | As strict. The script still fails when a complete inquiry is forgotten once the neighbours have heard it. |
 | fac6626 | Looser. e5539d6 brought the workload back, beside the easier one. |
 | cbe5ff1 | Stricter, except that a retirement could come 2 ms after the wait that it excused. 81a3d3a took that out. |
+
+## Checking the promise, not the rules
+
+This replaces the guessing of which write a record came from, and the checks of restamping above.
+
+**The problem.** An independent check found wrong answers in 0.3.0 that 20,000 swarm seeds had not. Some needed a client
+that the swarm never drew. For `latest` values the checker had grown a copy of the core's rules ("an origin must stamp a
+value that its disk still has…"), so it excused what the core got wrong, and never compared origins on the final winner.
+
+**Identity.** Equal payloads forced it to guess, by boots, power cuts and disks, in about 150 lines with nine tests of their own.
+- A minimum of 8 bytes for every payload would end that, but lose empty records.
+- Chosen: a payload under 8 bytes is used once for each key and length, and is otherwise lengthened. Empty records were still
+  delivered in all of the first 150 disk cases.
+
+**The conditions** under which the newer write must win are facts about holds, which the checker must not know.
+- Evidence, such as "every node has had a write from after the fault", is exact but depends on the load.
+- Chosen: the whole team connected for 5 s between faults, and anything after damage or a silent restore counts as outside,
+  since nobody knows when those come to light. That overcounts the cases outside. The old disk cases were nearly all
+  outside, so two in five now space their faults; 73% of all disk cases are still outside.
+
+**What it catches on 0.3.0's core,** with the checker of 3eb8458. The first four rows are `crates/sim/tests/clients.rs`.
+That core cannot be told of a restore, so its known restores were silent ones.
+
+| fault | scenario | the checker says |
+| --- | --- | --- |
+| A subscriber that starts now skips records | an earlier boot still arriving | P3: not told that it skipped |
+| A torn batch | a crash during 12 MB of batches | P1: saved in part |
+| A foreign token | shown once, on one of three nodes | P3: a gap in a boot that wrote none, on all three |
+| A raised value beats its reply | one wipe, a clock an hour ahead | P4: in the end it beats a write whose writer had seen it |
+| An absurd floor | disk seed 40 | P4: a later epoch without a fault; then subscriptions are refused |
+| Overload | `overload` | 125,135 late, 164 needless answers |
+| A backlog of warnings | `old-warnings` | 3,618 late |
+| Full budgets | `full-budgets` | 1,176 records never arrive |
+
+In the swarm, 542 of disk seeds 1 to 3,000 and 93 of general seeds 1 to 300 had a violation other than lateness. Of those
+disk cases 2,180 were outside the conditions, and 3 of them ended on an older value. That is few because the loads go on
+writing each key, and the next write mends it.
+
+It cannot express catching up that ends too early, two copies of one node, a retirement that is answered too early, or
+the daemon's and the bridge's faults.
+
+**Two mistakes of mine.**
+- I demanded that each subscription's *last* value is the winner. A client that has lost its floors may be given an older
+  one from a restored disk, and its token has passed the newer (disk seeds 223 and 918). That showed a hole: no subscription
+  can tell whether a restored node ever regains a value. So the simulator now lists what each node holds after settling.
+- I let a subscriber that starts now begin anywhere in the past. 0.3.0 handed one a whole boot that its node already held
+  (seed 20), which only showed because the checker had not been told of that history.
+
+**Overload.** A refusal is fair if arithmetic on the scenario says that the types of that priority and above can need over
+half of the air in 500 ms, after thinning. It errs towards the node: largest records, the worst link, four standard
+deviations. So a node that refuses somewhat too early is not caught.

@@ -102,7 +102,7 @@ impl Checker {
                     self.order.gap(&self.facts, &mut self.violations, at, node, place);
                 }
             }
-            Observation::Joined(node) => self.joiners.restart(node, Start::At(at)),
+            Observation::Joined(node) => self.joiners.join(&self.facts, at, node, &self.order),
             Observation::JoinerGot { node, record } => {
                 if let Some(entry) = self.handed_over(at, node, &record) {
                     self.joiners.delivered(&self.facts, &mut self.violations, at, node, &entry);

@@ -1,7 +1,8 @@
 //! P3: `all` records reach every application exactly once, in the origin's order, or it is told of a gap.
 //!
 //! A `none` stream is held to the same, with its origin as the only reader. A subscription that starts now may begin
-//! anywhere among the records written before it, and is held to the same from its first record on.
+//! anywhere among the earlier records that its node has not handed over yet,
+//! and is held to the same from its first record on.
 
 use rille_types::{NodeId, Policy, Time};
 
@@ -108,6 +109,18 @@ impl Order {
         self.readers.iter_mut().for_each(|readers| readers[node.index()] = Reader::default());
     }
 
+    /// A subscription starts now on `node`. It is past all that `others` have had there, unless the disk has lost that.
+    pub fn join(&mut self, facts: &Facts, at: Time, node: NodeId, others: &Self) {
+        self.restart(node, Start::At(at));
+        for (index, stream) in facts.history.streams.iter().enumerate() {
+            if facts.history.life(node) == 0 && facts.expiry(stream.kind).is_none() {
+                let theirs = others.readers[index][node.index()].cursors.iter();
+                self.readers[index][node.index()].cursors =
+                    theirs.map(|cursor| Cursor { next: cursor.next, ..Cursor::default() }).collect();
+            }
+        }
+    }
+
     /// Whether `node`'s application has had `entry`, or a gap in its place.
     pub fn has_passed(&self, facts: &Facts, node: NodeId, entry: &Entry) -> bool {
         let reader = &self.readers[facts.history.stream_index(entry.origin, entry.kind)][node.index()];
@@ -141,9 +154,15 @@ impl Order {
         if step.reader().run != Some(entry.run) {
             step.pass_runs_before(entry.run);
         }
-        if entry.write.seq < step.reader().cursors[entry.run].next {
-            let is_repeat = step.start == Start::Beginning && entry.write.given.contains(node);
-            let how = if is_repeat { "again" } else { "after later records or a gap" };
+        let was_held = entry.write.phase == Phase::History
+            && step.start.is_after(entry)
+            && facts.history.life(node) == 0;
+        if was_held || entry.write.seq < step.reader().cursors[entry.run].next {
+            let how = match step.start {
+                Start::At(_) => "after later records, or from before its start",
+                _ if entry.write.given.contains(node) => "again",
+                _ => "after later records or a gap",
+            };
             let start = step.start;
             let evidence = || format!("{}got {} {how}", start.prefix(), facts.describe(entry));
             return violations.add(Promise::P3, at, node, evidence);

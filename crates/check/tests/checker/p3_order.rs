@@ -245,3 +245,13 @@ fn objects_to_a_gap_in_a_boot_that_never_was() {
     story.observe(Observation::Gap { node: B, place });
     story.breaks(Promise::P3, "which wrote none");
 }
+
+#[test]
+fn a_subscriber_that_starts_now_is_not_given_what_its_node_had_handed_over() {
+    let mut story = Story::unsettled();
+    let record = story.write(A, FINDING);
+    story.deliver(&record, &[B]);
+    story.at(1.0).observe(Observation::Joined(B));
+    story.observe(Observation::JoinerGot { node: B, record });
+    story.breaks(Promise::P3, "from before its start");
+}

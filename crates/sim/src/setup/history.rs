@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rille_check::Phase;
 use rille_core::Link;
-use rille_scenario::{FaultKind, Scenario};
+use rille_scenario::{FaultKind, Quirk, Scenario, Trouble};
 use rille_types::{Policy, Radio, Team, Time};
 
 use super::SetupError;
@@ -31,12 +31,17 @@ pub fn spread(
 ) -> Result<(), SetupError> {
     let team = Arc::new(Team { radio: FAST_RADIO, ..(*scenario.team).clone() });
     // Millions of records that no application will ever be given would only cost the checker memory.
-    let is_read =
-        scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Wipe | FaultKind::NewLog))
-            || scenario
-                .loads
-                .iter()
-                .any(|load| load.history > 0 && team.types[load.kind.index()].policy != Policy::All);
+    let starts_afresh = |kind| {
+        matches!(
+            kind,
+            FaultKind::Wipe | FaultKind::NewLog | FaultKind::Trouble(Trouble::Client(Quirk::SubscribeNow))
+        )
+    };
+    let is_read = scenario.faults.iter().any(|fault| starts_afresh(fault.kind))
+        || scenario
+            .loads
+            .iter()
+            .any(|load| load.history > 0 && team.types[load.kind.index()].policy != Policy::All);
     let mut benches = Vec::new();
     for (me, storage) in scenario.node_ids().zip(disks) {
         let mut bench = Bench::open(scenario, team.clone(), me, storage, "history boot")?;
