@@ -44,6 +44,54 @@ I had expected far more of the first: an idle wake-up follows real work so close
 idle machine, one team for 60 s went from 0.98–1.18% at f8fa7cd to 0.88–1.03% with all of this and the core's changes.
 [Many teams on one disk](running-real-processes.md#many-teams-on-one-disk) tells of making fewer commits.
 
+### A second look, for the schedule by the clock
+
+The aim was half of 0.3.0's processor time. **The daemon cannot give that, and I changed nothing for it.** In 50 s of
+`kestrel-short`, with the first changes after 0.3.0 and its old scheduler (a development build, load 23 on 32 cores):
+
+| part | share | events a second, on a rover |
+| --- | --- | --- |
+| core, with its collections, log reads and encryption | about 30% | 56 frames heard, 15 sent, 56 reads of the log |
+| commit thread, nearly all kernel | 19% | 16 commits, of which 10 are the poses' own |
+| gRPC and its sockets | 12% | 14 calls, 48 writes to clients |
+| kernel: waiting and waking | 11% | 110 calls of `epoll_wait` |
+| tokio | 7% | |
+| libc, mostly the allocator | 7% | |
+| kernel: the radio's socket and the timer | 6% | |
+| the daemon's own code | 3% | |
+
+Each wake-up has a cause: a frame, a call, a commit or a deadline. What could go is the read that finds a socket empty (by
+`recvmmsg`) and the timer's resetting (58 a second, as that scheduler moved its deadline with each frame). Those calls take
+1.8% in all, so I did not build it. Less must come from fewer frames and commits, which the core decides.
+
+The alarm rang 0.11 to 0.12 ms late at the median, 0.15 to 0.18 at p90 and 0.3 to 0.6 at p99, and at worst 5 ms (three runs of 1,000, load
+33, in a virtual machine). A timerfd has no timer slack, so what is left is the kernel's scheduling.
+
+**Arrival times** come from `SO_TIMESTAMP`, which is on the wall clock. Subtracting the stamp from the present wall time would turn
+a step forwards into an arrival before the frame was sent, and echoes would then make records look young. So the stamp is converted
+twice, by the clocks' offset when the socket was last empty and by the offset now, and the later result counts. Only a step back and
+one forwards between two reads can make it early, and then not before the socket was last empty.
+
+## Crowds of clients
+
+0.3.0 took 1.1 GB for sixty calls of 16 MiB at once, and failed a commit when connections had used up its files. It now takes 111 MB.
+
+| Option | Outcome |
+| --- | --- |
+| A limit on calls at once | Not built. Poses would wait behind maps, and thousands of open waits are normal. |
+| A semaphore in the handlers | Not built. Tonic has read the whole request by then. |
+| **Admit a request by its length prefix** | Chosen. Flow control keeps the rest in the client. The window of a call went from 2 MiB to 256 KiB, as each waiting call holds one. |
+| Read large replies from the log as they leave | Not built. A stuck client would cost nothing, but the core hands over whole payloads, and compressed ones inflate whole. |
+| **Reserve for the largest reply, and drop stalled readers** | Chosen. The clients resume by themselves. Many stuck subscribers delay other bulk subscriptions by about half a second each. |
+| Leave surplus connections unaccepted | Not built. `rille status` would hang too. They are told, and closed. |
+
+Tonic's encoder and decoder each keep a buffer of their largest message for the life of a stream, so idle streams would still have
+grown without bound. Writes and subscriptions go round them.
+
+The node's thread, before and after, for a Python client (three alternate runs each, load 25 to 33): a small write with its delivery
+took 0.42 to 0.81 ms and takes 0.41 to 0.70. A read of 16 MiB took 13 to 25 ms and takes 26 to 30, for the copy into chunks. A write of
+16 MiB went from 27–40 ms to 42–59, for a copy into tonic's buffer.
+
 ## Poses beside heavy clients
 
 `cargo bench --bench contention`, from `write` to a neighbour's application, 200 poses each:
@@ -74,6 +122,12 @@ waits behind; time-sensitive writes skip that queue.
 Sockets are tied to the interface and bound to the group or the wildcard, never to the interface's address, so a new
 address needs no action. Only a new interface index needs a new socket. The interface is polled, once a second and ten
 times a second in trouble; a netlink subscription would react sooner, but needs a parser and the same poll as a net.
+
+A unicast node used to learn addresses only within a session, and a session needs an answer at the new address. Moving on any authentic
+frame would let a recording divert a peer's traffic. So such a frame earns its source three copies, and only a fresh one moves the peer.
+
+Several interfaces are one channel to the core, which already relays between nodes that do not hear each other. A scheduler for each
+interface would let a cable run at its own rate. I did not build that.
 
 ## A team is born once
 
