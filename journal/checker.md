@@ -88,7 +88,7 @@ This replaces the guessing of which write a record came from, and the checks of 
 that the swarm never drew. For `latest` values the checker had grown a copy of the core's rules ("an origin must stamp a
 value that its disk still has…"), so it excused what the core got wrong, and never compared origins on the final winner.
 
-**Identity.** Equal payloads forced it to guess, by boots, power cuts and disks, in about 150 lines with nine tests of their own.
+**Identity.** Equal payloads forced it to guess, by boots, power cuts and disks, in about 150 lines.
 - A minimum of 8 bytes for every payload would end that, but lose empty records.
 - Chosen: a payload under 8 bytes is used once for each key and length, and is otherwise lengthened. Empty records were still
   delivered in all of the first 150 disk cases.
@@ -96,8 +96,8 @@ value that its disk still has…"), so it excused what the core got wrong, and n
 **The conditions** under which the newer write must win are facts about holds, which the checker must not know.
 - Evidence, such as "every node has had a write from after the fault", is exact but depends on the load.
 - Chosen: the whole team connected for 5 s between faults, and anything after damage or a silent restore counts as outside,
-  since nobody knows when those come to light. That overcounts the cases outside. The old disk cases were nearly all
-  outside, so two in five now space their faults; 73% of all disk cases are still outside.
+  since nobody knows when those come to light. That overcounts the cases outside. Two disk cases in five now space
+  their faults to stay inside; 73% of all disk cases are still outside.
 
 **What it catches on 0.3.0's core,** with the checker of 3eb8458. The first four rows are `crates/sim/tests/clients.rs`.
 That core cannot be told of a restore, so its known restores were silent ones.
@@ -114,8 +114,9 @@ That core cannot be told of a restore, so its known restores were silent ones.
 | Full budgets | `full-budgets` | 1,176 records never arrive |
 
 In the swarm, 542 of disk seeds 1 to 3,000 and 93 of general seeds 1 to 300 had a violation other than lateness. Of those
-disk cases 2,180 were outside the conditions, and 3 of them ended on an older value. That is few because the loads go on
-writing each key, and the next write mends it.
+disk cases 2,180 were outside the conditions, and 3 of them ended on an older value. That is few, probably because the loads go on
+writing each key, and the next write mends it. With holds and epochs (0bae331) it was 12 of 2,914, on seeds 1 to 4,000, and
+no P4 violation: outside the conditions the new design is no better.
 
 It cannot express catching up that ends too early, two copies of one node, a retirement that is answered too early, or
 the daemon's and the bridge's faults.

@@ -173,7 +173,7 @@ impl<Tag> CarrierSense<Tag> {
                     locked.remove(listener);
                 }
             }
-            other.intact = other.intact & other.locked;
+            other.intact &= other.locked;
         }
         let content = Some(content);
         self.on_air.push(Signal { from, start_ns, end_ns, reached, locked, intact: locked, content });
