@@ -53,7 +53,9 @@ commands! {
     Release => release,
     Complete => complete,
     Claims => claims,
+    Revoke => revoke,
     Retire => retire,
+    Team => team,
     Status => status,
     Top => top,
 

@@ -7,6 +7,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .bytes(".")
         .type_attribute("Counters", "#[derive(serde::Serialize)]")
         .type_attribute("PendingClaim", "#[derive(serde::Serialize)]")
+        .type_attribute("Roster", "#[derive(serde::Serialize)]")
         .compile_fds(descriptors)?;
     Ok(())
 }

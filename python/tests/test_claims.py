@@ -26,6 +26,18 @@ def test_a_task_from_first_claim_to_completion(team: list[Node]) -> None:
     assert lander.claims() == [rille.Task("pit", "completed", "rover-1", second.fence)]
 
 
+def test_an_operator_takes_a_task_away_and_changes_the_team(team: list[Node]) -> None:
+    lander, rover = team[0].client, team[1].client
+    assert rover.claim("pit", timeout=LONG) == rille.Granted(1)
+    assert lander.revoke("pit", timeout=LONG) == rille.Revoked("rover-1", 1)
+    assert rover.my_tasks(timeout=LONG) == []
+    assert rover.claim("pit", timeout=LONG) == rille.Granted(2)
+    assert lander.revoke("pit", fence=1, timeout=LONG) == rille.Refused("rover-1")
+
+    lander.change_team(disk_faults=0, timeout=LONG)
+    assert lander.status().roster.disk_faults == 0
+
+
 def test_a_watch_does_not_repeat_itself_after_a_restart(team: list[Node]) -> None:
     watch = team[0].client.watch_claims()
     for name in ("pit", "ridge"):

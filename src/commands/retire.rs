@@ -14,7 +14,7 @@ use super::client::{Output, Printable, Target, Timeout, tasks, text};
 const LAST_FRAMES: Duration = Duration::from_secs(1);
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
-/// Remove a dead node from the team for good, freeing its tasks and what it is owed
+/// Remove a dead node from the team for good: free its tasks and what it is owed, and shrink the majority
 #[derive(clap::Args)]
 pub struct Args {
     /// The node to retire. It can never rejoin

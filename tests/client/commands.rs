@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::team::{self, Node};
 
 /// Runs a command that must exit with `status`, and returns its output and its errors.
-fn finish(command: &mut Command, status: i32) -> (String, String) {
+pub fn finish(command: &mut Command, status: i32) -> (String, String) {
     let output = command.output().unwrap();
     let [out, errors] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     assert_eq!(output.status.code(), Some(status), "{command:?}\n{out}{errors}");

@@ -1,5 +1,6 @@
 //! The Rust client and the client commands, against real `rille node` processes.
 
+mod changes;
 mod commands;
 mod library;
 mod limits;

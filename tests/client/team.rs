@@ -29,8 +29,7 @@ pub fn stopped() -> (TempDir, [Node; 3]) {
     let mut init = rille();
     init.arg("init").arg(directory.path()).args(["--addresses", &addresses]).stdout(Stdio::null());
     assert!(init.status().unwrap().success());
-    let nodes = ["lander", "rover-1", "rover-2"]
-        .map(|name| Node { path: directory.path().join(name), process: None });
+    let nodes = ["lander", "rover-1", "rover-2"].map(|name| Node::at(directory.path().join(name)));
     (directory, nodes)
 }
 
@@ -54,6 +53,11 @@ pub struct Node {
 }
 
 impl Node {
+    /// A node that is not running.
+    pub fn at(path: PathBuf) -> Self {
+        Self { path, process: None }
+    }
+
     /// Returns at once. Clients wait for the node themselves.
     pub fn start(&mut self) {
         self.process = Some(rille().arg("node").arg(&self.path).spawn().unwrap());

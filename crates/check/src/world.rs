@@ -137,7 +137,7 @@ impl World {
     fn spread_motions(&mut self, at: Time) {
         for Motion { dead, informed } in std::mem::take(&mut self.motions) {
             let informed = self.now().spread(informed);
-            if informed.len() > self.links.len() / 2 {
+            if informed.len() > (self.links.len() - self.retiring.len()) / 2 {
                 self.retiring.insert(dead);
                 self.losses.push(DiskLoss { node: dead, at, back_to: Time::ZERO });
             } else {

@@ -2,6 +2,8 @@
 
 use rille_types::{BootId, NodeId, NodeSet};
 
+use crate::Change;
+
 /// Who this node is.
 #[derive(Clone, Debug, Hash)]
 pub struct Config {
@@ -9,27 +11,10 @@ pub struct Config {
     pub me: NodeId,
     /// This boot.
     pub boot: BootId,
-    /// The size of the declared team.
-    pub team_size: usize,
-    /// The disk faults to survive.
+    /// The size of the team before any change.
+    pub founders: usize,
+    /// The disk faults to survive, until a change says otherwise.
     pub disk_faults: usize,
-}
-
-impl Config {
-    /// The votes that decide. Retirements do not change it.
-    pub(crate) fn majority(&self) -> usize {
-        self.team_size / 2 + 1
-    }
-
-    /// Every declared node.
-    pub(crate) fn team(&self) -> NodeSet {
-        NodeSet::all(self.team_size)
-    }
-
-    /// Whether `node` is declared. Unlike a [`NodeSet`], this is safe to ask about any number.
-    pub(crate) fn declares(&self, node: NodeId) -> bool {
-        node.index() < self.team_size
-    }
 }
 
 /// What an application asks for.
@@ -43,8 +28,33 @@ pub enum Request {
     Complete(String),
     /// Which tasks are this node's? Answered once fresh rounds have confirmed them.
     Mine,
-    /// Remove a dead node for good, and free its tasks.
+    /// Remove a dead node for good: free its tasks, and shrink the majority.
     Retire(NodeId),
+    /// Take a task away from whoever has it. One call ends at most one grant.
+    Revoke(String, Revocation),
+    /// Add nodes, or set the disk faults to survive.
+    Change(Change),
+}
+
+/// What a [`Request::Revoke`] may take away.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Revocation {
+    /// No grant with a higher fencing number than this. With it, the call is safe to repeat.
+    pub fence: Option<u64>,
+    /// A completed task too.
+    pub reopen: bool,
+}
+
+impl Request {
+    /// The task that it is about.
+    pub fn task(&self) -> Option<&String> {
+        match self {
+            Self::Claim(task) | Self::Release(task) | Self::Complete(task) | Self::Revoke(task, _) => {
+                Some(task)
+            }
+            Self::Mine | Self::Retire(_) | Self::Change(_) => None,
+        }
+    }
 }
 
 /// The answer to a [`Request`]. A request stays pending until it has one.
@@ -65,8 +75,17 @@ pub enum Outcome {
         /// The node that completed it.
         by: NodeId,
     },
-    /// The release, completion or retirement has a majority.
+    /// The release, completion, retirement or change has a majority, or the task to be taken away is free.
     Done,
+    /// The grant has ended. Its node believes otherwise until it hears of that.
+    Revoked {
+        /// The node that held or had completed the task.
+        from: NodeId,
+        /// The grant's fencing number. The next grant's is higher.
+        fence: u64,
+    },
+    /// The team cannot be changed in that way, for this reason.
+    Impossible(String),
     /// This node does not hold the task that it tried to release or complete.
     NotHolder,
     /// The tasks that this node holds, with their fencing numbers.
@@ -108,6 +127,21 @@ pub struct Pending {
     pub reason: String,
     /// The nodes whose answer could help.
     pub waiting_for: NodeSet,
+}
+
+/// Why this node can be granted nothing, or cannot vote.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// Another robot runs a copy of this node.
+    Copy,
+    /// The team has yet to add this node, as far as it knows.
+    NotAdded,
+    /// The voters that are not retired are no majority.
+    NoMajority,
+    /// They are too few for this boot to recover.
+    NoRecovery,
+    /// It waits for these voters, as it does for a moment in every call and after every boot.
+    Silence(NodeSet),
 }
 
 /// What the host must do. It acts on outputs in order, and lets nobody see one before all that precede it are durable.

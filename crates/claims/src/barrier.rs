@@ -33,15 +33,21 @@ impl Barriers {
         self.passed >= number
     }
 
+    /// The oldest that has been raised and has not passed.
+    pub fn awaited(&self) -> Option<u32> {
+        (self.passed < self.raised).then_some(self.passed + 1)
+    }
+
     /// Whether a message must go out to raise one.
     pub fn is_due(&self) -> bool {
         self.wanted > self.raised
     }
 
-    /// What the next message says: the barrier that this node waits for, or 0.
-    pub fn raise(&mut self) -> u32 {
+    /// What the next message says: the barrier that this node waits for, or 0. With `wants_all`, it goes on
+    /// waiting after a majority has echoed.
+    pub fn raise(&mut self, wants_all: bool) -> u32 {
         self.raised = self.wanted;
-        if self.has_passed(self.raised) { 0 } else { self.raised }
+        if self.has_passed(self.raised) && !wants_all { 0 } else { self.raised }
     }
 
     pub fn hear_echo(&mut self, from: NodeId, boot: BootId, number: u32) {

@@ -30,7 +30,7 @@ pub struct Bids {
 
 impl Bids {
     /// Takes a fact that a recovered teammate said in an unbroken chain.
-    pub fn hear_vote(&mut self, task: &str, from: NodeId, boot: BootId, fact: Fact) {
+    pub fn hear_vote(&mut self, task: &str, from: NodeId, boot: BootId, fact: &Fact) {
         let fresh = Count { ballot: fact.ballot(), fence: None, promises: Votes::default() };
         let count = self.counts.entry(task.into()).or_insert(fresh.clone());
         if count.ballot < fresh.ballot {
@@ -39,7 +39,7 @@ impl Bids {
         if count.ballot == fact.ballot() {
             count.promises.insert(from, boot);
             if let Fact::Bid(_, fence) = fact {
-                count.fence = Some(fence);
+                count.fence = Some(*fence);
             }
         }
         self.stirred.insert(task.into());
@@ -60,12 +60,14 @@ impl Claims {
             // The claimant's next boot relies on finding every claim of this one that can still succeed. A promise
             // that it has not seen comes after the news of that next boot, and then the bid is dropped here.
             if self.recovered
+                && self.is_open()
+                && ballot.roster() == self.roster.number
                 && self.peers.counts(ballot.node, ballot.boot)
-                && promises.voters(&self.peers).len() + 1 >= self.config.majority()
+                && promises.voters(&self.peers).len() + 1 >= self.roster.majority()
                 && register.accepted_value() == (Value { owner: Owner::Nobody, fence })
             {
                 let value = register.accepted_value().granted_to(ballot.node);
-                self.learn(&task, Fact::Accepted(Proposal { ballot, value }));
+                self.learn(&task, &Fact::Accepted(Proposal { ballot, value }));
                 self.tasks.mark_due(&task);
                 self.bids.counts.remove(&task);
             }

@@ -7,6 +7,7 @@ use rille_types::{NodeId, NodeSet, Time};
 
 use crate::job::{Context, Goal, Job, Step};
 use crate::register::Owner;
+use crate::succession::{ChangeCall, ROSTER};
 use crate::{Claims, Outcome, Output, Request};
 
 /// A [`Request::Mine`]: a barrier, then a confirmation of each task that is or could become this node's.
@@ -24,6 +25,7 @@ pub struct Calls {
     pub jobs: BTreeMap<String, VecDeque<Job>>,
     pub inventories: Vec<Inventory>,
     pub retirements: Vec<(u64, NodeId)>,
+    pub changes: Vec<ChangeCall>,
     /// Tasks whose first job may be able to move.
     pub stirred: BTreeSet<String>,
     pub timers: BTreeSet<(Time, String)>,
@@ -42,6 +44,19 @@ impl Calls {
     pub fn stir_all(&mut self) {
         self.stirred.extend(self.jobs.keys().cloned());
     }
+
+    pub fn answer(&mut self, call: u64, outcome: Outcome) {
+        self.answers.push(Output::Answer(call, outcome));
+    }
+
+    /// Drops the rounds and barriers of a roster that has ended.
+    pub fn start_over(&mut self, mut new_barrier: impl FnMut() -> u32) {
+        self.jobs.remove(ROSTER);
+        self.jobs.values_mut().flatten().for_each(Job::start_over);
+        self.inventories.iter_mut().for_each(|inventory| inventory.barrier = new_barrier());
+        self.changes.iter_mut().for_each(|change| change.barrier = new_barrier());
+        self.stir_all();
+    }
 }
 
 impl Claims {
@@ -51,6 +66,10 @@ impl Claims {
             Request::Claim(task) => calls.push(task, Job::new(Goal::Claim, Some(call))),
             Request::Release(task) => calls.push(task, Job::new(Goal::Release, Some(call))),
             Request::Complete(task) => calls.push(task, Job::new(Goal::Complete, Some(call))),
+            Request::Revoke(task, terms) => calls.push(task, Job::new(Goal::Revoke(terms), Some(call))),
+            Request::Change(change) => {
+                calls.changes.push(ChangeCall::new(call, change, self.barriers.request()))
+            }
             Request::Retire(node) => calls.retirements.push((call, node)),
             Request::Mine => {
                 calls.inventories.push(Inventory {
@@ -70,6 +89,10 @@ impl Claims {
         while self.calls.timers.first().is_some_and(|(at, _)| *at <= self.now) {
             self.calls.stirred.extend(self.calls.timers.pop_first().map(|(_, task)| task));
         }
+        if !self.is_open() {
+            return;
+        }
+        self.propose_roster();
         self.start_inventories();
         for task in take(&mut self.calls.stirred) {
             self.run_jobs(&task);
@@ -78,19 +101,13 @@ impl Claims {
     }
 
     pub(crate) fn propose_retirements(&mut self) {
+        let me = self.config.me;
         for &(_, node) in &self.calls.retirements {
-            if !self.retired.contains(self.config.me) && self.retirements.can_spare(&self.config, node) {
-                self.retirements.agree(&self.config, node, NodeSet::EMPTY);
+            if self.may_vote() && !self.retired.contains(me) && self.retirements.can_spare(&self.roster, node)
+            {
+                self.retirements.agree(node, NodeSet::of(me));
             }
         }
-    }
-
-    pub(crate) fn answer_retirements(&mut self) {
-        let done = |&mut (_, node): &mut (u64, NodeId)| {
-            self.retirements.witnesses(&self.config, node, &self.peers).len() >= self.config.majority()
-        };
-        let calls = self.calls.retirements.extract_if(.., done);
-        self.calls.answers.extend(calls.map(|(call, _)| Output::Answer(call, Outcome::Done)));
     }
 
     fn run_jobs(&mut self, task: &str) {
@@ -102,6 +119,8 @@ impl Claims {
             let mut context = Context {
                 now: self.now,
                 config: &self.config,
+                roster: &self.roster,
+                proposal: self.succession.proposal.as_ref(),
                 recovered: self.recovered,
                 retired: self.retired,
                 leaving: self.retirements.proposed(),
@@ -115,7 +134,7 @@ impl Claims {
                     return;
                 }
                 Step::Say(fact) => {
-                    self.learn(task, fact);
+                    self.learn(task, &fact);
                     self.tasks.announce(task, fact);
                 }
                 Step::Finish(outcome) => {
@@ -186,12 +205,16 @@ impl Claims {
         }
     }
 
+    /// A call to retire this very node stays, and is done like any other.
     fn dismiss_calls(&mut self) {
-        let Calls { jobs, inventories, retirements, answers, .. } = take(&mut self.calls);
+        let Calls { jobs, inventories, retirements, changes, answers, .. } = take(&mut self.calls);
+        let (own, others): (Vec<_>, _) =
+            retirements.into_iter().partition(|(_, node)| *node == self.config.me);
         let calls = (jobs.into_values().flatten().filter_map(|job| job.call))
             .chain(inventories.into_iter().map(|inventory| inventory.call))
-            .chain(retirements.into_iter().map(|(call, _)| call));
-        self.calls.answers = answers;
-        self.calls.answers.extend(calls.map(|call| Output::Answer(call, Outcome::Retired)));
+            .chain(changes.into_iter().map(|change| change.call))
+            .chain(others.into_iter().map(|(call, _)| call));
+        (self.calls.answers, self.calls.retirements) = (answers, own);
+        calls.for_each(|call| self.calls.answer(call, Outcome::Retired));
     }
 }

@@ -2,16 +2,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rille_types::{BootId, NodeId, NodeSet, Time};
+use rille_types::{BootId, MAX_NODES, NodeId, NodeSet, Time};
 
 use crate::barrier::Barriers;
 use crate::bids::Bids;
 use crate::calls::Calls;
 use crate::job::{Goal, Job};
 use crate::peers::Peers;
-use crate::recovery::replies_needed;
 use crate::retirements::Retirements;
+use crate::roster::Roster;
+use crate::succession::Succession;
 use crate::tasks::Tasks;
+#[cfg(test)]
+use crate::tests::Mistake;
 use crate::wire::{Message, Position};
 use crate::{Config, Output, Request, TaskState, TaskView};
 
@@ -24,9 +27,16 @@ pub struct Claims {
     pub(crate) config: Config,
     pub(crate) now: Time,
     /// An input has come since the last tick.
-    woken: bool,
+    pub(crate) woken: bool,
     /// Never saved: an old disk looks intact.
     pub(crate) recovered: bool,
+    /// This boot has recovered and found no successor chosen. So no earlier boot has voted under a later roster, and
+    /// there is nothing to recover on entering one.
+    pub(crate) recovered_while_open: bool,
+    /// The host hears frames in this node's name.
+    hears_copy: bool,
+    pub(crate) roster: Roster,
+    pub(crate) succession: Succession,
     pub(crate) retired: NodeSet,
     pub(crate) tasks: Tasks,
     pub(crate) peers: Peers,
@@ -40,9 +50,8 @@ pub struct Claims {
     pub(crate) next_snapshot: Time,
     pub(crate) views_before: BTreeMap<String, TaskView>,
     pub(crate) outputs: VecDeque<Output>,
-    /// Plants a mistake: this many replies end recovery.
     #[cfg(test)]
-    pub(crate) wrong_replies_needed: Option<usize>,
+    pub(crate) mistake: Option<Mistake>,
 }
 
 impl Claims {
@@ -54,7 +63,8 @@ impl Claims {
             claims = Self::empty(config, now);
             claims.outputs.extend(saved.iter().map(|(key, _)| Output::Save(key.to_vec(), None)));
         }
-        claims.retired = claims.retirements.decided(&claims.config);
+        claims.peers.enter(&claims.roster);
+        claims.retired = claims.retirements.decide(&claims.roster);
         claims.peers.learn_boot(claims.config.me, claims.config.boot);
         claims
     }
@@ -64,6 +74,10 @@ impl Claims {
             now,
             woken: true,
             recovered: false,
+            recovered_while_open: false,
+            hears_copy: false,
+            roster: Roster::first(&config),
+            succession: Succession::default(),
             retired: NodeSet::EMPTY,
             tasks: Tasks::default(),
             peers: Peers::new(&config),
@@ -78,7 +92,7 @@ impl Claims {
             outputs: VecDeque::new(),
             config,
             #[cfg(test)]
-            wrong_replies_needed: None,
+            mistake: None,
         }
     }
 
@@ -94,7 +108,8 @@ impl Claims {
     /// What it sent in a past that its disk has lost may come at any time, in order within each boot.
     /// A message that cannot be read is dropped, and leaves a gap like a lost one.
     pub fn receive(&mut self, now: Time, from: NodeId, boot: BootId, message: &[u8]) {
-        if let Some(message) = Message::parse(message, &self.config).filter(|_| self.config.declares(from)) {
+        let message = Message::parse(message, &self.config, &self.roster);
+        if let Some(message) = message.filter(|_| from.index() < MAX_NODES) {
             self.wake(now);
             self.hear(from, boot, message);
         }
@@ -102,9 +117,16 @@ impl Claims {
 
     /// Some broadcasts of `from` will never come: they were pruned, or lost with a disk.
     pub fn missed(&mut self, now: Time, from: NodeId) {
-        if self.config.declares(from) && from != self.config.me {
+        if from.index() < MAX_NODES && from != self.config.me {
             self.wake(now);
             self.peers.report_gap(from);
+        }
+    }
+
+    /// Says whether the host has reason to think that another robot runs a copy of this node.
+    pub fn suspect_copy(&mut self, now: Time, hears_copy: bool) {
+        if std::mem::replace(&mut self.hears_copy, hears_copy) != hears_copy {
+            self.wake(now);
         }
     }
 
@@ -115,23 +137,20 @@ impl Claims {
             return;
         }
         self.woken = false;
-        let just_recovered = !self.recovered && self.may_vote();
-        if just_recovered {
-            self.recovered = true;
-            self.tasks.resume_voting(|ballot| self.peers.abandoned(ballot));
-            self.calls.stir_all();
-        }
+        let was_recovered = self.recovered;
+        self.advance_recovery();
         self.advance_retirements();
-        self.confirm_own_tasks(just_recovered);
-        let echoes_needed = self.config.majority() - usize::from(self.recovered);
+        self.confirm_own_tasks(!was_recovered);
+        let echoes_needed = self.roster.majority() - usize::from(self.recovered);
         if self.barriers.advance(echoes_needed, &self.peers) {
             self.calls.stir_all();
         }
         self.accept_bids();
         self.advance_calls();
+        self.advance_succession();
         // A team of one passes its barriers alone, so no message will wake it.
-        self.woken = echoes_needed == 0 && self.barriers.is_due();
-        self.speak(just_recovered);
+        self.woken |= echoes_needed == 0 && self.barriers.is_due();
+        self.speak(self.recovered != was_recovered);
         self.outputs.extend(self.calls.answers.drain(..));
         self.show_changes();
     }
@@ -146,7 +165,7 @@ impl Claims {
 
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Output> {
-        if self.woken {
+        while self.woken {
             self.tick(self.now);
         }
         self.outputs.pop_front()
@@ -162,22 +181,54 @@ impl Claims {
         self.retired
     }
 
+    /// The team as this node knows it.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The disk faults that the team survives.
+    pub fn disk_faults(&self) -> usize {
+        self.roster.faults(&self.config)
+    }
+
+    /// Two copies of a node would each take the other's tasks for their own, so neither votes or answers.
+    pub(crate) fn has_copy(&self) -> bool {
+        self.hears_copy || self.peers.has_copy()
+    }
+
     fn wake(&mut self, now: Time) {
         (self.now, self.woken) = (now, true);
     }
 
-    fn may_vote(&self) -> bool {
+    pub(crate) fn may_vote(&self) -> bool {
+        self.roster.voters.contains(self.config.me) && !self.has_copy()
+    }
+
+    fn advance_recovery(&mut self) {
+        if !self.may_vote() {
+            self.recovered = false;
+        } else if !self.recovered && self.has_enough_replies() {
+            self.recovered = true;
+            self.tasks.resume_voting(|ballot| self.peers.abandoned(ballot));
+            self.calls.stir_all();
+        }
+        self.recovered_while_open |= self.recovered && self.successor().is_none();
+    }
+
+    fn has_enough_replies(&self) -> bool {
         let (repliers, recovered) = self.peers.repliers();
         #[cfg(test)]
-        if let Some(needed) = self.wrong_replies_needed {
-            return repliers.len() >= needed;
+        match self.mistake {
+            Some(Mistake::TrustDisk) if self.peers.own_boots() > 1 => return true,
+            Some(Mistake::BareMajority) => return repliers.len() + 1 >= self.roster.majority(),
+            _ => {}
         }
-        repliers.len() >= replies_needed(&self.config, (repliers - recovered).len())
+        repliers.len() >= self.roster.replies_needed(&self.config, (repliers - recovered).len())
     }
 
     fn advance_retirements(&mut self) {
         self.propose_retirements();
-        let retired = self.retirements.decided(&self.config);
+        let retired = self.retirements.decide(&self.roster);
         if retired != self.retired {
             for view in self.tasks() {
                 self.views_before.entry(view.task.clone()).or_insert(view);

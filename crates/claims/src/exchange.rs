@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, Time};
+use rille_types::{BootId, NodeId, NodeSet, Time};
 
+use crate::register::{Owner, Value};
 use crate::saved::Key;
 use crate::wire::{Fact, Item, Link, Message, Position, encode};
 use crate::{Claims, Output};
@@ -13,6 +14,9 @@ const SNAPSHOT_GAP: Duration = Duration::from_secs(2);
 
 impl Claims {
     pub(crate) fn hear(&mut self, from: NodeId, boot: BootId, message: Message) {
+        if let Some(roster) = message.roster().filter(|roster| roster.number > self.roster.number) {
+            self.enter(roster.clone());
+        }
         let was_current = self.peers.current(from).is_some();
         let linked = self.peers.follow(from, boot, &message);
         if linked && !was_current {
@@ -23,18 +27,18 @@ impl Claims {
         for item in message.items {
             match item {
                 Item::Task(task, fact) => {
-                    self.learn(&task, fact);
+                    self.learn(&task, &fact);
                     // Only a round's owner is answered. Its stream soon tells if the round is over, so a node that
                     // is catching up stays quiet about the old votes of others.
                     if self.recovered && fact.ballot().node == from {
                         self.tasks.mark_due(&task);
                     }
                     if votes {
-                        self.bids.hear_vote(&task, from, boot, fact);
+                        self.bids.hear_vote(&task, from, boot, &fact);
                     }
                     if let Some(job) = self.calls.jobs.get_mut(&task).and_then(|queue| queue.front_mut()) {
                         if votes {
-                            job.hear_vote(from, boot, fact);
+                            job.hear_vote(from, boot, &fact);
                         }
                         self.calls.stirred.insert(task);
                     }
@@ -42,24 +46,25 @@ impl Claims {
                 Item::Echo(node, echoed, number) if votes && (node, echoed) == (me, self.config.boot) => {
                     self.barriers.hear_echo(from, boot, number);
                 }
-                Item::Retire(node, voters) => {
-                    self.retirements.agree(&self.config, node, voters);
-                    if linked {
-                        self.retirements.hear_witness(node, from, boot);
-                    }
-                }
+                Item::Retire(node, voters) => self.retirements.agree(node, voters | NodeSet::of(me)),
                 Item::Resend(nodes) => self.snapshot_wanted |= nodes.contains(me),
-                Item::Echo(..) | Item::Boot(..) => {}
+                Item::Echo(..) | Item::Boot(..) | Item::Roster(_) => {}
             }
         }
     }
 
     /// Merges a fact, whether it is a teammate's or this node's.
-    pub(crate) fn learn(&mut self, task: &str, fact: Fact) {
+    pub(crate) fn learn(&mut self, task: &str, fact: &Fact) {
         if let Fact::Chosen(..) = fact {
             self.note_view(task);
         }
         self.tasks.merge(self.config.me, task, fact);
+        // An operator may have taken the task away.
+        if let Some(&fence) = self.calls.confirmed.get(task)
+            && self.tasks.get(task).chosen_value() != (Value { owner: Owner::Holder(self.config.me), fence })
+        {
+            self.calls.confirmed.remove(task);
+        }
     }
 
     /// When a snapshot that somebody has asked for may go out.
@@ -69,15 +74,16 @@ impl Claims {
 
     /// Saves what has changed, and broadcasts what there is to say. `must_speak` sends even a bare header.
     pub(crate) fn speak(&mut self, must_speak: bool) {
-        let snapshot = self.sent.is_none() || self.snapshot_at() <= self.now;
+        let snapshot = self.sent.is_none() || self.succession.just_entered || self.snapshot_at() <= self.now;
         let mut items = Vec::new();
         self.tasks.say_due(&mut items);
         if snapshot {
             items.clear();
+            items.extend((self.roster.number > 0).then(|| Item::Roster(self.roster.clone())));
             self.tasks.say_all(&mut items);
         }
         self.peers.say(snapshot, &mut items);
-        self.retirements.say(&mut items);
+        self.retirements.say(snapshot, &mut items);
         if self.recovered {
             self.barriers.say_echoes(snapshot, &self.peers, &mut items);
         }
@@ -86,7 +92,7 @@ impl Claims {
             link: self.next_link(snapshot),
             own_boots: self.peers.own_boots(),
             recovered: self.recovered,
-            barrier: self.barriers.raise(),
+            barrier: self.barriers.raise(!self.calls.changes.is_empty()),
             items,
         });
 
@@ -99,6 +105,8 @@ impl Claims {
         }
         self.tasks.save(&mut self.outputs);
         self.retirements.save(&mut self.outputs);
+        // A disk that has a roster also has what the rosters before it decided.
+        self.save_roster();
         self.peers.save(&mut self.outputs);
         self.outputs.extend(message.map(|message| Output::Broadcast(encode(&message))));
     }

@@ -7,8 +7,9 @@ use rille_types::{BootId, NodeId, NodeSet, Time};
 use crate::barrier::Barriers;
 use crate::peers::{Peers, Votes};
 use crate::register::{Ballot, Owner, Proposal, Register, Value};
+use crate::roster::Roster;
 use crate::wire::Fact;
-use crate::{Config, Outcome};
+use crate::{Config, Outcome, Revocation};
 
 /// Added to each round trip that a node grants a rival. With it, one wait outlasts a round on a connected mesh.
 const PAUSE: Duration = Duration::from_millis(400);
@@ -20,12 +21,18 @@ pub enum Goal {
     Complete,
     /// Find out for certain whether the task is this node's.
     Confirm,
+    Revoke(Revocation),
+    /// Have a next roster chosen. The job ends with its own roster.
+    NextRoster,
 }
 
 /// What a job sees of its node.
 pub struct Context<'a> {
     pub now: Time,
     pub config: &'a Config,
+    pub roster: &'a Roster,
+    /// The next roster that this node wants.
+    pub proposal: Option<&'a Roster>,
     pub recovered: bool,
     pub retired: NodeSet,
     /// Retired, or about to be.
@@ -46,8 +53,8 @@ pub enum Step {
 #[derive(Clone, Debug, Hash)]
 struct Round {
     ballot: Ballot,
-    /// The free value that its bid builds on, if it made one. It may then propose from no other.
-    bid: Option<Value>,
+    /// The fencing number of the free value that its bid builds on, if it made one. It may then propose from no other.
+    bid: Option<u64>,
     /// `None` while it collects promises.
     value: Option<Value>,
     promises: Votes,
@@ -78,6 +85,8 @@ pub struct Job {
     rounds_started: u32,
     /// One of its rounds found the task held by this node.
     held: bool,
+    /// The grant that one of its rounds proposed to take away. It takes away no later one.
+    taken: Option<(NodeId, u64)>,
 }
 
 impl Job {
@@ -91,12 +100,18 @@ impl Job {
             patience: None,
             rounds_started: 0,
             held: false,
+            taken: None,
         }
     }
 
     /// A confirmation that starts from a barrier which has just passed.
     pub fn confirm_after_barrier(register: &Register) -> Self {
         Self { floor: Some(register.promised), ..Self::new(Goal::Confirm, None) }
+    }
+
+    /// Forgets its round and its barriers, but not what its proposals may have done.
+    pub fn start_over(&mut self) {
+        *self = Self { held: self.held, taken: self.taken, ..Self::new(self.goal, self.call) };
     }
 
     pub fn has_barrier(&self) -> bool {
@@ -109,7 +124,7 @@ impl Job {
     }
 
     /// Takes a fact that a recovered teammate said in an unbroken chain.
-    pub fn hear_vote(&mut self, from: NodeId, boot: BootId, fact: Fact) {
+    pub fn hear_vote(&mut self, from: NodeId, boot: BootId, fact: &Fact) {
         let Some(round) = self.round.as_mut().filter(|round| round.ballot == fact.ballot()) else { return };
         match fact {
             Fact::Promised(_) => round.promises.insert(from, boot),
@@ -135,7 +150,7 @@ impl Job {
 
     /// Whether it has proposed to let go of the task, which may have taken effect unseen.
     pub fn may_have_given_up(&self) -> bool {
-        self.held && matches!(self.goal, Goal::Release | Goal::Complete)
+        self.held && matches!(self.goal, Goal::Release | Goal::Complete | Goal::Revoke(_))
     }
 
     pub fn step(&mut self, register: &Register, context: &mut Context) -> Step {
@@ -147,44 +162,43 @@ impl Job {
         }
 
         let value = register.chosen_value();
-        let wants_change = self.change(value, context) != value;
+        let wants_change = self.change(&value, context) != value;
         if !wants_change && self.floor.is_some_and(|floor| register.chosen_ballot() >= floor) {
-            return self.outcome(value, context).map_or(Step::Wait(Time::NEVER), Step::Finish);
+            return self.outcome(&value, context).map_or(Step::Wait(Time::NEVER), Step::Finish);
         }
         let rival = register.open_ballot().filter(|&ballot| !context.peers.abandoned(ballot));
         if rival.is_none() {
             self.patience = None;
             if wants_change || register.open_ballot().is_some() {
-                return self.start_round(register, context.config);
+                return self.start_round(register, context);
             }
         }
         self.barrier.get_or_insert_with(|| context.barriers.request());
         match rival.map_or(Some(Time::NEVER), |rival| self.wait_for(rival, context)) {
             Some(until) => Step::Wait(until),
-            None => self.start_round(register, context.config),
+            None => self.start_round(register, context),
         }
     }
 
-    fn start_round(&mut self, register: &Register, config: &Config) -> Step {
-        let round = register.promised.map_or(0, |ballot| ballot.round.saturating_add(1));
-        let ballot = Ballot { round, node: config.me, boot: config.boot };
-        if Some(ballot) <= register.promised {
-            return Step::Wait(Time::NEVER); // Only a forged ballot can use up the round numbers.
-        }
+    fn start_round(&mut self, register: &Register, context: &Context) -> Step {
+        let Some(round) = Ballot::next_round(context.roster.number, register.promised) else {
+            return Step::Wait(Time::NEVER);
+        };
+        let ballot = Ballot { round, node: context.config.me, boot: context.config.boot };
         let base = register.accepted_value();
-        let bid = (self.goal == Goal::Claim && base.owner == Owner::Nobody).then_some(base);
+        let bid = (self.goal == Goal::Claim && base.owner == Owner::Nobody).then_some(base.fence);
         let (promises, acceptances) = Default::default();
         self.round = Some(Round { ballot, bid, value: None, promises, acceptances });
         self.floor = self.floor.and(Some(Some(ballot)));
         self.patience = None;
         self.rounds_started += 1;
-        Step::Say(bid.map_or(Fact::Promised(ballot), |base| Fact::Bid(ballot, base.fence)))
+        Step::Say(bid.map_or(Fact::Promised(ballot), |fence| Fact::Bid(ballot, fence)))
     }
 
     /// `None` if this node has no round that is still the highest.
     fn drive_round(&mut self, register: &Register, context: &Context) -> Option<Step> {
         let base = register.accepted_value();
-        let next = self.change(base, context);
+        let next = self.change(&base, context);
         let round = self.round.as_mut().filter(|round| Some(round.ballot) > register.chosen_ballot())?;
         let (ballot, me) = (round.ballot, context.config.me);
         let highest = register.promised == Some(ballot);
@@ -194,19 +208,24 @@ impl Job {
         }
         // Teammates may have counted the promises for a bid before this node could.
         let bid_taken = round.value.is_none() && register.accepted_ballot() == Some(ballot);
-        if voters.len() < context.config.majority() && !bid_taken {
+        if voters.len() < context.roster.majority() && !bid_taken {
             return highest.then_some(Step::Wait(Time::NEVER));
         }
-        match round.value {
+        match round.value.clone() {
             Some(value) => Some(Step::Say(Fact::Chosen(Proposal { ballot, value }, voters))),
             None if !highest => None,
-            None if !bid_taken && round.bid.is_some_and(|bid| bid != base) => {
-                Some(self.start_round(register, context.config))
+            None if !bid_taken
+                && round.bid.is_some_and(|fence| base != Value { owner: Owner::Nobody, fence }) =>
+            {
+                Some(self.start_round(register, context))
             }
             None => {
-                round.value = Some(next);
+                round.value = Some(next.clone());
                 self.floor = Some(Some(ballot));
                 self.held |= base.owner == Owner::Holder(me);
+                if matches!(self.goal, Goal::Revoke(_)) && next != base {
+                    self.taken = base.node().map(|node| (node, base.fence));
+                }
                 Some(Step::Say(Fact::Accepted(Proposal { ballot, value: next })))
             }
         }
@@ -234,32 +253,51 @@ impl Job {
     }
 
     /// What the goal makes of `value`. Applying it twice changes nothing more, so a round can be repeated.
-    fn change(&self, value: Value, context: &Context) -> Value {
+    fn change(&self, value: &Value, context: &Context) -> Value {
         let me = context.config.me;
-        let free = match value.owner {
-            Owner::Nobody => true,
-            Owner::Holder(holder) => context.retired.contains(holder),
-            Owner::Finisher(_) => false,
-        };
-        let mine = value.owner == Owner::Holder(me);
-        match self.goal {
-            Goal::Claim if free => value.granted_to(me),
-            Goal::Release if mine => Value { owner: Owner::Nobody, ..value },
-            Goal::Complete if mine => Value { owner: Owner::Finisher(me), ..value },
-            _ => value,
+        let owned_by = |owner| Value { owner, fence: value.fence };
+        match (self.goal, &value.owner) {
+            (Goal::Claim, Owner::Nobody) => value.granted_to(me),
+            (Goal::Claim, Owner::Holder(holder)) if context.retired.contains(*holder) => value.granted_to(me),
+            (Goal::Release, Owner::Holder(holder)) if *holder == me => owned_by(Owner::Nobody),
+            (Goal::Complete, Owner::Holder(holder)) if *holder == me => owned_by(Owner::Finisher(me)),
+            (Goal::Revoke(terms), Owner::Holder(_)) if self.may_take(terms, value) => owned_by(Owner::Nobody),
+            (Goal::Revoke(terms), Owner::Finisher(_)) if terms.reopen && self.may_take(terms, value) => {
+                owned_by(Owner::Nobody)
+            }
+            (Goal::NextRoster, _) => match context.proposal {
+                Some(next) if value.roster_after(context.roster.number).is_none() => {
+                    owned_by(Owner::Roster(Box::new(next.clone())))
+                }
+                _ => value.clone(),
+            },
+            _ => value.clone(),
         }
     }
 
+    fn may_take(&self, terms: Revocation, value: &Value) -> bool {
+        self.taken.map(|(_, fence)| fence).or(terms.fence).is_none_or(|fence| value.fence <= fence)
+    }
+
     /// The answer, given a fresh value that the goal leaves alone. `None` while its holder's retirement is open.
-    fn outcome(&self, value: Value, context: &Context) -> Option<Outcome> {
+    fn outcome(&self, value: &Value, context: &Context) -> Option<Outcome> {
         let me = context.config.me;
-        Some(match (self.goal, value.owner) {
+        // A grant that has been completed in the meantime has not been taken away.
+        let taken = self.taken.filter(|&(_, fence)| value.owner == Owner::Nobody || value.fence > fence);
+        if let Some((from, fence)) = taken {
+            return Some(Outcome::Revoked { from, fence });
+        }
+        Some(match (self.goal, value.owner.clone()) {
+            (Goal::NextRoster, _) => return None,
             (Goal::Claim, Owner::Holder(holder)) if context.leaving.contains(holder) => return None,
             (Goal::Claim, Owner::Holder(holder)) if holder == me => Outcome::Granted { fence: value.fence },
-            (Goal::Claim, Owner::Holder(holder)) => Outcome::Refused { holder },
+            (Goal::Claim | Goal::Revoke(_), Owner::Holder(holder)) => Outcome::Refused { holder },
             (Goal::Complete, Owner::Finisher(by)) if by == me => Outcome::Done,
-            (Goal::Claim | Goal::Complete, Owner::Finisher(by)) => Outcome::AlreadyCompleted { by },
+            (Goal::Claim | Goal::Complete | Goal::Revoke(_), Owner::Finisher(by)) => {
+                Outcome::AlreadyCompleted { by }
+            }
             (Goal::Release, _) if self.held => Outcome::Done,
+            (Goal::Revoke(_), _) => Outcome::Done,
             _ => Outcome::NotHolder,
         })
     }

@@ -11,6 +11,7 @@ use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::register::Ballot;
+use crate::roster::Roster;
 use crate::saved::Key;
 use crate::wire::{Item, Link, Message, Position};
 use crate::{Config, Output};
@@ -22,6 +23,9 @@ pub struct Head {
     pub own_boots: u32,
     pub recovered: bool,
     pub barrier: u32,
+    /// The number of the roster that the chain's snapshot named. It is saved after the other fields.
+    #[serde(skip)]
+    pub roster: u32,
 }
 
 /// The teammates that have voted for something, and the boots in which they did.
@@ -53,7 +57,12 @@ struct Peer {
 pub struct Peers {
     me: NodeId,
     boot: BootId,
+    /// The number of this node's roster, and its voters.
+    roster: u32,
+    voters: NodeSet,
+    /// By place, up to the last that has been heard of.
     peers: Vec<Peer>,
+    has_copy: bool,
     unsaid_boots: BTreeSet<(NodeId, BootId)>,
     unsaved_boots: BTreeSet<(NodeId, BootId)>,
     unsaved_heads: NodeSet,
@@ -69,7 +78,10 @@ impl Peers {
         Self {
             me: config.me,
             boot: config.boot,
-            peers: vec![Peer::default(); config.team_size],
+            roster: 0,
+            voters: NodeSet::EMPTY,
+            peers: Vec::new(),
+            has_copy: false,
             unsaid_boots: BTreeSet::new(),
             unsaved_boots: BTreeSet::new(),
             unsaved_heads: NodeSet::EMPTY,
@@ -80,17 +92,32 @@ impl Peers {
         }
     }
 
+    /// From now on only the voters of `roster` count, and only what they say under it.
+    pub fn enter(&mut self, roster: &Roster) {
+        (self.roster, self.voters) = (roster.number, roster.voters);
+    }
+
+    fn peer_mut(&mut self, node: NodeId) -> &mut Peer {
+        self.peers.resize_with(self.peers.len().max(node.index() + 1), Peer::default);
+        &mut self.peers[node.index()]
+    }
+
+    /// Whether another boot of this node has been running at the same time as this one.
+    pub fn has_copy(&self) -> bool {
+        self.has_copy
+    }
+
     /// A boot is said in the same step in which it is saved, so a saved one needs no saying.
     pub fn restore_boot(&mut self, node: NodeId, boot: BootId) {
-        self.peers[node.index()].boots.insert(boot);
+        self.peer_mut(node).boots.insert(boot);
     }
 
     pub fn restore_head(&mut self, node: NodeId, head: Head) {
-        self.peers[node.index()].head = Some(head);
+        self.peer_mut(node).head = Some(head);
     }
 
     pub fn learn_boot(&mut self, node: NodeId, boot: BootId) {
-        if self.peers[node.index()].boots.insert(boot) {
+        if self.peer_mut(node).boots.insert(boot) {
             self.unsaid_boots.insert((node, boot));
             self.unsaved_boots.insert((node, boot));
         }
@@ -111,6 +138,8 @@ impl Peers {
             }
         }
         if from == self.me {
+            // An earlier boot cannot have heard of this one.
+            self.has_copy |= knows_me && boot != self.boot;
             return false;
         }
 
@@ -135,7 +164,11 @@ impl Peers {
         }
 
         let Message { own_boots, recovered, barrier, .. } = *message;
-        peer.head = Some(Head { position, own_boots, recovered, barrier });
+        let roster = match message.link {
+            Link::Snapshot(_) => message.roster().map_or(0, |roster| roster.number),
+            Link::Next(_) | Link::After(_) => peer.head.map_or(0, |head| head.roster),
+        };
+        peer.head = Some(Head { position, own_boots, recovered, barrier, roster });
         peer.knows_me |= knows_me;
         if let Link::Snapshot(_) = message.link {
             peer.knows_me = knows_me;
@@ -160,26 +193,29 @@ impl Peers {
     }
 
     /// The check of boots: the head of `node`, unless that might be from a boot whose word a later one has forgotten.
+    /// `None` too unless it is a voter of this node's roster, and has entered that.
     pub fn current(&self, node: NodeId) -> Option<Head> {
-        let peer = &self.peers[node.index()];
+        let peer = self.peers.get(node.index()).filter(|_| self.voters.contains(node))?;
+        let head = peer.newest_head();
         #[cfg(test)]
-        if self.skip_boot_check {
-            return peer.head;
-        }
-        peer.newest_head()
+        let head = head.or(peer.head.filter(|_| self.skip_boot_check));
+        head.filter(|head| head.roster == self.roster)
     }
 
     /// Whether a vote from this boot of `node` still counts.
     pub fn counts(&self, node: NodeId, boot: BootId) -> bool {
         #[cfg(test)]
         if self.skip_boot_check {
-            return true;
+            return self.current(node).is_some();
         }
         self.current(node).is_some_and(|head| head.position.boot == boot)
     }
 
-    /// Whether the boot that owns `ballot` is known to have ended.
+    /// Whether the boot that owns `ballot`, or its roster, is known to have ended.
     pub fn abandoned(&self, ballot: Ballot) -> bool {
+        if ballot.roster() < self.roster {
+            return true;
+        }
         if ballot.node == self.me {
             return ballot.boot != self.boot;
         }
@@ -215,7 +251,7 @@ impl Peers {
         outputs.extend(boots.map(|(node, boot)| Key::Boot(node, boot).save(&())));
         let unsaved = take(&mut self.unsaved_heads);
         let heads = self.heads().filter(|(node, _)| unsaved.contains(*node));
-        outputs.extend(heads.map(|(node, head)| Key::Head(node).save(&head)));
+        outputs.extend(heads.map(|(node, head)| Key::Head(node).save(&(head, head.roster))));
     }
 }
 

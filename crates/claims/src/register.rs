@@ -3,26 +3,43 @@
 use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
+use crate::roster::Roster;
 use crate::wire::Fact;
 
 /// Orders the attempts to change a task. The boot keeps it unique when a disk forgets earlier attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
+    /// The roster's number in the upper 32 bits, so that every attempt outranks all those of earlier rosters.
     pub round: u64,
     pub node: NodeId,
     pub boot: BootId,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+impl Ballot {
+    /// The lowest round of `roster` that outranks `promised`, unless a forged ballot has used up its rounds.
+    pub fn next_round(roster: u32, promised: Option<Self>) -> Option<u64> {
+        let first = u64::from(roster) << 32;
+        let round = promised.map_or(first, |ballot| ballot.round.saturating_add(1).max(first));
+        (round >> 32 == first >> 32).then_some(round)
+    }
+
+    pub fn roster(self) -> u32 {
+        (self.round >> 32) as u32
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Owner {
     #[default]
     Nobody,
     Holder(NodeId),
     Finisher(NodeId),
+    /// Only in the register of the roster, which is no task.
+    Roster(Box<Roster>),
 }
 
 /// What the team agrees on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Value {
     pub owner: Owner,
     /// The number of grants so far.
@@ -30,13 +47,29 @@ pub struct Value {
 }
 
 impl Value {
-    pub fn granted_to(self, node: NodeId) -> Self {
+    pub fn granted_to(&self, node: NodeId) -> Self {
         Self { owner: Owner::Holder(node), fence: self.fence.saturating_add(1) }
+    }
+
+    /// The node that holds or has completed the task.
+    pub fn node(&self) -> Option<NodeId> {
+        match self.owner {
+            Owner::Holder(node) | Owner::Finisher(node) => Some(node),
+            Owner::Nobody | Owner::Roster(_) => None,
+        }
+    }
+
+    /// The roster in it, if that is later than the one with this number.
+    pub fn roster_after(&self, number: u32) -> Option<&Roster> {
+        match &self.owner {
+            Owner::Roster(roster) if roster.number > number => Some(roster),
+            _ => None,
+        }
     }
 }
 
 /// A ballot and the only value that it ever carries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Proposal {
     pub ballot: Ballot,
     pub value: Value,
@@ -57,7 +90,7 @@ pub struct Register {
 
 impl Register {
     /// Takes in a fact, and tells whether it was news.
-    pub fn merge(&mut self, me: NodeId, fact: Fact) -> bool {
+    pub fn merge(&mut self, me: NodeId, fact: &Fact) -> bool {
         let ballot = Some(fact.ballot());
         let mut news = ballot > self.promised;
         if news {
@@ -66,12 +99,12 @@ impl Register {
         if let Some(proposal) = fact.proposal()
             && ballot > self.accepted_ballot()
         {
-            (self.accepted, self.accepted_unsaid, news) = (Some(proposal), true, true);
+            (self.accepted, self.accepted_unsaid, news) = (Some(proposal.clone()), true, true);
         }
         if let Fact::Chosen(proposal, voters) = fact
             && ballot > self.chosen_ballot()
         {
-            (self.chosen, news) = (Some((proposal, voters)), true);
+            (self.chosen, news) = (Some((proposal.clone(), *voters)), true);
             // A majority without this node stands behind it, so nobody depends on hearing it from here.
             if !voters.contains(me) {
                 self.mark_said(fact);
@@ -81,21 +114,21 @@ impl Register {
     }
 
     pub fn accepted_ballot(&self) -> Option<Ballot> {
-        self.accepted.map(|proposal| proposal.ballot)
+        self.accepted.as_ref().map(|proposal| proposal.ballot)
     }
 
     pub fn chosen_ballot(&self) -> Option<Ballot> {
-        self.chosen.map(|(proposal, _)| proposal.ballot)
+        self.chosen.as_ref().map(|(proposal, _)| proposal.ballot)
     }
 
     /// What a new proposal must build on.
     pub fn accepted_value(&self) -> Value {
-        self.accepted.map(|proposal| proposal.value).unwrap_or_default()
+        self.accepted.as_ref().map(|proposal| proposal.value.clone()).unwrap_or_default()
     }
 
     /// The newest value that is known to have had a majority.
     pub fn chosen_value(&self) -> Value {
-        self.chosen.map(|(proposal, _)| proposal.value).unwrap_or_default()
+        self.chosen.as_ref().map(|(proposal, _)| proposal.value.clone()).unwrap_or_default()
     }
 
     /// The highest ballot, unless it is known to have been chosen.
@@ -104,7 +137,7 @@ impl Register {
     }
 
     /// Nothing that `fact` covers needs saying any more.
-    pub fn mark_said(&mut self, fact: Fact) {
+    pub fn mark_said(&mut self, fact: &Fact) {
         let ballot = Some(fact.ballot());
         self.promised_unsaid &= self.promised > ballot;
         self.accepted_unsaid &= self.accepted_ballot() > fact.proposal().and(ballot);
@@ -134,15 +167,15 @@ impl Register {
         [older, self.accepted_fact(), self.promised_fact()].into_iter().flatten()
     }
 
-    fn chosen_fact(&self) -> Option<Fact> {
-        self.chosen.map(|(proposal, voters)| Fact::Chosen(proposal, voters))
+    pub fn chosen_fact(&self) -> Option<Fact> {
+        self.chosen.clone().map(|(proposal, voters)| Fact::Chosen(proposal, voters))
     }
 
     fn accepted_fact(&self) -> Option<Fact> {
         match self.accepted_ballot() {
             ballot if ballot == self.chosen_ballot() => self.chosen_fact(),
-            ballot if ballot == self.promised => self.accepted.map(Fact::Accepted),
-            _ => self.accepted.map(Fact::Overtaken),
+            ballot if ballot == self.promised => self.accepted.clone().map(Fact::Accepted),
+            _ => self.accepted.clone().map(Fact::Overtaken),
         }
     }
 

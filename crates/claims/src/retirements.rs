@@ -1,23 +1,25 @@
 //! Retiring dead nodes.
 //!
 //! Retirements never conflict and are never undone, so they need no ballots. Whoever hears of one agrees to it, and
-//! it takes effect once a majority has. An agreement can be lost with a disk, so the call waits for a majority of
-//! *witnesses*, whose present boots have agreed. Only then does every later majority know of it.
+//! it takes effect once a majority has, recovered or not. An agreement can be lost with a disk, so the call is done
+//! only when the next roster has dropped the node (`succession`).
 
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use rille_types::{BootId, NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet};
 
-use crate::peers::{Peers, Votes};
+use crate::Output;
+use crate::roster::Roster;
 use crate::saved::Key;
 use crate::wire::Item;
-use crate::{Config, Output};
+
+/// Stands for the nodes that agree once a majority does, so that it is one under every roster.
+const EVERYBODY: NodeSet = NodeSet(u32::MAX);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Retirements {
     voters: BTreeMap<NodeId, NodeSet>,
-    witnesses: BTreeMap<NodeId, Votes>,
     unsaid: NodeSet,
     unsaved: NodeSet,
 }
@@ -27,29 +29,17 @@ impl Retirements {
         self.voters.insert(node, voters);
     }
 
-    /// Adds `voters` and this node to those who agree to retire `node`.
-    pub fn agree(&mut self, config: &Config, node: NodeId, voters: NodeSet) {
+    /// Adds `voters` to those who agree to retire `node`.
+    pub fn agree(&mut self, node: NodeId, voters: NodeSet) {
         let before = self.voters(node);
-        let after = before | voters | NodeSet::of(config.me);
-        if after != before {
-            self.voters.insert(node, after);
+        if !before.covers(voters) {
+            self.voters.insert(node, before | voters);
             self.unsaved.insert(node);
+            // Saying the outcome too lets a node learn it when some of the voters have since died.
+            if before.is_empty() || voters == EVERYBODY {
+                self.unsaid.insert(node);
+            }
         }
-        // Saying the outcome too lets a node learn it when some of the voters have since died.
-        if before.is_empty() || (before.len()..after.len()).contains(&(config.majority() - 1)) {
-            self.unsaid.insert(node);
-        }
-    }
-
-    /// Takes an agreement that a teammate said itself, in an unbroken chain.
-    pub fn hear_witness(&mut self, node: NodeId, from: NodeId, boot: BootId) {
-        self.witnesses.entry(node).or_default().insert(from, boot);
-    }
-
-    /// The nodes whose present boots are known to agree, this one included.
-    pub fn witnesses(&self, config: &Config, node: NodeId, peers: &Peers) -> NodeSet {
-        let teammates = self.witnesses.get(&node).map_or(NodeSet::EMPTY, |votes| votes.voters(peers));
-        self.voters(node) & (teammates | NodeSet::of(config.me))
     }
 
     pub fn voters(&self, node: NodeId) -> NodeSet {
@@ -61,22 +51,22 @@ impl Retirements {
         self.voters.keys().copied().collect()
     }
 
-    pub fn decided(&self, config: &Config) -> NodeSet {
-        self.proposed().iter().filter(|&node| self.voters(node).len() >= config.majority()).collect()
+    /// Puts into effect those that have a majority, and gives all the nodes that are retired.
+    pub fn decide(&mut self, roster: &Roster) -> NodeSet {
+        let has_majority = |&node: &NodeId| (self.voters(node) & roster.voters).len() >= roster.majority();
+        let decided: NodeSet = (self.proposed() & roster.voters).iter().filter(has_majority).collect();
+        decided.iter().for_each(|node| self.agree(node, EVERYBODY));
+        decided | (roster.everyone() - roster.voters)
     }
 
     /// Whether a majority could still form without `node`.
-    pub fn can_spare(&self, config: &Config, node: NodeId) -> bool {
-        let remaining = config.team() - self.proposed();
-        config.declares(node) && (!remaining.contains(node) || remaining.len() > config.majority())
+    pub fn can_spare(&self, roster: &Roster, node: NodeId) -> bool {
+        let remaining = roster.voters - self.proposed();
+        roster.declares(node) && (!remaining.contains(node) || remaining.len() > roster.majority())
     }
 
-    /// Repeats every agreement in a message that names a boot, as a snapshot does: that boot has yet to be a witness,
-    /// and to hear any.
-    pub fn say(&mut self, items: &mut Vec<Item>) {
-        let unsaid = take(&mut self.unsaid);
-        let nodes =
-            if items.iter().any(|item| matches!(item, Item::Boot(..))) { self.proposed() } else { unsaid };
+    pub fn say(&mut self, snapshot: bool, items: &mut Vec<Item>) {
+        let nodes = take(&mut self.unsaid) | if snapshot { self.proposed() } else { NodeSet::EMPTY };
         items.extend(nodes.iter().map(|node| Item::Retire(node, self.voters(node))));
     }
 

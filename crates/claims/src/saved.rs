@@ -1,9 +1,11 @@
 //! The state that outlives a boot.
 
-use rille_types::{BootId, NodeId};
+use rille_types::{BootId, MAX_NODES, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::peers::Head;
 use crate::register::Register;
+use crate::roster::Roster;
 use crate::wire::{decode, encode};
 use crate::{Claims, Output};
 
@@ -16,10 +18,12 @@ pub enum Key {
     Task(String),
     /// A boot that this node knows of. The value is empty.
     Boot(NodeId, BootId),
-    /// The head of a teammate's chain.
+    /// The head of a teammate's chain, followed by the number of its roster. Up to 0.3.0 there was no such number.
     Head(NodeId),
     /// The nodes that agree to retire this one.
     Retirement(NodeId),
+    /// The roster that this node has entered. Without it, that is roster 0.
+    Roster,
 }
 
 impl Key {
@@ -34,15 +38,20 @@ impl Claims {
         match decode(key)? {
             Key::Sent => self.sent = Some(decode(value)?),
             Key::Task(task) => {
-                let fits = |register: &Register| register.facts().all(|fact| fact.fits(&self.config));
+                let fits =
+                    |register: &Register| register.facts().all(|fact| fact.fits(&self.config, MAX_NODES));
                 self.tasks.restore(task, decode(value).filter(fits)?);
             }
-            Key::Boot(node, _) | Key::Head(node) | Key::Retirement(node) if !self.config.declares(node) => {
+            Key::Boot(node, _) | Key::Head(node) | Key::Retirement(node) if node.index() >= MAX_NODES => {
                 return None;
             }
             Key::Boot(node, boot) => self.peers.restore_boot(node, boot),
-            Key::Head(node) => self.peers.restore_head(node, decode(value)?),
+            Key::Head(node) => {
+                let (head, roster) = decode(value).or_else(|| Some((decode(value)?, 0)))?;
+                self.peers.restore_head(node, Head { roster, ..head });
+            }
             Key::Retirement(node) => self.retirements.restore(node, decode(value)?),
+            Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,
         }
         Some(())
     }

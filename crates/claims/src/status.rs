@@ -4,10 +4,14 @@ use std::mem::take;
 
 use rille_types::{NodeId, NodeSet};
 
+use crate::calls::Calls;
 use crate::job::{Goal, Job};
-use crate::recovery::replies_needed;
 use crate::register::Owner;
-use crate::{Claims, Output, Pending, Request, TaskState, TaskView};
+use crate::succession::{ChangeCall, ROSTER};
+use crate::{Claims, Obstacle, Output, Pending, Request, TaskState, TaskView};
+
+/// Why a request has no answer yet, and the nodes whose answer could help.
+type Wait = (String, NodeSet);
 
 impl Claims {
     /// Every task that this node has heard of.
@@ -17,87 +21,168 @@ impl Claims {
 
     /// The requests without an answer.
     pub fn pending(&self) -> Vec<Pending> {
-        let mut pending = Vec::new();
+        let mut waits = Vec::new();
         for (task, queue) in &self.calls.jobs {
             for job in queue {
                 let request = match job.goal {
                     Goal::Claim => Request::Claim(task.clone()),
                     Goal::Release => Request::Release(task.clone()),
                     Goal::Complete => Request::Complete(task.clone()),
-                    Goal::Confirm => continue,
+                    Goal::Revoke(terms) => Request::Revoke(task.clone(), terms),
+                    Goal::Confirm | Goal::NextRoster => continue,
                 };
-                pending.push(self.explain_job(request, &queue[0]));
+                waits.push((request, self.explain_job(&queue[0])));
             }
         }
         for inventory in &self.calls.inventories {
             let job =
                 inventory.unconfirmed.iter().flatten().find_map(|task| self.calls.jobs.get(task)?.front());
-            pending.push(match job {
-                Some(job) => self.explain_job(Request::Mine, job),
-                None => self.explain(Request::Mine, self.barriers.echoes(inventory.barrier, &self.peers)),
-            });
+            let wait =
+                job.map_or_else(|| self.explain_barrier(inventory.barrier), |job| self.explain_job(job));
+            waits.push((Request::Mine, wait));
         }
-        pending.extend(self.calls.retirements.iter().map(|&(_, node)| self.explain_retirement(node)));
-        pending
+        let Calls { retirements, changes, .. } = &self.calls;
+        waits.extend(
+            retirements.iter().map(|&(_, node)| (Request::Retire(node), self.explain_retirement(node))),
+        );
+        waits.extend(
+            changes.iter().map(|call| (Request::Change(call.change.clone()), self.explain_change(call))),
+        );
+        let held_up = self.explain_closure();
+        let pending = |(request, wait)| {
+            let (reason, waiting_for) = held_up.clone().unwrap_or(wait);
+            Pending { request, reason, waiting_for }
+        };
+        waits.into_iter().map(pending).collect()
     }
 
-    fn explain_job(&self, request: Request, job: &Job) -> Pending {
-        let mut pending = self.explain(request, job.answered(&self.peers, &self.barriers));
+    /// What keeps this node from voting or from answering its calls. It takes no longer as tasks and calls grow.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        let (repliers, recovered) = self.peers.repliers();
+        let replies_needed = self.roster.replies_needed(&self.config, (repliers - recovered).len());
+        Some(match () {
+            () if self.retired.contains(self.config.me) => return None,
+            () if self.has_copy() => Obstacle::Copy,
+            () if !self.roster.declares(self.config.me) => Obstacle::NotAdded,
+            () if self.teammates().len() + 1 < self.roster.majority() => Obstacle::NoMajority,
+            () if !self.recovered && self.teammates().len() < replies_needed => Obstacle::NoRecovery,
+            () if !self.recovered => Obstacle::Silence(self.teammates() - repliers),
+            () => {
+                let job = self.calls.jobs.values().find_map(|queue| queue.front());
+                let answered = match (self.barriers.awaited(), job) {
+                    (Some(barrier), _) => self.barriers.echoes(barrier, &self.peers),
+                    (None, job) => job?.answered(&self.peers, &self.barriers),
+                };
+                Obstacle::Silence(self.teammates() - answered)
+            }
+        })
+    }
+
+    /// The other voters that cannot help, unless those of `group` that are known to vote are a majority.
+    pub fn lacked_by(&self, group: NodeSet) -> Option<NodeSet> {
+        let votes = |&node: &NodeId| self.peers.current(node).is_some_and(|head| head.recovered);
+        let able: NodeSet = (group & self.roster.voters).iter().filter(votes).collect();
+        let is_short = able.len() + usize::from(self.recovered) < self.roster.majority();
+        (is_short && !self.retired.contains(self.config.me)).then(|| self.teammates() - able)
+    }
+
+    /// What holds up every call, if anything does.
+    fn explain_closure(&self) -> Option<Wait> {
+        if self.has_copy() {
+            return Some(("another robot runs a copy of this node".into(), NodeSet::EMPTY));
+        }
+        if !self.roster.declares(self.config.me) {
+            return Some(("this node has not heard that the team has added it".into(), self.teammates()));
+        }
+        let (reason, silent) = self.explain_barrier(self.succession.collection?);
+        Some((format!("the team is changing, which {reason}"), silent))
+    }
+
+    fn explain_job(&self, job: &Job) -> Wait {
+        let (mut reason, mut silent) = self.explain(job.answered(&self.peers, &self.barriers));
         if let Some(rival) = job.rival() {
-            pending.reason += "; another node has a round open on this task";
-            pending.waiting_for |= NodeSet::of(rival) - self.retired;
+            reason += "; another node has a round open on this task";
+            silent |= NodeSet::of(rival) - self.retired;
         }
-        pending
+        (reason, silent)
     }
 
-    fn explain(&self, request: Request, answered: NodeSet) -> Pending {
+    fn explain_barrier(&self, barrier: u32) -> Wait {
+        self.explain(self.barriers.echoes(barrier, &self.peers))
+    }
+
+    fn explain(&self, answered: NodeSet) -> Wait {
         let votes = answered.len() + usize::from(self.recovered);
-        let mut reason = format!("has {votes} of the {} votes that make a majority", self.config.majority());
+        let mut reason = format!("has {votes} of the {} votes that make a majority", self.roster.majority());
         let mut silent = self.teammates() - answered;
         let (repliers, recovered) = self.peers.repliers();
         let recovering = (repliers - recovered).len();
         if !self.recovered {
-            let (replies, needed) = (repliers.len(), replies_needed(&self.config, recovering));
+            let (replies, needed) = (repliers.len(), self.roster.replies_needed(&self.config, recovering));
             reason += &format!(
                 "; this node cannot vote until {needed} teammates answer its restart, and {replies} have"
             );
-            if self.teammates().len() < needed {
-                reason += "; too few are left after retirements, unless disk_faults is lowered";
-            }
             silent |= self.teammates() - repliers;
         }
         if recovering > 0 {
             reason += &format!("; teammates that cannot vote yet after a restart: {recovering}");
         }
-        Pending { request, reason, waiting_for: silent }
+        let can_recover = self.teammates().len() >= self.roster.replies_needed(&self.config, 0);
+        if !can_recover && (!self.recovered || recovering > 0) {
+            reason += "; too few are left after retirements, unless disk_faults is lowered";
+        }
+        (reason, silent)
     }
 
-    fn explain_retirement(&self, node: NodeId) -> Pending {
-        let voters = self.retirements.witnesses(&self.config, node, &self.peers);
-        let (reason, waiting_for) = if !self.config.declares(node) {
-            ("the team has no such node".into(), NodeSet::EMPTY)
-        } else if voters.is_empty() {
+    /// How far the round for the next roster has come.
+    fn explain_round(&self) -> Wait {
+        let job = self.calls.jobs.get(ROSTER).and_then(|queue| queue.front());
+        self.explain(job.map_or(NodeSet::EMPTY, |job| job.answered(&self.peers, &self.barriers)))
+    }
+
+    fn explain_retirement(&self, node: NodeId) -> Wait {
+        if !self.roster.declares(node) {
+            return ("the team has no such node".into(), NodeSet::EMPTY);
+        }
+        let (voters, majority) = (self.retirements.voters(node), self.roster.majority());
+        if voters.is_empty() {
             ("retiring this node would leave fewer nodes than a majority".into(), NodeSet::EMPTY)
+        } else if self.retired.contains(node) {
+            let (reason, silent) = self.explain_round();
+            (format!("the node is retired and is owed nothing, but shrinking the majority {reason}"), silent)
         } else {
-            let reason = format!(
-                "{} of the {} nodes that make a majority agree",
-                voters.len(),
-                self.config.majority()
-            );
+            let reason = format!("{} of the {majority} nodes that make a majority agree", voters.len());
             (reason, self.teammates() - voters - NodeSet::of(node))
-        };
-        Pending { request: Request::Retire(node), reason, waiting_for }
+        }
     }
 
+    fn explain_change(&self, call: &ChangeCall) -> Wait {
+        let next = self.roster.changed(self.retired, &call.change);
+        let needed = next.map_or(0, |next| self.roster.needed_for(&next, &self.config));
+        let running = self.running(call.barrier) - self.retired;
+        if !self.barriers.has_passed(call.barrier) {
+            self.explain_barrier(call.barrier)
+        } else if running.len() < needed {
+            let reason = format!(
+                "the new team needs {needed} of the present voters, and {} have answered",
+                running.len()
+            );
+            (reason, self.teammates() - running)
+        } else {
+            self.explain_round()
+        }
+    }
+
+    /// The other voters that are not retired.
     fn teammates(&self) -> NodeSet {
-        self.config.team() - NodeSet::of(self.config.me) - self.retired
+        self.roster.voters - NodeSet::of(self.config.me) - self.retired
     }
 
     pub(crate) fn view(&self, task: &str) -> TaskView {
         let value = self.tasks.get(task).chosen_value();
         let confirmed = self.calls.confirmed.get(task) == Some(&value.fence);
         let state = match value.owner {
-            Owner::Nobody => TaskState::Free,
+            Owner::Nobody | Owner::Roster(_) => TaskState::Free,
             Owner::Holder(holder) if self.retired.contains(holder) => TaskState::Free,
             Owner::Holder(holder) if holder == self.config.me && !confirmed => TaskState::Unconfirmed,
             Owner::Holder(holder) => TaskState::Held(holder),

@@ -8,6 +8,7 @@ use rille_types::NodeId;
 use crate::Output;
 use crate::register::{Ballot, Register};
 use crate::saved::Key;
+use crate::succession::ROSTER;
 use crate::wire::{Fact, Item};
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -29,11 +30,12 @@ impl Tasks {
         self.registers.get(task).cloned().unwrap_or_default()
     }
 
+    /// The tasks' registers, without the roster's.
     pub fn iter(&self) -> impl Iterator<Item = (&String, &Register)> {
-        self.registers.iter()
+        self.registers.iter().filter(|(task, _)| *task != ROSTER)
     }
 
-    pub fn merge(&mut self, me: NodeId, task: &str, fact: Fact) {
+    pub fn merge(&mut self, me: NodeId, task: &str, fact: &Fact) {
         if self.registers.entry(task.into()).or_default().merge(me, fact) {
             self.unsaved.insert(task.into());
         }
@@ -46,7 +48,7 @@ impl Tasks {
 
     /// Has this node's own step in a round said.
     pub fn announce(&mut self, task: &str, fact: Fact) {
-        self.registers.entry(task.into()).or_default().mark_said(fact);
+        self.registers.entry(task.into()).or_default().mark_said(&fact);
         self.unsaved.insert(task.into());
         self.announcements.push((task.into(), fact));
     }

@@ -1,13 +1,14 @@
 //! The messages, and the encoding that they share with the saved state.
 
-use rille_types::{BootId, NodeId, NodeSet};
+use rille_types::{BootId, MAX_NODES, NodeId, NodeSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::register::{Ballot, Owner, Proposal};
+use crate::roster::Roster;
 
-/// The first byte of every message and of every saved value.
+/// The first byte of every message and of every saved value. Enums may gain variants at their ends without a new one.
 const VERSION: u8 = 1;
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -74,10 +75,12 @@ pub enum Item {
     Retire(NodeId, NodeSet),
     /// The sender has a gap in these nodes' messages, and needs their snapshots.
     Resend(NodeSet),
+    /// The sender's roster, for the chain that this snapshot starts. It comes first, and is left out for roster 0.
+    Roster(Roster),
 }
 
 /// What a node can say about a task. A ballot's owner asks for votes by casting its own.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub enum Fact {
     /// The sender will accept no lower ballot.
     Promised(Ballot),
@@ -93,16 +96,16 @@ pub enum Fact {
 }
 
 impl Fact {
-    pub fn ballot(self) -> Ballot {
+    pub fn ballot(&self) -> Ballot {
         match self {
-            Self::Promised(ballot) | Self::Bid(ballot, _) => ballot,
+            Self::Promised(ballot) | Self::Bid(ballot, _) => *ballot,
             Self::Accepted(proposal) | Self::Overtaken(proposal) | Self::Chosen(proposal, _) => {
                 proposal.ballot
             }
         }
     }
 
-    pub fn proposal(self) -> Option<Proposal> {
+    pub fn proposal(&self) -> Option<&Proposal> {
         match self {
             Self::Promised(_) | Self::Bid(..) => None,
             Self::Accepted(proposal) | Self::Overtaken(proposal) | Self::Chosen(proposal, _) => {
@@ -111,26 +114,42 @@ impl Fact {
         }
     }
 
-    /// Whether it names only declared nodes.
-    pub fn fits(self, config: &Config) -> bool {
-        let owner = self.proposal().map_or(Owner::Nobody, |proposal| proposal.value.owner);
-        let owner_fits = match owner {
-            Owner::Nobody => true,
-            Owner::Holder(node) | Owner::Finisher(node) => config.declares(node),
+    /// Whether it names only the first `places` nodes, and no roster that this team cannot have.
+    pub fn fits(&self, config: &Config, places: usize) -> bool {
+        let owner_fits = match self.proposal().map(|proposal| &proposal.value.owner) {
+            None | Some(Owner::Nobody) => true,
+            Some(Owner::Holder(node) | Owner::Finisher(node)) => node.index() < places,
+            Some(Owner::Roster(next)) => next.fits(config),
         };
-        owner_fits && config.declares(self.ballot().node)
+        owner_fits && self.ballot().node.index() < places
     }
 }
 
 impl Message {
-    /// `None` unless it is well formed and names only declared nodes.
-    pub fn parse(bytes: &[u8], config: &Config) -> Option<Self> {
-        let fits = |item: &Item| match *item {
-            Item::Task(_, fact) => fact.fits(config),
-            Item::Boot(node, _) | Item::Echo(node, ..) => config.declares(node),
-            Item::Retire(node, voters) => config.declares(node) && config.team().covers(voters),
+    /// `None` unless it is well formed and names only places that can exist.
+    ///
+    /// Facts of a roster that is later than both `known` and the message's own are left out. They can only come after a
+    /// gap, and the snapshot that closes it has them.
+    pub fn parse(bytes: &[u8], config: &Config, known: &Roster) -> Option<Self> {
+        let mut message = decode::<Self>(bytes)?;
+        let roster = message.roster().filter(|roster| roster.number > known.number).unwrap_or(known).clone();
+        let is_early =
+            |item: &Item| matches!(item, Item::Task(_, fact) if fact.ballot().roster() > roster.number);
+        message.items.retain(|item| !is_early(item));
+        let fits = |item: &Item| match item {
+            Item::Task(_, fact) => fact.fits(config, roster.size),
+            Item::Boot(node, _) | Item::Echo(node, ..) | Item::Retire(node, _) => node.index() < MAX_NODES,
             Item::Resend(_) => true,
+            Item::Roster(roster) => roster.fits(config),
         };
-        decode::<Self>(bytes).filter(|message| message.items.iter().all(fits))
+        (roster.size >= known.size && message.items.iter().all(fits)).then_some(message)
+    }
+
+    /// The roster that a snapshot names.
+    pub fn roster(&self) -> Option<&Roster> {
+        match (self.link, self.items.first()) {
+            (Link::Snapshot(_), Some(Item::Roster(roster))) => Some(roster),
+            _ => None,
+        }
     }
 }

@@ -7,7 +7,9 @@ use tonic::Streaming;
 
 use crate::connection::{Connection, Repeat, receive};
 use crate::proto::outcome::Kind;
-use crate::proto::{self, Empty, RetireRequest, TaskRequest, Tasks};
+use crate::proto::{
+    self, ChangeTeamRequest, Empty, Newcomer, RetireRequest, RevokeRequest, TaskRequest, Tasks,
+};
 use crate::{Client, Error, Result, Task};
 
 /// A majority's answer to a claim, a release or a completion.
@@ -45,9 +47,43 @@ impl TryFrom<proto::Outcome> for Outcome {
             Kind::AlreadyCompleted => Ok(Self::AlreadyCompleted { by: outcome.node }),
             Kind::Done => Ok(Self::Done),
             Kind::NotHolder => Ok(Self::NotHolder),
-            Kind::Unspecified => Err(Error::BadAnswer("known outcome")),
+            Kind::Unspecified | Kind::Revoked => Err(Error::BadAnswer("known outcome")),
         }
     }
+}
+
+/// What [`Client::revoke`] may take away. The default is the present grant, unless the task has been completed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Terms {
+    /// No grant with a higher fencing number than this.
+    pub fence: Option<u64>,
+    /// A completed task too.
+    pub reopen: bool,
+}
+
+/// A majority's answer to [`Client::revoke`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "the task may not be free"]
+pub enum RevokeOutcome {
+    /// The grant has ended. Its node believes otherwise until it is next in range.
+    Revoked {
+        /// The node that held or had completed the task.
+        from: String,
+        /// The grant's fencing number. The next grant's is higher.
+        fence: u64,
+    },
+    /// Nobody had the task.
+    WasFree,
+    /// A node holds it by a later grant than [`Terms::fence`].
+    Refused {
+        /// That node.
+        holder: String,
+    },
+    /// It stays completed.
+    AlreadyCompleted {
+        /// The node that completed it.
+        by: String,
+    },
 }
 
 impl Client {
@@ -81,7 +117,36 @@ impl Client {
         Ok(mine.await?.tasks)
     }
 
-    /// Removes a dead node from the team for good, and frees its tasks and what it is owed.
+    /// Takes a task away from the node that has it, which believes otherwise until it is next in range.
+    ///
+    /// Without [`Terms::fence`] it can end in [`Error::OutcomeUnknown`], and a second call may take the next grant away.
+    pub async fn revoke(&self, task: &str, Terms { fence, reopen }: Terms) -> Result<RevokeOutcome> {
+        let request = &RevokeRequest { task: task.into(), fence, reopen };
+        let repeat = if fence.is_some() { Repeat::Safe } else { Repeat::Never };
+        let outcome = self
+            .connection
+            .call(repeat, |mut node| async move { node.revoke(request.clone()).await })
+            .await?;
+        match outcome.kind() {
+            Kind::Revoked => Ok(RevokeOutcome::Revoked { from: outcome.node, fence: outcome.fence }),
+            Kind::Done => Ok(RevokeOutcome::WasFree),
+            Kind::Refused => Ok(RevokeOutcome::Refused { holder: outcome.node }),
+            Kind::AlreadyCompleted => Ok(RevokeOutcome::AlreadyCompleted { by: outcome.node }),
+            Kind::Unspecified | Kind::Granted | Kind::NotHolder => Err(Error::BadAnswer("known outcome")),
+        }
+    }
+
+    /// Adds nodes to the team, or sets how many lost disks claims survive. Each node restarts when it learns of a
+    /// new one. Cancelling the call does not withdraw the change.
+    pub async fn change_team(&self, add: &[Newcomer], disk_faults: Option<u32>) -> Result<()> {
+        let request = &ChangeTeamRequest { add: add.into(), disk_faults };
+        self.connection
+            .call(Repeat::Safe, |mut node| async move { node.change_team(request.clone()).await })
+            .await?;
+        Ok(())
+    }
+
+    /// Removes a dead node from the team for good: frees its tasks and what it is owed, and shrinks the majority.
     pub async fn retire(&self, dead: &str) -> Result<()> {
         let request = &RetireRequest { node: dead.into() };
         self.connection

@@ -44,10 +44,10 @@ pub mod proto {
     tonic::include_proto!("rille.v1");
 }
 
-pub use claims::{ClaimWatch, Outcome};
+pub use claims::{ClaimWatch, Outcome, RevokeOutcome, Terms};
 pub use client::Client;
 pub use error::{Error, Result};
-pub use proto::{Policy, RecordId, Status, Task, Urgency};
+pub use proto::{Newcomer, Policy, RecordId, Status, Task, Urgency};
 pub use read::{Scan, Value, Values};
 pub use record::{Event, NewRecord, Receipt, Record};
 #[doc(hidden)]

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rille_core::Node;
 use rille_log::{Disk, FsDisk};
-use rille_types::{Deployment, NodeDir, NodeId, Team, TeamFile, TeamKey, Transport, read_text_file};
+use rille_types::{
+    Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKey, Transport, parse_toml, read_text_file,
+};
 
 /// Far above any real team file, key or name.
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -44,7 +46,7 @@ impl Identity {
             dir.path().display(),
             dir.name_file().display(),
         );
-        let (_, deployment) = read_team_file(&dir.team_file())?;
+        let deployment = read_deployment(dir, &read_newcomers(dir)?)?;
         let team = &deployment.team;
         let name = read_text(&dir.name_file())?;
         let name = name.trim_end_matches(['\r', '\n']);
@@ -70,12 +72,42 @@ pub fn create_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) ->
 /// Writes all of a node's directory but its log. Without a log, the node starts as on a replaced disk.
 pub fn furnish_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -> Result<Team> {
     let Deployment { team, .. } = TeamFile::parse(team_file)?;
+    furnish(dir, team_file, key, &team.nodes[me.index()])?;
+    Ok(team)
+}
+
+/// Makes the directory of a node that has been added to the team of the node in `teammate`. It has no log.
+pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str) -> Result<()> {
+    let Identity { team, key, .. } = Identity::read(teammate)?;
+    ensure!(team.node_id(name).is_some(), "{} does not list {name:?}", teammate.newcomer_file().display());
+    furnish(dir, &read_text(&teammate.team_file())?, &key, name)?;
+    write_newcomers(dir, &read_newcomers(teammate)?)
+}
+
+fn furnish(dir: &NodeDir, team_file: &str, key: &TeamKey, name: &str) -> Result<()> {
     // The group may enter, to reach the socket.
     create_dir(dir.path(), 0o750)?;
     write_team_file(&dir.team_file(), team_file)?;
     write_key(&dir.key_file(), key)?;
-    replace_file(&dir.name_file(), &format!("{}\n", team.nodes[me.index()]), READABLE)?;
-    Ok(team)
+    replace_file(&dir.name_file(), &format!("{name}\n"), READABLE)
+}
+
+/// What a node's team file says, for a team that has grown by `newcomers`.
+pub(crate) fn read_deployment(dir: &NodeDir, newcomers: &NewcomerFile) -> Result<Deployment> {
+    let path = dir.team_file();
+    parse_toml(&read_text(&path)?, |file: TeamFile| file.check_with(newcomers))
+        .with_context(|| path.display().to_string())
+}
+
+pub(crate) fn read_newcomers(dir: &NodeDir) -> Result<NewcomerFile> {
+    let path = dir.newcomer_file();
+    let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
+    let text = if exists { read_text(&path)? } else { String::new() };
+    NewcomerFile::parse(&text).with_context(|| path.display().to_string())
+}
+
+pub(crate) fn write_newcomers(dir: &NodeDir, newcomers: &NewcomerFile) -> Result<()> {
+    replace_file(&dir.newcomer_file(), &newcomers.to_toml(), READABLE)
 }
 
 /// The text of a team file, and what it says.

@@ -1,7 +1,7 @@
 //! The loop that feeds the node with frames, timers and finished commits.
 
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,9 +11,9 @@ use rille_types::Time;
 use crate::boot::Boot;
 use crate::clock::Alarm;
 use crate::commits::Commits;
-use crate::heap;
 use crate::link::Link;
 use crate::shared::Shared;
+use crate::{growth, heap};
 
 /// A flood of datagrams must leave room for timers and applications.
 const FRAMES_PER_TURN: usize = 64;
@@ -32,8 +32,16 @@ pub struct Driver {
 
 /// How a boot came to its end.
 enum End {
-    Stopped,
+    Exit(Exit),
     CommitFailed(io::Error),
+}
+
+/// Why the driver has returned.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Exit {
+    Stopped,
+    /// The team has grown, and the node's directory says so by now.
+    Outgrown,
 }
 
 impl Driver {
@@ -42,24 +50,36 @@ impl Driver {
         Ok(Self { shared, link, alarm, commits, trim_at: Time::ZERO })
     }
 
-    /// Drives one boot after another, until `stop`.
-    pub async fn run(mut self, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let mut stop = pin!(stop);
-        while let End::CommitFailed(error) = self.drive_boot(stop.as_mut()).await? {
+    /// Drives one boot after another, until `stop` or until the team grows.
+    pub async fn run(mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> anyhow::Result<Exit> {
+        let exit = loop {
+            let error = match self.drive_boot(stop.as_mut()).await? {
+                End::Exit(exit) => break exit,
+                End::CommitFailed(error) => error,
+            };
             tracing::error!("a commit failed, so the node starts a new boot: {error}");
             self.shared.end_boot(format!("a commit failed, and the node is reopening its log: {error}"));
             tokio::select! {
                 () = self.reopen() => {}
-                () = &mut stop => break,
+                () = &mut stop => break Exit::Stopped,
             }
-        }
-        self.shared.end_boot("the node is stopping".to_owned());
-        Ok(())
+        };
+        let reason = match exit {
+            Exit::Stopped => "the node is stopping",
+            Exit::Outgrown => "the team has grown, and the node is reopening its log",
+        };
+        self.shared.end_boot(reason.to_owned());
+        Ok(exit)
     }
 
-    async fn drive_boot(&mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> io::Result<End> {
+    async fn drive_boot(&mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> anyhow::Result<End> {
         loop {
             let (wake_at, more_frames) = self.turn();
+            let outgrown_by = |boot: &mut Boot, _| boot.node.outgrown_by().map(<[_]>::to_vec);
+            if let Ok(Some(newcomers)) = self.shared.with_boot(outgrown_by) {
+                growth::record(self.shared.dir(), &newcomers)?;
+                return self.finish_commits(Exit::Outgrown).await;
+            }
             if more_frames {
                 tokio::task::yield_now().await;
             }
@@ -72,7 +92,7 @@ impl Driver {
                         return Ok(End::CommitFailed(error));
                     }
                 }
-                () = &mut stop => return self.finish_commits().await.map(|()| End::Stopped),
+                () = &mut stop => return self.finish_commits(Exit::Stopped).await,
             }
         }
     }
@@ -113,7 +133,7 @@ impl Driver {
     }
 
     /// Lets the writes that were accepted before a stop be saved and answered.
-    async fn finish_commits(&mut self) -> io::Result<()> {
+    async fn finish_commits(&mut self, exit: Exit) -> anyhow::Result<End> {
         for _ in 0..COMMITS_WHILE_STOPPING {
             self.turn();
             if self.commits.is_running() {
@@ -122,7 +142,7 @@ impl Driver {
             }
         }
         let _ = self.shared.with_boot(|boot, _| boot.hand_out_notices());
-        Ok(())
+        Ok(End::Exit(exit))
     }
 
     async fn reopen(&self) {

@@ -12,6 +12,7 @@ mod directory;
 mod driver;
 mod episodes;
 mod files;
+mod growth;
 mod heap;
 mod link;
 mod metrics;
@@ -20,21 +21,23 @@ mod steady;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use rille_types::NodeDir;
 use tokio::net::TcpListener;
+use tokio::task::JoinSet;
 
 pub use clock::Skew;
 pub use directory::{
-    Identity, create_dir, create_node, furnish_node, new_key, read_key, read_team_file, write_key,
-    write_team_file,
+    Identity, create_dir, create_node, furnish_newcomer, furnish_node, new_key, read_key, read_team_file,
+    write_key, write_team_file,
 };
 
 use crate::clock::{Alarm, Clock};
-use crate::driver::Driver;
+use crate::driver::{Driver, Exit};
 use crate::link::Link;
 use crate::shared::Shared;
 
@@ -59,11 +62,24 @@ pub fn run(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
 }
 
 async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
-    let stop = stop_signal()?;
+    let mut stop = pin!(stop_signal()?);
+    while serve_team(dir, &options, stop.as_mut()).await? == Exit::Outgrown {
+        tracing::info!("the team has grown, so the node starts a new boot");
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// Serves for as long as the team has the nodes that it has now.
+async fn serve_team(
+    dir: &NodeDir,
+    options: &Options,
+    stop: Pin<&mut impl Future<Output = ()>>,
+) -> anyhow::Result<Exit> {
     let identity = Identity::read(dir)?;
     let _lock = directory::lock(dir)?;
     // Bound before the log is opened, so that an early client waits its turn and is not turned away.
-    let sockets: Vec<_> = [dir.socket()].into_iter().chain(options.socket).collect();
+    let sockets: Vec<_> = [dir.socket()].into_iter().chain(options.socket.clone()).collect();
     let (listeners, _socket_files): (Vec<_>, Vec<_>) =
         sockets.iter().map(|path| api::listen(path)).collect::<anyhow::Result<_>>()?;
 
@@ -74,23 +90,25 @@ async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
     let shared = Arc::new(Shared::new(identity, dir.clone(), clock));
     shared.start_boot().await?;
 
+    let mut tasks = JoinSet::new();
     if let Some(address) = options.metrics {
         let listener =
             TcpListener::bind(address).await.with_context(|| format!("cannot serve metrics at {address}"))?;
         tracing::info!("serving metrics at http://{}/metrics", listener.local_addr()?);
-        tokio::spawn(metrics::serve(listener, shared.clone()));
+        tasks.spawn(metrics::serve(listener, shared.clone()));
     }
-    tokio::spawn(episodes::report(shared.clone(), Alarm::new(clock)?));
+    let report = episodes::report(shared.clone(), Alarm::new(clock)?);
+    tasks.spawn(async { drop(report.await) });
     let server = api::Server::start(listeners, shared.clone());
     for socket in sockets {
         tracing::info!("{} is serving at {}", shared.identity.name(), socket.display());
     }
 
-    Driver::new(shared, link)?.run(stop).await?;
+    let exit = Driver::new(shared, link)?.run(stop).await?;
 
     let _ = tokio::time::timeout(FAREWELL, server.stop()).await;
-    tracing::info!("stopped");
-    Ok(())
+    tasks.shutdown().await;
+    Ok(exit)
 }
 
 fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {

@@ -44,6 +44,10 @@ impl Shared {
         &self.identity.team
     }
 
+    pub fn dir(&self) -> &NodeDir {
+        &self.dir
+    }
+
     /// Opens the log and starts a new boot.
     pub async fn start_boot(self: &Arc<Self>) -> anyhow::Result<()> {
         self.start_with(Self::open).await

@@ -17,8 +17,8 @@ pub struct TaskKeeper {
     tasks: BTreeMap<String, Task>,
     /// After a wipe, the question which tasks are this node's. No other call is made until it has an answer.
     asking: Option<Call>,
-    /// The dead nodes that this node's operator is retiring.
-    retiring: BTreeMap<NodeId, Call>,
+    /// What this node's operator has asked for.
+    orders: Vec<(Request, Call)>,
     /// How long to keep the tasks that the answer names.
     inherited_hold: Duration,
 }
@@ -62,7 +62,7 @@ impl TaskKeeper {
         Self {
             tasks: BTreeMap::new(),
             asking: None,
-            retiring: BTreeMap::new(),
+            orders: Vec::new(),
             inherited_hold: holds.max().unwrap_or_default(),
         }
     }
@@ -75,7 +75,14 @@ impl TaskKeeper {
 
     /// Asks the team to retire a dead node.
     pub fn retire(&mut self, node: NodeId) {
-        self.retiring.insert(node, Call::Due);
+        self.order(Request::Retire(node));
+    }
+
+    /// Makes an operator's call until it is answered.
+    pub fn order(&mut self, request: Request) {
+        if self.orders.iter().all(|(order, _)| *order != request) {
+            self.orders.push((request, Call::Due));
+        }
     }
 
     /// The next call to make.
@@ -83,9 +90,9 @@ impl TaskKeeper {
         if let Some(call) = &mut self.asking {
             return (std::mem::replace(call, Call::Open) == Call::Due).then_some(Request::Mine);
         }
-        if let Some((node, call)) = self.retiring.iter_mut().find(|(_, call)| **call == Call::Due) {
+        if let Some((request, call)) = self.orders.iter_mut().find(|(_, call)| *call == Call::Due) {
             *call = Call::Open;
-            return Some(Request::Retire(*node));
+            return Some(request.clone());
         }
         let (name, task) = self.tasks.iter_mut().find(|(_, task)| task.due() <= now)?;
         let name = name.clone();
@@ -102,7 +109,7 @@ impl TaskKeeper {
         match self.asking {
             Some(Call::Due) => Time::ZERO,
             Some(Call::Open) => Time::NEVER,
-            None if self.retiring.values().any(|call| *call == Call::Due) => Time::ZERO,
+            None if self.orders.iter().any(|(_, call)| *call == Call::Due) => Time::ZERO,
             None => self.tasks.values().map(Task::due).min().unwrap_or(Time::NEVER),
         }
     }
@@ -127,8 +134,8 @@ impl TaskKeeper {
                         .insert(name.clone(), Task { stage: Stage::Held(now + hold), hold, complete: false });
                 }
             }
-            (Request::Retire(node), _) => {
-                self.retiring.remove(node);
+            (Request::Retire(_) | Request::Revoke(..) | Request::Change(_), _) => {
+                self.orders.retain(|(order, _)| order != request);
             }
         }
     }
@@ -136,7 +143,7 @@ impl TaskKeeper {
     /// The node's boot has ended, and the open calls with it. They are made again.
     pub fn disconnected(&mut self) {
         self.asking = self.asking.map(|_| Call::Due);
-        self.retiring.values_mut().for_each(|call| *call = Call::Due);
+        self.orders.iter_mut().for_each(|(_, call)| *call = Call::Due);
         for task in self.tasks.values_mut() {
             task.stage = match task.stage {
                 Stage::Claiming(_) => Stage::Claiming(Call::Due),
@@ -155,6 +162,6 @@ impl TaskKeeper {
     /// Whether no call is open or waits to be made. Tasks may still be held.
     pub fn is_idle(&self, now: Time) -> bool {
         let resting = |task: &Task| matches!(task.stage, Stage::Held(until) if until > now);
-        self.asking.is_none() && self.retiring.is_empty() && self.tasks.values().all(resting)
+        self.asking.is_none() && self.orders.is_empty() && self.tasks.values().all(resting)
     }
 }

@@ -1,6 +1,7 @@
 //! The vocabulary that every part of Rille shares: identities, time, the team and its files.
 
 mod ids;
+mod newcomers;
 mod node_dir;
 mod team;
 mod team_checks;
@@ -13,6 +14,7 @@ mod transport;
 mod type_table;
 
 pub use ids::{BootId, MAX_NODES, NodeId, NodeSet, TypeId};
+pub use newcomers::NewcomerFile;
 pub use node_dir::NodeDir;
 pub use team::{
     DEADLINE, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey, TypeDef, Urgency, UrgentLimits,

@@ -29,6 +29,11 @@ impl NodeDir {
         self.0.join(Self::TEAM_FILE)
     }
 
+    /// The nodes that were added to the running team, if any were.
+    pub fn newcomer_file(&self) -> PathBuf {
+        self.0.join("newcomers.toml")
+    }
+
     /// The team's key, as 64 hexadecimal digits.
     pub fn key_file(&self) -> PathBuf {
         self.0.join(Self::KEY_FILE)

@@ -36,6 +36,11 @@ impl Team {
         self.nodes.iter().position(|node| node == name).map(|index| NodeId(index as u8))
     }
 
+    /// The nodes that the team started with.
+    pub fn founders(&self) -> &[String] {
+        &self.nodes // No newcomers.
+    }
+
     /// Looks a type up by name.
     pub fn type_id(&self, name: &str) -> Option<TypeId> {
         self.types.iter().position(|def| def.name == name).map(|index| TypeId(index as u8))

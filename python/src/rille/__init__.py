@@ -25,7 +25,7 @@ from ._errors import (
 from ._records import Gap, NewRecord, Receipt, Record, RecordId, Value, Values
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
-from ._tasks import AlreadyCompleted, Done, Granted, NotHolder, Outcome, Refused, Task
+from ._tasks import AlreadyCompleted, Done, Granted, NotHolder, Outcome, Refused, Revoked, RevokeOutcome, Task
 from .rille_pb2 import Peer, Status
 
 __all__ = [
@@ -55,6 +55,8 @@ __all__ = [
     "RecordId",
     "Refused",
     "Retired",
+    "RevokeOutcome",
+    "Revoked",
     "Scan",
     "Status",
     "Subscription",

@@ -122,6 +122,8 @@ class Client:
     release = _block(AsyncClient.release)
     complete = _block(AsyncClient.complete)
     my_tasks = _block(AsyncClient.my_tasks)
+    revoke = _block(AsyncClient.revoke)
+    change_team = _block(AsyncClient.change_team)
     retire = _block(AsyncClient.retire)
     claims = _block(AsyncClient.claims)
     status = _block(AsyncClient.status)

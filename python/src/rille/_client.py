@@ -1,7 +1,7 @@
 """The calls of the API."""
 
 import os
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Mapping
 from pathlib import Path
 from typing import ClassVar, TypeVar
 from weakref import WeakSet
@@ -13,7 +13,7 @@ from ._progress import Floors, token_from_bytes
 from ._records import Receipt, Value, Values, record_from
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
-from ._tasks import Outcome, Task, outcome_from, tasks_from
+from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
 from ._transport import AsyncioTransport, Transport
 from ._writes import Payload, Write
 
@@ -119,8 +119,36 @@ class AsyncClient:
         """The tasks that this node holds, once a majority has confirmed them."""
         return tasks_from(await self._connection.call("MyTasks", proto.Empty(), proto.Tasks, timeout=timeout))
 
+    async def revoke(
+        self, task: str, *, fence: int | None = None, reopen: bool = False, timeout: float | None = None
+    ) -> RevokeOutcome:
+        """Takes a task away from the node that has it, which believes otherwise until it is next in range.
+
+        `fence` leaves any later grant alone, and so makes the call safe to repeat. `reopen` frees a completed
+        task too.
+        """
+        request = proto.RevokeRequest(task=task, fence=fence, reopen=reopen)
+        return revoke_outcome_from(
+            await self._connection.call("Revoke", request, proto.Outcome, timeout=timeout, once=fence is None)
+        )
+
+    async def change_team(
+        self,
+        *,
+        add: Mapping[str, str | None] | None = None,
+        disk_faults: int | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        """Adds nodes, or sets how many lost disks claims survive. A timeout does not withdraw the change.
+
+        `add` gives each name its address, which only the unicast transport needs.
+        """
+        nodes = [proto.Newcomer(name=name, address=address) for name, address in (add or {}).items()]
+        request = proto.ChangeTeamRequest(add=nodes, disk_faults=disk_faults)
+        await self._connection.call("ChangeTeam", request, proto.Empty, timeout=timeout)
+
     async def retire(self, dead: str, *, timeout: float | None = None) -> None:
-        """Removes a dead node from the team for good, and frees its tasks and what it is owed."""
+        """Removes a dead node for good: frees its tasks and what it is owed, and shrinks the majority."""
         await self._connection.call("Retire", proto.RetireRequest(node=dead), proto.Empty, timeout=timeout)
 
     async def claims(self) -> list[Task]:

@@ -37,7 +37,15 @@ class Granted:
 
 @dataclass(frozen=True)
 class Done:
-    """The release or completion has a majority."""
+    """The release or completion has a majority, or the task to take away was free."""
+
+
+@dataclass(frozen=True)
+class Revoked:
+    """The grant with the number `fence` has ended. `node` believes otherwise until it is next in range."""
+
+    node: str
+    fence: int
 
 
 class _No:
@@ -65,6 +73,7 @@ class NotHolder(_No):
 
 
 Outcome = Granted | Done | Refused | AlreadyCompleted | NotHolder
+RevokeOutcome = Revoked | Outcome
 
 
 def tasks_from(message: proto.Tasks) -> list[Task]:
@@ -84,3 +93,8 @@ def outcome_from(message: proto.Outcome) -> Outcome:
         case proto.Outcome.KIND_NOT_HOLDER:
             return NotHolder()
     raise Error("the node's answer has no known outcome; is it of another version?")
+
+
+def revoke_outcome_from(message: proto.Outcome) -> RevokeOutcome:
+    is_revoked = message.kind == proto.Outcome.KIND_REVOKED
+    return Revoked(message.node, message.fence) if is_revoked else outcome_from(message)

@@ -47,6 +47,11 @@ impl Target {
         })
     }
 
+    /// The node's directory, if the socket that was named is in it.
+    pub fn directory(&self) -> NodeDir {
+        NodeDir::new(self.socket().with_file_name("."))
+    }
+
     fn socket(&self) -> PathBuf {
         if self.node.is_dir() { NodeDir::new(&self.node).socket() } else { self.node.clone() }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rille_client::proto::peer::Link;
-use rille_client::proto::{Counters, Peer, PendingClaim, RecordType};
+use rille_client::proto::{Counters, Peer, PendingClaim, RecordType, Roster};
 use rille_client::{Policy, Status, Urgency};
 use rille_types::BootId;
 use serde_json::{Value, json};
@@ -53,6 +53,11 @@ pub fn channel(status: &Status) -> String {
     format!("may use {share} of {} kbit/s, frames wait {delay}", status.rate_bps / 1000)
 }
 
+/// Who votes on claims.
+pub fn voters(Roster { voters, majority, disk_faults, .. }: &Roster) -> String {
+    format!("{majority} of {} decide, with disk_faults = {disk_faults}: {}", voters.len(), list(voters))
+}
+
 /// Why a request has no answer.
 pub fn pending_reason(pending: &PendingClaim) -> String {
     match pending.waiting_for.as_slice() {
@@ -89,6 +94,7 @@ impl Printable for Status {
             ),
             format!("cursors  {}", list(&self.cursors)),
         ];
+        lines.extend(self.roster.as_ref().map(|roster| format!("voters   {}", voters(roster))));
         lines.extend(concerns(self));
         let peers = table(PEER_HEADINGS, self.peers.iter().map(peer_row));
         let types = table(["TYPE", "POLICY", "URGENCY", "PRIORITY", "EXPIRY"], types);
@@ -128,6 +134,7 @@ impl Printable for Status {
             "in_step": self.in_step,
             "catching_up": self.catching_up,
             "voting": self.voting,
+            "roster": self.roster,
             "problems": self.problems,
             "pending_claims": self.pending_claims,
             "cursors": self.cursors,

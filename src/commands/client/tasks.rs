@@ -10,17 +10,17 @@ use serde_json::{Value, json};
 use super::text::safe;
 use super::{NO, Output, PENDING, Printable, Target, Timeout, status};
 
-/// The arguments of `claim`, `release` and `complete`.
+/// The arguments of `claim`, `release`, `complete` and `revoke`.
 #[derive(clap::Args)]
 pub struct TaskArgs {
     /// The task's name
-    task: String,
+    pub task: String,
     #[command(flatten)]
-    timeout: Timeout,
+    pub timeout: Timeout,
     #[command(flatten)]
-    target: Target,
+    pub target: Target,
     #[command(flatten)]
-    output: Output,
+    pub output: Output,
 }
 
 impl TaskArgs {

@@ -3,10 +3,11 @@
 //! A granted task is held *for certain* from the grant until the call to release it, and *possibly* from the
 //! call to claim until the release is answered. Grants are judged against the first, refusals against the
 //! second. Refusals wait until the end of the run, when it is known which of the claims beside them won.
+//! A grant that an operator's call may take away is never certain, and is over once that call says so.
 
 use std::collections::BTreeMap;
 
-use rille_claims::{Outcome, Request};
+use rille_claims::{Outcome, Request, Revocation};
 use rille_types::{NodeId, NodeSet, Time};
 
 use crate::facts::Facts;
@@ -25,6 +26,36 @@ pub struct Call {
     held: Vec<String>,
     /// For a claim: how its task stood when it called.
     before: Standing,
+}
+
+impl Call {
+    fn gives_up(&self) -> bool {
+        matches!(self.request, Request::Release(_) | Request::Complete(_))
+    }
+
+    /// Whether it may take away, or has taken away, the grant with this fencing number.
+    fn may_revoke(&self, fence: u64) -> bool {
+        match (&self.request, &self.outcome) {
+            (_, Some(Outcome::Revoked { fence: taken, .. })) => fence <= *taken,
+            (Request::Revoke(_, terms), _) => terms.fence.is_none_or(|most| fence <= most),
+            _ => false,
+        }
+    }
+
+    /// Whether its answer says that the grant with this fencing number is over.
+    fn has_revoked(&self, fence: u64) -> bool {
+        match (&self.request, &self.outcome) {
+            (_, Some(Outcome::Revoked { fence: taken, .. })) => fence <= *taken,
+            (Request::Revoke(..), Some(Outcome::Done)) => {
+                self.before.last_grant.is_some_and(|last| fence <= last.fence)
+            }
+            _ => false,
+        }
+    }
+
+    fn may_reopen_after(&self, time: Time) -> bool {
+        matches!(self.request, Request::Revoke(_, Revocation { reopen: true, .. })) && self.ended >= time
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -79,6 +110,14 @@ impl Claims {
                     task.holder = None;
                 }
             }
+            Request::Revoke(title, terms) => {
+                let task = self.tasks.entry(title.clone()).or_default();
+                task.calls.push(self.calls.len());
+                before = task.standing;
+                task.holder.take_if(|grant| terms.fence.is_none_or(|most| grant.fence <= most));
+                task.standing.completed &= !terms.reopen;
+            }
+            Request::Change(_) => {}
             Request::Mine => {
                 held.extend(self.tasks.iter().filter(|(_, task)| holds(task)).map(|(title, _)| title.clone()))
             }
@@ -126,7 +165,7 @@ impl Claims {
         let index = self.names.remove(&name)?;
         let call = &mut self.calls[index];
         (call.ended, call.outcome) = (at, Some(outcome.clone()));
-        let node = call.node;
+        let (node, called) = (call.node, call.called);
         let mut objections = Vec::new();
         match (call.request.clone(), outcome) {
             (Request::Claim(title), Outcome::Granted { fence }) => {
@@ -146,20 +185,42 @@ impl Claims {
                 );
             }
             (Request::Release(title) | Request::Complete(title), Outcome::Done) => {
+                let is_reopened = self.calls_of(&title).any(|call| call.may_reopen_after(called));
+                let call = &self.calls[index];
                 let standing = &mut self.tasks.entry(title).or_default().standing;
                 let fence = |standing: &Standing| standing.last_grant.map(|grant| (grant.node, grant.fence));
                 standing.released |= !call.held.is_empty() && fence(standing) == fence(&call.before);
-                standing.completed |= matches!(call.request, Request::Complete(_));
+                standing.completed |= matches!(call.request, Request::Complete(_)) && !is_reopened;
             }
             (Request::Release(title) | Request::Complete(title), Outcome::NotHolder) => {
-                if !call.held.is_empty() && !self.retiring.contains(node) {
+                let call = &self.calls[index];
+                let fence = call.before.last_grant.map_or(0, |grant| grant.fence);
+                let is_revoked =
+                    self.calls_of(&title).any(|other| other.may_revoke(fence) && other.ended >= called);
+                if !call.held.is_empty() && !self.retiring.contains(node) && !is_revoked {
                     objections
                         .push(format!("was told that it does not hold {title:?}, which it had been granted"));
                 }
             }
             (Request::Retire(dead), Outcome::Done) => return Some(dead),
+            (Request::Change(_) | Request::Revoke(..), Outcome::Done) => {}
+            (Request::Revoke(title, terms), Outcome::Revoked { from, fence }) => {
+                let has_claimed = self
+                    .calls_of(&title)
+                    .any(|call| call.node == from && matches!(call.request, Request::Claim(_)));
+                if !has_claimed || terms.fence.is_some_and(|most| fence > most) {
+                    objections.push(format!(
+                        "was wrongly told that it took {title:?} number {fence} away from {}",
+                        facts.name(from)
+                    ));
+                }
+            }
+            (Request::Revoke(_, terms), Outcome::Refused { .. }) if terms.fence.is_some() => {}
             (
-                Request::Claim(title) | Request::Release(title) | Request::Complete(title),
+                Request::Claim(title)
+                | Request::Release(title)
+                | Request::Complete(title)
+                | Request::Revoke(title, _),
                 Outcome::AlreadyCompleted { by },
             ) => {
                 let completes =
@@ -186,7 +247,7 @@ impl Claims {
     /// What is wrong with granting the claim `index`, apart from somebody else holding the task.
     fn judge_grant(&self, facts: &Facts, index: usize, title: &str, fence: u64) -> Option<String> {
         let Call { node, called, ended, before, .. } = self.calls[index];
-        if before.completed {
+        if before.completed && !self.calls_of(title).any(|call| call.may_reopen_after(called)) {
             return Some(format!("was granted {title:?}, which had been completed"));
         }
         let reused = |last: &Grant| last.fence == fence && last.node != node;
@@ -201,7 +262,8 @@ impl Claims {
         // A claim that was made before may have gathered its majority then.
         let is_first =
             self.possible_holds(facts, title, node).filter(|&(_, until)| until >= called).count() == 1;
-        (is_first && !facts.world.could_spread(node, called, ended, facts.majority()))
+        let least_majority = facts.setup.team.founders().len().saturating_sub(self.retiring.len()) / 2 + 1;
+        (is_first && !facts.world.could_spread(node, called, ended, least_majority))
             .then(|| format!("was granted {title:?}, though no majority can have heard its claim"))
     }
 
@@ -212,8 +274,15 @@ impl Claims {
         if own_calls().next().is_none() {
             return Some(format!("was told that it holds {title:?}, which it never claimed"));
         }
-        let giving_up =
-            own_calls().any(|call| !matches!(call.request, Request::Claim(_)) && call.ended > called);
+        if self.calls_of(title).any(|call| call.has_revoked(fence) && call.ended < called) {
+            return Some(format!(
+                "was told that it holds {title:?} with fencing number {fence}, which had been taken away"
+            ));
+        }
+        let holds = self.possible_holds(facts, title, node).filter(|&(_, until)| until >= called);
+        let since = holds.map(|(from, _)| from).min().unwrap_or(called);
+        let giving_up = own_calls().any(|call| call.gives_up() && call.ended > called)
+            || self.calls_of(title).any(|call| call.may_revoke(fence) && call.ended >= since);
         let task = self.tasks.get_mut(title).expect("it has calls");
         let grant = Grant { node, fence, at };
         if task.standing.last_grant.is_none_or(|last| last.fence < fence) {
@@ -229,7 +298,8 @@ impl Claims {
 
     /// The stretches in which `node` may have held a task, one for each claim that it may have won.
     fn possible_holds(&self, facts: &Facts, title: &str, node: NodeId) -> impl Iterator<Item = (Time, Time)> {
-        let own_calls = self.calls_of(title).filter(move |call| call.node == node);
+        let calls = self.calls_of(title);
+        let own_calls = calls.clone().filter(move |call| call.node == node);
         let retired = facts.world.last(node, NodeChange::Retire).unwrap_or(Time::NEVER);
         let may_have_won = |call: &&Call| {
             matches!(
@@ -237,16 +307,18 @@ impl Claims {
                 (Request::Claim(_), None | Some(Outcome::Granted { .. }))
             )
         };
-        own_calls.clone().filter(may_have_won).map(move |claim| {
-            let ends_it = |call: &&Call| {
-                !matches!(call.request, Request::Claim(_))
-                    && call.outcome.is_some()
-                    && call.called >= claim.ended
+        own_calls.filter(may_have_won).map(move |claim| {
+            let ends_it = |call: &&Call| match claim.outcome {
+                Some(Outcome::Granted { fence }) if call.has_revoked(fence) => true,
+                _ => {
+                    call.node == node
+                        && call.gives_up()
+                        && call.outcome.is_some()
+                        && call.called >= claim.ended
+                }
             };
-            (
-                claim.called,
-                own_calls.clone().find(ends_it).map_or(retired, |release| release.ended.min(retired)),
-            )
+            let ends = calls.clone().filter(ends_it).map(|call| call.ended);
+            (claim.called, ends.fold(retired, Time::min))
         })
     }
 

@@ -5,4 +5,7 @@ mod model;
 mod oracle;
 mod random;
 mod scripts;
+mod team_changes;
 mod world;
+
+pub use world::Mistake;

@@ -6,7 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use rille_types::{NodeId, NodeSet};
 
 use super::world::{Disk, Mistake, StreamId, World};
-use crate::Request;
+use crate::{Change, Newcomer, Request, Revocation};
 
 #[derive(Clone, Debug)]
 enum Move {
@@ -16,6 +16,8 @@ enum Move {
     Trip(NodeSet),
     /// A group talks until it falls silent.
     Settle(NodeSet),
+    /// A node gets to the next roster by talking to each of the others alone. Only openings have this.
+    Lead(NodeId),
     Timer(NodeId),
     /// The next request of the script with this index.
     Ask(usize),
@@ -98,6 +100,7 @@ impl Search {
             }
             Move::Trip(group) => drop(world.trip(group)),
             Move::Settle(group) => world.settle(group),
+            Move::Lead(node) => world.lead_change(node, world.team() - NodeSet::of(node)),
             Move::Timer(node) => world.fire_timer(node),
             Move::Ask(index) => {
                 let (node, script) = &self.model.scripts[index];
@@ -107,7 +110,9 @@ impl Search {
             Move::Restart(node) | Move::Wipe(node) | Move::Rollback(node) => {
                 match step {
                     Move::Wipe(_) => world.swap_disk(node, Disk::default()),
-                    Move::Rollback(_) => world.swap_disk(node, self.old_disks[node.index()].clone()),
+                    Move::Rollback(_) => {
+                        world.swap_disk(node, self.old_disks.get(node.index()).cloned().unwrap_or_default())
+                    }
                     _ => {}
                 }
                 world.boot(node);
@@ -117,6 +122,7 @@ impl Search {
                 next.faults += 1;
             }
         }
+        world.boot_all(world.team());
         next
     }
 
@@ -124,7 +130,7 @@ impl Search {
     fn judge(state: &State) -> Result<(), String> {
         let mut healed = state.world.clone();
         healed.verdict.clone()?;
-        healed.demand_answers(healed.team(), false);
+        healed.settle_all(false);
         healed.verdict
     }
 
@@ -208,6 +214,39 @@ fn vote_forgotten(depth: usize) -> Model {
     Model { opening, depth, ..contest(5, 1) }
 }
 
+/// The first node has asked for `order`, and claims the task, as does the third.
+fn change(size: usize, disk_faults: usize, order: Request, depth: usize) -> Model {
+    let claim = || Request::Claim("task".into());
+    let scripts = vec![(NodeId(0), vec![order, claim()]), (NodeId(2), vec![claim()])];
+    Model { opening: vec![Move::Ask(0)], scripts, depth, ..contest(size, disk_faults) }
+}
+
+/// Three nodes that become five. The first has got there alone, and is claiming the task.
+fn growth(depth: usize) -> Model {
+    let add = ["d", "e"].map(|name| Newcomer { name: name.into(), address: None }).into();
+    let model = change(3, 0, Request::Change(Change { add, disk_faults: None }), depth);
+    Model { opening: vec![Move::Ask(0), Move::Lead(NodeId(0)), Move::Ask(0)], ..model }
+}
+
+/// Four nodes that become three. Two have got there and granted the task, and one of those has lost its disk.
+fn shrinkage(depth: usize) -> Model {
+    let (first, ahead) = (NodeId(0), NodeSet(0b011));
+    let opening = vec![Move::Ask(0), Move::Lead(first), Move::Ask(0), Move::Settle(ahead), Move::Wipe(first)];
+    Model { opening, ..change(4, 1, Request::Retire(NodeId(3)), depth) }
+}
+
+/// Three nodes. The first holds the task, the second takes it away, and the last claims it.
+fn revocation(depth: usize) -> Model {
+    let [claim, release] = [Request::Claim, Request::Release].map(|request| request("task".into()));
+    let scripts = vec![
+        (NodeId(0), vec![claim.clone(), Request::Mine, release]),
+        (NodeId(1), vec![Request::Revoke("task".into(), Revocation::default())]),
+        (NodeId(2), vec![claim]),
+    ];
+    let opening = vec![Move::Ask(0), Move::Settle(NodeSet(0b111)), Move::Ask(1)];
+    Model { opening, scripts, depth, ..contest(3, 1) }
+}
+
 fn assert_safe(name: &str, model: Model) {
     let depth = model.depth;
     match Search::run(model, None) {
@@ -269,6 +308,29 @@ fn deep_four_nodes_with_two_lost_disks() {
 #[ignore = "takes minutes"]
 fn deep_five_nodes_with_a_proposal_in_flight() {
     assert_safe("5 nodes, proposal in flight", proposal_in_flight(3));
+}
+
+#[test]
+fn a_team_that_changes() {
+    assert_safe("3 nodes that become 5", growth(3));
+    assert_safe("4 nodes that become 3", shrinkage(3));
+    assert_safe("3 nodes, a task taken away", revocation(4));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_changes() {
+    assert_safe("3 nodes that become 5", growth(4));
+    assert_safe("4 nodes that become 3", shrinkage(4));
+    assert_safe("3 nodes that become 2", change(3, 1, Request::Retire(NodeId(1)), 6));
+    assert_safe("3 nodes, a task taken away", revocation(6));
+}
+
+#[test]
+fn the_search_catches_each_mistake_in_a_change() {
+    assert_double_grant(growth(3), Mistake::NoCollection);
+    assert_double_grant(growth(3), Mistake::VoteWhenClosed);
+    assert_double_grant(shrinkage(3), Mistake::StayRecovered);
 }
 
 #[test]

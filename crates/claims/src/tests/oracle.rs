@@ -4,19 +4,27 @@ use std::collections::BTreeMap;
 
 use rille_types::{NodeId, NodeSet};
 
-use crate::{Outcome, Request};
+use crate::{Outcome, Request, Revocation};
 
 /// The evidence of a broken promise.
 pub type Verdict = Result<(), String>;
 
 #[derive(Clone, Debug, Default, Hash)]
 struct Task {
-    /// From a grant until a call to release or complete has its turn.
+    /// From a grant until a call to release, complete or take away the task has its turn.
     certain: Option<NodeId>,
     /// From the turn of a call to claim until an answer says that the node does not hold the task.
     possible: NodeSet,
-    newest_grant: Option<(u64, NodeId)>,
+    /// Those of them that were possible during a call to take the task away. They may lose it at any moment.
+    exposed: NodeSet,
+    /// The open calls to take it away.
+    revocations: usize,
+    grants: BTreeMap<u64, NodeId>,
+    /// The highest fencing number that is known to have been taken away.
+    revoked: u64,
     finishers: NodeSet,
+    /// Those whose completion an operator may have undone.
+    reopened: NodeSet,
     completed: bool,
 }
 
@@ -28,8 +36,11 @@ struct Call {
     holders: NodeSet,
     /// Whether its node's earlier calls on the task have been answered.
     has_turn: bool,
+    /// Its node held the task when its turn came, and nobody has since asked to take that away.
     held_at_turn: bool,
     retired_at_start: NodeSet,
+    /// For each task, when the call began: the highest fencing numbers that had been granted, and taken away.
+    fences_at_start: BTreeMap<String, (u64, u64)>,
 }
 
 /// Expects no open call of a node beside its `Mine`, and rising numbers for each node's calls.
@@ -40,13 +51,6 @@ pub struct Oracle {
     /// From the call to retire them, their tasks may go to others.
     pub leaving: NodeSet,
     retired: NodeSet,
-}
-
-fn task_of(request: &Request) -> Option<&String> {
-    match request {
-        Request::Claim(task) | Request::Release(task) | Request::Complete(task) => Some(task),
-        Request::Mine | Request::Retire(_) => None,
-    }
 }
 
 fn require(holds: bool, complaint: &str) -> Verdict {
@@ -66,8 +70,13 @@ impl Oracle {
 
     /// The numbers of the node's open calls on the task of `request`, in order.
     pub fn queue(&self, node: NodeId, request: &Request) -> impl Iterator<Item = u64> {
-        let is_fellow = move |call: &Call| call.node == node && task_of(&call.request) == task_of(request);
+        let is_fellow = move |call: &Call| call.node == node && call.request.task() == request.task();
         self.calls.iter().filter(move |(_, call)| is_fellow(call)).map(|(number, _)| *number)
+    }
+
+    /// The highest fencing number with which a task is known to have been granted.
+    pub fn fence(&self, name: &str) -> u64 {
+        self.tasks.get(name).map_or(0, |task| task.fences().0)
     }
 
     pub fn held_by(&self, node: NodeId) -> Vec<String> {
@@ -82,10 +91,12 @@ impl Oracle {
         if let Request::Retire(dead) = request {
             self.leaving.insert(dead);
         }
-        let task = task_of(&request).map(|name| self.tasks.entry(name.clone()).or_default());
+        let task = request.task().map(|name| self.tasks.entry(name.clone()).or_default());
         let (holders, retired_at_start) = (task.map_or(NodeSet::EMPTY, |task| task.possible), self.retired);
-        let is_first = self.queue(node, &request).next().is_none();
-        let call = Call { node, request, holders, has_turn: false, held_at_turn: false, retired_at_start };
+        let is_first = request.task().is_none() || self.queue(node, &request).next().is_none();
+        let fences_at_start = self.tasks.iter().map(|(name, task)| (name.clone(), task.fences())).collect();
+        let (has_turn, held_at_turn) = (false, false);
+        let call = Call { node, request, holders, has_turn, held_at_turn, retired_at_start, fences_at_start };
         self.calls.insert(number, call);
         if is_first {
             self.give_turn(number);
@@ -97,11 +108,21 @@ impl Oracle {
         let call = self.calls.get_mut(&number).expect("an open call");
         let (node, request) = (call.node, call.request.clone());
         call.has_turn = true;
-        let Some(task) = task_of(&request).and_then(|name| self.tasks.get_mut(name)) else { return };
+        let Some(task) = request.task().and_then(|name| self.tasks.get_mut(name)) else { return };
         if let Request::Claim(_) = request {
             task.possible.insert(node);
-            let claims = self.calls.values_mut().filter(|call| call.request == request);
-            return claims.for_each(|call| call.holders.insert(node));
+            if task.revocations > 0 {
+                task.expose();
+            }
+            let fellows = self.calls.values_mut().filter(|call| call.request.task() == request.task());
+            return fellows.for_each(|call| call.holders.insert(node));
+        }
+        if let Request::Revoke(_, terms) = request {
+            task.revocations += 1;
+            task.expose();
+            task.completed &= !terms.reopen;
+            let fellows = self.calls.values_mut().filter(|call| call.request.task() == request.task());
+            return fellows.for_each(|call| call.held_at_turn = false);
         }
         call.held_at_turn = task.certain.take_if(|holder| *holder == node).is_some();
         if let Request::Complete(_) = request {
@@ -114,13 +135,23 @@ impl Oracle {
         let waiting = self.calls.iter().filter(|(_, call)| call.node == node && !call.has_turn);
         let waiting: Vec<u64> = waiting.map(|(number, _)| *number).collect();
         waiting.into_iter().for_each(|number| self.give_turn(number));
-        self.calls.retain(|_, call| call.node != node);
+        let cut_off: Vec<u64> =
+            self.calls.iter().filter(|(_, call)| call.node == node).map(|(n, _)| *n).collect();
+        cut_off.into_iter().for_each(|number| drop(self.end(number)));
+    }
+
+    fn end(&mut self, number: u64) -> Option<Call> {
+        let call = self.calls.remove(&number)?;
+        if let (Request::Revoke(name, _), true) = (&call.request, call.has_turn) {
+            self.tasks.get_mut(name)?.revocations -= 1;
+        }
+        Some(call)
     }
 
     pub fn answered(&mut self, number: u64, outcome: &Outcome) -> Verdict {
-        let call = self.calls.remove(&number).ok_or("an answer to no open call")?;
+        let call = self.end(number).ok_or("an answer to no open call")?;
         let verdict = require(call.has_turn, "an answer out of turn").and(self.judge(&call, outcome));
-        let next = self.queue(call.node, &call.request).next();
+        let next = self.queue(call.node, &call.request).next().filter(|_| call.request.task().is_some());
         next.into_iter().for_each(|next| self.give_turn(next));
         verdict.map_err(|complaint| format!("{complaint}: {call:?} got {outcome:?}"))
     }
@@ -132,19 +163,24 @@ impl Oracle {
                 self.retired.insert(*dead);
                 Ok(())
             }
+            (Request::Change(_), Outcome::Done | Outcome::Impossible(_)) => Ok(()),
             // A node that is being retired may lose its tasks at any moment.
-            _ if self.leaving.contains(node) => Ok(()),
+            (_, outcome) if self.leaving.contains(node) => {
+                let is_grant = matches!(outcome, Outcome::Granted { .. });
+                require(!is_grant || !call.retired_at_start.contains(node), "a grant to a retired node")
+            }
             (Request::Mine, Outcome::Mine(held)) => {
                 for (name, task) in self.tasks.iter_mut() {
                     match held.iter().find(|(held, _)| held == name) {
-                        Some(&(_, fence)) => task.grant(node, fence, self.leaving)?,
+                        Some(&(_, fence)) => task.grant(call, name, fence, self.leaving)?,
                         None => task.deny(node)?,
                     }
                 }
                 Ok(())
             }
             (request, _) => {
-                let task = task_of(request)
+                let task = request
+                    .task()
                     .and_then(|name| self.tasks.get_mut(name))
                     .ok_or("a wrong kind of answer")?;
                 task.judge(call, outcome, self.leaving)
@@ -156,16 +192,21 @@ impl Oracle {
 impl Task {
     fn judge(&mut self, call: &Call, outcome: &Outcome, leaving: NodeSet) -> Verdict {
         match (&call.request, outcome) {
-            (Request::Claim(_), &Outcome::Granted { fence }) => return self.grant(call.node, fence, leaving),
+            (Request::Claim(name), &Outcome::Granted { fence }) => {
+                return self.grant(call, name, fence, leaving);
+            }
+            (Request::Revoke(name, terms), outcome) => {
+                return self.judge_revocation(call, name, *terms, outcome);
+            }
             (Request::Claim(_), &Outcome::Refused { holder }) => {
                 require(holder != call.node && call.holders.contains(holder), "a refusal names no holder")?;
                 require(!call.retired_at_start.contains(holder), "a refusal names a retired node")?;
             }
             (Request::Claim(_) | Request::Complete(_), &Outcome::AlreadyCompleted { by }) => {
                 require(self.finishers.contains(by) && !call.held_at_turn, "a completion that never was")?;
-                self.completed = true;
+                self.completed |= !self.reopened.contains(by);
             }
-            (Request::Complete(_), Outcome::Done) => self.completed = true,
+            (Request::Complete(_), Outcome::Done) => self.completed |= !self.reopened.contains(call.node),
             (Request::Release(_), Outcome::Done) => {}
             (Request::Release(_) | Request::Complete(_), Outcome::NotHolder) => {
                 require(!call.held_at_turn, "a holder was told that it is none")?;
@@ -175,22 +216,64 @@ impl Task {
         self.deny(call.node)
     }
 
-    fn grant(&mut self, node: NodeId, fence: u64, leaving: NodeSet) -> Verdict {
-        require(
-            self.certain.is_none_or(|holder| holder == node || leaving.contains(holder)),
-            "double grant",
-        )?;
+    fn judge_revocation(&mut self, call: &Call, name: &str, terms: Revocation, outcome: &Outcome) -> Verdict {
+        match *outcome {
+            Outcome::Revoked { from, fence } => {
+                require(
+                    (call.holders | self.finishers).contains(from),
+                    "taken from a node that had nothing",
+                )?;
+                require(terms.fence.is_none_or(|most| fence <= most), "a later grant was taken away")?;
+                self.revoked = self.revoked.max(fence);
+            }
+            // What was granted before the call has ended.
+            Outcome::Done => self.revoked = self.revoked.max(call.fences_at_start[name].0),
+            Outcome::Refused { holder } => {
+                require(terms.fence.is_some() && call.holders.contains(holder), "a holder kept its task")?;
+            }
+            Outcome::AlreadyCompleted { by } => {
+                require(self.finishers.contains(by), "a completion that never was")?;
+                require(!terms.reopen || terms.fence.is_some(), "a task stayed completed")?;
+            }
+            _ => return Err("a wrong kind of answer".into()),
+        }
+        Ok(())
+    }
+
+    fn fences(&self) -> (u64, u64) {
+        (self.grants.keys().last().map_or(0, |newest| *newest), self.revoked)
+    }
+
+    fn expose(&mut self) {
+        self.certain = None;
+        self.exposed |= self.possible;
+        self.reopened |= self.possible | self.finishers;
+    }
+
+    fn grant(&mut self, call: &Call, name: &str, fence: u64, leaving: NodeSet) -> Verdict {
+        let (node, newest) = (call.node, self.grants.keys().last().copied());
+        let is_exposed = self.exposed.contains(node);
+        // The answer to a node whose task has been taken away may come after that to its successor.
+        let is_late = is_exposed && Some(fence) < newest;
+        let is_free = self.certain.is_none_or(|holder| holder == node || leaving.contains(holder));
+        let is_shared = *self.grants.entry(fence).or_insert(node) != node;
+        require((is_free || is_late) && !is_shared, "double grant")?;
         require(self.possible.contains(node), "a grant that nobody waited for")?;
-        require(!self.completed, "a grant of a completed task")?;
-        let same = self.newest_grant == Some((fence, node));
-        let higher = self.newest_grant.is_none_or(|(newest, _)| fence > newest);
-        require(same || (higher && self.certain != Some(node)), "a wrong fencing number")?;
-        (self.certain, self.newest_grant) = (Some(node), Some((fence, node)));
+        require(!self.completed || is_late, "a grant of a completed task")?;
+        let (granted, revoked) = call.fences_at_start.get(name).copied().unwrap_or_default();
+        require(fence >= granted && fence > revoked, "a grant that had ended")?;
+        let is_next = Some(fence) > newest && self.certain != Some(node);
+        require(Some(fence) == newest || is_next || is_late, "a wrong fencing number")?;
+        if !is_exposed {
+            self.certain = Some(node);
+            self.reopened.remove(node);
+        }
         Ok(())
     }
 
     fn deny(&mut self, node: NodeId) -> Verdict {
         self.possible.remove(node);
+        self.exposed.remove(node);
         require(self.certain != Some(node), "a holder lost its task")
     }
 }

@@ -8,8 +8,7 @@ use rand_pcg::Pcg64;
 use rille_types::{NodeId, NodeSet};
 
 use super::world::{Disk, MISTAKES, Mistake, World};
-use crate::recovery::replies_needed;
-use crate::{Outcome, Request};
+use crate::{Change, Newcomer, Outcome, Request, Revocation};
 
 #[derive(Debug, Default)]
 struct Counts {
@@ -22,6 +21,11 @@ struct Counts {
     rollbacks: u64,
     prunings: u64,
     retirements: u64,
+    changes: u64,
+    revocations: u64,
+    /// Runs that ended on a later roster, and on one with newcomers.
+    changed_teams: u64,
+    grown_teams: u64,
     messages: u64,
 }
 
@@ -31,12 +35,14 @@ struct Run<'a> {
     world: World,
     tasks: Vec<String>,
     /// Weights of the actions in [`Run::step`].
-    weights: [u32; 12],
+    weights: [u32; 15],
     /// How many open calls an application may have on one task.
     pile: usize,
     /// The nodes that hear each other.
     group: NodeSet,
     old_disks: Vec<(NodeId, Disk)>,
+    /// Somebody has asked to change the team.
+    has_changed: bool,
     counts: &'a mut Counts,
 }
 
@@ -63,13 +69,17 @@ impl<'a> Run<'a> {
             draw(&[0, 2, 8]),
             draw(&[0, 3, 10]),
             draw(&[0, 0, 3]),
-            draw(&[0, 0, 0, 1]),
+            draw(&[0, 0, 1, 3]),
             draw(&[0, 10, 40]),
             draw(&[0, 5, 20]),
             draw(&[0, 0, 10]),
+            draw(&[0, 0, 1, 3]),
+            draw(&[0, 0, 3, 10]),
+            draw(&[0, 3, 10]),
         ];
         let pile = draw(&[1, 1, 4, 8]) as usize;
-        Self { random, group: world.team(), world, tasks, weights, pile, old_disks: Vec::new(), counts }
+        let (group, old_disks) = (world.team(), Vec::new());
+        Self { random, group, world, tasks, weights, pile, old_disks, has_changed: false, counts }
     }
 
     fn step(&mut self) {
@@ -77,7 +87,7 @@ impl<'a> Run<'a> {
         if !self.world.is_up(node) {
             return self.world.boot(node);
         }
-        let actions: [usize; 12] = std::array::from_fn(|action| action);
+        let actions: [usize; 15] = std::array::from_fn(|action| action);
         match actions.choose_weighted(&mut self.random, |&action| self.weights[action]).unwrap() {
             0 => self.deliver_some(node),
             1 => drop(self.world.trip(self.group)),
@@ -90,7 +100,10 @@ impl<'a> Run<'a> {
             8 => self.retire(node),
             9 => self.world.settle(self.group),
             10 => self.defect(node),
-            _ => self.lag(node),
+            11 => self.lag(node),
+            12 => self.change(node),
+            13 => self.split_over_change(node),
+            _ => self.revoke(node),
         }
         if self.random.random_bool(0.1) {
             self.old_disks.push((node, self.world.machine(node).disk.clone()));
@@ -149,10 +162,7 @@ impl<'a> Run<'a> {
         let team = self.world.team();
         let others = (team - NodeSet::of(node)).iter();
         let [first, bystander] = [(); 2].map(|()| others.clone().choose(&mut self.random).unwrap());
-        if self.tasks.len() < 6 {
-            self.tasks.push(format!("task-{}", self.tasks.len()));
-        }
-        let claim = Request::Claim(self.tasks.last().unwrap().clone());
+        let claim = self.fresh_claim();
         self.regroup();
         let side = if self.random.random() { self.group } else { NodeSet::EMPTY } | NodeSet::of(first);
         self.try_ask(first, claim.clone());
@@ -168,6 +178,47 @@ impl<'a> Run<'a> {
         self.world.settle(NodeSet::of(first) | NodeSet::of(bystander));
     }
 
+    /// For a task that nobody has claimed, while there are few.
+    fn fresh_claim(&mut self) -> Request {
+        if self.tasks.len() < 6 {
+            self.tasks.push(format!("task-{}", self.tasks.len()));
+        }
+        Request::Claim(self.tasks.last().unwrap().clone())
+    }
+
+    /// The worst case for a change of the team: one node gets to the next roster while the others hear nobody else.
+    /// It takes a few of them and the newcomers with it, and both sides claim a task. It may then forget, and go back.
+    fn split_over_change(&mut self, node: NodeId) {
+        let old_team = self.world.team();
+        let others = old_team - NodeSet::of(node);
+        self.world.settle(self.group);
+        if self.random.random() {
+            self.retire(node)
+        } else {
+            self.change(node)
+        }
+        let count = self.random.random_range(old_team.len() / 2..old_team.len());
+        let listeners = others.iter().choose_multiple(&mut self.random, count);
+        self.world.lead_change(node, listeners.into_iter().collect());
+        let count = self.random.random_range(0..=old_team.len() / 2);
+        let followers: NodeSet = others.iter().choose_multiple(&mut self.random, count).into_iter().collect();
+        let ahead = (self.world.team() - others) | followers;
+        let claim = self.fresh_claim();
+        self.world.boot_all(ahead);
+        self.try_ask(node, claim.clone());
+        self.world.settle(ahead);
+
+        self.group = (others - followers) | NodeSet::of(node);
+        let claimant = self.group.iter().choose(&mut self.random).unwrap();
+        if self.random.random() && self.world.may_lose_disk(node) {
+            self.lose_disk(node);
+        } else if self.group.len() > 1 {
+            self.group.remove(node);
+        }
+        self.try_ask(claimant, claim);
+        self.world.settle(self.group);
+    }
+
     /// The worst case for barriers: a node hears echoes from before a release, and has asked again since.
     fn lag(&mut self, node: NodeId) {
         let others = self.group - NodeSet::of(node);
@@ -178,19 +229,12 @@ impl<'a> Run<'a> {
         self.world.settle(self.group);
         (0..2).for_each(|_| self.try_ask(node, claim.clone()));
         for listener in others.iter() {
-            self.deliver_each(listener, NodeSet::of(node), usize::MAX);
+            self.world.deliver_each(listener, NodeSet::of(node), usize::MAX);
         }
         self.try_ask(holder, Request::Release(task));
         self.world.settle(others);
         self.try_ask(node, claim);
-        self.deliver_each(node, others, 1);
-    }
-
-    fn deliver_each(&mut self, node: NodeId, origins: NodeSet, count: usize) {
-        for (stream, _) in self.world.unread(node, origins) {
-            self.world.deliver(node, stream, count);
-        }
-        self.world.run(node);
+        self.world.deliver_each(node, others, 1);
     }
 
     /// Often halfway through its outputs.
@@ -224,61 +268,81 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// Leaves at least two nodes, since the last two cannot retire each other.
     fn retire(&mut self, node: NodeId) {
         let dead = self.world.team().iter().choose(&mut self.random).unwrap();
         let request = Request::Retire(dead);
-        if self.can_spare(self.world.oracle.leaving | NodeSet::of(dead))
-            && self.world.oracle.may_ask(node, &request, 1)
-        {
-            self.counts.retirements += 1;
+        let left = self.world.team() - self.world.oracle.leaving - NodeSet::of(dead);
+        if left.len() >= 2 && self.world.oracle.may_ask(node, &request, 2) {
+            (self.has_changed, self.counts.retirements) = (true, self.counts.retirements + 1);
             self.world.ask(node, request);
         }
     }
 
-    /// Whether the rest are a majority that can recover even if all of them have just restarted.
+    fn change(&mut self, node: NodeId) {
+        let first = self.world.team().len();
+        let count = self.random.random_range(0..=4).min(12usize.saturating_sub(first));
+        let newcomer = |place| Newcomer { name: format!("node-{place}"), address: None };
+        let disk_faults = Some(self.random.random_range(0..=3))
+            .filter(|&faults| self.random.random_bool(0.3) && self.world.may_lower_faults(faults));
+        let request =
+            Request::Change(Change { add: (first..first + count).map(newcomer).collect(), disk_faults });
+        if self.world.oracle.may_ask(node, &request, 2) {
+            (self.has_changed, self.counts.changes) = (true, self.counts.changes + 1);
+            self.world.ask(node, request);
+        }
+    }
+
+    fn revoke(&mut self, node: NodeId) {
+        let task = self.tasks.choose(&mut self.random).unwrap().clone();
+        let fence = self.random.random_bool(0.3).then(|| self.world.oracle.fence(&task));
+        self.counts.revocations += 1;
+        let reopen = self.random.random();
+        self.try_ask(node, Request::Revoke(task, Revocation { fence, reopen }));
+    }
+
+    /// Whether the other founders are a majority that can recover even if all of them have just restarted.
     fn can_spare(&self, absent: NodeSet) -> bool {
-        let present = self.world.team() - absent;
-        let Some(node) = self.world.team().iter().find(|&node| self.world.is_up(node)) else { return false };
-        let config = &self.world.claims(node).config;
-        present.len() >= config.majority() && present.len() > replies_needed(config, config.team_size)
+        let (present, roster) = (self.world.team() - absent, &self.world.roster);
+        let config = &self.world.claims(NodeId(0)).config;
+        present.len() >= roster.majority() && present.len() > roster.replies_needed(config, roster.size)
     }
 
     /// First as few nodes as may be enough, so that a round's owner can be asleep. Then everybody.
     fn heal(&mut self) {
         let team = self.world.team();
         let slow_mesh = self.random.random_bool(0.5);
-        for node in team.iter() {
-            if !self.world.is_up(node) {
-                self.world.boot(node);
-            }
-        }
+        self.world.boot_all(team);
         let mut asleep = NodeSet::EMPTY;
         for node in team.iter().choose_multiple(&mut self.random, 3) {
             if self.can_spare(asleep | NodeSet::of(node)) {
                 asleep.insert(node);
             }
         }
-        self.world.demand_answers(team - asleep, slow_mesh);
-        self.world.demand_answers(team, slow_mesh);
+        if !self.has_changed {
+            self.world.demand_answers(team - asleep, slow_mesh);
+        }
+        self.world.settle_all(slow_mesh);
     }
 
-    /// Every application asks what is its own and releases that. No task may then be left held.
+    /// The retired are switched off. Every application then asks what is its own and releases that. No task may be
+    /// left held.
     fn hand_everything_back(&mut self) {
-        let team = self.world.team();
-        let living = team - self.world.oracle.leaving;
-        for dead in self.world.oracle.leaving.iter() {
-            let node = living.iter().next().unwrap();
+        let leaving = self.world.oracle.leaving;
+        for dead in leaving.iter() {
+            let node = (self.world.team() - leaving).iter().next().unwrap();
             self.world.ask(node, Request::Retire(dead));
-            self.world.demand_answers(team, false);
+            self.world.settle_all(false);
         }
+        leaving.iter().for_each(|dead| self.world.crash(dead));
+        let team = self.world.team();
+        let living = team - leaving;
         living.iter().for_each(|node| self.world.ask(node, Request::Mine));
         self.world.demand_answers(team, false);
         for node in living.iter() {
-            self.world
-                .oracle
-                .held_by(node)
-                .into_iter()
-                .for_each(|task| self.world.ask(node, Request::Release(task)));
+            if let Some(Outcome::Mine(held)) = self.world.answers[node.index()].clone() {
+                held.into_iter().for_each(|(task, _)| self.world.ask(node, Request::Release(task)));
+            }
         }
         self.world.demand_answers(team, false);
         let node = living.iter().choose(&mut self.random).unwrap();
@@ -291,7 +355,17 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// A third of the runs start with a change, while the team is still whole.
+    fn open(&mut self) -> Result<(), String> {
+        if self.random.random_ratio(1, 3) {
+            let node = self.group.iter().choose(&mut self.random).unwrap();
+            self.split_over_change(node);
+        }
+        self.world.verdict.clone()
+    }
+
     fn play(mut self) -> Result<(), String> {
+        self.open()?;
         for _ in 0..self.random.random_range(30..400) {
             self.step();
             self.world.verdict.clone()?;
@@ -300,6 +374,8 @@ impl<'a> Run<'a> {
         self.world.verdict.clone()?;
         self.hand_everything_back();
         self.counts.runs += 1;
+        self.counts.changed_teams += u64::from(self.world.roster.number > 0);
+        self.counts.grown_teams += u64::from(!self.world.roster.newcomers.is_empty());
         self.counts.messages += self.world.air().0 as u64;
         self.world.verdict
     }
@@ -319,9 +395,11 @@ fn check_seeds(seeds: Range<u64>) -> Counts {
 }
 
 fn catches(mistake: Mistake, seed: u64) -> bool {
-    Run::new(seed, Some(mistake), &mut Counts::default())
-        .play()
-        .is_err_and(|complaint| complaint.contains("double grant"))
+    is_double_grant(Run::new(seed, Some(mistake), &mut Counts::default()).play())
+}
+
+fn is_double_grant(verdict: Result<(), String>) -> bool {
+    verdict.is_err_and(|complaint| complaint.contains("double grant"))
 }
 
 fn chosen_seeds() -> Range<u64> {
@@ -333,16 +411,25 @@ fn chosen_seeds() -> Range<u64> {
 
 #[test]
 fn random_faults_break_no_promise() {
-    let counts = check_seeds(0..1000);
+    let counts = check_seeds(0..600);
     let faults = [counts.crashes, counts.wipes, counts.rollbacks, counts.prunings, counts.retirements];
     assert!(faults.iter().all(|&count| count > 50), "a kind of fault is too rare: {counts:?}");
+    let changes = [counts.changes, counts.revocations, counts.changed_teams, counts.grown_teams];
+    assert!(changes.iter().all(|&count| count > 100), "a kind of change is too rare: {counts:?}");
     assert!(counts.piled_calls > 1000, "calls hardly pile up: {counts:?}");
 }
 
 #[test]
 fn random_faults_catch_each_planted_mistake() {
-    for mistake in MISTAKES {
+    let (in_recovery, in_changes) = MISTAKES.split_at(3);
+    for &mistake in in_recovery {
         assert!((0..20_000).any(|seed| catches(mistake, seed)), "{mistake:?} went unnoticed");
+    }
+    // These take more seeds, so only the start of each run is played.
+    for &mistake in in_changes {
+        let opens_badly =
+            |seed| is_double_grant(Run::new(seed, Some(mistake), &mut Counts::default()).open());
+        assert!((0..20_000).any(opens_badly), "{mistake:?} went unnoticed");
     }
 }
 

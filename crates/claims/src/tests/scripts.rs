@@ -5,35 +5,35 @@ use rand_pcg::Pcg64;
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::world::{Disk, World};
-use crate::{Claims, Outcome, Output, Request, TaskState, TaskView};
+use crate::{Claims, Config, Obstacle, Outcome, Output, Request, Revocation, TaskState, TaskView};
 
-const A: NodeId = NodeId(0);
-const B: NodeId = NodeId(1);
-const C: NodeId = NodeId(2);
-const D: NodeId = NodeId(3);
-const E: NodeId = NodeId(4);
+pub const A: NodeId = NodeId(0);
+pub const B: NodeId = NodeId(1);
+pub const C: NodeId = NodeId(2);
+pub const D: NodeId = NodeId(3);
+pub const E: NodeId = NodeId(4);
 
-fn group<const N: usize>(nodes: [NodeId; N]) -> NodeSet {
+pub fn group<const N: usize>(nodes: [NodeId; N]) -> NodeSet {
     nodes.into_iter().collect()
 }
 
-fn claim() -> Request {
+pub fn claim() -> Request {
     Request::Claim("task-17".into())
 }
 
-fn release() -> Request {
+pub fn release() -> Request {
     Request::Release("task-17".into())
 }
 
 /// The answer after `group` has had its say.
-fn call_within(world: &mut World, group: NodeSet, node: NodeId, request: Request) -> Option<Outcome> {
+pub fn call_within(world: &mut World, group: NodeSet, node: NodeId, request: Request) -> Option<Outcome> {
     world.ask(node, request);
     world.settle(group);
     assert_eq!(world.verdict, Ok(()));
     world.answers[node.index()].clone()
 }
 
-fn call(world: &mut World, node: NodeId, request: Request) -> Outcome {
+pub fn call(world: &mut World, node: NodeId, request: Request) -> Outcome {
     call_within(world, world.team(), node, request).expect("a whole team answers")
 }
 
@@ -50,7 +50,7 @@ fn cost(world: &mut World, node: NodeId, request: Request) -> (usize, usize, usi
     (trips, world.air().0 - before.0, world.air().1 - before.1)
 }
 
-fn state(world: &World, node: NodeId) -> TaskState {
+pub fn state(world: &World, node: NodeId) -> TaskState {
     world.claims(node).tasks()[0].state
 }
 
@@ -191,38 +191,6 @@ fn watchers_hear_of_a_grant_after_it_is_saved() {
 }
 
 #[test]
-fn retiring_needs_a_majority_and_frees_the_tasks() {
-    let world = &mut World::settled(5, 1, None);
-    call(world, E, claim());
-    assert_eq!(call_within(world, group([A, B]), A, Request::Retire(E)), None);
-    assert_eq!((world.claims(B).retired(), state(world, B)), (NodeSet::EMPTY, TaskState::Held(E)));
-    assert_eq!(call_within(world, group([A, B, C]), B, claim()), Some(Outcome::Granted { fence: 2 }));
-    assert_eq!(world.answers[A.index()], Some(Outcome::Done));
-    assert_eq!(call(world, E, release()), Outcome::Retired);
-
-    // It survives a lost disk, and a majority is still three of five.
-    world.swap_disk(B, Disk::default());
-    world.boot(B);
-    assert_eq!(call(world, A, Request::Retire(D)), Outcome::Done);
-    assert_eq!(world.claims(B).retired(), group([D, E]));
-    assert_eq!(call_within(world, group([A, B]), B, release()), None);
-    assert_eq!(call_within(world, group([A, B, C]), A, Request::Retire(C)), None);
-    assert!(world.claims(A).pending()[0].reason.contains("fewer nodes than a majority"));
-}
-
-#[test]
-fn a_team_that_retirement_has_made_too_small_to_recover_says_so() {
-    let world = &mut World::settled(3, 1, None);
-    assert_eq!(call_within(world, group([A, B]), A, Request::Retire(C)), Some(Outcome::Done));
-    world.boot(A);
-    assert_eq!(call_within(world, group([A, B]), A, claim()), None);
-    assert!(world.claims(A).pending()[0].reason.contains("unless disk_faults is lowered"));
-    world.disk_faults = 0;
-    world.boot(A);
-    assert_eq!(call_within(world, group([A, B]), A, claim()), Some(Outcome::Granted { fence: 1 }));
-}
-
-#[test]
 fn a_restart_resends_no_settled_task_and_a_pruned_past_comes_as_snapshots() {
     let world = &mut World::settled(8, 2, None);
     let awake = world.team() - group([B]);
@@ -293,27 +261,93 @@ fn unreadable_saved_state_counts_as_a_lost_disk() {
 }
 
 #[test]
-fn a_retirement_is_not_done_by_an_agreement_that_a_lost_disk_has_taken() {
-    let mut world = World::settled(5, 1, None);
-    call(&mut world, E, claim());
-    assert_eq!(call_within(&mut world, group([A, D]), D, Request::Retire(E)), None);
-    world.swap_disk(A, Disk::default());
-    world.boot(A);
-    world.lose_past(A, group([A, B, C, E]));
-    world.settle(group([A, B, C, E]));
-    world.settle(group([C, D]));
-    // A, B and E are a majority that has not heard of it.
-    assert_eq!(world.answers[D.index()], None);
-    assert_eq!(call_within(&mut world, group([A, B, E]), A, claim()), Some(Outcome::Refused { holder: E }));
-    world.settle(group([B, C, D]));
-    assert_eq!(world.answers[D.index()], Some(Outcome::Done));
+fn a_task_is_taken_away_from_a_holder_that_is_out_of_range_and_learns_of_it_later() {
+    let world = &mut World::settled(3, 1, None);
+    let (present, revoke) = (group([B, C]), Request::Revoke("task-17".into(), Revocation::default()));
+    call(world, A, claim());
+    assert_eq!(call_within(world, group([B]), B, revoke.clone()), None);
+    world.settle(present);
+    assert_eq!(world.answers[B.index()], Some(Outcome::Revoked { from: A, fence: 1 }));
+    assert_eq!(call_within(world, present, B, revoke), Some(Outcome::Done));
+    assert_eq!(call_within(world, present, C, claim()), Some(Outcome::Granted { fence: 2 }));
+    assert_eq!(state(world, A), TaskState::Held(A));
+    assert_eq!(call(world, A, Request::Mine), Outcome::Mine(vec![]));
+    assert_eq!(state(world, A), TaskState::Held(C));
+    assert_eq!(call(world, A, Request::Complete("task-17".into())), Outcome::NotHolder);
 }
 
 #[test]
-fn nodes_that_cannot_recover_still_retire_the_dead_and_say_so_after_each_restart() {
-    let mut world = World::settled(3, 1, None);
-    for restarted in [A, B, A] {
-        world.boot(restarted);
-        assert_eq!(call_within(&mut world, group([A, B]), A, Request::Retire(C)), Some(Outcome::Done));
+fn a_later_grant_and_a_completed_task_are_taken_away_only_if_the_call_says_so() {
+    let world = &mut World::settled(3, 1, None);
+    let revoke = |fence, reopen| Request::Revoke("task-17".into(), Revocation { fence, reopen });
+    for (node, request) in [(A, claim()), (A, release()), (B, claim())] {
+        call(world, node, request);
     }
+    assert_eq!(call(world, C, revoke(Some(1), true)), Outcome::Refused { holder: B });
+    call(world, B, Request::Complete("task-17".into()));
+    assert_eq!(call(world, C, revoke(None, false)), Outcome::AlreadyCompleted { by: B });
+    assert_eq!(call(world, C, revoke(Some(2), true)), Outcome::Revoked { from: B, fence: 2 });
+    assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 3 });
+}
+
+#[test]
+fn a_call_that_has_to_repeat_its_round_takes_away_no_second_grant() {
+    let world = &mut World::settled(3, 1, None);
+    call(world, C, claim());
+    world.ask(A, Request::Revoke("task-17".into(), Revocation::default()));
+    assert!((0..3).all(|_| world.trip(group([A, B]))));
+    // B has voted for it, which A has not heard.
+    assert_eq!(call_within(world, group([B, C]), B, claim()), Some(Outcome::Granted { fence: 2 }));
+    world.prune(A, (B, 1), 1);
+    world.settle(world.team());
+    assert_eq!(world.answers[A.index()], Some(Outcome::Revoked { from: C, fence: 1 }));
+    assert_eq!(state(world, B), TaskState::Held(B));
+}
+
+#[test]
+fn two_copies_of_a_node_that_hear_of_each_other_stop_voting_and_claiming() {
+    let world = &mut World::settled(3, 1, None);
+    let config = Config { boot: BootId::from_u64(99), ..world.claims(A).config.clone() };
+    let mut copies = [world.claims(A).clone(), Claims::new(config, std::iter::empty(), Time::ZERO)];
+    // The copy has an empty disk, and hears the original's past too.
+    let past: Vec<_> = world.messages().map(<[u8]>::to_vec).collect();
+    copies[1].receive(Time::ZERO, A, world.claims(A).config.boot, &past[0]);
+    assert_ne!(copies[1].obstacle(), Some(Obstacle::Copy));
+    for speaker in [1, 0, 1] {
+        let boot = copies[speaker].config.boot;
+        while let Some(output) = copies[speaker].poll() {
+            if let Output::Broadcast(message) = output {
+                copies[1 - speaker].receive(Time::ZERO, A, boot, &message);
+            }
+        }
+    }
+    for mut copy in copies {
+        while copy.poll().is_some() {}
+        copy.request(Time::ZERO, 1, claim());
+        assert_eq!((copy.poll(), copy.recovered(), copy.obstacle()), (None, false, Some(Obstacle::Copy)));
+        assert!(copy.pending()[0].reason.contains("a copy of this node"));
+    }
+}
+
+/// As 0.1.0 to 0.3.0 wrote them: node 1 of three has seen node 0 granted the task "t", and agreed to retire node 2.
+#[test]
+fn messages_and_saved_state_of_earlier_versions_are_read() {
+    let boot = [7, 0, 0, 0, 0, 0];
+    let ballot = [&[0, 0][..], &boot].concat();
+    let proposal = [&ballot[..], &[1, 0, 1]].concat();
+    let register = [&[1, 1][..], &ballot, &[1], &proposal, &[1], &proposal, &[0b11, 0, 0]].concat();
+    let saved = [
+        (vec![1, 1, 1, b't'], register),
+        ([&[1, 2, 0][..], &boot].concat(), vec![1]),
+        (vec![1, 3, 0], [&[1][..], &boot, &[4, 1, 1, 0]].concat()),
+        (vec![1, 4, 2], vec![1, 0b11]),
+    ];
+    let config = Config { me: B, boot: BootId::from_u64(8), founders: 3, disk_faults: 1 };
+    let mut claims = Claims::new(config, saved.iter().map(|(key, value)| (&key[..], &value[..])), Time::ZERO);
+    assert_eq!((claims.tasks()[0].state, claims.retired()), (TaskState::Held(A), group([C])));
+    // Node 0's next message: it has completed the task.
+    let message = [&[1, 0, 5, 1, 1, 0, 1, 0, 1, b't', 3, 1, 0][..], &boot, &[2, 0, 1, 0b11]].concat();
+    claims.receive(Time::ZERO, A, BootId(boot), &message);
+    assert_eq!(claims.tasks()[0].state, TaskState::Completed(A));
+    assert_eq!(claims.peers.current(A).map(|head| head.position.number), Some(5));
 }

@@ -6,17 +6,29 @@ use std::rc::Rc;
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::oracle::{Oracle, Verdict};
-use crate::{Claims, Config, Outcome, Output, Request};
+use crate::{Claims, Config, Outcome, Output, Request, Roster};
 
-/// Ways to get recovery wrong, which the checks must catch.
+/// Ways to get recovery or a change of the team wrong, which the checks must catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Mistake {
     TrustDisk,
     BareMajority,
     NoBootCheck,
+    /// The next roster is entered as soon as it is chosen.
+    NoCollection,
+    VoteWhenClosed,
+    /// Any recovery under one roster counts under the next.
+    StayRecovered,
 }
 
-pub const MISTAKES: [Mistake; 3] = [Mistake::TrustDisk, Mistake::BareMajority, Mistake::NoBootCheck];
+pub const MISTAKES: [Mistake; 6] = [
+    Mistake::TrustDisk,
+    Mistake::BareMajority,
+    Mistake::NoBootCheck,
+    Mistake::NoCollection,
+    Mistake::VoteWhenClosed,
+    Mistake::StayRecovered,
+];
 
 /// A node and the count of its earlier boots.
 pub type StreamId = (NodeId, u32);
@@ -39,7 +51,13 @@ pub struct Machine {
 
 #[derive(Clone, Hash)]
 pub struct World {
+    /// As in the team file.
     pub disk_faults: usize,
+    founders: usize,
+    /// The latest that any node has entered. A machine is bought for each of its places.
+    pub roster: Roster,
+    /// The lowest number of disk faults that any roster survives, or has been asked to.
+    least_faults: usize,
     mistake: Option<Mistake>,
     machines: Vec<Rc<Machine>>,
     streams: BTreeMap<StreamId, Vec<Rc<[u8]>>>,
@@ -63,6 +81,14 @@ impl World {
     pub fn new(size: usize, disk_faults: usize, mistake: Option<Mistake>) -> Self {
         let mut world = Self {
             disk_faults,
+            founders: size,
+            roster: Roster::first(&Config {
+                me: NodeId(0),
+                boot: BootId::from_u64(0),
+                founders: size,
+                disk_faults,
+            }),
+            least_faults: disk_faults,
             mistake,
             machines: vec![Rc::default(); size],
             streams: BTreeMap::new(),
@@ -114,24 +140,27 @@ impl World {
     }
 
     pub fn boot(&mut self, node: NodeId) {
-        let (team_size, disk_faults, mistake) = (self.machines.len(), self.disk_faults, self.mistake);
+        let (founders, disk_faults, mistake) = (self.founders, self.disk_faults, self.mistake);
         self.crash(node);
         let machine = self.machine_mut(node);
         machine.boots += 1;
         machine.clock = Time::ZERO;
-        let config = Config { me: node, boot: boot_id((node, machine.boots)), team_size, disk_faults };
+        let config = Config { me: node, boot: boot_id((node, machine.boots)), founders, disk_faults };
         let saved = machine.disk.saved.iter().map(|(key, value)| (&key[..], &value[..]));
         let mut claims = Claims::new(config, saved, machine.clock);
-        match mistake {
-            Some(Mistake::TrustDisk) if !machine.disk.saved.is_empty() => {
-                claims.wrong_replies_needed = Some(0)
-            }
-            Some(Mistake::BareMajority) => claims.wrong_replies_needed = Some(team_size / 2),
-            Some(Mistake::NoBootCheck) => claims.peers.skip_boot_check = true,
-            _ => {}
-        }
+        claims.mistake = mistake;
+        claims.peers.skip_boot_check = mistake == Some(Mistake::NoBootCheck);
         machine.claims = Some(claims);
         self.run(node);
+    }
+
+    /// Switches on the machines that are off.
+    pub fn boot_all(&mut self, nodes: NodeSet) {
+        for node in nodes.iter() {
+            if !self.is_up(node) {
+                self.boot(node);
+            }
+        }
     }
 
     pub fn crash(&mut self, node: NodeId) {
@@ -141,7 +170,12 @@ impl World {
 
     /// Whether losing this node's disk stays within what the team was set up to survive.
     pub fn may_lose_disk(&self, node: NodeId) -> bool {
-        (self.faulted | NodeSet::of(node)).len() <= self.disk_faults
+        (self.faulted | NodeSet::of(node)).len() <= self.least_faults
+    }
+
+    /// Whether the disks that have been lost lately are within `disk_faults`.
+    pub fn may_lower_faults(&self, disk_faults: usize) -> bool {
+        self.faulted.len() <= disk_faults
     }
 
     /// Crashes the node and swaps its disk for an old or empty one.
@@ -153,6 +187,9 @@ impl World {
     }
 
     pub fn ask(&mut self, node: NodeId, request: Request) {
+        if let Request::Change(change) = &request {
+            self.least_faults = self.least_faults.min(change.disk_faults.unwrap_or(usize::MAX));
+        }
         let machine = self.machine_mut(node);
         machine.calls += 1;
         let call = machine.calls << 8 | u64::from(node.0);
@@ -178,6 +215,27 @@ impl World {
         for message in self.streams[&stream].iter().skip(*cursor).take(count) {
             claims.receive(machine.clock, stream.0, boot_id(stream), message);
             *cursor += 1;
+        }
+    }
+
+    /// Hands `node` at most `count` messages of each stream of `origins`, and lets it act.
+    pub fn deliver_each(&mut self, node: NodeId, origins: NodeSet, count: usize) {
+        for (stream, _) in self.unread(node, origins) {
+            self.deliver(node, stream, count);
+        }
+        self.run(node);
+    }
+
+    /// `node` talks to each of `listeners` in turn until it has entered the next roster, which none of them hears.
+    pub fn lead_change(&mut self, node: NodeId, listeners: NodeSet) {
+        let number = self.claims(node).roster().number;
+        for listener in listeners.iter().cycle().take(30 * listeners.len()) {
+            self.fire_timer(node);
+            if self.claims(node).roster().number > number {
+                break;
+            }
+            self.deliver_each(listener, NodeSet::of(node), usize::MAX);
+            self.deliver_each(node, NodeSet::of(listener), usize::MAX);
         }
     }
 
@@ -223,7 +281,12 @@ impl World {
         let Some(claims) = &mut machine.claims else { return };
         claims.tick(machine.clock);
         let outputs: Vec<Output> = std::iter::from_fn(|| claims.poll()).collect();
-        let (recovered, crashes) = (claims.recovered(), outputs.len() > limit);
+        let has_left = claims.roster().declares(node) && !claims.roster().voters.contains(node);
+        let (recovered, crashes) = (claims.recovered_while_open || has_left, outputs.len() > limit);
+        self.least_faults = self.least_faults.min(claims.disk_faults());
+        if claims.roster().number > self.roster.number {
+            self.roster = claims.roster().clone();
+        }
         for output in outputs.into_iter().take(limit) {
             match output {
                 Output::Save(key, Some(value)) => drop(machine.disk.saved.insert(key, value)),
@@ -239,6 +302,8 @@ impl World {
                 Output::Changed(_) => {}
             }
         }
+        self.machines.resize_with(self.roster.size, Rc::default);
+        self.answers.resize(self.roster.size, None);
         if crashes {
             self.crash(node);
         } else if recovered {
@@ -283,6 +348,17 @@ impl World {
 
     pub fn fail(&mut self, complaint: String) {
         self.verdict = self.verdict.clone().and(Err(complaint));
+    }
+
+    /// Lets everybody settle, switches newcomers on as they are added, and demands that all calls are answered.
+    pub fn settle_all(&mut self, slow_mesh: bool) {
+        let mut team = NodeSet::EMPTY;
+        while team != self.team() {
+            team = self.team();
+            self.boot_all(team);
+            self.settle_with(team, slow_mesh);
+        }
+        self.demand_answers(team, slow_mesh);
     }
 
     /// Lets `group` settle, and demands that all its calls are answered.

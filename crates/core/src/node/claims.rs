@@ -1,12 +1,17 @@
 //! Hosts the claims state machine (P7). Its messages are the records of a hidden `all` type, so they are saved,
 //! relayed and carried like any others.
 
+mod watch;
+
 use std::time::Duration;
 
-use rille_claims::{Claims, Config, Output, Request, TaskView};
+use rille_claims::{
+    Claims, Config, Newcomer, Outcome, Output, Pending, Request, Roster, TaskState, TaskView,
+};
 use rille_log::RunNo;
-use rille_types::Time;
+use rille_types::{NodeId, NodeSet, Time};
 
+use self::watch::Watch;
 use super::Node;
 use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
@@ -20,6 +25,7 @@ pub struct ClaimsHost {
     pieces: Pieces,
     /// How far the machine has read. It is saved in the same commit as the machine's state.
     token: Token,
+    watch: Watch,
 }
 
 impl ClaimsHost {
@@ -28,7 +34,7 @@ impl ClaimsHost {
         let config = Config {
             me: store.me,
             boot: store.boot,
-            team_size: team.nodes.len(),
+            founders: team.founders().len(),
             disk_faults: team.disk_faults,
         };
         if store.opened_damaged() {
@@ -40,28 +46,25 @@ impl ClaimsHost {
         let machine = Claims::new(config, store.section(Section::Claims), now);
         let (kind, (_, token)) = (store.schema.claims, cursors::load(store, cursors::CLAIMS));
         cursors::save(store, cursors::CLAIMS, &[kind], &token);
-        Self { machine, inbox: RunCursor::new(store, vec![kind], &token), pieces: Pieces::default(), token }
+        let inbox = RunCursor::new(store, vec![kind], &token);
+        Self { machine, inbox, pieces: Pieces::default(), token, watch: Watch::default() }
     }
 
     pub fn poll_at(&self) -> Time {
-        self.machine.poll_at()
+        self.machine.poll_at().min(self.watch.due)
     }
 }
 
 impl Node {
     /// Answered by [`Notice::Claim`].
     pub fn claim(&mut self, now: Time, request: Request) -> Result<CallId, Refusal> {
-        match &request {
-            Request::Claim(task) | Request::Release(task) | Request::Complete(task) if task.is_empty() => {
-                return Err(Refusal::Invalid("a task needs a name".into()));
-            }
-            Request::Claim(task) | Request::Release(task) | Request::Complete(task) => {
-                check_name("a task's name", task)?
-            }
-            Request::Retire(node) if node.index() >= self.schema.team.nodes.len() => {
+        match (&request, request.task()) {
+            (_, Some(task)) if task.is_empty() => return Err(Refusal::Invalid("a task needs a name".into())),
+            (_, Some(task)) => check_name("a task's name", task)?,
+            (&Request::Retire(node), _) if !self.knows(Some(node)) => {
                 return Err(Refusal::Invalid(format!("the team has no node number {}", node.0)));
             }
-            Request::Retire(_) | Request::Mine => {}
+            _ => {}
         }
         let call = self.next_call();
         self.claims.machine.request(now, call.0, request);
@@ -71,12 +74,18 @@ impl Node {
 
     /// Every task that this node has heard of.
     pub fn tasks(&self) -> Vec<TaskView> {
-        self.claims.machine.tasks()
+        let mut tasks = self.claims.machine.tasks();
+        tasks.retain(|task| self.knows(named_in(task)));
+        tasks
     }
 
     /// Gives the machine the messages in `grown`, and does what it then asks.
     pub(super) fn run_claims(&mut self, now: Time, grown: &[RunNo]) {
-        let ClaimsHost { machine, inbox, pieces, token } = &mut self.claims;
+        if self.claims.watch.due <= now {
+            self.claims.watch.due = now + super::TICK * 4;
+            self.watch_claims(now);
+        }
+        let ClaimsHost { machine, inbox, pieces, token, .. } = &mut self.claims;
         let has_mail = grown.iter().filter(|no| inbox.grown(&self.store, **no)).count() > 0;
         if has_mail {
             while let Some(event) = inbox.next(&mut self.store, &mut Giants::default(), |_| true) {
@@ -108,12 +117,64 @@ impl Node {
                     pieces::cut(message.into()).for_each(|piece| self.store.append(no, &piece));
                     self.commits.within(now, Duration::ZERO);
                 }
+                // The boot is about to end, and the call with it.
+                Output::Answer(_, outcome) if !self.knows(named_by(&outcome)) => {}
+                Output::Changed(task) if !self.knows(named_in(&task)) => {}
                 Output::Answer(call, outcome) => {
+                    self.claims.watch.note_answer();
                     self.commits.tell_after(now, Notice::Claim(CallId(call), outcome))
                 }
                 Output::Changed(task) => self.commits.tell_after(now, Notice::Task(task)),
             }
         }
-        self.store.retired = self.claims.machine.retired();
+        self.store.retired = self.retired();
+    }
+
+    /// The roster's newcomers, if they are more than the team that this node was opened with has.
+    ///
+    /// The driver should then finish the commits, and open the node again with all of them. Until it does, the node
+    /// ignores the new ones.
+    pub fn outgrown_by(&self) -> Option<&[Newcomer]> {
+        (self.roster().size > self.schema.team.nodes.len()).then_some(&self.roster().newcomers)
+    }
+
+    /// The voters, as far as this node knows.
+    pub fn roster(&self) -> &Roster {
+        self.claims.machine.roster()
+    }
+
+    /// How many lost disks the claims survive under the present roster.
+    pub fn disk_faults(&self) -> usize {
+        self.claims.machine.disk_faults()
+    }
+
+    pub(super) fn retired(&self) -> NodeSet {
+        self.claims.machine.retired() & self.schema.team.everyone()
+    }
+
+    pub(super) fn pending_claims(&self) -> Vec<Pending> {
+        let mut pending = self.claims.machine.pending();
+        pending.iter_mut().for_each(|call| call.waiting_for &= self.schema.team.everyone());
+        pending
+    }
+
+    fn knows(&self, node: Option<NodeId>) -> bool {
+        node.is_none_or(|node| node.index() < self.schema.team.nodes.len())
+    }
+}
+
+fn named_by(outcome: &Outcome) -> Option<NodeId> {
+    match *outcome {
+        Outcome::Refused { holder: node }
+        | Outcome::AlreadyCompleted { by: node }
+        | Outcome::Revoked { from: node, .. } => Some(node),
+        _ => None,
+    }
+}
+
+fn named_in(task: &TaskView) -> Option<NodeId> {
+    match task.state {
+        TaskState::Held(node) | TaskState::Completed(node) => Some(node),
+        TaskState::Free | TaskState::Unconfirmed => None,
     }
 }

@@ -38,7 +38,7 @@ impl Node {
             Some((envelope, _)) if envelope.sender == self.store.me => {
                 if envelope.boot != self.store.boot {
                     self.counters.frames_replayed += 1;
-                    self.namesake_heard = Some(now);
+                    self.hear_copy(now);
                 }
                 None
             }

@@ -11,8 +11,6 @@ use crate::{Counters, Link, PeerStatus, Status};
 
 /// How long after a boot silence is worth a word.
 const SILENCE: Duration = Duration::from_secs(5);
-/// Another boot of this node that has been heard this lately is taken to be running.
-const NAMESAKE_HEARD_WITHIN: Duration = Duration::from_secs(30);
 
 impl Node {
     /// A snapshot of links, debts and problems.
@@ -26,7 +24,7 @@ impl Node {
             catching_up: self.bulk.level.catching_up().to_vec(),
             in_step: self.bulk.level.is_all_level() && self.counters.frames_received > 0,
             voting: self.claims.machine.recovered(),
-            pending_claims: self.claims.machine.pending(),
+            pending_claims: self.pending_claims(),
             cursors: cursors::names(&self.store).into_iter().filter(|name| name != cursors::CLAIMS).collect(),
             disk_used: self.store.disk_used(),
             disk_room: self.store.disk_room(),
@@ -139,16 +137,7 @@ impl Node {
         let (counters, radio) = (&self.counters, self.schema.team.radio);
         let silent = now - self.links.born > SILENCE
             && self.store.teammates().iter().all(|node| self.links.last_heard(node).is_none());
-        // Just after a restart, the frames of the boot before may still be on their way.
-        let has_namesake = self
-            .namesake_heard
-            .is_some_and(|at| at - self.links.born > SILENCE && now - at < NAMESAKE_HEARD_WITHIN);
         let problems = [
-            has_namesake.then(|| {
-                "Frames come in this node's name from elsewhere. If another robot runs a copy of its directory, stop that \
-                 one and give it its own."
-                    .into()
-            }),
             (silent && counters.frames_rejected > 0).then(|| {
                 format!("{} frames have come, but none was made with this node's key and wire format. Compare the key files, and `rille --version`.", counters.frames_rejected)
             }),
@@ -173,6 +162,7 @@ impl Node {
                  wait here until it meets another. If none can come, run `rille resume`."
                     .into()
             }),
+            self.claims_problem(now),
             self.store.retired.contains(self.store.me).then(|| "The team has retired this node.".into()),
         ];
         problems.into_iter().flatten()

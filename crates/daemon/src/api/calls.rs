@@ -186,6 +186,20 @@ impl node_server::Node for Calls {
         }
     }
 
+    async fn revoke(&self, request: Request<proto::RevokeRequest>) -> Reply<proto::Outcome> {
+        let proto::RevokeRequest { task, fence, reopen } = request.into_inner();
+        self.ask_about_task(claims::Request::Revoke(task, claims::Revocation { fence, reopen })).await
+    }
+
+    async fn change_team(&self, request: Request<proto::ChangeTeamRequest>) -> Reply<Empty> {
+        let change = requests::change(self.shared.dir(), request.into_inner())?;
+        match self.ask_majority(claims::Request::Change(change)).await? {
+            Outcome::Done => Ok(Empty {}.into()),
+            Outcome::Impossible(cause) => Err(replies::refusal(Refusal::Invalid(cause))),
+            other => Err(replies::mismatch(other)),
+        }
+    }
+
     async fn list_claims(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
         let share = self.outbox.reserve().await;
         let tasks = self.shared.with_boot(|boot, _| boot.node.tasks())?;
@@ -197,6 +211,7 @@ impl node_server::Node for Calls {
     }
 
     async fn get_status(&self, _: Request<Empty>) -> Reply<proto::Status> {
-        Ok(status::status(&self.shared.identity, self.shared.status()?).into())
+        let roster = Some(self.shared.with_boot(|boot, _| status::roster(self.team(), &boot.node))?);
+        Ok(proto::Status { roster, ..status::status(&self.shared.identity, self.shared.status()?) }.into())
     }
 }

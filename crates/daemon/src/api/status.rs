@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rille_claims::{Pending, Request};
 use rille_client::proto::{self, peer};
-use rille_core::{Counters, Link, PeerStatus, Status};
-use rille_types::{MAX_RECORD_BYTES, Team, TypeId, Urgency};
+use rille_core::{Counters, Link, Node, PeerStatus, Status};
+use rille_types::{MAX_RECORD_BYTES, NodeId, Team, TypeId, Urgency};
 
 use super::replies::{node_name, policy, type_name};
 use crate::directory::Identity;
@@ -30,6 +30,19 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
         queue_delay_us: micros(status.queue_delay),
         problems: status.problems,
         counters: Some(counters(status.counters)),
+        roster: None,
+    }
+}
+
+pub fn roster(team: &Team, node: &Node) -> proto::Roster {
+    let roster = node.roster();
+    let names = team.founders().iter().chain(roster.newcomers.iter().map(|newcomer| &newcomer.name));
+    let voters = (0..).map(NodeId).zip(names).filter(|(place, _)| roster.voters.contains(*place));
+    proto::Roster {
+        number: roster.number,
+        voters: voters.map(|(_, name)| name.clone()).collect(),
+        majority: roster.majority() as u32,
+        disk_faults: node.disk_faults() as u32,
     }
 }
 
@@ -79,6 +92,10 @@ fn pending_claim(team: &Team, pending: Pending) -> proto::PendingClaim {
         Request::Claim(task) => ("claim", task),
         Request::Release(task) => ("release", task),
         Request::Complete(task) => ("complete", task),
+        Request::Revoke(task, _) => ("revoke", task),
+        Request::Change(change) => {
+            ("change", change.add.into_iter().map(|node| node.name).collect::<Vec<_>>().join(", "))
+        }
         Request::Mine => ("mine", String::new()),
         Request::Retire(node) => ("retire", node_name(team, node)),
     };

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use anyhow::{Context, Result};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rille_check::{Observation, Outcome, Request};
-use rille_client::Error;
+use rille_client::{Error, Newcomer, RevokeOutcome, Terms};
 use rille_scenario::{PlannedClaim, TaskKeeper};
 use rille_types::Time;
 use tokio::sync::watch;
@@ -65,6 +65,25 @@ impl Session<'_> {
             Request::Mine => {
                 let tasks = self.client.my_tasks().await?;
                 return Ok(Outcome::Mine(tasks.into_iter().map(|task| (task.name, task.fence)).collect()));
+            }
+            Request::Revoke(task, terms) => {
+                match self.client.revoke(task, Terms { fence: terms.fence, reopen: terms.reopen }).await? {
+                    RevokeOutcome::Revoked { from, fence } => {
+                        return Ok(Outcome::Revoked { from: self.recorder.node_id(&from)?, fence });
+                    }
+                    RevokeOutcome::WasFree => Answer::Done,
+                    RevokeOutcome::Refused { holder } => Answer::Refused { holder },
+                    RevokeOutcome::AlreadyCompleted { by } => Answer::AlreadyCompleted { by },
+                }
+            }
+            Request::Change(change) => {
+                let add: Vec<_> = change
+                    .add
+                    .iter()
+                    .map(|node| Newcomer { name: node.name.clone(), address: None })
+                    .collect();
+                self.client.change_team(&add, change.disk_faults.map(|faults| faults as u32)).await?;
+                Answer::Done
             }
             Request::Retire(dead) => {
                 self.client.retire(&self.recorder.team.nodes[dead.index()]).await?;

@@ -1,0 +1,153 @@
+//! Who is in the team, who votes, and how many of them it takes.
+//!
+//! Places are only appended and never used again. A place that has stopped voting never votes again.
+
+use std::net::SocketAddrV4;
+
+use rille_types::{MAX_NODES, NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+
+/// The team between two changes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roster {
+    /// The number of changes so far. Roster 0 is the team file's.
+    pub number: u32,
+    /// The places in use: the founders', then the newcomers'.
+    pub size: usize,
+    /// The places whose votes count. All others are retired.
+    pub voters: NodeSet,
+    /// The disk faults to survive, once a change has overridden the team file's number.
+    pub disk_faults: Option<usize>,
+    /// The nodes that changes have added, in the order of their places.
+    pub newcomers: Vec<Newcomer>,
+}
+
+/// A node that a change adds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Newcomer {
+    /// Its name.
+    pub name: String,
+    /// Where a team without broadcast finds it.
+    pub address: Option<SocketAddrV4>,
+}
+
+/// What an operator wants of the team. It describes the result, so asking for it twice changes nothing more.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Change {
+    /// Nodes that are to be in the team. The host checks that no founder has one of their names.
+    pub add: Vec<Newcomer>,
+    /// The disk faults to survive.
+    pub disk_faults: Option<usize>,
+}
+
+impl Roster {
+    pub(crate) fn first(config: &Config) -> Self {
+        let size = config.founders;
+        Self { number: 0, size, voters: NodeSet::all(size), disk_faults: None, newcomers: Vec::new() }
+    }
+
+    /// The votes that decide.
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    /// Every place in use.
+    pub(crate) fn everyone(&self) -> NodeSet {
+        NodeSet::all(self.size)
+    }
+
+    /// Whether `node` is a place in use. Unlike a [`NodeSet`], this is safe to ask about any number.
+    pub(crate) fn declares(&self, node: NodeId) -> bool {
+        node.index() < self.size
+    }
+
+    /// The disk faults that the team survives. A grant is gone with the disks of a whole majority.
+    pub(crate) fn faults(&self, config: &Config) -> usize {
+        self.disk_faults.unwrap_or(config.disk_faults).min(self.majority() - 1)
+    }
+
+    /// How many other voters must acknowledge a boot, if `recovering` of them have not recovered themselves.
+    ///
+    /// `n - W + 1` others meet every majority in some other node. Each replier that is still recovering may have lost
+    /// its disk, so it takes one more, up to the `f - 1` faults that remain beside this node's own.
+    pub(crate) fn replies_needed(&self, config: &Config, recovering: usize) -> usize {
+        self.voters.len() - self.majority() + self.faults(config).min(recovering + 1)
+    }
+
+    /// Whether a team with these founders could have come to this roster.
+    pub(crate) fn fits(&self, config: &Config) -> bool {
+        self.size == config.founders + self.newcomers.len()
+            && self.size <= MAX_NODES
+            && self.number < u32::MAX
+            && !self.voters.is_empty()
+            && self.everyone().covers(self.voters)
+    }
+
+    /// The next roster, in which the retired have no vote.
+    pub(crate) fn without(&self, retired: NodeSet) -> Self {
+        Self { number: self.number + 1, voters: self.voters - retired, ..self.clone() }
+    }
+
+    /// The next roster, with `change` made as well, or why there can be none.
+    pub(crate) fn changed(&self, retired: NodeSet, change: &Change) -> Result<Self, String> {
+        let mut next = self.without(retired);
+        let stayers = next.voters.len();
+        change.add.iter().try_for_each(|newcomer| next.add(newcomer))?;
+        if stayers < next.majority() {
+            return Err(format!(
+                "the {stayers} present voters would be no majority of the new team: add fewer than {stayers} nodes \
+                 at a time"
+            ));
+        }
+        if let Some(faults) = change.disk_faults.filter(|faults| *faults >= next.majority()) {
+            let (voters, most) = (next.voters.len(), next.majority() - 1);
+            return Err(format!("{voters} voters cannot survive {faults} lost disks: give 0 to {most}"));
+        }
+        next.disk_faults = change.disk_faults.or(self.disk_faults);
+        Ok(next)
+    }
+
+    fn add(&mut self, newcomer: &Newcomer) -> Result<(), String> {
+        let name = &newcomer.name;
+        let founders = self.size - self.newcomers.len();
+        let same_address = |known: &Newcomer| known.address.is_some() && known.address == newcomer.address;
+        for (place, known) in (founders as u8..).map(NodeId).zip(&self.newcomers) {
+            match (known.name == *name, self.voters.contains(place)) {
+                (true, true) => return Ok(()),
+                (true, false) => {
+                    return Err(format!("{name:?} has been retired, and a name is never used again"));
+                }
+                (false, _) if same_address(known) => {
+                    return Err(format!("{:?} has that address", known.name));
+                }
+                (false, _) => {}
+            }
+        }
+        if self.size == MAX_NODES {
+            return Err(format!("a team has at most {MAX_NODES} names, those of retired nodes included"));
+        }
+        self.voters.insert(NodeId(self.size as u8));
+        self.size += 1;
+        self.newcomers.push(newcomer.clone());
+        Ok(())
+    }
+
+    /// Whether `next` differs by more than its number.
+    pub(crate) fn differs_from(&self, next: &Self) -> bool {
+        (self.voters, self.disk_faults) != (next.voters, next.disk_faults)
+    }
+
+    /// How many of its voters must be running for the team to go on working under `next`.
+    ///
+    /// Dropping the retired and lowering `disk_faults` make nothing harder. Anything else must leave a majority, and
+    /// with the newcomers enough nodes to recover if all restart, as they do when the team grows.
+    pub(crate) fn needed_for(&self, next: &Self, config: &Config) -> usize {
+        let added = next.size - self.size;
+        if added == 0 && next.faults(config) <= self.faults(config) {
+            return 0;
+        }
+        next.majority().max((next.replies_needed(config, next.size) + 1).saturating_sub(added))
+    }
+}

@@ -1,0 +1,160 @@
+//! Going from one roster to the next.
+//!
+//! 1. **Choose.** The next roster is the value of one more register, which an ordinary round sets.
+//! 2. **Close.** A node that knows it to be chosen says so in its next message, and from then on counts no vote and
+//!    answers no call. Whoever follows its chain is closed too, so nothing that it says later counts as a vote.
+//! 3. **Collect.** A closed node raises a barrier. When that passes, the node has every promise and value that has a
+//!    majority under the old roster, or ever will. This is the first phase of Paxos for all tasks at once.
+//! 4. **Enter.** It takes up the new roster and sends a snapshot. Whoever reads that has all it had, and does the same.
+//!
+//! So every chain of a roster starts with a snapshot that holds all that earlier rosters decided.
+
+use rille_types::{NodeId, NodeSet};
+
+use crate::job::{Goal, Job};
+use crate::roster::{Change, Roster};
+use crate::saved::Key;
+#[cfg(test)]
+use crate::tests::Mistake;
+use crate::{Claims, Outcome, Output};
+
+/// The register that holds the newest roster. No task has this name.
+pub const ROSTER: &str = "";
+
+/// A [`Request::Change`](crate::Request::Change).
+#[derive(Clone, Debug, Hash)]
+pub struct ChangeCall {
+    pub call: u64,
+    pub change: Change,
+    /// Shows that this node's roster is the newest, and who is running.
+    pub barrier: u32,
+    /// The change has been found to be due, so a later roster that has it is an answer.
+    is_due: bool,
+}
+
+impl ChangeCall {
+    pub fn new(call: u64, change: Change, barrier: u32) -> Self {
+        Self { call, change, barrier, is_due: false }
+    }
+}
+
+/// This boot's way out of its present roster.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Succession {
+    /// What this node proposes, unless it finds another's proposal.
+    pub proposal: Option<Roster>,
+    /// The barrier that it has raised since it closed.
+    pub collection: Option<u32>,
+    /// The present roster has yet to be saved, and to be said in a snapshot.
+    pub just_entered: bool,
+}
+
+impl Claims {
+    /// The roster that has been chosen to follow this node's. While there is one, the node is *closed*.
+    pub(crate) fn successor(&self) -> Option<Roster> {
+        self.tasks.get(ROSTER).chosen_value().roster_after(self.roster.number).cloned()
+    }
+
+    /// Whether this node may count votes and answer calls.
+    pub(crate) fn is_open(&self) -> bool {
+        let is_open = self.successor().is_none();
+        #[cfg(test)]
+        let is_open = is_open || self.mistake == Some(Mistake::VoteWhenClosed);
+        is_open && self.roster.voters.contains(self.config.me) && !self.has_copy()
+    }
+
+    /// Starts a round for the next roster if one is due. Every node does so for a retirement, and for a proposal that
+    /// it has overheard, so that neither waits for a caller that has died.
+    pub(crate) fn propose_roster(&mut self) {
+        let asked = self.review_changes();
+        if self.succession.proposal.is_some() {
+            return;
+        }
+        let overheard = self.tasks.get(ROSTER).accepted_value().roster_after(self.roster.number).cloned();
+        let smaller = Some(self.roster.without(self.retired)).filter(|next| self.roster.differs_from(next));
+        self.succession.proposal = overheard.or(asked).or(smaller);
+        if self.succession.proposal.is_some() {
+            self.calls.push(ROSTER.into(), Job::new(Goal::NextRoster, None));
+        }
+    }
+
+    /// Answers the changes that need no round, and gives the roster for the first of the others that is safe to make.
+    fn review_changes(&mut self) -> Option<Roster> {
+        let mut asked = None;
+        for mut call in std::mem::take(&mut self.calls.changes) {
+            match self.roster.changed(self.retired, &call.change) {
+                _ if !self.barriers.has_passed(call.barrier) => self.calls.changes.push(call),
+                Err(cause) => self.calls.answer(call.call, Outcome::Impossible(cause)),
+                Ok(next) if !self.roster.differs_from(&next) => self.calls.answer(call.call, Outcome::Done),
+                Ok(next) => {
+                    call.is_due = true;
+                    let running = self.running(call.barrier) & next.voters;
+                    if running.len() >= self.roster.needed_for(&next, &self.config) {
+                        asked.get_or_insert(next);
+                    }
+                    self.calls.changes.push(call);
+                }
+            }
+        }
+        asked
+    }
+
+    /// The voters that have been heard since `barrier` went up, this node included.
+    pub(crate) fn running(&self, barrier: u32) -> NodeSet {
+        self.barriers.echoes(barrier, &self.peers) | NodeSet::of(self.config.me)
+    }
+
+    /// Closes, and enters the next roster once the collection is complete.
+    pub(crate) fn advance_succession(&mut self) {
+        let Some(next) = self.successor() else { return };
+        let barrier = *self.succession.collection.get_or_insert_with(|| {
+            let chosen = self.tasks.get(ROSTER).chosen_fact().expect("a successor has been chosen");
+            self.tasks.announce(ROSTER, chosen);
+            self.barriers.request()
+        });
+        let is_collected = self.barriers.has_passed(barrier);
+        #[cfg(test)]
+        let is_collected = is_collected || self.mistake == Some(Mistake::NoCollection);
+        // A crash while a snapshot was being saved can leave a roster from further on, without what led to it.
+        if is_collected && next.number == self.roster.number + 1 {
+            self.enter(next);
+        }
+    }
+
+    /// Takes up a later roster. The registers must hold all that earlier ones decided before this node next ticks.
+    pub(crate) fn enter(&mut self, roster: Roster) {
+        self.peers.enter(&roster);
+        self.roster = roster;
+        self.succession = Succession { just_entered: true, ..Succession::default() };
+        self.woken = true;
+
+        let stays_recovered = self.recovered_while_open;
+        #[cfg(test)]
+        let stays_recovered =
+            stays_recovered || self.recovered && self.mistake == Some(Mistake::StayRecovered);
+        self.recovered = stays_recovered && self.may_vote();
+
+        self.calls.start_over(|| self.barriers.request());
+        let is_made = |call: &mut ChangeCall| {
+            let next = self.roster.changed(NodeSet::EMPTY, &call.change);
+            call.is_due && next.is_ok_and(|next| !self.roster.differs_from(&next))
+        };
+        let made: Vec<_> = self.calls.changes.extract_if(.., is_made).collect();
+        made.into_iter().for_each(|made| self.calls.answer(made.call, Outcome::Done));
+    }
+
+    /// A node that has left the voters is retired in every answer that anybody gives to a later call.
+    pub(crate) fn answer_retirements(&mut self) {
+        let has_left = |&mut (_, node): &mut (u64, NodeId)| {
+            self.roster.declares(node) && !self.roster.voters.contains(node)
+        };
+        let done = self.calls.retirements.extract_if(.., has_left);
+        self.calls.answers.extend(done.map(|(call, _)| Output::Answer(call, Outcome::Done)));
+    }
+
+    pub(crate) fn save_roster(&mut self) {
+        if std::mem::take(&mut self.succession.just_entered) {
+            self.outputs.push_back(Key::Roster.save(&self.roster));
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Retiring and adding nodes, one behaviour each.
+
+use rille_types::{NodeId, NodeSet};
+
+use super::scripts::{A, B, C, D, E, call, call_within, claim, group, release, state};
+use super::world::{Disk, World};
+use crate::{Change, Newcomer, Obstacle, Outcome, Request, TaskState};
+
+fn add(names: &[&str]) -> Request {
+    let add = names.iter().map(|name| Newcomer { name: (*name).into(), address: None }).collect();
+    Request::Change(Change { add, disk_faults: None })
+}
+
+fn survive(disk_faults: usize) -> Request {
+    Request::Change(Change { add: Vec::new(), disk_faults: Some(disk_faults) })
+}
+
+fn assert_impossible(outcome: Outcome, words: &str) {
+    assert!(matches!(&outcome, Outcome::Impossible(cause) if cause.contains(words)), "{outcome:?}");
+}
+
+#[test]
+fn retiring_needs_a_majority_frees_the_tasks_and_shrinks_the_majority() {
+    let world = &mut World::settled(5, 1, None);
+    call(world, E, claim());
+    assert_eq!(call_within(world, group([A, B]), A, Request::Retire(E)), None);
+    assert_eq!((world.claims(B).retired(), state(world, B)), (NodeSet::EMPTY, TaskState::Held(E)));
+    assert_eq!(call_within(world, group([A, B, C]), B, claim()), Some(Outcome::Granted { fence: 2 }));
+    assert_eq!(world.answers[A.index()], Some(Outcome::Done));
+    assert_eq!(call(world, E, release()), Outcome::Retired);
+
+    // It survives a lost disk.
+    world.swap_disk(B, Disk::default());
+    world.boot(B);
+    assert_eq!(call(world, A, Request::Retire(D)), Outcome::Done);
+    assert_eq!(world.claims(B).retired(), group([D, E]));
+    assert_eq!(call_within(world, group([A, B]), B, release()), Some(Outcome::Done));
+    assert_eq!(call_within(world, group([A, B]), A, Request::Retire(C)), Some(Outcome::Done));
+    assert_eq!(call_within(world, group([A, B]), A, Request::Retire(B)), None);
+    assert!(world.claims(A).pending()[0].reason.contains("fewer nodes than a majority"));
+}
+
+#[test]
+fn a_team_of_eight_that_loses_one_node_after_another_works_down_to_two() {
+    let world = &mut World::settled(8, 2, None);
+    for size in (2..8).rev() {
+        let (dead, living) = (NodeId(size as u8), NodeSet::all(size));
+        call_within(world, living | NodeSet::of(dead), dead, claim());
+        world.crash(dead);
+        assert_eq!(call_within(world, living, A, Request::Retire(dead)), Some(Outcome::Done));
+        living.iter().for_each(|node| world.boot(node));
+        assert_eq!(
+            call_within(world, living, B, claim()),
+            Some(Outcome::Granted { fence: 16 - 2 * size as u64 })
+        );
+        call_within(world, living, B, release());
+    }
+}
+
+#[test]
+fn a_bare_majority_goes_on_voting_while_it_retires_the_rest() {
+    let (world, living) = (&mut World::settled(8, 2, None), NodeSet::all(5));
+    for dead in (5..8).map(NodeId) {
+        assert_eq!(call_within(world, living, A, Request::Retire(dead)), Some(Outcome::Done));
+        assert!(living.iter().all(|node| world.claims(node).recovered()));
+    }
+    assert_eq!(call_within(world, group([A, B, C]), A, claim()), Some(Outcome::Granted { fence: 1 }));
+}
+
+#[test]
+fn the_majority_shrinks_although_the_caller_dies() {
+    let world = &mut World::settled(5, 1, None);
+    world.ask(D, Request::Retire(E));
+    world.trip(group([A, D]));
+    world.settle(group([A, B, C]));
+    assert_eq!(world.claims(C).roster().voters, group([A, B, C, D]));
+}
+
+#[test]
+fn a_team_that_cannot_recover_retires_the_dead_but_is_not_done_and_says_why() {
+    let (world, living) = (&mut World::settled(3, 1, None), group([A, B]));
+    world.boot(A);
+    assert_eq!(call_within(world, living, B, Request::Retire(C)), None);
+    assert_eq!(
+        (world.claims(A).retired(), world.claims(A).obstacle()),
+        (group([C]), Some(Obstacle::NoRecovery))
+    );
+    let reason = &world.claims(B).pending()[0].reason;
+    assert!(reason.contains("is retired") && reason.contains("unless disk_faults is lowered"), "{reason}");
+    world.disk_faults = 0;
+    world.boot(A);
+    assert_eq!(call_within(world, living, A, claim()), Some(Outcome::Granted { fence: 1 }));
+    assert_eq!((&world.answers[B.index()], world.claims(A).obstacle()), (&Some(Outcome::Done), None));
+}
+
+#[test]
+fn a_retirement_is_not_done_by_agreements_that_lost_disks_have_taken() {
+    let world = &mut World::settled(5, 1, None);
+    let lose_agreement = |world: &mut World, node, rest| {
+        world.settle(group([node, D]));
+        world.swap_disk(node, Disk::default());
+        world.boot(node);
+        world.lose_past(node, rest);
+        world.settle(rest);
+    };
+    call(world, E, claim());
+    world.ask(D, Request::Retire(E));
+    lose_agreement(world, A, group([A, B, C, E]));
+    // C agrees too, so three have. Yet A, B and E are a majority that has not heard of it.
+    world.settle(group([C, D]));
+    assert_eq!(world.answers[D.index()], None);
+    assert_eq!(call_within(world, group([A, B, E]), A, claim()), Some(Outcome::Refused { holder: E }));
+    world.settle(group([B, C, D]));
+    assert_eq!(world.answers[D.index()], Some(Outcome::Done));
+}
+
+#[test]
+fn a_newcomer_learns_the_grants_and_votes() {
+    let world = &mut World::settled(3, 1, None);
+    call(world, A, claim());
+    for _ in 0..2 {
+        assert_eq!(call(world, B, add(&["d", "e"])), Outcome::Done);
+    }
+    assert_eq!((world.roster.number, world.roster.majority()), (1, 3));
+    world.boot_all(world.team());
+    assert_eq!(world.claims(D).obstacle(), Some(Obstacle::NotAdded));
+    assert_eq!(call(world, D, claim()), Outcome::Refused { holder: A });
+    assert_eq!(call_within(world, group([A, D, E]), A, release()), Some(Outcome::Done));
+    assert_eq!(call_within(world, group([B, C]), B, claim()), None);
+}
+
+#[test]
+fn a_change_waits_until_enough_nodes_are_running_for_the_new_team_to_work() {
+    let world = &mut World::settled(3, 1, None);
+    assert_eq!(call_within(world, group([A, B]), A, add(&["d"])), None);
+    let pending = &world.claims(A).pending()[0];
+    assert!(pending.reason.contains("needs 3 of the present voters") && pending.waiting_for == group([C]));
+    assert_eq!(call_within(world, group([A, B]), B, claim()), Some(Outcome::Granted { fence: 1 }));
+    world.settle(world.team());
+    assert_eq!(world.answers[A.index()], Some(Outcome::Done));
+}
+
+#[test]
+fn changes_that_cannot_work_are_refused() {
+    let world = &mut World::settled(3, 1, None);
+    assert_impossible(call(world, A, add(&["d", "e", "f"])), "fewer than 3 nodes at a time");
+    assert_impossible(call(world, A, survive(2)), "give 0 to 1");
+    call(world, A, add(&["d"]));
+    call(world, A, Request::Retire(D));
+    assert_impossible(call(world, A, add(&["d"])), "never used again");
+    assert_impossible(call(&mut World::settled(32, 2, None), A, add(&["one more"])), "at most 32");
+}
+
+#[test]
+fn lowering_the_disk_faults_lets_a_bare_majority_recover() {
+    let (world, living) = (&mut World::settled(3, 1, None), group([A, B]));
+    assert_eq!(call_within(world, living, A, survive(0)), Some(Outcome::Done));
+    living.iter().for_each(|node| world.boot(node));
+    assert_eq!(call_within(world, living, A, claim()), Some(Outcome::Granted { fence: 1 }));
+}

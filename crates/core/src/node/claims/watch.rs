@@ -1,0 +1,86 @@
+//! Notices when claims cannot be granted, and says why.
+
+use std::time::Duration;
+
+use rille_claims::Obstacle;
+use rille_types::{NodeSet, Time};
+
+use crate::node::Node;
+
+/// Just after a restart, frames of the boot before may still be on their way for this long.
+const LAST_FRAMES: Duration = Duration::from_secs(5);
+/// Another boot of this node that has been heard this lately is taken to be running.
+const COPY_HEARD_WITHIN: Duration = Duration::from_secs(30);
+/// Ten times what a call or a recovery takes on a mesh that is up, so a longer wait is no ordinary one.
+const LONG_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Watch {
+    pub due: Time,
+    copy_heard: Option<Time>,
+    /// Since when some voters have been missing and no call has been answered, and which are missing now.
+    stall: Option<(Time, NodeSet)>,
+}
+
+impl Watch {
+    pub fn note_answer(&mut self) {
+        self.stall = None;
+    }
+}
+
+impl Node {
+    /// A frame has come in this node's name from another boot.
+    pub(in crate::node) fn hear_copy(&mut self, now: Time) {
+        if now - self.links.born > LAST_FRAMES {
+            self.claims.watch.copy_heard = Some(now);
+            self.claims.machine.suspect_copy(now, true);
+        }
+    }
+
+    pub(in crate::node) fn watch_claims(&mut self, now: Time) {
+        let hears_copy = self.claims.watch.copy_heard.is_some_and(|at| now - at < COPY_HEARD_WITHIN);
+        self.claims.machine.suspect_copy(now, hears_copy);
+        let missing = match self.claims.machine.obstacle() {
+            Some(Obstacle::Silence(nodes)) => Some(nodes),
+            _ => self.group().and_then(|group| self.claims.machine.lacked_by(group)),
+        };
+        let since = self.claims.watch.stall.map_or(now, |(since, _)| since);
+        self.claims.watch.stall = missing.map(|nodes| (since, nodes));
+    }
+
+    /// This node and its neighbours, unless those hear further nodes.
+    fn group(&self) -> Option<NodeSet> {
+        let group = self.links.neighbours | NodeSet::of(self.store.me);
+        self.links.neighbours.iter().all(|node| group.covers(self.links.session(node).hears)).then_some(group)
+    }
+
+    pub(in crate::node) fn claims_problem(&self, now: Time) -> Option<String> {
+        let machine = &self.claims.machine;
+        let (voters, majority) = (machine.roster().voters.len(), machine.roster().majority());
+        Some(match machine.obstacle() {
+            Some(Obstacle::Copy) => "Another robot runs this node too, from a copy of its directory, so this one neither \
+                                     votes nor claims. Stop the other and give it a name of its own, then restart this node."
+                .into(),
+            Some(Obstacle::NotAdded) => "Claims wait until this node hears that the team has added it.".into(),
+            Some(Obstacle::NoMajority) => format!(
+                "Claims cannot be granted: so many of the {voters} voters have been retired at once that the rest are \
+                 no majority. If a retired node still runs, bring it into range until the majority has shrunk."
+            ),
+            Some(Obstacle::NoRecovery) => {
+                "Claims cannot be granted: too few nodes are left for this one to vote again after its restart. Lower \
+                 `disk_faults` in every team file."
+                    .into()
+            }
+            Some(Obstacle::Silence(_)) | None => {
+                let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
+                let team = &self.schema.team;
+                let names: Vec<_> = (missing & team.everyone()).iter().map(|node| &team.nodes[node.index()]).collect();
+                format!(
+                    "Claims cannot be granted here just now. They take {majority} of the {voters} voters, and {names:?} \
+                     are out of reach or cannot vote yet after a restart. Bring them into range, and retire each dead \
+                     node while a majority is left."
+                )
+            }
+        })
+    }
+}

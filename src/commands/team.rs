@@ -1,0 +1,103 @@
+//! `rille team`
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use rille_client::proto::Roster;
+use rille_client::{Client, Newcomer};
+use rille_daemon::Identity;
+use rille_types::NodeDir;
+use serde_json::{Value, json};
+
+use super::client::text::safe;
+use super::client::{Output, Printable, Target, Timeout, status, tasks};
+
+/// Change a running team
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Add nodes, or set how many lost disks claims survive. No other robot needs any editing
+    Change(Change),
+}
+
+#[derive(clap::Args)]
+struct Change {
+    /// A node to add. A team on the unicast transport needs its address too, as in rover-7=10.0.0.9
+    #[arg(long, value_name = "NAME[=ADDRESS]", value_parser = newcomer)]
+    add: Vec<Newcomer>,
+    /// Where to make each new node's directory, to be copied to its robot
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    into: PathBuf,
+    /// How many disks may be lost or rolled back at once without a double grant
+    #[arg(long, value_name = "NUMBER")]
+    disk_faults: Option<u32>,
+    #[command(flatten)]
+    timeout: Timeout,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+fn newcomer(text: &str) -> Result<Newcomer> {
+    let (name, address) = text.rsplit_once('=').map_or((text, None), |(name, address)| (name, Some(address)));
+    Ok(Newcomer { name: name.into(), address: address.map(Into::into) })
+}
+
+pub fn run(Args { action: Action::Change(change) }: Args) -> Result<ExitCode> {
+    change.target.run(async |client| change.make(&client).await)
+}
+
+impl Change {
+    async fn make(&self, client: &Client) -> Result<ExitCode> {
+        let source = self.target.directory();
+        let dirs: Vec<_> = self.add.iter().map(|node| NodeDir::new(self.into.join(&node.name))).collect();
+        // A change cannot be undone, so what can fail afterwards is tried first.
+        if !dirs.is_empty() {
+            Identity::read(&source).context("a new node's directory is made from this node's")?;
+        }
+        for dir in &dirs {
+            let path = dir.path().display();
+            ensure!(!dir.log().exists(), "{path} holds a node that has run already. Choose another --into");
+        }
+        if self.timeout.wait(client.change_team(&self.add, self.disk_faults)).await?.is_none() {
+            let names: Vec<_> = self.add.iter().map(|node| node.name.as_str()).collect();
+            return tasks::still_pending(client, &names.join(", "), self.output).await;
+        }
+        let roster = client.status().await?.roster.unwrap_or_default();
+        for (node, dir) in self.add.iter().zip(&dirs) {
+            rille_daemon::furnish_newcomer(dir, &source, &node.name).with_context(|| {
+                format!("{} has been added, but has no directory: repeat the command", node.name)
+            })?;
+        }
+        self.output.print(&Changed { roster, dirs: dirs.iter().map(NodeDir::path).collect() })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+struct Changed<'a> {
+    roster: Roster,
+    dirs: Vec<&'a Path>,
+}
+
+impl Printable for Changed<'_> {
+    fn text(&self) -> String {
+        let advice =
+            |dir: &&Path| format!("Copy {} to its robot, and run `rille node` on it there.", dir.display());
+        let lines = [format!("voters: {}", status::voters(&self.roster))]
+            .into_iter()
+            .chain(self.dirs.iter().map(advice));
+        lines.map(safe).collect::<Vec<_>>().join("\n")
+    }
+
+    fn json(&self) -> Value {
+        let dirs: Vec<_> = self.dirs.iter().map(|dir| dir.to_string_lossy()).collect();
+        json!({"outcome": "changed", "roster": self.roster, "directories": dirs})
+    }
+}
