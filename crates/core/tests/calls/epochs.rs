@@ -189,7 +189,12 @@ fn nodes_that_are_all_behind_wait_for_a_sound_one_or_for_the_operator() {
     assert!(!team.nodes[2].resume(team.now) && team.nodes[0].resume(team.now));
     team.run(3);
     assert_eq!(team.history(1, LATEST), records(["new"]));
-    assert_eq!([0, 1].map(|node| team.nodes[node].problems(team.now).len()), [0, 0]);
+    // Two empty disks of three cannot vote without the third.
+    for node in 0..2 {
+        assert!(
+            matches!(&team.nodes[node].problems(team.now)[..], [problem] if problem.starts_with("Claims"))
+        );
+    }
 }
 
 #[test]

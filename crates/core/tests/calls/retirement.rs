@@ -69,6 +69,9 @@ fn a_damaged_claim_message_does_not_wait_for_the_node_that_is_to_be_retired() {
     let mut damaged_reads = 0;
     for seed in 0..20 {
         let mut team = Script::new(3, None);
+        // Otherwise two of three cannot recover, and the call is never done.
+        team.team.disk_faults = 0;
+        (0..3).for_each(|node| team.restart(node));
         team.in_range.fill(false);
         team.step();
         team.disks[0].damage(seed);
