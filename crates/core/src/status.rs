@@ -55,6 +55,21 @@ pub struct PeerStatus {
     pub owed_time_sensitive: u64,
     /// The time in range that sending it all that would take.
     pub drain: Duration,
+    /// What waits on it, if this boot has had its word, directly or through teammates.
+    pub waiting: Option<Waiting>,
+}
+
+/// The bytes of records that a teammate holds and that others have not acknowledged, within 5%.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Waiting {
+    /// It said so at most this long ago.
+    pub age: Duration,
+    /// The most of mission-critical records that any one node lacks.
+    pub mission_critical: u64,
+    /// The same for key records.
+    pub key: u64,
+    /// Those of both kinds that this node lacks.
+    pub for_this_node: u64,
 }
 
 /// The state of a link.

@@ -6,6 +6,7 @@
 pub mod clock;
 mod congestion;
 mod greet;
+mod health;
 mod kinds;
 mod layout;
 mod loss;

@@ -58,9 +58,9 @@ impl Node {
 
     /// [`Status::problems`] alone, which is as quick.
     pub fn problems(&self, now: Time) -> Vec<String> {
-        let of_peers = self
-            .links(now)
-            .flat_map(|(node, link)| [self.radio_problem(node), self.peer_problem(now, node, link)]);
+        let of_peers = self.links(now).flat_map(|(node, link)| {
+            [self.radio_problem(node), self.peer_problem(now, node, link), self.loss_problem(now, node)]
+        });
         of_peers.flatten().chain(self.own_problems(now)).chain(self.urgent.problems(now)).collect()
     }
 
@@ -80,8 +80,18 @@ impl Node {
             owed_mission_critical,
             owed_key,
             owed_time_sensitive: self.urgent.owed(now, node),
+            waiting: self.urgent.reports.waiting(now, node),
             drain: self.tempo.full_frame.mul_f64(frames / share),
         }
+    }
+
+    fn loss_problem(&self, now: Time, node: NodeId) -> Option<String> {
+        let (name, loss) = (&self.schema.team.nodes[node.index()], self.links.harmful_loss(now, node)?);
+        Some(format!(
+            "The link to {name:?} loses {:.0}% of its frames, so records are slow or late. Move closer, check the \
+             antennas, or put a teammate between the two.",
+            loss * 100.0
+        ))
     }
 
     fn radio_problem(&self, node: NodeId) -> Option<String> {

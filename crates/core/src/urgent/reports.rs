@@ -9,9 +9,10 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Team, Time};
 
 use super::load::MOST_SHARE;
+use crate::Waiting;
 use crate::link::Links;
 use crate::tempo::{Tempo, ms};
-use crate::wire::{Demand, Draft, Envelope, Feedback, Item, Report, Waiting};
+use crate::wire::{Demand, Draft, Envelope, Feedback, Item, Owed, Report};
 
 /// The share of the air for all first-hand reports, and as much again for those that are passed on.
 const REPORT_SHARE: f64 = 0.001;
@@ -32,7 +33,7 @@ pub struct Reports {
 }
 
 struct Entry {
-    waiting: Waiting,
+    waiting: Owed,
     demands: Vec<Demand>,
     /// The earliest that it can have been made, in microseconds of our clock, which may have started later.
     made_at: i64,
@@ -66,7 +67,7 @@ impl Reports {
         let most = [0, 1].map(|class| owed.iter().map(|owed| owed[class]).max().unwrap_or(0));
         let each = owed.iter().take(self.entries.len()).map(|owed| owed.iter().sum()).collect();
         let own = self.entry(self.me);
-        (own.waiting, own.made_at) = (Waiting { most, each }, now.0 as i64);
+        (own.waiting, own.made_at) = (Owed { most, each }, now.0 as i64);
     }
 
     pub fn set_demands(&mut self, now: Time, demands: Vec<Demand>) {
@@ -90,6 +91,14 @@ impl Reports {
             self.update(session.heard_at, node, made_at, report.demands.clone());
             self.entry(node).waiting = report.waiting.clone();
         }
+    }
+
+    /// What a teammate last said that it has waiting.
+    pub fn waiting(&self, now: Time, node: NodeId) -> Option<Waiting> {
+        let entry = self.entries[node.index()].as_ref()?;
+        let ([mission_critical, key], for_this_node) =
+            (entry.waiting.most, *entry.waiting.each.get(self.me.index())?);
+        Some(Waiting { age: entry.age(now), mission_critical, key, for_this_node })
     }
 
     /// The teammates' flows. An absent one may be back at any moment, so it keeps its demand, up to an equal share.
@@ -178,7 +187,7 @@ impl Reports {
     fn entry(&mut self, node: NodeId) -> &mut Entry {
         let size = self.entries.len();
         self.entries[node.index()].get_or_insert_with(|| Entry {
-            waiting: Waiting::default(),
+            waiting: Owed::default(),
             demands: Vec::new(),
             made_at: 0,
             news: (0.0, Time::ZERO),

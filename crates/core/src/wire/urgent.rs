@@ -253,20 +253,20 @@ pub struct Report {
     pub node: NodeId,
     /// An upper bound at the frame's stamp.
     pub age: Duration,
-    pub waiting: Waiting,
+    pub waiting: Owed,
     pub demands: Vec<Demand>,
 }
 
 /// The bytes that a node holds and teammates have not acknowledged. Each number is sent as one byte, within 5%.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Waiting {
+pub struct Owed {
     /// The most of mission-critical and of key records for any one teammate.
     pub most: [u64; 2],
     /// Both together, for each node.
     pub each: Vec<u64>,
 }
 
-impl Waiting {
+impl Owed {
     /// The steps of the scale in which a number doubles.
     const STEPS: f64 = 7.0;
 
@@ -329,7 +329,7 @@ impl Report {
         let node = take_node(input)?;
         let age =
             Duration::from_millis(u64::from(u32::try_from(input.varint()?).ok()?) * Self::AGE_UNIT_MILLIS);
-        let (waiting, count) = (Waiting::decode(input)?, input.byte()?);
+        let (waiting, count) = (Owed::decode(input)?, input.byte()?);
         let mut number = || u32::try_from(input.varint()?).ok();
         let demand = |_| {
             let priority = number()?.cast_signed();
