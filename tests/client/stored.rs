@@ -1,10 +1,19 @@
 //! Directories that released versions wrote, which every later version must open whole.
 //!
 //! `cargo test --test client -- --ignored store_a_fixture` adds one for the present version. Never change an old one.
+//!
+//! `0.3.0-faults` is from a lander that was emptied, wrote with its clock set back, and was damaged twice, beside a rover
+//! that was restored from a backup. It has that version's records between nodes, and values that only a copy holds.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+
+use rille_core::{Config, Keys, Read, Record};
+use rille_daemon::Identity;
+use rille_log::{Disk, SimDisk};
+use rille_types::{BootId, NodeDir, Time};
 
 use crate::commands::text;
 use crate::team::{self, Node};
@@ -56,6 +65,50 @@ fn every_released_directory_opens_whole() {
     for version in versions {
         let expected = fs::read_to_string(version.join("contents.txt")).unwrap();
         assert_eq!(open(&version.join("log.tar.gz")), expected, "{}", version.display());
+    }
+}
+
+/// Starts a boot on a simulated disk, and makes its first commits as far as the disk lets it. Returns every value.
+fn boot(Identity { team, me, key, .. }: &Identity, disk: &SimDisk, boot: u64) -> Option<Vec<Record>> {
+    let config = Config { team: team.clone(), key: key.clone(), me: *me, boot: BootId::from_u64(boot) };
+    let (mut node, later) =
+        (rille_core::Node::open(config, Arc::new(disk.clone()), Time::ZERO).ok()?, Time(1 << 30));
+    while let Some(commit) = node.poll_commit(later, 1) {
+        node.handle_commit(later, commit.run()).ok()?;
+    }
+    let (kind, keys) =
+        (team.type_id("map.coarse").unwrap(), Keys::Prefix { prefix: String::new(), from: None });
+    Some(node.read(later, &Read { kind, keys, each_origin: true, floors: Vec::new() }).unwrap().records)
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_an_upgrade_loses_no_value() {
+    for version in fs::read_dir(fixtures()).unwrap().map(|entry| entry.unwrap().path()) {
+        let (_team, [lander, ..]) = team::stopped();
+        fs::remove_dir_all(lander.path.join("log")).unwrap();
+        tar("-xzf", &version.join("log.tar.gz"), &lander, &[]);
+        let (identity, old) = (Identity::read(&NodeDir::new(&lander.path)).unwrap(), SimDisk::new(1));
+        for entry in fs::read_dir(lander.path.join("log")).unwrap().map(Result::unwrap) {
+            let file = old.create(entry.file_name().to_str().unwrap()).unwrap();
+            file.write_at(0, &fs::read(entry.path()).unwrap()).unwrap();
+            file.sync().unwrap();
+        }
+        old.sync_names().unwrap();
+        let values = boot(&identity, &old.snapshot(), 1).unwrap();
+        assert!(values.len() >= 6);
+        let is_cut_short = |steps: &u64| {
+            let cut = |seed| {
+                let disk = old.snapshot();
+                disk.halt_after(*steps);
+                boot(&identity, &disk, 1);
+                let was_cut = disk.halted();
+                disk.crash(seed);
+                assert_eq!(boot(&identity, &disk, 2).as_ref(), Some(&values), "{version:?}, step {steps}");
+                was_cut
+            };
+            (0..8).all(cut)
+        };
+        assert!((0..).take_while(is_cut_short).count() >= 2);
     }
 }
 
