@@ -43,6 +43,7 @@ commands! {
     // Running a team.
     Init => init,
     Node => node,
+    Restored => restored,
 
     // Talking to a running node.
     Put => put,
@@ -56,6 +57,7 @@ commands! {
     Revoke => revoke,
     Retire => retire,
     Team => team,
+    Resume => resume,
     Status => status,
     Top => top,
 

@@ -15,6 +15,8 @@ pub mod put;
 pub mod radio;
 pub mod release;
 mod report;
+pub mod restored;
+pub mod resume;
 pub mod retire;
 pub mod revoke;
 pub mod run;

@@ -4,6 +4,7 @@ mod changes;
 mod commands;
 mod library;
 mod limits;
+mod restore;
 mod stored;
 mod team;
 mod top;

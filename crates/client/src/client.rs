@@ -47,6 +47,14 @@ impl Client {
         self.connection.call(Repeat::Safe, |mut node| async move { node.get_status(Empty {}).await }).await
     }
 
+    /// Has a node with an empty or old disk send its `latest` writes, although no teammate with a sound disk has
+    /// answered it. Returns whether it was waiting for one.
+    pub async fn resume(&self) -> Result<bool> {
+        let resume =
+            self.connection.call(Repeat::Safe, |mut node| async move { node.resume(Empty {}).await });
+        Ok(resume.await?.was_waiting)
+    }
+
     /// The versions of `latest` values that this client has written or handed over, for the application to store.
     pub fn save_floors(&self) -> Vec<u8> {
         self.floors().to_bytes()

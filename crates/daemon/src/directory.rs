@@ -69,6 +69,14 @@ pub fn create_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) ->
     Node::format(&team, me, open_disk(dir)?).with_context(|| format!("cannot format {}", dir.log().display()))
 }
 
+/// Tells a stopped node that its log is a backup, so that it catches up when it next starts.
+pub fn mark_restored(dir: &NodeDir) -> Result<()> {
+    let (Deployment { team, .. }, me) = Identity::read_keyless(dir)?;
+    let _lock = lock(dir)?;
+    Node::mark_restored(&team, me, open_disk(dir)?)
+        .with_context(|| format!("cannot mark {}", dir.log().display()))
+}
+
 /// Writes all of a node's directory but its log. Without a log, the node starts as on a replaced disk.
 pub fn furnish_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -> Result<Team> {
     let Deployment { team, .. } = TeamFile::parse(team_file)?;

@@ -124,6 +124,7 @@ impl Page<'_> {
             ("commits_total", "Commits made", totals.commits),
             ("damaged_reads_total", "Times that stored bytes were found damaged", totals.damaged_reads),
             ("holes_given_up_total", "Holes that no teammate can fill", totals.holes_given_up),
+            ("values_overtaken_total", "Own values that lost to another disk's", totals.values_overtaken),
         ];
         for (name, help, total) in plain {
             self.counter(name, help, &[])?.with_label_values::<&str>(&[]).inc_by(total);

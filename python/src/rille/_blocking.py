@@ -124,6 +124,7 @@ class Client:
     my_tasks = _block(AsyncClient.my_tasks)
     revoke = _block(AsyncClient.revoke)
     change_team = _block(AsyncClient.change_team)
+    resume = _block(AsyncClient.resume)
     retire = _block(AsyncClient.retire)
     claims = _block(AsyncClient.claims)
     status = _block(AsyncClient.status)

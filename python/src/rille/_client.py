@@ -163,6 +163,13 @@ class AsyncClient:
         """The team, the links, what each peer is owed, and what is wrong."""
         return await self._connection.call("GetStatus", proto.Empty(), proto.Status)
 
+    async def resume(self) -> bool:
+        """Has a node with an empty or old disk send its `latest` writes without a sound teammate's answer.
+
+        Returns whether it was waiting for one.
+        """
+        return (await self._connection.call("Resume", proto.Empty(), proto.Resumption)).was_waiting
+
     def save_floors(self) -> bytes:
         """The versions of `latest` values that this client has seen, for the application to store."""
         return self._floors.to_bytes()

@@ -95,6 +95,12 @@ impl Printable for Status {
             format!("cursors  {}", list(&self.cursors)),
         ];
         lines.extend(self.roster.as_ref().map(|roster| format!("voters   {}", voters(roster))));
+        if counters.values_overtaken > 0 {
+            lines.push(format!(
+                "values   {} overtaken by another disk of this node",
+                counters.values_overtaken
+            ));
+        }
         lines.extend(concerns(self));
         let peers = table(PEER_HEADINGS, self.peers.iter().map(peer_row));
         let types = table(["TYPE", "POLICY", "URGENCY", "PRIORITY", "EXPIRY"], types);

@@ -210,6 +210,11 @@ impl node_server::Node for Calls {
         Ok(Response::new(Box::pin(streams::watch_claims(self.shared.clone()))))
     }
 
+    async fn resume(&self, _: Request<Empty>) -> Reply<proto::Resumption> {
+        let was_waiting = self.shared.give_input(|boot, now| boot.node.resume(now))?;
+        Ok(proto::Resumption { was_waiting }.into())
+    }
+
     async fn get_status(&self, _: Request<Empty>) -> Reply<proto::Status> {
         let roster = Some(self.shared.with_boot(|boot, _| status::roster(self.team(), &boot.node))?);
         Ok(proto::Status { roster, ..status::status(&self.shared.identity, self.shared.status()?) }.into())

@@ -120,5 +120,6 @@ fn counters(counters: Counters) -> proto::Counters {
         commits: counters.commits,
         damaged_reads: counters.damaged_reads,
         holes_given_up: counters.holes_given_up,
+        values_overtaken: counters.values_overtaken,
     }
 }

@@ -1,0 +1,53 @@
+//! Backups that are put back, on a real file system.
+
+use std::fs;
+
+use crate::commands::text;
+use crate::team::{self, Node};
+
+fn is_catching_up(node: &Node) -> bool {
+    let output = node.command(&["get", "map.coarse", "key"]).output().unwrap();
+    String::from_utf8_lossy(&output.stderr).contains("catching up")
+}
+
+#[test]
+fn a_node_knows_that_its_files_are_copies_or_is_told_that_they_are_a_backup() {
+    for is_copied in [true, false] {
+        let (_team, [mut lander, mut rover, _]) = team::stopped();
+        lander.start();
+        for value in ["first", "second"] {
+            text(&lander, &["put", "map.coarse", "key", value], 0);
+        }
+        let restored = |node: &Node| team::rille().arg("restored").arg(&node.path).output().unwrap();
+        assert!(String::from_utf8_lossy(&restored(&lander).stderr).contains("already running"));
+        lander.copy("log", "backup");
+        lander.start();
+        assert!(!is_catching_up(&lander));
+        lander.kill();
+        if is_copied && fs::metadata(&lander.path).unwrap().created().is_ok() {
+            lander.copy("backup", "log");
+        } else {
+            assert!(restored(&lander).status.success());
+        }
+        lander.start();
+        assert!(is_catching_up(&lander));
+        rover.start();
+        text(&lander, &["put", "map.coarse", "key", "third", "--replicated"], 0);
+        assert_eq!(text(&rover, &["get", "map.coarse", "key", "--raw"], 0), "third");
+    }
+}
+
+#[test]
+fn two_emptied_nodes_exchange_values_once_the_operator_resumes() {
+    let (_team, mut nodes) = team::stopped();
+    for node in &mut nodes[..2] {
+        fs::remove_dir_all(node.path.join("log")).unwrap();
+        node.start();
+    }
+    let [lander, rover, _] = &nodes;
+    text(lander, &["put", "finding", "", "records of other types flow", "--replicated"], 0);
+    text(lander, &["put", "map.coarse", "key", "held", "--replicated", "--timeout", "2s"], 4);
+    assert_eq!(text(lander, &["resume"], 0), "resumed\n");
+    assert!(text(rover, &["sub", "map.coarse", "--count", "1"], 0).contains("held"));
+    assert!(text(lander, &["resume"], 0).contains("was not waiting"));
+}
