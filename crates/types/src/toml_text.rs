@@ -62,7 +62,14 @@ pub fn parse_toml<Form: DeserializeOwned, Value>(
         fix: fix.to_owned(),
     };
     let table = DeTable::parse(text).map_err(|error| {
-        refusal(error, "write valid TOML: each key once, as `key = value`, with text in straight \"quotes\"")
+        let line = error.span().and_then(|span| text.lines().nth(line_at(text, span.start).0 - 1));
+        // Text that was pasted from a page often has such spaces, and the line then looks right.
+        let is_odd_space = |c: char| (c.is_whitespace() && !c.is_ascii()) || c == '\u{200b}';
+        let fix = match line.and_then(|line| line.chars().find(|&c| is_odd_space(c))) {
+            Some(space) => &format!("type a plain space in place of the line's U+{:04X}", space as u32),
+            None => "write valid TOML: each key once, as `key = value`, with text in straight \"quotes\"",
+        };
+        refusal(error, fix)
     })?;
     let form = Form::deserialize(toml::de::Deserializer::from(table.clone())).map_err(|error| {
         let fix = fix_for(error.message());

@@ -82,6 +82,7 @@ fn a_mistake_is_reported_with_its_line_its_cause_and_a_fix() {
         ("mtu = 1200", "mtu = \"big\"", 5, "big", "whole number"),
         ("mtu = 1200", "disk_faults = 1", 5, "`disk_faults`", "above it"),
         ("mtu = 1200", "rate_bps = 1", 5, "rate of 1", "1_000_000"),
+        ("mtu = 1200", "mtu =\u{a0}1200", 5, "quoted", "U+00A0"),
         ("mtu = 1200", "broadcast = false", 5, "contradicts", "unicast"),
         ("\"wlan0\"", "“wlan0”", 9, "quoted", "straight"),
         ("interface = \"wlan0\"", "", 8, "`interface`", "wlan0"),
