@@ -169,3 +169,9 @@ def test_a_scan_says_whether_it_is_in_step_even_if_it_finds_nothing(stopped: lis
     for prefix, count in [("a", 1), ("b", 0)]:
         scan = lander.client.scan("map.coarse", prefix)
         assert (len(list(scan)), scan.in_step) == (count, True)
+
+
+def test_status_shows_what_waits_on_a_teammate(team: list[Node]) -> None:
+    team[2].kill()
+    team[1].client.write("finding", "k", b"ice")
+    eventually(lambda: team[0].client.status().peers[0].waiting.mission_critical > 0)

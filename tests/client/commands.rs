@@ -211,3 +211,18 @@ fn a_directory_too_deep_for_a_socket_address_works() {
     node.start();
     assert_eq!(objects(&node, &["status"], 0)[0]["node"], "lander");
 }
+
+#[test]
+fn status_shows_what_waits_on_a_teammate() {
+    let (_team, [mut lander, mut rover, _absent]) = team::stopped();
+    lander.start();
+    rover.start();
+    text(&rover, &["put", "finding", "k", "ice", "--replicated"], 0);
+    let waiting = || objects(&lander, &["status"], 0)[0]["peers"][0]["waiting"].clone();
+    let start = std::time::Instant::now();
+    while !(waiting()["mission_critical"].as_u64() > Some(0) && waiting()["for_this_node"] == 0) {
+        assert!(start.elapsed().as_secs() < 60, "{}", waiting());
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+    assert!(text(&lander, &["status"], 0).contains("FOR THIS NODE"));
+}

@@ -102,6 +102,11 @@ impl Page<'_> {
         let owed = self.gauge("peer_owed_bytes", "What it has not acknowledged", &["peer", "class"])?;
         let drain =
             self.gauge("peer_drain_seconds", "The time in range to send what it is owed", &["peer"])?;
+        let waiting =
+            self.gauge("peer_waiting_bytes", "What it holds that others lack", &["peer", "class"])?;
+        let for_here =
+            self.gauge("peer_waiting_for_this_node_bytes", "What it holds that this node lacks", &["peer"])?;
+        let age = self.gauge("peer_waiting_age_seconds", "The time since it said so", &["peer"])?;
         for peer in peers {
             let name = self.identity.team.nodes[peer.node.index()].as_str();
             up.with_label_values(&[name]).set(f64::from(peer.link == Link::Up));
@@ -110,6 +115,12 @@ impl Page<'_> {
             owed.with_label_values(&[name, "time-sensitive"]).set(peer.owed_time_sensitive as f64);
             owed.with_label_values(&[name, "mission-critical"]).set(peer.owed_mission_critical as f64);
             owed.with_label_values(&[name, "key"]).set(peer.owed_key as f64);
+            if let Some(said) = peer.waiting {
+                waiting.with_label_values(&[name, "mission-critical"]).set(said.mission_critical as f64);
+                waiting.with_label_values(&[name, "key"]).set(said.key as f64);
+                for_here.with_label_values(&[name]).set(said.for_this_node as f64);
+                age.with_label_values(&[name]).set(said.age.as_secs_f64());
+            }
             if let Some(last_heard) = peer.last_heard {
                 silence.with_label_values(&[name]).set(last_heard.as_secs_f64());
             }

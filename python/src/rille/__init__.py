@@ -26,7 +26,7 @@ from ._records import Gap, NewRecord, Receipt, Record, RecordId, Value, Values
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import AlreadyCompleted, Done, Granted, NotHolder, Outcome, Refused, Revoked, RevokeOutcome, Task
-from .rille_pb2 import Peer, Status
+from .rille_pb2 import Peer, Status, Waiting
 
 __all__ = [
     "AlreadyCompleted",
@@ -59,6 +59,7 @@ __all__ = [
     "Revoked",
     "Scan",
     "Status",
+    "Waiting",
     "Subscription",
     "Task",
     "TooLarge",

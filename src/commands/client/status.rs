@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rille_client::proto::peer::Link;
-use rille_client::proto::{Counters, Peer, PendingClaim, RecordType, Roster};
+use rille_client::proto::{Counters, Peer, PendingClaim, RecordType, Roster, Waiting};
 use rille_client::{Policy, Status, Urgency};
 use rille_types::BootId;
 use serde_json::{Value, json};
@@ -11,12 +11,24 @@ use serde_json::{Value, json};
 use super::Printable;
 use super::text::{list, percent, safe, size, span, table};
 
-/// The headings of [`peer_row`]. The three classes are bytes owed.
-pub const PEER_HEADINGS: [&str; 8] =
-    ["PEER", "LINK", "HEARD", "LOSS", "OWED URGENT", "CRITICAL", "KEY", "DRAIN"];
+/// The headings of [`peer_row`]. The three classes are bytes owed to the peer, and the rest is what waits on it.
+pub const PEER_HEADINGS: [&str; 11] = [
+    "PEER",
+    "LINK",
+    "HEARD",
+    "LOSS",
+    "OWED URGENT",
+    "CRITICAL",
+    "KEY",
+    "DRAIN",
+    "WAITING",
+    "AS OF",
+    "FOR THIS NODE",
+];
 
 /// A peer as a row of a table.
-pub fn peer_row(peer: &Peer) -> [String; 8] {
+pub fn peer_row(peer: &Peer) -> [String; 11] {
+    let waiting = |cell: fn(Waiting) -> String| peer.waiting.map_or("-".into(), cell);
     [
         safe(&peer.node),
         link(peer).into(),
@@ -26,6 +38,9 @@ pub fn peer_row(peer: &Peer) -> [String; 8] {
         size(peer.owed_mission_critical),
         size(peer.owed_key),
         micros(peer.drain_us),
+        waiting(|waiting| size(waiting.mission_critical + waiting.key)),
+        waiting(|waiting| micros(waiting.age_us) + " ago"),
+        waiting(|waiting| size(waiting.for_this_node)),
     ]
 }
 
@@ -120,6 +135,12 @@ impl Printable for Status {
                     "key": peer.owed_key,
                 },
                 "drain_ms": millis(peer.drain_us),
+                "waiting": peer.waiting.map(|waiting| json!({
+                    "age_ms": millis(waiting.age_us),
+                    "mission_critical": waiting.mission_critical,
+                    "key": waiting.key,
+                    "for_this_node": waiting.for_this_node,
+                })),
             })
         });
         let types = self.types.iter().map(|kind| {

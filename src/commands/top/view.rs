@@ -15,6 +15,8 @@ use crate::commands::client::{status, tasks};
 
 /// The lines that a box's border and a table's headings take.
 const TABLE_FRAME: u16 = 3;
+/// The columns of peers that a narrow screen leaves out, in this order: for this node, owed urgent, and drain.
+const DISPENSABLE_COLUMNS: [usize; 3] = [10, 4, 7];
 
 pub fn draw(frame: &mut Frame, model: &Model) {
     let summary = summary(model);
@@ -57,7 +59,16 @@ fn draw_peers(frame: &mut Frame, area: Rect, model: &Model) {
         };
         (status::peer_row(peer), colour)
     });
-    frame.render_widget(table(status::PEER_HEADINGS, rows).block(Block::bordered().title(" Peers ")), area);
+    let (rows, block): (Vec<_>, _) = (rows.collect(), Block::bordered().title(" Peers "));
+    let mut widths = column_widths(status::PEER_HEADINGS, &rows);
+    for column in DISPENSABLE_COLUMNS {
+        if widths.iter().filter(|width| **width > 0).map(|width| width + 1).sum::<u16>()
+            > block.inner(area).width + 1
+        {
+            widths[column] = 0;
+        }
+    }
+    frame.render_widget(table(status::PEER_HEADINGS, widths, rows).block(block), area);
 }
 
 fn draw_claims(frame: &mut Frame, area: Rect, model: &Model) {
@@ -74,7 +85,11 @@ fn draw_claims(frame: &mut Frame, area: Rect, model: &Model) {
     let block = Block::bordered()
         .title(format!(" Claims: {held} of {} held ", model.tasks.len()))
         .title_bottom(Line::from(" q quits ").right_aligned());
-    frame.render_widget(table(tasks::HEADINGS, rows).block(block), area);
+    let rows: Vec<_> = rows.collect();
+    frame.render_widget(
+        table(tasks::HEADINGS, column_widths(tasks::HEADINGS, &rows), rows).block(block),
+        area,
+    );
 }
 
 fn draw_airtime(frame: &mut Frame, area: Rect, model: &Model) {
@@ -113,19 +128,25 @@ fn draw_airtime(frame: &mut Frame, area: Rect, model: &Model) {
 }
 
 /// Each column gets the width of its widest cell, and a share of what is left.
+fn column_widths<const N: usize>(headings: [&str; N], rows: &[([String; N], Color)]) -> [u16; N] {
+    std::array::from_fn(|column| {
+        let widths = rows.iter().map(|(cells, _)| cells[column].width());
+        widths.fold(headings[column].len(), usize::max).min(24) as u16
+    })
+}
+
+/// Leaves out the columns of no width.
 fn table<const N: usize>(
-    headings: [&'static str; N],
-    rows: impl Iterator<Item = ([String; N], Color)>,
+    headings: [&str; N],
+    widths: [u16; N],
+    rows: Vec<([String; N], Color)>,
 ) -> Table<'static> {
-    let rows: Vec<_> = rows.collect();
-    let widths = (0..N).map(|column| {
-        let widest =
-            rows.iter().map(|(cells, _)| cells[column].width()).fold(headings[column].len(), usize::max);
-        Constraint::Min(widest.min(24) as u16)
-    });
-    let widths: Vec<_> = widths.collect();
-    let rows = rows.into_iter().map(|(cells, colour)| Row::new(cells).style(colour));
-    Table::new(rows, widths).header(Row::new(headings).style(Style::new().bold()))
+    let row = |cells: [String; N]| {
+        Row::new(cells.into_iter().zip(widths).filter(|(_, width)| *width > 0).map(|(cell, _)| cell))
+    };
+    let rows = rows.into_iter().map(|(cells, colour)| row(cells).style(colour));
+    let shown = widths.into_iter().filter(|width| *width > 0).map(Constraint::Min);
+    Table::new(rows, shown).header(row(headings.map(String::from)).style(Style::new().bold()))
 }
 
 #[cfg(test)]
@@ -134,16 +155,19 @@ mod tests {
 
     use ratatui::Terminal;
     use ratatui::backend::TestBackend;
-    use rille_client::proto::Peer;
+    use rille_client::proto::{Peer, Waiting};
     use rille_client::{Status, Task};
 
     use super::*;
 
     fn screen(width: u16, height: u16) -> String {
-        let peer =
-            Peer {
-                node: "rover é".into(), link: Link::Up.into(), owed_key: 2_500_000, ..Default::default()
-            };
+        let peer = Peer {
+            node: "rover é".into(),
+            link: Link::Up.into(),
+            owed_key: 2_500_000,
+            waiting: Some(Waiting { age_us: 42_000_000, key: 7_500_000, ..Default::default() }),
+            ..Default::default()
+        };
         let task = Task { name: "pit\x1b[2J".into(), state: State::Held.into(), node: "me".into(), fence: 7 };
         let status =
             Status { peers: vec![peer], problems: vec!["the MTU is too high".into()], ..Default::default() };
@@ -156,9 +180,16 @@ mod tests {
     #[test]
     fn a_standard_terminal_shows_peers_problems_and_claims() {
         let screen = screen(80, 24);
-        for expected in
-            ["rover é", "2.5 MB", "the MTU is too high", r"pit\u{1b}[2J", "1 of 1 held", "out bulk"]
-        {
+        for expected in [
+            "rover é",
+            "2.5 MB",
+            "7.5 MB",
+            "42.0 s ago",
+            "the MTU is too high",
+            r"pit\u{1b}[2J",
+            "1 of 1 held",
+            "out bulk",
+        ] {
             assert!(screen.contains(expected), "{expected} is not in\n{screen}");
         }
     }

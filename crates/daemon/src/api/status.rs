@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_claims::{Pending, Request};
 use rille_client::proto::{self, peer};
-use rille_core::{Counters, Link, Node, PeerStatus, Status};
+use rille_core::{Counters, Link, Node, PeerStatus, Status, Waiting};
 use rille_types::{MAX_RECORD_BYTES, NodeId, Team, TypeId, Urgency};
 
 use super::replies::{node_name, policy, type_name};
@@ -84,6 +84,12 @@ fn peer(team: &Team, status: &PeerStatus) -> proto::Peer {
         owed_mission_critical: status.owed_mission_critical,
         owed_key: status.owed_key,
         drain_us: micros(status.drain),
+        waiting: status.waiting.map(|Waiting { age, mission_critical, key, for_this_node }| proto::Waiting {
+            age_us: micros(age),
+            mission_critical,
+            key,
+            for_this_node,
+        }),
     }
 }
 
