@@ -126,6 +126,11 @@ pub struct Mark {
 }
 
 impl Token {
+    /// Where its marks are.
+    pub fn places(&self) -> impl Iterator<Item = RecordId> {
+        self.0.iter().map(|(&(kind, origin, boot), mark)| RecordId { kind, origin, boot, seq: mark.seq })
+    }
+
     /// Moves past `event`.
     pub fn advance(&mut self, event: &Event) {
         let RecordId { kind, origin, boot, seq } = event.place;

@@ -129,7 +129,6 @@ impl Archive {
     /// The run's next step, or `None` at its end.
     fn read(&mut self, cursor: &mut Cursor) -> io::Result<Option<Archived>> {
         let (no, name) = (cursor.no, self.store[cursor.no].name);
-        let place = |seq| RecordId { kind: name.kind, origin: name.origin, boot: name.boot, seq };
         loop {
             let start = cursor.offset;
             match cursor.reader.next(&mut self.store, no, start) {
@@ -137,9 +136,9 @@ impl Archive {
                 Step::Record { content, end } => {
                     cursor.offset = end;
                     let saved_ms = self.saved_ms(cursor, start..end)?;
-                    return Ok(Some(match content.into_record(place(end)) {
+                    return Ok(Some(match content.into_record(self.store[no].id_at(end)) {
                         Some(record) => Archived::Record { record, saved_ms },
-                        None => Archived::Gap(place(end)),
+                        None => Archived::Gap(self.store[no].id_at(end)),
                     }));
                 }
                 // Superseded values are no loss.
@@ -148,7 +147,7 @@ impl Archive {
                 }
                 Step::Gap { end } => {
                     cursor.offset = end;
-                    return Ok(Some(Archived::Gap(place(end))));
+                    return Ok(Some(Archived::Gap(self.store[no].id_at(end))));
                 }
                 Step::Wait { .. } if self.skip_damage() => self.damaged = true,
                 Step::Wait { needed } if needed > self.store[no].end => return Ok(None),

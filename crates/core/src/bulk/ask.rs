@@ -93,7 +93,7 @@ impl Bulk {
             cx.links.session(*node).since.max(self.follow_ups.introduced_at[node.index()]) + patience < cx.now
         };
         let quiet: NodeSet = cx.links.neighbours.iter().filter(is_quiet).collect();
-        for no in self.watched_runs(cx) {
+        for no in cx.bulk_runs() {
             let run = &cx.store[no];
             // Bytes that have arrived or are pruned are not sent again, so only a question shows that a node is past them.
             let View { known, nodes, spread, .. } = &mut self.views[no as usize];

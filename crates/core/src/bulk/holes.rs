@@ -21,8 +21,6 @@ const AT_ONCE: usize = 8;
 pub struct Holes {
     /// The first hole of each run that has one.
     stuck: BTreeMap<RunNo, Stuck>,
-    /// Since when each run has been adrift.
-    adrift: BTreeMap<RunNo, Time>,
     pub given_up: u64,
 }
 
@@ -42,9 +40,7 @@ impl Bulk {
     /// Reminds neighbours of holes that stand, and inquires about those that may be beyond filling.
     pub(super) fn chase_holes(&mut self, cx: &mut Context) {
         self.tend_inquiries(cx);
-        self.moor_runs(cx);
-        let watched = self.watched_runs(cx).into_iter().map(|no| (no, &cx.store[no]));
-        let open = watched.filter(|(no, run)| run.prefix() < cx.store.known_end(*no));
+        let open = cx.store.bulk_runs().filter(|(no, run)| run.prefix() < cx.store.known_end(*no));
         let before = std::mem::take(&mut self.holes.stuck);
         let stuck = |no, prefix| {
             let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now };
@@ -68,23 +64,12 @@ impl Bulk {
                 } else if (name.kind, name.origin) == (cx.store.schema.claims, cx.store.me) {
                     // A snapshot makes up for claim messages. An inquiry would wait for a dead node, whose
                     // retirement may be among the messages that this hole holds up.
-                    cx.store.meet(name, Ancestry::Lost);
+                    cx.store.lose_link(no);
                     self.give_up(cx, no, hole, "no neighbour has these claim messages");
                 } else {
                     self.inquire(cx, no, hole);
                 }
             }
-        }
-    }
-
-    /// A run that has lost its link is read after the rest of its stream. It can be the first that a node hears of,
-    /// so there must be time to hear of the rest.
-    fn moor_runs(&mut self, cx: &mut Context) {
-        for no in self.watched_runs(cx).into_iter().filter(|no| cx.store[*no].is_adrift) {
-            self.holes.adrift.entry(no).or_insert(cx.now);
-        }
-        for (no, _) in self.holes.adrift.extract_if(.., |_, since| *since + PATIENCE <= cx.now) {
-            cx.store.moor(no);
         }
     }
 

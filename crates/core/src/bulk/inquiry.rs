@@ -25,7 +25,7 @@ use rille_types::{NodeSet, Time};
 use super::holes::PATIENCE;
 use super::{Bulk, Context};
 use crate::store::Store;
-use crate::wire::{Ancestry, Draft, Item, Terms};
+use crate::wire::{Draft, Item, Terms};
 
 /// How long a node carries an open inquiry for others.
 const LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -191,13 +191,7 @@ impl Bulk {
                 is_complete(cx, terms, inquiry.signed | NodeSet::of(me))
                     && (boot == cx.store.boot || has_waited(inquiry.grown))
             }
-            // A run that loses its link is read after the rest of its stream, so there must be time to hear of that.
-            None => {
-                origin == me
-                    || terms.is_second
-                    || cx.store[no].ancestry != Ancestry::Unknown
-                    || has_waited(inquiry.started)
-            }
+            None => true,
         };
         if is_turn && cx.store.pledge(no, inquiry.end, terms.excused) {
             inquiry.signed.insert(me);
@@ -220,7 +214,7 @@ impl Bulk {
         let lost = start..inquiry.end;
         self.inquiries.0.retain(|other, _| (other.0, other.1) != (no, start) || *other == key);
         // Whoever knew what precedes the run would have said so by now.
-        cx.store.meet(cx.store[no].name, Ancestry::Lost);
+        cx.store.lose_link(no);
         cx.store.save_outcome(no, &lost, terms.excused);
         cx.store.note_lost(no, lost.clone(), terms.excused.contains(cx.store[no].name.origin));
         self.give_up(cx, no, lost, "no teammate has these bytes");

@@ -6,7 +6,8 @@ use rille_types::{NodeId, NodeSet};
 use super::{Bulk, Context, NodeView};
 use crate::Counters;
 use crate::store::Transit;
-use crate::wire::{Item, Label, Summary, ValueItem};
+use crate::tempo::Class;
+use crate::wire::{Item, Loss, Summary, ValueItem};
 
 impl Bulk {
     /// Takes one item of a frame of `from`. Items that are not about runs are ignored.
@@ -15,57 +16,67 @@ impl Bulk {
         match item {
             Item::Mix(mix) => self.take_mix(cx, from, mix, counters),
             Item::Summary(summary) => {
-                if let Some(no) = self.resolve(cx, from, &summary.run) {
-                    self.take_summary(cx, from, no, summary);
+                let top = summary.ranges.last().map_or(summary.prefix, |range| range.end);
+                let end = summary.extent.map_or(top, |extent| extent.end.max(top));
+                for stretch in self.resolve(cx, from, &summary.run, end) {
+                    let summary = self.translate(cx, from, &stretch, summary);
+                    self.take_summary(cx, from, stretch.no, &summary);
                 }
             }
             Item::Void { run, range, beyond } => {
-                if let Some(no) = self.resolve(cx, from, run) {
-                    cx.store.learn_end(no, range.end + beyond);
-                    if cx.store.schema.is_bulk_latest(cx.store[no].name.kind)
-                        && cx.store[no].done.gaps(range).next().is_some()
-                    {
-                        self.level.note_skipped(no, range.end + beyond, from);
+                for stretch in self.resolve(cx, from, run, range.end + beyond) {
+                    let (no, is_latest) =
+                        (stretch.no, cx.store.schema.is_bulk_latest(cx.store[stretch.no].name.kind));
+                    let Some(void) = stretch.range(range) else { continue };
+                    if is_latest && cx.store[no].done.gaps(&void).next().is_some() {
+                        self.level.note_skipped(no, stretch.position(range.end + beyond), from);
                     }
-                    self.take_void(cx, from, no, range);
+                    self.take_void(cx, from, no, &void);
                 }
             }
             Item::Dropped { run, range } => {
-                if let Some(no) = self.resolve(cx, from, run) {
-                    self.views[no as usize].dropped.insert(from, range.clone());
+                for (no, range) in self.resolve_range(cx, from, run, range) {
+                    self.views[no as usize].dropped.insert(from, range);
                     self.wake(no);
                 }
             }
             Item::Loss { run, loss } => {
-                if let Some(no) = self.resolve(cx, from, run) {
-                    cx.store.learn_loss(no, loss);
+                for stretch in
+                    self.resolve(cx, from, run, loss.edges().chain(loss.forfeit).max().unwrap_or(0))
+                {
+                    let loss = stretch.loss(loss);
+                    if loss != Loss::default() {
+                        cx.store.learn_loss(stretch.no, &loss);
+                    }
                 }
             }
-            Item::Hearsay { run, node, acked } => {
-                if let Some(no) = self.resolve(cx, from, run) {
-                    self.take_hearsay(cx, no, *node, *acked);
+            Item::Hearsay { run, node, acked } if node.index() < cx.store.schema.team.nodes.len() => {
+                for stretch in self.resolve(cx, from, run, *acked) {
+                    let acked = stretch.extend(cx.store[stretch.no].acked[node.index()], *acked);
+                    self.take_hearsay(cx, stretch.no, *node, acked);
                 }
             }
             &Item::Transit { round, proposer, ref run, end, signed } => {
-                if let Some(run) = self.resolve(cx, from, run) {
-                    self.take_transit(cx, from, Transit { round, proposer, run, end, signed });
+                if let Some((run, bytes)) = self.resolve_range(cx, from, run, &(0..end)).pop() {
+                    self.take_transit(cx, from, Transit { round, proposer, run, end: bytes.end, signed });
                 }
             }
             Item::Lack { run, range, terms, signed } => {
-                if let Some(no) = self.resolve(cx, from, run) {
-                    self.take_lack(cx, no, range.clone(), *terms, *signed);
+                for (no, range) in self.resolve_range(cx, from, run, range) {
+                    self.take_lack(cx, no, range, *terms, *signed);
                 }
             }
             Item::AskWhole { run, end } => {
-                if let Some(no) = self.resolve(cx, from, run) {
-                    self.vouch.asked(cx, no, *end);
+                for (no, last_byte) in self.resolve_range(cx, from, run, &(end - 1..*end)) {
+                    self.vouch.asked(cx, no, last_byte.end);
                 }
             }
             Item::Whole { run, range, whole } => {
-                if let Some(no) = self.resolve(cx, from, run) {
-                    self.take_verdict(cx, no, range.clone(), *whole);
+                for (no, range) in self.resolve_range(cx, from, run, range) {
+                    self.take_verdict(cx, no, range, *whole);
                 }
             }
+            Item::Boots(boots) => self.take_boots(cx, from, boots),
             Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),
             Item::AskLevel { round } => self.level.asked(cx, from, *round),
             Item::Level { node, round, behind, kinds } if *node == me => {
@@ -106,32 +117,24 @@ impl Bulk {
         }
     }
 
-    pub(super) fn resolve(&mut self, cx: &mut Context, from: NodeId, label: &Label) -> Option<RunNo> {
-        let runs = cx.store.run_count();
-        let no = self.names.resolve(cx.store, from, cx.links.session(from), label)?;
-        self.add_views(cx);
-        if no as usize >= runs {
-            self.introduce(cx, no);
-        }
-        if label.meaning.is_some_and(|(_, theirs)| cx.store[no].ancestry.is_better_than(theirs)) {
-            self.names.retell_run(from, no);
-            self.introduce(cx, no);
-        }
-        Some(no)
-    }
-
-    /// Sets what can be taken for granted about `node` and a run, before it has said anything.
+    /// Sets what can be taken for granted about `node` and a run, before it has said anything. The boot that writes a
+    /// run has all of it, and nobody has what this boot has yet to send.
     pub(super) fn presume(&mut self, cx: &Context, no: RunNo, node: NodeId) {
         let (run, view) = (&cx.store[no], &mut self.views[no as usize]);
-        let session = cx.links.peer(node).session.as_ref();
-        if node == run.name.origin && session.is_some_and(|session| session.boot == run.name.boot) {
+        let (session, last) = (cx.links.peer(node).session.as_ref(), run.last_span());
+        let acked = run.acked[node.index()].min(last.start);
+        // Earlier boots' bytes may have reached it since, and only claim messages are cheaper to send than to ask about.
+        let is_plain = acked == last.start || cx.class(no) == Class::Claims;
+        if node == run.name.origin && session.is_some_and(|session| session.boot == last.name.boot) {
             view.spread.mark_done(0..u64::MAX, NodeSet::of(node));
             view.nodes[node.index()].prefix = u64::MAX;
-        } else if !cx.store.is_current(no) || run.sent > 0 {
+        } else if cx.store.is_current(no) && run.sent == last.start && is_plain && !view.known.contains(node)
+        {
+            view.spread.mark_done(0..acked, NodeSet::of(node));
+        } else {
             return;
         }
         view.known.insert(node);
-        self.watch(cx, no);
     }
 
     /// Starts afresh with a new boot of `node`, whose disk may be old or empty.
@@ -175,7 +178,8 @@ impl Bulk {
             self.catch_up(cx, node);
         }
         self.inquiries.arrived(cx.now);
-        for no in self.watched_runs(cx) {
+        self.retell_queries(cx, arrived);
+        for no in cx.bulk_runs() {
             let (run, view) = (&cx.store[no], &self.views[no as usize]);
             if (arrived & view.known).iter().any(|node| view.nodes[node.index()].prefix < run.end) {
                 self.wake(no);
@@ -184,14 +188,12 @@ impl Bulk {
     }
 
     fn take_summary(&mut self, cx: &mut Context, from: NodeId, no: RunNo, summary: &Summary) {
-        let top = summary.ranges.last().map_or(summary.prefix, |range| range.end);
-        cx.store.learn_end(no, summary.extent.map_or(top, |extent| extent.end.max(top)));
         if summary.ask.contains(cx.store.me) {
             self.answer(cx, no, from);
         } else if summary.extent.is_some() && summary.prefix < cx.store[no].pruned {
             self.remind(no);
         }
-        let name = cx.store[no].name;
+        let name = cx.store[no].last_span().name;
         let is_writer = (name.origin, name.boot) == (from, cx.links.session(from).boot);
         let (view, sender) = (&mut self.views[no as usize], NodeSet::of(from));
         let node = &mut view.nodes[from.index()];
@@ -199,7 +201,7 @@ impl Bulk {
             node.pruned = extent.pruned;
         }
         // A writer needs none of its run, unless its disk has damaged some.
-        let prefix = if is_writer && summary.extent.is_none_or(|extent| extent.end == summary.prefix) {
+        let prefix = if is_writer && summary.extent.is_some_and(|extent| extent.end == summary.prefix) {
             u64::MAX
         } else {
             summary.prefix
@@ -227,7 +229,6 @@ impl Bulk {
         node.limit = summary.limit;
         view.known.insert(from);
         self.wake(no);
-        self.watch(cx, no);
         self.acknowledge(cx, no, from, if prefix == u64::MAX { prefix } else { summary.durable });
         if summary.rooted {
             self.take_ancestors(cx, from, no);
@@ -242,7 +243,6 @@ impl Bulk {
             let view = &mut self.views[parent as usize];
             let node = &mut view.nodes[from.index()];
             if node.rooted && node.prefix >= len && cx.store[parent].acked[from.index()] >= len {
-                self.watched.insert(parent);
                 // The rest of the chain was marked with it, unless more of the chain has been learned since.
                 if cx.store[parent]
                     .parent
@@ -256,8 +256,6 @@ impl Bulk {
                 // If the run goes on beyond the fork, the node has yet to say what it has of that.
                 if cx.store[parent].end <= len {
                     view.known.insert(from);
-                } else {
-                    self.watched.insert(parent);
                 }
                 self.acknowledge(cx, parent, from, cx.store[parent].acked[from.index()].max(len));
             }

@@ -15,17 +15,19 @@ mod inquiry;
 mod large;
 mod learn;
 mod level;
+mod lineage;
 mod mix;
 mod names;
 mod offer;
+mod queries;
 mod repair;
-mod rest;
 mod shelf;
 mod spread;
 mod standing;
 mod survey;
 mod tell;
 mod transit;
+mod translate;
 mod tries;
 mod unmix;
 mod vouch;
@@ -46,8 +48,10 @@ use self::holes::Holes;
 use self::inquiry::Inquiries;
 use self::large::LargeFrames;
 pub use self::level::Level;
+use self::lineage::Lineage;
 use self::names::Names;
 pub use self::offer::Offers;
+use self::queries::Queries;
 use self::repair::Repair;
 use self::shelf::Shelf;
 use self::spread::Spread;
@@ -73,12 +77,12 @@ pub struct Bulk {
     views: Vec<View>,
     /// For each type, the runs of which a neighbour may lack something.
     active: Vec<BTreeSet<RunNo>>,
-    /// Beside those that the store has changed, the runs that may not be at [`rest`].
-    watched: BTreeSet<RunNo>,
     /// The neighbours as this module last saw them.
     neighbours: NodeSet,
     weights: Weights,
     names: Names,
+    lineage: Lineage,
+    queries: Queries,
     teller: Teller,
     follow_ups: FollowUps,
     hearsay: Hearsay,
@@ -105,6 +109,8 @@ struct View {
     /// The nodes whose present boot has said what it holds.
     known: NodeSet,
     nodes: Vec<NodeView>,
+    /// How many of its boots have been followed.
+    boots: usize,
     /// The index of its type.
     kind: usize,
     survey: Survey,
@@ -155,10 +161,11 @@ impl Bulk {
         Self {
             views: Vec::new(),
             active: vec![BTreeSet::new(); store.schema.types.len()],
-            watched: BTreeSet::new(),
             neighbours: NodeSet::EMPTY,
             weights: Weights::new(&store.schema, tempo.frame_bytes),
             names: Names::new(size),
+            lineage: Lineage::default(),
+            queries: Queries::default(),
             teller: Teller::new(audiences, size),
             follow_ups: FollowUps::new(size),
             hearsay: Hearsay::new(audiences.len()),
@@ -191,6 +198,7 @@ impl Bulk {
                 dropped: Dropped::default(),
                 known: NodeSet::EMPTY,
                 nodes,
+                boots: 0,
                 kind,
                 survey,
                 growing: Time::ZERO..Time::ZERO,
@@ -198,11 +206,23 @@ impl Bulk {
                 reminded_at: None,
             });
             if cx.store.get(no).is_some_and(|run| cx.store.schema.is_bulk(run.name.kind)) {
-                self.watched.insert(no);
-                for node in team.everyone().iter() {
-                    self.presume(cx, no, node);
-                }
+                self.presume_all(cx, no);
             }
+        }
+    }
+
+    /// Notes the boot that a run may have gained.
+    fn follow_boots(&mut self, cx: &Context, no: RunNo) {
+        self.add_views(cx);
+        if self.views[no as usize].boots != cx.store[no].span_count() {
+            self.presume_all(cx, no);
+        }
+    }
+
+    fn presume_all(&mut self, cx: &Context, no: RunNo) {
+        self.views[no as usize].boots = cx.store[no].span_count();
+        for node in cx.store.schema.team.everyone().iter() {
+            self.presume(cx, no, node);
         }
     }
 
@@ -210,6 +230,7 @@ impl Bulk {
     pub fn grown(&mut self, cx: &Context, no: RunNo) {
         self.add_views(cx);
         if cx.store.schema.is_bulk(cx.store[no].name.kind) {
+            self.follow_boots(cx, no);
             let growing = &mut self.views[no as usize].growing;
             *growing = if cx.now < growing.end + PAUSE { growing.start } else { cx.now }..cx.now;
             self.wake(no);
@@ -276,12 +297,17 @@ impl Bulk {
         self.follow_up(cx);
         self.conclude_level(cx);
         self.tend_repair(cx);
-        self.let_rest(cx);
+        self.tend_queries(cx);
+        self.lineage.expire(cx.now, cx.links.neighbours);
     }
 
     /// When news for the outlet is worth a frame, and when news of claims is.
     pub fn due(&self, outlet: usize) -> (Time, Time) {
-        self.teller.due(outlet)
+        match self.lineage.has_news(self.teller.audience(outlet)) {
+            // Every item about the run waits for it, claim messages too.
+            true => (Time::ZERO, Time::ZERO),
+            false => self.teller.due(outlet),
+        }
     }
 
     /// Adds whatever this node has to say about runs.
@@ -289,10 +315,12 @@ impl Bulk {
         self.add_views(cx);
         self.standings.fill(cx, listeners, draft);
         self.names.fill(listeners, draft);
+        self.lineage.fill(cx.store, cx.now, self.tempo.brisk_beacon, listeners, draft);
         self.fill_summaries(cx, outlet, listeners, draft);
         self.fill_transit(cx, listeners, draft);
         self.fill_reports(cx, listeners, draft);
         self.fill_inquiries(cx, listeners, draft);
+        self.fill_queries(cx, listeners, draft);
         self.fill_vouches(cx, listeners, draft);
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
         self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
@@ -303,6 +331,11 @@ impl Bulk {
 }
 
 impl Context<'_> {
+    /// The runs that teammates are owed.
+    fn bulk_runs(&self) -> Vec<RunNo> {
+        self.store.bulk_runs().map(|(no, _)| no).collect()
+    }
+
     fn class(&self, no: RunNo) -> Class {
         Class::of(&self.store.schema, self.store[no].name.kind)
     }

@@ -1,34 +1,36 @@
 //! Short names for runs on the wire.
 //!
-//! A run's name and ancestry take up to 20 bytes, too many for every segment. Each boot numbers the runs that it
-//! speaks of, and spells a number out until every listener has had two chances to hear it. One that missed both asks.
+//! A run's name and ancestry take up to 25 bytes, too many for every segment. Each boot numbers the runs that it
+//! speaks of, anew when one gains a boot, and spells a number out until every listener has had two chances to hear it.
+//! One that missed both asks.
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
 use crate::link::Session;
 use crate::store::Store;
-use crate::wire::{Ancestry, Draft, Item, Label, Loss, RunName};
+use crate::wire::{Ancestry, Draft, Item, Label, Loss, Meaning, RunName};
 
 /// Bounds the memory that a peer's aliases take. A boot that speaks of more runs than this is not understood.
 const MAX_ALIASES: u32 = 1 << 20;
 
 pub struct Names {
-    /// For each run that this boot has spoken of, its alias.
-    aliases: Vec<Option<u32>>,
+    /// For each run that this boot has spoken of, its alias and the start of the span that this names.
+    aliases: Vec<Option<(u32, u64)>>,
     /// For each alias, the listeners that have been told it once, and twice.
     told: Vec<[NodeSet; 2]>,
     /// For each peer, what its aliases mean.
-    theirs: Vec<Vec<Meaning>>,
+    theirs: Vec<Vec<Alias>>,
     unknown: Vec<(NodeId, u32)>,
 }
 
 #[derive(Clone, Copy)]
-enum Meaning {
+enum Alias {
     Unknown,
     /// A run of a type that this node does not have.
     Foreign,
-    Run(RunNo),
+    /// With this node's number for the type.
+    Known(Meaning),
 }
 
 impl Names {
@@ -43,21 +45,24 @@ impl Names {
 
     /// How to name a run to `listeners`. Call [`told`](Self::told) if the label is sent.
     pub fn label(&mut self, store: &Store, no: RunNo, listeners: NodeSet) -> Label {
+        let span = store[no].last_span();
         self.aliases.resize(store.run_count(), None);
-        let alias = *self.aliases[no as usize].get_or_insert_with(|| {
-            self.told.push([NodeSet::EMPTY; 2]);
-            self.told.len() as u32 - 1
+        let alias = match self.aliases[no as usize] {
+            Some((alias, start)) if start == span.start => alias,
+            _ => {
+                self.told.push([NodeSet::EMPTY; 2]);
+                self.told.len() as u32 - 1
+            }
+        };
+        self.aliases[no as usize] = Some((alias, span.start));
+        let is_spelled = !self.told[alias as usize][1].covers(listeners)
+            || matches!(store[no].ancestry, Ancestry::Unknown | Ancestry::Lost) && span.start == 0;
+        let meaning = is_spelled.then(|| Meaning {
+            name: span.name,
+            ancestry: store.ancestries(span.name).next().expect("a known boot"),
+            shift: span.start as i64 - span.offset as i64,
         });
-        let was_lost = store.relinked.contains(&no);
-        let spelled = !self.told[alias as usize][1].covers(listeners)
-            || matches!(store[no].ancestry, Ancestry::Unknown | Ancestry::Lost)
-            || was_lost;
-        Label {
-            alias,
-            meaning: spelled.then(|| (store[no].name, store[no].ancestry)),
-            depth: store[no].depth,
-            was_lost,
-        }
+        Label { alias, meaning }
     }
 
     /// Whether this boot has spoken of a run.
@@ -66,7 +71,7 @@ impl Names {
     }
 
     pub fn told(&mut self, label: &Label, listeners: NodeSet) {
-        if label.meaning.is_some_and(|(_, ancestry)| ancestry != Ancestry::Unknown) {
+        if label.meaning.is_some_and(|meaning| meaning.ancestry != Ancestry::Unknown) {
             let [once, twice] = &mut self.told[label.alias as usize];
             *twice |= *once & listeners;
             *once |= listeners;
@@ -105,7 +110,7 @@ impl Names {
 
     /// The same, by run.
     pub fn retell_run(&mut self, node: NodeId, no: RunNo) {
-        if let Some(&Some(alias)) = self.aliases.get(no as usize) {
+        if let Some(&Some((alias, _))) = self.aliases.get(no as usize) {
             self.retell(node, alias);
         }
     }
@@ -117,43 +122,26 @@ impl Names {
         self.unknown.retain(|(owner, _)| *owner != node);
     }
 
-    /// The run that `from` means by `label`.
-    pub fn resolve(
+    /// What `from` means by `label`.
+    pub fn meaning(
         &mut self,
-        store: &mut Store,
+        store: &Store,
         from: NodeId,
         session: &Session,
         label: &Label,
-    ) -> Option<RunNo> {
+    ) -> Option<Meaning> {
         if label.alias >= MAX_ALIASES || !session.kinds.is_known() {
             return None;
         }
         let (theirs, index) = (&mut self.theirs[from.index()], label.alias as usize);
-        if let Some((name, ancestry)) = label.meaning {
-            let in_team = name.origin.index() < store.schema.team.nodes.len();
-            let kind = session
-                .kinds
-                .ours(&store.schema, name.kind)
-                .filter(|&kind| in_team && store.schema.is_bulk(kind));
-            let name = kind.map(|kind| RunName { kind, ..name });
-            // Only this boot can start a run of its own.
-            let name = name.filter(|name| {
-                (name.origin, name.boot) != (store.me, store.boot) || store.find(name).is_some()
-            });
-            theirs.resize(theirs.len().max(index + 1), Meaning::Unknown);
-            let no = name.map(|name| store.meet_at(name, ancestry, label.depth));
-            theirs[index] = no.map_or(Meaning::Foreign, Meaning::Run);
-            // An origin gives up the link of its claim messages alone, while others go on knowing it.
-            if let Some(no) = no.filter(|no| store[*no].name.kind != store.schema.claims)
-                && (label.was_lost || ancestry == Ancestry::Lost)
-                && store[no].parent.is_some()
-            {
-                store.note_relinked(no);
-            }
+        if let Some(meaning) = label.meaning {
+            theirs.resize(theirs.len().max(index + 1), Alias::Unknown);
+            theirs[index] = our_name(store, session, meaning.name)
+                .map_or(Alias::Foreign, |name| Alias::Known(Meaning { name, ..meaning }));
         }
         match theirs.get(index) {
-            Some(Meaning::Run(no)) => return Some(*no),
-            Some(Meaning::Foreign) => {}
+            Some(Alias::Known(meaning)) => return Some(*meaning),
+            Some(Alias::Foreign) => {}
             _ if self.unknown.len() < 64 && !self.unknown.contains(&(from, label.alias)) => {
                 self.unknown.push((from, label.alias));
             }
@@ -167,4 +155,10 @@ impl Names {
         self.unknown
             .retain(|&(node, alias)| !audience.contains(node) || !draft.push(&Item::Unknown { node, alias }));
     }
+}
+
+/// A name that a peer has given, with this node's number for its type, if the two share that stream.
+pub fn our_name(store: &Store, session: &Session, name: RunName) -> Option<RunName> {
+    let kind = session.kinds.ours(&store.schema, name.kind).filter(|kind| store.schema.is_bulk(*kind))?;
+    (name.origin.index() < store.schema.team.nodes.len()).then_some(RunName { kind, ..name })
 }

@@ -80,6 +80,10 @@ impl Teller {
         self.outlets[outlet].due
     }
 
+    pub fn audience(&self, outlet: usize) -> NodeSet {
+        self.outlets[outlet].audience
+    }
+
     /// Plans a summary for those outlets that reach any of `nodes`.
     fn plan(&mut self, nodes: NodeSet, no: RunNo, due: Time, claims: bool, change: impl Fn(&mut Telling)) {
         for outlet in self.outlets.iter_mut().filter(|outlet| !(outlet.audience & nodes).is_empty()) {
@@ -215,7 +219,7 @@ impl Bulk {
         let pending = self.teller.outlets[outlet].pending.iter().filter(|(_, telling)| telling.due <= cx.now);
         // The runs of one boot are cheaper to name together.
         let mut due: Vec<_> =
-            pending.map(|(no, telling)| (telling.due, cx.store[*no].name.boot, *no)).collect();
+            pending.map(|(no, telling)| (telling.due, cx.store[*no].last_span().name.boot, *no)).collect();
         due.sort_unstable();
         for (.., no) in due {
             if draft.room() < SUMMARY_BYTES || !self.fill_summary(cx, outlet, no, listeners, draft) {

@@ -44,12 +44,18 @@ impl Bulk {
 
     /// Recovers what it can of a mix that has just arrived, and whatever that frees on the shelf.
     pub(super) fn take_mix(&mut self, cx: &mut Context, from: NodeId, mix: &Mix, counters: &mut Counters) {
-        let term = |Segment { run, range, at }: &Segment| Term {
-            run: self.resolve(cx, from, run),
-            range: range.clone(),
-            at: *at,
-        };
-        let terms: Vec<_> = mix.segments.iter().map(term).collect();
+        let mut terms = Vec::with_capacity(mix.segments.len());
+        for Segment { run, range, at } in &mix.segments {
+            let (parts, mut at) = (self.resolve_range(cx, from, run, range), *at);
+            if parts.is_empty() {
+                terms.push(Term { run: None, range: range.clone(), at });
+            }
+            for (no, range) in parts {
+                let len = (range.end - range.start) as usize;
+                terms.push(Term { run: Some(no), range, at });
+                at += len;
+            }
+        }
         for (no, range) in resolved(&terms) {
             self.overhear(cx, from, no, range);
             self.weights.note_aired(cx.store[no].name.kind, range.end - range.start);

@@ -187,8 +187,6 @@ impl Node {
         node.store.start_hold();
         node.follow_store(now);
         node.step_claims(now);
-        let (bulk, mut cx) = node.bulk(now);
-        bulk.let_rest(&mut cx);
         Ok(node)
     }
 
@@ -285,6 +283,8 @@ impl Node {
         }
         let (bulk, mut cx) = self.bulk(now);
         bulk.tick(&mut cx);
+        self.place_waits();
+        self.wake_subscriptions(&[]);
         self.ask_vouchers();
         self.check_all_waits();
         self.copy_held_values(now);
@@ -312,7 +312,7 @@ impl Node {
         // Open subscriptions that lag are spared only until writes are being refused.
         let spare_readers =
             std::mem::take(&mut self.writer.refused_bytes) == 0 && self.store.has_room(Class::Key);
-        let places = cursors::places(&mut self.store);
+        let places = cursors::places(&self.store);
         let readers = (self.subscriptions.values_mut())
             .filter_map(|reader| (reader.keeps_up() || spare_readers).then_some(Subscription::runs(reader)));
         let readers: Vec<_> = places.iter().chain(readers).collect();

@@ -122,8 +122,7 @@ impl Node {
         }
         let (mut records, mut bytes) = (Vec::<Record>::with_capacity(values.len()), 0);
         for value in values {
-            let run = self.store[value.run].name;
-            let id = RecordId { kind: read.kind, origin: run.origin, boot: run.boot, seq: value.end };
+            let id = self.store[value.run].id_at(value.end);
             match self.store.fetch(value) {
                 // The page was cut by its stored size, and may inflate to a thousand times that.
                 Some(content)
@@ -213,7 +212,10 @@ impl Node {
                 self.take_version(now, origin, boot, mark.version.min(MAX_CLOCK));
             }
         }
-        let mut subscription = Subscription::new(&mut self.store, &self.urgent.board, &kinds, &token, floors);
+        for place in token.places().filter(|place| kinds.contains(&place.kind)) {
+            self.seek_mark(place);
+        }
+        let mut subscription = Subscription::new(&self.store, &self.urgent.board, &kinds, &token, floors);
         if matches!(start, Start::Now) {
             subscription.skip_posts();
         }
@@ -221,6 +223,17 @@ impl Node {
         self.subscriptions.insert(id, subscription);
         self.follow_store(now);
         Ok((id, token))
+    }
+
+    /// Has teammates asked about a mark whose boot is not known here, or that shows a longer past of this node.
+    fn seek_mark(&mut self, place: RecordId) {
+        let is_news = match place.origin == self.store.me {
+            true => place.boot != self.store.boot,
+            false => self.store.find(&place.into()).is_none(),
+        };
+        if is_news && self.schema.is_bulk(place.kind) {
+            self.store.seek(place);
+        }
     }
 
     /// Learns of a version that a boot gave out, so that its node's later boots can be made to outrank it.

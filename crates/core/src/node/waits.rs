@@ -1,13 +1,13 @@
 //! Waits for replication (P2).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rille_log::RunNo;
 use rille_types::{Policy, Time};
 
 use super::Node;
-use crate::store::{Current, Store};
-use crate::wire::{Ancestry, RunName};
+use crate::store::{Current, Presence, Store};
+use crate::wire::RunName;
 use crate::{CallId, Notice, Receipt, RecordId, Refusal};
 
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub struct Waits {
     /// By run and end of the record: the receipt that was given for it.
     receipts: BTreeMap<(RunNo, u64, CallId), Receipt>,
     places: BTreeMap<CallId, (RunNo, u64)>,
+    /// The receipts whose records this disk does not know, by boot.
+    unplaced: BTreeMap<RunName, BTreeMap<CallId, Receipt>>,
 }
 
 impl Waits {
@@ -57,22 +59,44 @@ impl Node {
             }
             return Ok(call);
         }
-        let name = RunName { kind: id.kind, origin: id.origin, boot: id.boot };
-        let written = self.store.find(&name).map_or(0, |no| self.store[no].end);
-        if id.seq == 0 || id.seq >> 46 != 0 || id.boot == self.store.boot && id.seq > written {
+        if id.seq == 0 || id.seq >> 46 != 0 || id.boot == self.store.boot && self.store.locate(id).is_none() {
             return Err(Refusal::Invalid("this node has not given out that receipt".into()));
         }
-        let (no, call) = (self.store.meet(name, Ancestry::Unknown), self.next_call());
-        self.store.learn_end(no, id.seq);
-        self.waits.insert(call, (no, id.seq), receipt);
+        let call = self.next_call();
+        let placed = self.place_wait(call, receipt);
         self.follow_store(now);
-        self.check_waits(&[no]);
+        self.check_waits(placed.as_slice());
         Ok(call)
+    }
+
+    /// Returns the run of the receipt's record, if that is known.
+    fn place_wait(&mut self, call: CallId, receipt: Receipt) -> Option<RunNo> {
+        match self.store.seek(receipt.id) {
+            Presence::Here(no, end) => {
+                self.waits.insert(call, (no, end), receipt);
+                return Some(no);
+            }
+            Presence::Sought => {
+                _ = self.waits.unplaced.entry(receipt.id.into()).or_default().insert(call, receipt)
+            }
+            Presence::Absent => self.notices.push_back(Notice::Expired(call)),
+        }
+        None
+    }
+
+    /// Goes on with the waits whose records teammates are no longer being asked about.
+    pub(super) fn place_waits(&mut self) {
+        let answered = self.waits.unplaced.extract_if(.., |name, _| !self.store.is_sought(*name));
+        let waits: Vec<_> = answered.flat_map(|(_, waits)| waits).collect();
+        let runs: BTreeSet<_> =
+            waits.into_iter().filter_map(|(call, receipt)| self.place_wait(call, receipt)).collect();
+        self.check_waits(&Vec::from_iter(runs));
     }
 
     /// Forgets a wait whose caller has gone.
     pub fn cancel_wait(&mut self, call: CallId) {
         self.waits.remove(call);
+        self.waits.unplaced.values_mut().for_each(|waits| drop(waits.remove(&call)));
         self.urgent.cancel_wait(call);
     }
 
@@ -133,11 +157,11 @@ impl Node {
 
     /// The same for a `latest` value. The place is the receipt's, or that of a successor or a copy.
     fn judge_value(&mut self, no: RunNo, end: u64, Receipt { id, key, version }: &Receipt) -> Verdict {
-        let (store, RecordId { kind, origin, boot, seq }) = (&mut self.store, *id);
+        let (store, RecordId { kind, origin, .. }) = (&mut self.store, *id);
         // Until the lost past is in the table, nothing says whether it has overtaken the value.
         let is_known = !self.bulk.level.awaits_past(kind) && store.hold_stage().is_none();
         let Some(is_kept) = store.is_kept(no, end).filter(|_| is_known) else { return Verdict::Unvouched };
-        let written = store.find(&RunName { kind, origin, boot }).map_or((no, end), |run| (run, seq));
+        let written = store.locate(*id).unwrap_or((no, end));
         let current = store.current(kind, key, origin).filter(|value| value.version >= *version);
         let is_overtaken =
             |value: &Current| (value.version > *version || !is_kept) && store.has_overtaken(*value, written);
@@ -190,7 +214,8 @@ enum Verdict {
 }
 
 fn needs_voucher(store: &Store, no: RunNo, end: u64) -> bool {
-    store.loss(no).is_forfeit(end) || !store.is_current(no) && store.known_replicated(no) < end
+    store.loss(no).is_forfeit(end)
+        || !store.is_of_this_boot(no, end) && !store.known_replicated(no).contains(&(end - 1))
 }
 
 /// The longest prefix of an own run that a peer has fsynced, for `all` with everything before it in the stream.

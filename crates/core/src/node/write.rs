@@ -65,7 +65,7 @@ impl Accepted {
         let last = self.places.back_mut().filter(|(no, _)| store[*no].name.kind == kind);
         let no = last.as_ref().map_or_else(|| store.own_run(kind), |(no, _)| *no);
         let place = store.reserve(no, content, &mut self.encoded);
-        let id = RecordId { kind, origin: store.me, boot: store.boot, seq: place.end };
+        let id = store[no].id_at(place.end);
         match last {
             Some((_, last)) => last.end = place.end,
             None => self.places.push_back((no, place)),
@@ -109,7 +109,10 @@ impl Writer {
         };
         let count = |kind| {
             let version = store.load(Section::UrgentLast, &store.type_prefix(kind)).unwrap_or(0);
-            urgent::seq_after(store.head(kind).map_or(store.boot, |no| store[no].name.boot), version)
+            urgent::seq_after(
+                store.head(kind).map_or(store.boot, |no| store[no].last_span().name.boot),
+                version,
+            )
         };
         Self {
             queue: VecDeque::new(),

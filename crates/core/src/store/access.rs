@@ -109,11 +109,6 @@ impl Store {
         Ok(())
     }
 
-    /// The prefix of an own run that peers had acknowledged while a bare prefix could be trusted.
-    pub fn known_replicated(&self, no: RunNo) -> u64 {
-        table::load(&self.log, &table::key(table::REPLICATED, &no.to_be_bytes())).unwrap_or(0)
-    }
-
     /// Whether the node was catching up with its own past when this was last saved.
     pub fn is_behind(&self) -> bool {
         self.log.get(&[table::BEHIND]).is_some()

@@ -1,5 +1,7 @@
 //! How much of each run the teammates have said that they have fsynced.
 
+use std::ops::Range;
+
 use rille_log::RunNo;
 use rille_types::NodeId;
 
@@ -22,10 +24,25 @@ impl Store {
             self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &acked);
             if self.is_current(no) {
                 let prefix = self.acked_by_any(no).min(self.loss(no).forfeit.unwrap_or(u64::MAX));
-                let key = table::key(table::REPLICATED, &no.to_be_bytes());
-                table::save(&mut self.log, &key, &prefix);
+                // A bare prefix says nothing of an earlier boot's records.
+                let (known, own) = (self.known_replicated(no), self[no].last_span().start);
+                if prefix > own {
+                    let start = if known.end >= own { known.start } else { own };
+                    table::save(
+                        &mut self.log,
+                        &table::key(table::REPLICATED, &no.to_be_bytes()),
+                        &(prefix, start),
+                    );
+                }
             }
         }
+    }
+
+    /// The latest bytes of an own run that peers had acknowledged while a bare prefix could be trusted.
+    pub fn known_replicated(&self, no: RunNo) -> Range<u64> {
+        let entry = self.log.get(&table::key(table::REPLICATED, &no.to_be_bytes()));
+        let (end, start) = entry.map(table::decode_extended).unwrap_or_default();
+        start..end
     }
 
     /// The prefix of a run that every teammate has acknowledged.

@@ -1,29 +1,27 @@
-//! Links each run to the one before it in its stream.
+//! Adds boots to a stream: each as the next span of a run, or as a new run that is linked to the one before it.
+//!
+//! A boot on a sound disk says that it *continues* the last. It then extends that boot's run, wherever that still ends
+//! at the same place. So a stream has one run, and one or two more for each disk fault.
 
 use rille_log::RunNo;
+use rille_types::TypeId;
 
 use super::{Run, Store, table};
-use crate::wire::{Ancestry, RunName};
+use crate::wire::{Ancestry, Loss, RunName};
 
 impl Store {
-    /// Finds or adds a run, and learns its ancestry.
+    /// Finds or adds a boot, and learns its ancestry. Returns the run in which it starts.
     pub fn meet(&mut self, name: RunName, ancestry: Ancestry) -> RunNo {
-        let no = self.find(&name).unwrap_or_else(|| {
-            let no = self.runs.len() as RunNo;
-            self.runs.push(Some(Run::new(name, self.schema.team.nodes.len())));
-            self.by_name.insert(name, no);
-            self.by_kind[name.kind.index()].push(no);
-            self.save_run(no);
-            no
-        });
-        if ancestry.is_better_than(self[no].ancestry) {
+        let Some((no, span)) = self.first_span(name) else {
+            return self.extend(name, ancestry).unwrap_or_else(|| self.add_run(name, ancestry));
+        };
+        if span.start == 0 && ancestry.is_better_than(self[no].ancestry) {
             if self[no].ancestry == Ancestry::Lost {
-                self.note_relinked(no);
+                self[no].was_lost = true;
+                self.log.put(&table::key(table::RELINKED, &no.to_be_bytes()), &[]);
             }
             self.link(no, ancestry);
             self.save_run(no);
-            let is_shared = self.schema.is_bulk(name.kind) && name.kind != self.schema.claims;
-            self[no].is_adrift = ancestry == Ancestry::Lost && is_shared && !self.is_current(no);
             // Whatever waited for the ancestry, here or further down the chain, looks again after the commit.
             let mut open = vec![no];
             while let Some(run) = open.pop() {
@@ -34,48 +32,105 @@ impl Store {
         no
     }
 
-    /// The same for a run that is known to have `depth` runs before it.
-    pub fn meet_at(&mut self, name: RunName, ancestry: Ancestry, depth: u32) -> RunNo {
-        let no = self.meet(name, ancestry);
-        if depth > self[no].depth {
-            self[no].depth = depth;
-            table::save(&mut self.log, &table::key(table::DEPTH, &no.to_be_bytes()), &depth);
-        }
+    pub(super) fn add_run(&mut self, name: RunName, ancestry: Ancestry) -> RunNo {
+        let no = self.runs.len() as RunNo;
+        self.runs.push(None);
+        self.insert_run(no, Run::new(name, ancestry, self.schema.team.nodes.len()));
+        self.link(no, ancestry);
+        self.save_run(no);
+        self.staged.push((no, 0..0));
         no
     }
 
-    /// Notes that a run's link was lost, here or elsewhere. Every disk must know, because tokens outlive disks.
-    pub fn note_relinked(&mut self, no: RunNo) {
-        if self.relinked.insert(no) {
-            self.log.put(&table::key(table::RELINKED, &no.to_be_bytes()), &[]);
-            self.staged.push((no, 0..0));
+    pub(super) fn insert_run(&mut self, no: RunNo, run: Run) {
+        let name = run.name;
+        self.by_name.extend((run.span(0).offset == 0).then_some((name, no)));
+        self.extended.extend((run.span_count() > 1).then_some((name.kind, name.origin, no)));
+        self.by_kind[name.kind.index()].push(no);
+        self.runs[no as usize] = Some(run);
+    }
+
+    /// Makes a boot the next span of the run that it continues, if that run ends where the boot starts.
+    fn extend(&mut self, name: RunName, ancestry: Ancestry) -> Option<RunNo> {
+        let Ancestry::Continues { boot, len } = ancestry else { return None };
+        let (no, last) = self.nearest(RunName { boot, ..name }, len)?;
+        let (run, start) = (&self[no], last.position(len));
+        // The run that this disk writes takes no boot of another disk.
+        let may_follow = self.head(name.kind) != Some(no) || (name.origin, name.boot) == (self.me, self.boot);
+        let is_at_end = last.end == u64::MAX && start > last.start && start >= run.end;
+        if !may_follow || !is_at_end || run.ancestry == Ancestry::Unknown {
+            return None;
         }
-    }
-
-    /// Those of `no` and its ancestors that have regained their links.
-    pub fn relinked_up_to(&self, no: RunNo) -> Vec<RunNo> {
-        let leads_to_it =
-            |run: &RunNo| *run == no || self.ancestors(no).any(|(ancestor, _)| ancestor == *run);
-        self.relinked.iter().copied().filter(leads_to_it).collect()
-    }
-
-    /// Lets subscribers read a run of lost ancestry, once they have read the other chains that are known by now.
-    pub fn moor(&mut self, no: RunNo) {
-        self[no].is_adrift = false;
+        self.learn_end(no, start);
+        self[no].later_boots.push((name.boot, start));
+        if self.is_current(no) {
+            (self[no].reached, self[no].sent) = (start, start);
+        }
+        self.set_acked(no, name.origin, u64::MAX);
+        self.extended.insert((name.kind, name.origin, no));
+        self.touch_last_page(no);
+        self.save_run(no);
         self.staged.push((no, 0..0));
+        Some(no)
     }
 
+    /// This boot's run of a type, which starts with its first write.
+    pub fn own_run(&mut self, kind: TypeId) -> RunNo {
+        let name = RunName { kind, origin: self.me, boot: self.boot };
+        self.find(&name).unwrap_or_else(|| {
+            let ancestry = match self.own_ancestry[kind.index()] {
+                Ancestry::After { boot, len } if self.may_continue(kind) => Ancestry::Continues { boot, len },
+                other => other,
+            };
+            let (no, key) = (self.meet(name, ancestry), self.type_key(table::HEAD, kind));
+            table::save(&mut self.log, &key, &no);
+            no
+        })
+    }
+
+    /// Whether the run that this disk last wrote is just as it was left. Otherwise a new run keeps the next records from
+    /// waiting behind a hole, and starts at the same place on every node.
+    fn may_continue(&self, kind: TypeId) -> bool {
+        let Some(no) = self.head(kind) else { return false };
+        let run = &self[no];
+        table::load(&self.log, &self.type_key(table::WRITTEN, kind)) == Some((no, run.end))
+            && run.prefix() == run.end
+            && run.last_span().start < run.end
+            && run.children.is_empty()
+            && self.loss(no) == Loss::default()
+            && (run.applied == run.end || !self.schema.is_tabled(kind))
+    }
+
+    /// The run in which this node keeps the time-sensitive records of a teammate's boot.
+    pub fn guest_run(&mut self, name: RunName) -> RunNo {
+        self.tail_of(name).unwrap_or_else(|| {
+            let last = self.runs_of(name.kind).filter(|(_, run)| run.name.origin == name.origin).last();
+            let ancestry = last.map_or(Ancestry::First, |(_, run)| {
+                let span = run.last_span();
+                Ancestry::Continues { boot: span.name.boot, len: span.offset_at(run.end.max(span.start)) }
+            });
+            self.meet(name, ancestry)
+        })
+    }
+
+    /// Gives up on learning what precedes a run.
+    pub fn lose_link(&mut self, no: RunNo) {
+        self.meet(self[no].name, Ancestry::Lost);
+    }
+
+    /// Links a run to its parent. One that is not known, after damage, gets a run that is known only by name.
     pub(super) fn link(&mut self, no: RunNo, ancestry: Ancestry) {
         self[no].ancestry = ancestry;
-        if let Ancestry::After { boot, len } = ancestry {
-            let parent = self.meet(RunName { boot, ..self[no].name }, Ancestry::Unknown);
+        if let Some((boot, len)) = ancestry.parent() {
+            let name = RunName { boot, ..self[no].name };
+            self.meet(name, Ancestry::Unknown);
+            let (parent, span) = self.reach(name, len).expect("it was just met");
             // No honest node names a descendant as its parent, and every walk up a chain relies on that.
             if parent != no
                 && (self[no].children.is_empty() || self.ancestors(parent).all(|(run, _)| run != no))
             {
-                self[no].parent = Some((parent, len));
+                self[no].parent = Some((parent, span.position(len)));
                 self[parent].children.push(no);
-                self.learn_end(parent, len);
             }
         }
         self.update_rooted(no);
@@ -86,14 +141,15 @@ impl Store {
         std::iter::successors(self[no].parent, |(parent, _)| self[*parent].parent)
     }
 
+    /// Those of them that a subscriber reads before it. One may have read a run while its link was lost.
+    pub fn read_before(&self, no: RunNo) -> impl Iterator<Item = (RunNo, u64)> {
+        let parent = |no: RunNo| self[no].parent.filter(|_| !self[no].was_lost);
+        std::iter::successors(parent(no), move |(run, _)| parent(*run))
+    }
+
     /// Whether a place, a run and an offset, comes no later than another on one chain.
     pub fn precedes(&self, (no, offset): (RunNo, u64), later: (RunNo, u64)) -> bool {
         std::iter::once(later).chain(self.ancestors(later.0)).any(|(run, len)| run == no && offset <= len)
-    }
-
-    /// The first known run of the chain that `no` is on.
-    pub fn root(&self, no: RunNo) -> RunNo {
-        self.ancestors(no).last().map_or(no, |(run, _)| run)
     }
 
     /// Whether saying that a child is rooted says all that there is to say about this run.

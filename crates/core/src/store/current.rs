@@ -5,7 +5,7 @@
 use rille_types::{NodeId, TypeId};
 
 use super::Store;
-use super::record::{self, Content, Decoded};
+use super::record::{Content, Decoded};
 use super::table::{self, Current};
 
 /// The keys in one page of a scan, and the bytes after which it ends early.
@@ -77,7 +77,7 @@ impl Store {
     /// Reads a value, unless its bytes are damaged.
     pub fn fetch(&mut self, current: Current) -> Option<Content> {
         let bytes = self.read(current.run, current.start..current.end)?.into();
-        match record::decode(&self[current.run].name, current.start, &bytes) {
+        match self[current.run].decode(current.start, &bytes) {
             Decoded::Whole(content, _) => Some(content),
             _ => None,
         }

@@ -29,7 +29,7 @@ impl Store {
                     end
                 }
                 Step::Gap { end } => {
-                    if self.is_current(no) {
+                    if self.is_of_this_boot(no, end) {
                         self.versions.forget_pending(self[no].name.kind);
                     }
                     end
@@ -49,7 +49,7 @@ impl Store {
         tracing::trace!(name = ?self[new.run].name, key, ?new, ?old, "value");
         if !self.schema.is_bulk(kind) {
             self.raise_clock(new.version);
-        } else if self.is_current(new.run) {
+        } else if self.is_of_this_boot(new.run, new.end) {
             self.versions.entered(kind, key, new.version);
         } else if self.versions.hear(origin, new.version) && origin == self.me {
             self.fall_behind();
@@ -93,7 +93,7 @@ impl Store {
             return None;
         }
         // After damage, the winner may be a teammate's copy of a later write of this boot.
-        let is_newer = self.is_current(loser.run) && !self.wounds.has_hit_this_boot;
+        let is_newer = self.is_of_this_boot(loser.run, loser.end) && !self.wounds.has_hit_this_boot;
         let again = is_newer.then(|| self.fetch(loser)).flatten();
         if again.is_none() {
             tracing::warn!(
@@ -107,7 +107,7 @@ impl Store {
 
     /// Whether this disk wrote the record that ends at a place, and an own `value` does not follow it.
     pub fn has_overtaken(&self, value: Current, place: (RunNo, u64)) -> bool {
-        !self.is_current(value.run)
+        !self.is_of_this_boot(value.run, value.end)
             && !self.precedes(place, (value.run, value.end))
             && self.head(self[place.0].name.kind).is_some_and(|head| self.precedes(place, (head, u64::MAX)))
     }

@@ -113,7 +113,9 @@ impl Store {
             return;
         }
         let has_sent = self.runs().any(|(no, run)| {
-            run.sent > 0 && self.is_current(no) && self.schema.is_bulk_latest(run.name.kind)
+            run.sent > run.last_span().start
+                && self.is_current(no)
+                && self.schema.is_bulk_latest(run.name.kind)
         });
         let Some(hold) = &mut self.hold else { return };
         hold.from.insert(no, offset);
@@ -167,16 +169,17 @@ impl Store {
 
     pub fn answer_hold(&self, asker: NodeId, boot: Option<BootId>) -> Answer {
         let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
-        let mut runs: Vec<_> =
-            kinds.filter_map(|kind| self.find(&RunName { kind, origin: asker, boot: boot? })).collect();
+        let spans = kinds.filter_map(|kind| self.first_span(RunName { kind, origin: asker, boot: boot? }));
+        let mut places: Vec<_> = spans.map(|(no, span)| (no, span.start)).collect();
         let mut descendants = std::iter::from_fn(|| {
-            let run = &self[runs.pop()?];
-            runs.extend(&run.children);
-            Some(run)
+            let (no, start) = places.pop()?;
+            let follows = |child: &&RunNo| self[**child].parent.is_some_and(|(_, len)| len > start);
+            places.extend(self[no].children.iter().filter(follows).map(|child| (*child, 0)));
+            Some((no, start))
         });
         Answer {
             top: self.versions.top(asker),
-            knows_boot: descendants.any(|run| run.top() > 0),
+            knows_boot: descendants.any(|(no, start)| self[no].top() > start),
             is_behind: self.hold_stage() == Some(Stage::Behind),
         }
     }
@@ -198,6 +201,7 @@ impl Store {
         if answer.knows_boot {
             // The earlier boots' writes have had their turn, and may have been replaced since.
             hold.from.retain(|no, _| self.get(*no).is_some() && self.is_current(*no));
+            hold.from.iter_mut().for_each(|(no, from)| *from = self[*no].last_span().start.max(*from));
             hold.first_boot = None;
         }
         hold.answered.insert(from);

@@ -1,16 +1,30 @@
 //! Asserts the invariants that the store's module lists.
 
 use super::Store;
+use crate::wire::Ancestry;
 
 impl Store {
     /// Panics if an invariant is broken.
     pub fn check_invariants(&self) {
-        for &no in self.changed() {
-            let run = &self[no];
+        for (no, run) in self.runs() {
             let name = run.name;
-            assert!(run.top() <= run.end, "{name:?} has bytes beyond its end");
-            assert!(run.pruned <= run.prefix(), "{name:?} needs bytes that it has pruned");
-            assert!(run.durable() <= run.prefix(), "{name:?} has settled bytes that are not done");
+            assert!(run.top().max(run.last_span().start) <= run.end, "{name:?} goes beyond its end");
+            assert!(
+                run.pruned.max(run.durable()) <= run.prefix(),
+                "{name:?} needs bytes that are pruned or settled"
+            );
+            let is_unknown = run.ancestry == Ancestry::Unknown;
+            assert!(!is_unknown || self.held(no).is_empty(), "{name:?} has bytes and no ancestry");
+            let is_rooted = run.parent.map_or(!is_unknown, |(parent, len)| {
+                let parent = &self[parent];
+                assert!((parent.name.kind, parent.name.origin) == (name.kind, name.origin));
+                assert!(
+                    len <= parent.end && parent.children.contains(&no),
+                    "{name:?} is not linked to its parent"
+                );
+                parent.rooted && parent.durable() >= len
+            });
+            assert_eq!(run.rooted, is_rooted, "whether {name:?} is rooted");
         }
     }
 }

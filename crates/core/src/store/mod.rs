@@ -1,8 +1,15 @@
 //! Runs on the log: what this node holds, and how much of it is durable.
 //!
-//! A run is the sequence of bytes that one boot of one node wrote to one type. Each run names the one before it,
-//! so a stream is a chain of runs; a lost disk starts a new chain, and an old disk forks one. A node's own runs
-//! and those that it relays are stored alike.
+//! A run is the bytes that an unbroken line of boots of one node wrote to one type. A stream has one run until a disk
+//! fails: an empty disk starts a new chain of runs, and an old one forks a chain. A node's own runs and those that it
+//! relays are stored alike.
+//!
+//! Invariants, which `invariants` asserts:
+//! - What is pruned or settled is done, and what is done lies before the run's end.
+//! - A run's parent is of its stream, and is at least as long as the run says.
+//! - A run is rooted exactly when all that precedes it is settled.
+//! - A run has bytes only if its own ancestry is known.
+//! - Only teammates and this node's own writes add to a stream. No token or receipt does.
 
 mod access;
 mod acks;
@@ -17,6 +24,7 @@ mod invariants;
 mod living;
 mod loss;
 mod open;
+mod pages;
 pub mod payload;
 mod pledge;
 mod prune;
@@ -24,6 +32,8 @@ pub mod reader;
 pub mod record;
 mod room;
 mod run;
+mod seek;
+mod spans;
 mod staging;
 mod stale;
 mod table;
@@ -47,6 +57,8 @@ pub use event::Event;
 pub use hold::{Answer, Stage};
 pub use open::{check_identity, format};
 pub use run::Run;
+pub use seek::Presence;
+pub use spans::Span;
 pub use table::Current;
 pub use transit::Transit;
 pub use versions::Standing;
@@ -59,6 +71,7 @@ use self::loss::Losses;
 use self::pledge::Pledges;
 use self::versions::Versions;
 use self::wounds::Wounds;
+use crate::RecordId;
 use crate::schema::Schema;
 use crate::wire::{Ancestry, RunName};
 
@@ -77,19 +90,21 @@ pub struct Store {
     pub retired: NodeSet,
     /// `None` for the runs of a type that the team file no longer has.
     runs: Vec<Option<Run>>,
+    /// The runs by their first boots, and those that have later ones.
     by_name: BTreeMap<RunName, RunNo>,
+    extended: BTreeSet<(TypeId, NodeId, RunNo)>,
+    unsaved_pages: pages::Unsaved,
+    /// The boots that teammates are being asked about: each with the place, and the boot in which that began.
+    sought: BTreeMap<RunName, (RecordId, BootId)>,
     /// For each type, its runs in order.
     by_kind: Vec<Vec<RunNo>>,
-    changed: BTreeSet<RunNo>,
     /// For each type, its number on this disk.
     pub type_numbers: Vec<u16>,
-    /// For each type, what this boot's run follows, and its depth.
-    own_ancestry: Vec<(Ancestry, u32)>,
+    /// For each type, what this boot's records follow.
+    own_ancestry: Vec<Ancestry>,
     staged: Staged,
     /// Runs whose acknowledgements have changed since they were saved.
     unsaved_acks: BTreeSet<RunNo>,
-    /// The runs whose links were lost and have come back. They may have been read before their ancestors.
-    pub relinked: BTreeSet<RunNo>,
     pledges: Pledges,
     transit: Option<Transit>,
     obstacles: room::Obstacles,
@@ -111,10 +126,6 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn find(&self, name: &RunName) -> Option<RunNo> {
-        self.by_name.get(name).copied()
-    }
-
     /// One more than the highest run number.
     pub fn run_count(&self) -> usize {
         self.runs.len()
@@ -142,17 +153,6 @@ impl Store {
         table::load(&self.log, &self.type_key(table::HEAD, kind)).filter(|head| self.get(*head).is_some())
     }
 
-    /// The runs that may have changed since [`forget_changes`](Self::forget_changes).
-    pub fn changed(&self) -> &BTreeSet<RunNo> {
-        &self.changed
-    }
-
-    pub fn forget_changes(&mut self) {
-        for no in std::mem::take(&mut self.changed) {
-            self.runs[no as usize].iter_mut().for_each(|run| run.is_changed = false);
-        }
-    }
-
     /// The runs that teammates are owed.
     pub fn bulk_runs(&self) -> impl Iterator<Item = (RunNo, &Run)> {
         self.runs().filter(|(_, run)| self.schema.is_bulk(run.name.kind))
@@ -165,8 +165,12 @@ impl Store {
 
     /// Whether this boot writes the run.
     pub fn is_current(&self, no: RunNo) -> bool {
-        let name = self[no].name;
-        name.origin == self.me && name.boot == self.boot
+        self[no].name.origin == self.me && self[no].last_span().name.boot == self.boot
+    }
+
+    /// Whether this boot wrote the byte before `end`.
+    pub fn is_of_this_boot(&self, no: RunNo, end: u64) -> bool {
+        self.is_current(no) && end > self[no].last_span().start
     }
 
     /// Whether some boot of this node wrote the run.
@@ -192,24 +196,12 @@ impl Store {
         }
     }
 
-    /// This boot's run of a type, which starts with its first write.
-    pub fn own_run(&mut self, kind: TypeId) -> RunNo {
-        let name = RunName { kind, origin: self.me, boot: self.boot };
-        self.find(&name).unwrap_or_else(|| {
-            let (ancestry, depth) = self.own_ancestry[kind.index()];
-            let no = self.meet_at(name, ancestry, depth);
-            let key = self.type_key(table::HEAD, kind);
-            table::save(&mut self.log, &key, &no);
-            no
-        })
-    }
-
     /// Gives `content` the next place in a run that only this node writes, and adds its bytes to `out`. The caller
     /// [`put`](Self::put)s them.
     pub fn reserve(&mut self, no: RunNo, content: &record::Content, out: &mut Vec<u8>) -> Range<u64> {
         let (run, before) = (&mut self[no], out.len());
-        let start = run.end;
-        record::encode(&run.name, start, content, out);
+        let (start, span) = (run.end, run.last_span());
+        record::encode(&span.name, span.offset_at(start), content, out);
         run.end += (out.len() - before) as u64;
         start..run.end
     }
@@ -263,7 +255,8 @@ impl Store {
         let type_number = self.type_numbers[name.kind.index()];
         let stored =
             table::StoredRun { type_number, origin: name.origin, boot: name.boot, ancestry, pruned, applied };
-        table::save(&mut self.log, &table::key(table::RUN, &no.to_be_bytes()), &stored);
+        let later_boots = self[no].later_boots.len();
+        table::save(&mut self.log, &table::key(table::RUN, &no.to_be_bytes()), &(stored, later_boots));
     }
 }
 
@@ -276,10 +269,6 @@ impl Index<RunNo> for Store {
 
 impl IndexMut<RunNo> for Store {
     fn index_mut(&mut self, no: RunNo) -> &mut Run {
-        let run = self.runs[no as usize].as_mut().expect("a run of a type in the team file");
-        if !std::mem::replace(&mut run.is_changed, true) {
-            self.changed.insert(no);
-        }
-        run
+        self.runs[no as usize].as_mut().expect("a run of a type in the team file")
     }
 }

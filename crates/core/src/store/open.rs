@@ -14,7 +14,7 @@ use super::pledge::Pledges;
 use super::table::{self, Identity, StoredRun, StoredType};
 use super::versions::Versions;
 use super::wounds::Wounds;
-use super::{Run, Stage, Store};
+use super::{Run, Stage, Store, pages};
 use crate::OpenError;
 use crate::schema::Schema;
 use crate::wire::{Ancestry, RunName};
@@ -44,7 +44,6 @@ impl Store {
             living: BTreeMap::new(),
             sweeps: BTreeMap::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
-            changed: BTreeSet::new(),
             versions: Versions::load(&log, me, size, schema.types.len()),
             digests: Digests::new(schema.types.len(), size),
             hold: Hold::load(&log),
@@ -59,10 +58,12 @@ impl Store {
             retired: NodeSet::EMPTY,
             runs: Vec::new(),
             by_name: BTreeMap::new(),
+            extended: BTreeSet::new(),
+            unsaved_pages: pages::Unsaved::default(),
+            sought: BTreeMap::new(),
             own_ancestry: Vec::new(),
             staged: Vec::new(),
             unsaved_acks: BTreeSet::new(),
-            relinked: BTreeSet::new(),
             events: BTreeSet::new(),
         };
         store.load_runs(damaged);
@@ -87,38 +88,55 @@ impl Store {
     }
 
     fn load_runs(&mut self, damaged: bool) {
-        let stored: Vec<(RunNo, StoredRun)> = table::tagged(&self.log, table::RUN)
+        let stored: Vec<(RunNo, (StoredRun, usize))> = table::tagged(&self.log, table::RUN)
             .filter_map(|(key, value)| {
-                Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode(value)))
+                Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode_extended(value)))
             })
             .collect();
         // Damage can take a run's entry and leave its bytes. Its number must not be given to another run.
         let named = stored.last().map_or(0, |(no, _)| *no as usize + 1);
         self.runs.resize_with(named.max(self.log.runs().last().map_or(0, |no| *no as usize + 1)), || None);
-        self.discard_nameless_runs(&stored);
+        let mut nameless: BTreeSet<_> = self.log.runs().into_iter().collect();
         let mut links = Vec::new();
-        for (no, stored) in stored {
+        for (no, (stored, later_boots)) in stored {
+            let Some(later_boots) =
+                pages::load(&self.log, no, later_boots).filter(|_| self.has_place_for(&stored))
+            else {
+                self.log.delete(&table::key(table::RUN, &no.to_be_bytes()));
+                // The log then keeps the number from being given to another run.
+                self.log.void(no, 0..1);
+                continue;
+            };
+            nameless.remove(&no);
             let Some(kind) = self.kind_of(stored.type_number) else { continue };
             let name = RunName { kind, origin: stored.origin, boot: stored.boot };
-            let mut run = Run::new(name, self.schema.team.nodes.len());
-            run.pruned = stored.pruned;
-            run.depth = table::load(&self.log, &table::key(table::DEPTH, &no.to_be_bytes())).unwrap_or(0);
+            let mut run = Run::new(name, stored.ancestry, self.schema.team.nodes.len());
+            (run.later_boots, run.pruned) = (later_boots, stored.pruned);
+            run.was_lost = self.log.get(&table::key(table::RELINKED, &no.to_be_bytes())).is_some();
             run.applied = if damaged { 0 } else { stored.applied };
             run.acked =
                 table::load(&self.log, &table::key(table::ACKED, &no.to_be_bytes())).unwrap_or(run.acked);
-            self.runs[no as usize] = Some(run);
-            self.by_name.insert(name, no);
-            self.by_kind[kind.index()].push(no);
+            self.insert_run(no, run);
             let done = self.stored_ranges(no);
             let run = &mut self[no];
             (run.settled, run.done) = (done.clone(), done);
-            run.end = run.top().max(stored.applied);
+            run.end = run.top().max(stored.applied).max(run.last_span().start);
             self.load_loss(no);
-            self.relinked.extend(self.log.get(&table::key(table::RELINKED, &no.to_be_bytes())).map(|_| no));
-            links.push((no, stored.ancestry));
+            // A crash may have come between the two commits that write a page.
+            self.touch_last_page(no);
+            match self[no].span(0).offset {
+                0 => links.push(no),
+                // Other runs may start in an overrun, and can find it only through its parent.
+                _ => self.link(no, stored.ancestry),
+            }
         }
-        for (no, ancestry) in links {
-            self.link(no, ancestry);
+        for no in nameless {
+            // Teammates send the bytes again, under their names.
+            let end = self.log.held(no).last().map_or(0, |range| range.end);
+            self.log.discard(no, 0..end);
+        }
+        links.into_iter().for_each(|no| self.link(no, self[no].ancestry));
+        for no in self.runs().map(|(no, _)| no).collect::<Vec<_>>() {
             // The next boot must read the run anew too, if a hole keeps this one from it.
             if damaged && self.schema.is_tabled(self[no].name.kind) {
                 self.save_run(no);
@@ -126,23 +144,26 @@ impl Store {
         }
     }
 
-    /// Frees the bytes of runs whose entries damage has taken. Peers send them again under their names.
-    fn discard_nameless_runs(&mut self, stored: &[(RunNo, StoredRun)]) {
-        for no in self.log.runs() {
-            if stored.binary_search_by_key(&no, |(no, _)| *no).is_err() {
-                let end = self.log.held(no).last().map_or(0, |range| range.end);
-                self.log.discard(no, 0..end);
+    /// Damage may have taken the span that an overrun follows. That boot's bytes would then come back in two runs.
+    fn has_place_for(&self, run: &StoredRun) -> bool {
+        let Some(kind) = self.kind_of(run.type_number) else { return true };
+        let name = RunName { kind, origin: run.origin, boot: run.boot };
+        match run.ancestry.parent() {
+            Some((boot, len)) if boot == run.boot => {
+                self.nearest(name, u64::MAX).is_some_and(|(_, span)| span.position(len) == span.end)
             }
+            _ => true,
         }
     }
 
-    fn ancestry_of_next_run(&self, kind: TypeId) -> (Ancestry, u32) {
+    fn ancestry_of_next_run(&self, kind: TypeId) -> Ancestry {
         match self.head(kind).map(|no| &self[no]) {
             Some(run) if run.end > 0 => {
-                (Ancestry::After { boot: run.name.boot, len: run.end }, run.depth.saturating_add(1))
+                let last = run.id_at(run.end);
+                Ancestry::After { boot: last.boot, len: last.seq }
             }
-            Some(run) => (run.ancestry, run.depth),
-            None => (Ancestry::First, 0),
+            Some(run) => run.ancestry,
+            None => Ancestry::First,
         }
     }
 }

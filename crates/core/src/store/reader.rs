@@ -52,17 +52,21 @@ impl Store {
 
     /// The start of a large record that `offset` lies inside. Only its head's checksum can show it.
     fn start_of_large(&mut self, no: RunNo, offset: u64) -> Option<u64> {
-        let (name, held) = (self[no].name, self.log.held(no).get(&(offset - 1))?.clone());
-        let first = held.start.max(offset.saturating_sub((MAX_BODY_BYTES + MAX_HEAD_BYTES) as u64));
+        let (span, held) = (self[no].span_before(offset), self.log.held(no).get(&(offset - 1))?.clone());
+        let first =
+            held.start.max(span.start).max(offset.saturating_sub((MAX_BODY_BYTES + MAX_HEAD_BYTES) as u64));
         let mut end = offset;
         while end > first {
             let start = end.saturating_sub(READ_AHEAD_BYTES as u64).max(first);
             let bytes = self.read(no, start..held.end.min(end + MAX_HEAD_BYTES as u64))?;
             for place in (start..end).rev() {
                 let least = ((offset - place) as usize).saturating_sub(MAX_HEAD_BYTES);
-                if let Some(size) =
-                    record::large_size(&name, place, &bytes[(place - start) as usize..], least)
-                {
+                if let Some(size) = record::large_size(
+                    &span.name,
+                    span.offset_at(place),
+                    &bytes[(place - start) as usize..],
+                    least,
+                ) {
                     return (place + size as u64 > offset).then_some(place);
                 }
             }
@@ -164,7 +168,7 @@ impl Reader {
             let size = (glimpsed.end - glimpsed.start) as usize;
             let decoded = match glimpsed.start == offset && self.buffer.len() < size {
                 true => Decoded::Short { needed: size, sure: true },
-                false => record::decode(&store[no].name, offset, &self.buffer),
+                false => store[no].decode(offset, &self.buffer),
             };
             let Decoded::Short { needed, sure } = decoded else { return Some(decoded) };
             if sure {

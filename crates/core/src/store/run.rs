@@ -4,19 +4,22 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
+use rille_types::BootId;
 
 use crate::wire::{Ancestry, RunName};
 
 pub struct Run {
+    /// Its stream and its first boot. A record's identity is [`id_at`](Self::id_at).
     pub name: RunName,
+    /// What precedes its first boot.
     pub ancestry: Ancestry,
-    /// The run that [`Ancestry::After`] names, and how much of it precedes this one.
+    /// Its other boots, each with the position of its first byte.
+    pub(super) later_boots: Vec<(BootId, u64)>,
+    /// The run in which its ancestry lies, and how much of it precedes this one.
     pub parent: Option<(RunNo, u64)>,
-    /// How many runs precede it, or 0 if that is not known. It orders the pieces of a chain that has lost links.
-    pub depth: u32,
-    /// Whether its link is newly known to be lost, so that the runs which it follows may still be unheard of.
-    pub is_adrift: bool,
-    /// More than one if the origin's disk was rolled back.
+    /// Whether its link was lost here, and has come back.
+    pub(super) was_lost: bool,
+    /// The runs that follow some of it.
     pub children: Vec<RunNo>,
     /// The run is at least this long.
     pub end: u64,
@@ -36,27 +39,23 @@ pub struct Run {
     pub acked: Vec<u64>,
     /// No byte from here on has been sent in this boot.
     pub sent: u64,
-    /// How many commits of this boot have said again what it is.
-    pub namings: u8,
     /// Bytes at which a search has found that no record starts.
     pub searched: Range<u64>,
     /// The last record whose head was read without the rest.
     pub glimpsed: Range<u64>,
-    /// Whether the store lists it as [changed](super::Store::changed).
-    pub is_changed: bool,
 }
 
 impl Run {
-    pub fn new(name: RunName, team_size: usize) -> Self {
+    pub fn new(name: RunName, ancestry: Ancestry, team_size: usize) -> Self {
         // An origin has what it wrote, until it says otherwise.
         let acked =
             (0..team_size).map(|node| if node == name.origin.index() { u64::MAX } else { 0 }).collect();
         Self {
             name,
-            ancestry: Ancestry::Unknown,
+            ancestry,
             parent: None,
-            depth: 0,
-            is_adrift: false,
+            later_boots: Vec::new(),
+            was_lost: false,
             children: Vec::new(),
             end: 0,
             reached: 0,
@@ -67,10 +66,8 @@ impl Run {
             applied: 0,
             acked,
             sent: 0,
-            namings: 0,
             searched: 0..0,
             glimpsed: 0..0,
-            is_changed: false,
         }
     }
 

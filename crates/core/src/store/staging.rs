@@ -7,10 +7,7 @@ use rille_log::RunNo;
 
 use super::{Event, Staged, Store, table};
 use crate::tempo::Class;
-use crate::wire::{Ancestry, Loss};
-
-/// In how many commits a teammate's run is named, so that one may be damaged.
-const NAMINGS: u8 = 2;
+use crate::wire::Loss;
 
 impl Store {
     /// Stores bytes that this node needs.
@@ -54,13 +51,16 @@ impl Store {
             let kind = self[no].name.kind;
             let is_only_copy = self.is_current(no) && !self.schema.is_urgent(kind);
             if is_only_copy {
+                self.touch_last_page(no);
                 self.log.repeat(&self.type_key(table::HEAD, kind));
             }
-            if is_only_copy || self[no].namings < NAMINGS {
-                self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));
-                self[no].namings = NAMINGS.min(self[no].namings + 1);
+            if self.is_current(no) {
+                let (key, written) = (self.type_key(table::WRITTEN, kind), (no, self[no].reached));
+                table::save(&mut self.log, &key, &written);
             }
+            self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));
         }
+        self.save_pages();
         self.pledges.begin_commit();
         std::mem::take(&mut self.staged)
     }
@@ -141,7 +141,7 @@ impl Store {
     pub fn close_local_holes(&mut self, no: RunNo) {
         let end = self.known_end(no);
         if !self.schema.is_bulk(self[no].name.kind) && end > 0 {
-            self.meet(self[no].name, Ancestry::Lost);
+            self.lose_link(no);
             self.put_void(no, &(0..end));
         }
     }

@@ -39,7 +39,7 @@ impl Store {
 
     fn keep_stale(&mut self, loser: Current, winner: Current) {
         let key = table::place_key(table::REPLACED, winner);
-        if self.is_current(winner.run) && self.log.get(&key).is_none() {
+        if self.is_of_this_boot(winner.run, winner.end) && self.log.get(&key).is_none() {
             table::save(&mut self.log, &key, &(winner, loser));
         } else {
             self.keep_for_all(loser);

@@ -28,19 +28,23 @@ pub const TYPE: u8 = b'T';
 pub const HEAD: u8 = b'H';
 /// Type number: the version of the last record that the node wrote of this time-sensitive type.
 pub const LAST: u8 = b'N';
-/// Run number: [`StoredRun`].
+/// Run number: [`StoredRun`], and then how many boots it has after the first.
 pub const RUN: u8 = b'R';
 /// Run number: the bytes of a write whose last commit has yet to come.
 pub const UNFINISHED: u8 = b'u';
-/// Run number: how many runs precede it.
-pub const DEPTH: u8 = b'O';
+/// Run number and page: some of its boots after the first, each with its distance from the one before.
+pub const BOOTS: u8 = b'p';
+/// Type number: the run that this disk last wrote to, and where its last whole write ends.
+pub const WRITTEN: u8 = b'n';
+/// Type number, origin and boot: a query about a place that a client has presented.
+pub const QUERY: u8 = b'q';
 /// Run number: present if its link was lost and has come back.
 pub const RELINKED: u8 = b'K';
 /// Run number: how long an own run was last heard to be, beyond what this disk had of it.
 pub const HEARD_END: u8 = b'E';
 /// Run number: what each node has acknowledged.
 pub const ACKED: u8 = b'A';
-/// Run number: the prefix that a peer acknowledged while this node was writing the run.
+/// Run number: the end and the start of the bytes that a peer acknowledged while their boot was running.
 pub const REPLICATED: u8 = b'P';
 /// Run number: before which offset this node takes no bytes from which retired nodes.
 pub const PLEDGE: u8 = b'G';
@@ -114,6 +118,12 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 /// The log has checked the bytes and [`Identity::format`] their version, so a failure is a bug.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
     postcard::from_bytes(bytes).expect("a table value of this format version")
+}
+
+/// A value and a field after it, which versions up to 0.3.0 did not write.
+pub fn decode_extended<T: DeserializeOwned, U: DeserializeOwned + Default>(bytes: &[u8]) -> (T, U) {
+    let (value, rest) = postcard::take_from_bytes(bytes).expect("a table value of this format version");
+    (value, if rest.is_empty() { U::default() } else { decode(rest) })
 }
 
 pub fn load<T: DeserializeOwned>(log: &Log, key: &[u8]) -> Option<T> {

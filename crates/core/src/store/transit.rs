@@ -85,7 +85,11 @@ impl Store {
 
     /// The offset before which a run's bytes may take the transit's room.
     pub(super) fn transit_end(&self, no: RunNo) -> u64 {
-        self.transit.filter(|transit| transit.run == no && self.is_agreed(transit)).map_or(0, |open| open.end)
+        // What is one run to the proposer may be several here.
+        let open = self.transit().filter(|transit| self.is_agreed(transit)).into_iter();
+        let mut chain =
+            open.flat_map(|open| std::iter::once((open.run, open.end)).chain(self.ancestors(open.run)));
+        chain.find(|(run, _)| *run == no).map_or(0, |(_, end)| end)
     }
 
     /// The prefix of a run that this node and all who are owed it have fsynced.

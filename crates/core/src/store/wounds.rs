@@ -20,7 +20,7 @@ pub struct Wounds {
     values: BTreeMap<(RunNo, u64), (String, Current)>,
     /// Those that are lost, until the node takes them.
     lost: Vec<(String, Current)>,
-    /// Whether damage has hit a `latest` run of this boot.
+    /// Whether damage has hit a `latest` record of this boot.
     pub(super) has_hit_this_boot: bool,
 }
 
@@ -73,7 +73,8 @@ impl Store {
         let damaged: Vec<_> =
             damaged.map(|(key, value)| ((no, value.start), (key.to_owned(), value))).collect();
         self.wounds.values.extend(damaged);
-        self.wounds.has_hit_this_boot |= self.is_current(no);
+        self.wounds.has_hit_this_boot |= self.is_current(no)
+            && self[no].done.gaps(&(self[no].last_span().start..self.known_end(no))).next().is_some();
         // The table does not know the versions of records that it has yet to enter.
         if origin == self.me && self[no].done.gaps(&(self[no].applied..self.known_end(no))).next().is_some() {
             self.fall_behind();

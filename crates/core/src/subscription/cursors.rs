@@ -57,7 +57,7 @@ pub fn names(store: &Store) -> Vec<String> {
 }
 
 /// Every cursor's place in the runs.
-pub fn places(store: &mut Store) -> Vec<RunCursor> {
+pub fn places(store: &Store) -> Vec<RunCursor> {
     let names = names(store);
     let place = |name: String| {
         let (mut kinds, token) = load(store, &name);

@@ -1,6 +1,7 @@
 //! Subscriptions. Each is a place to read from, not a queue, so one that stops reading costs nothing.
 
 pub mod cursors;
+mod marks;
 mod runs;
 
 use std::collections::BTreeMap;
@@ -34,13 +35,7 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub fn new(
-        store: &mut Store,
-        board: &Board,
-        kinds: &[TypeId],
-        token: &Token,
-        floors: Vec<Floor>,
-    ) -> Self {
+    pub fn new(store: &Store, board: &Board, kinds: &[TypeId], token: &Token, floors: Vec<Floor>) -> Self {
         let (urgent_kinds, run_kinds): (Vec<_>, _) =
             kinds.iter().partition(|kind| store.schema.is_urgent(**kind));
         let mut marks = token.clone();
@@ -100,6 +95,7 @@ impl Subscription {
     /// Notes what has changed. Returns whether the reader must be told.
     pub fn wake(&mut self, store: &Store, board: &Board, grown: &[RunNo]) -> bool {
         let news = grown.iter().filter(|no| self.runs.grown(store, **no)).count() > 0
+            || self.runs.follow_queries(store)
             || board.next() > self.next_post && !self.urgent_kinds.is_empty();
         news && std::mem::take(&mut self.dry)
     }

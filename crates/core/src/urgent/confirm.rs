@@ -15,7 +15,7 @@ use crate::store::Store;
 use crate::store::payload::Payload;
 use crate::store::record::Content;
 use crate::tempo::ms;
-use crate::wire::{Ancestry, Draft, Envelope, Item, RunName};
+use crate::wire::{Draft, Envelope, Item, RunName};
 use crate::{CallId, Notice, Receipt};
 
 /// How long an answer may take before the question is put again.
@@ -162,7 +162,7 @@ impl Urgent {
         if assemble(feed, seq).is_none() || !feed.is_latest && feed.frontier() <= seq {
             return;
         }
-        let run = store.meet(RunName { kind, origin, boot }, Ancestry::First);
+        let run = store.guest_run(RunName { kind, origin, boot });
         let start = if feed.is_latest { feed.position(seq) } else { 0 };
         for position in start..feed.position(seq + 1) {
             let part = &feed.parts[position];

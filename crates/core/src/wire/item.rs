@@ -9,7 +9,7 @@ use rille_types::{BootId, NodeId, NodeSet, Radio, TypeId};
 
 use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_offset, take_range};
 use super::said::Said;
-use super::{Echo, Feedback, Label, Loss, Mix, Part, Summary, ValueItem};
+use super::{Boots, Echo, Feedback, Label, Loss, Mix, Part, Summary, ValueItem};
 use crate::codec::{Put, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,6 +70,7 @@ pub enum Item<'a> {
         node: NodeId,
         alias: u32,
     },
+    Boots(Boots),
     /// What a third node has acknowledged.
     Hearsay {
         run: Label,
@@ -180,6 +181,7 @@ impl<'a> Item<'a> {
                 out.extend([tag::UNKNOWN, node.0]);
                 out.put_varint((*alias).into());
             }
+            Self::Boots(boots) => boots.encode(out),
             Self::Hearsay { run, node, acked } => {
                 out.extend([tag::HEARSAY, node.0]);
                 run.encode(out, said);
@@ -266,6 +268,7 @@ impl<'a> Item<'a> {
                 range: take_range(input, 0)?,
                 beyond: if flags[0] { take_offset(input)? } else { 0 },
             },
+            tag::UNKNOWN if flags[0] => Self::Boots(Boots::decode(input, flags)?),
             tag::UNKNOWN => {
                 Self::Unknown { node: take_node(input)?, alias: input.varint()?.try_into().ok()? }
             }
@@ -280,7 +283,7 @@ impl<'a> Item<'a> {
             tag::HEARSAY => Self::Hearsay {
                 node: take_node(input)?,
                 run: Label::decode(input, said)?,
-                acked: input.varint()?,
+                acked: take_offset(input)?,
             },
             tag::LACK if flags[0] => Self::AskWhole {
                 run: Label::decode(input, said)?,

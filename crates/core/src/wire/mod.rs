@@ -1,5 +1,6 @@
 //! The frame format, as `docs/wire-format.md` describes it. The protocol sees only parsed values.
 
+mod boots;
 mod fields;
 mod item;
 mod label;
@@ -11,8 +12,9 @@ mod seal;
 mod urgent;
 mod values;
 
+pub use boots::Boots;
 pub use item::{Item, Receipt, Terms};
-pub use label::{Ancestry, Label, RunName};
+pub use label::{Ancestry, Label, Meaning, RunName};
 pub use loss::Loss;
 pub use preamble::{Bid, COUNT_MASK, Preamble, Rumour};
 pub use runs::*;

@@ -186,7 +186,7 @@ mod tests {
     use rille_types::{BootId, NodeId, TypeId};
 
     use super::*;
-    use crate::wire::{Ancestry, Item, RunName};
+    use crate::wire::{Ancestry, Item, Meaning, RunName};
 
     /// Of any size, and on the grid half of the time.
     fn bytes(rng: &mut Pcg64) -> u64 {
@@ -202,12 +202,10 @@ mod tests {
             origin: NodeId(rng.random_range(30..32)),
             boot,
         };
-        let after = Ancestry::After { boot: parent, len: bytes(rng) };
-        let ancestry = [Ancestry::Unknown, Ancestry::First, Ancestry::Lost, Ancestry::Proxy, after]
-            [rng.random_range(0..5)];
-        let meaning = rng.random_bool(0.8).then_some((name, ancestry));
-        let depth = if meaning == Some((name, after)) { rng.random_range(0..200) } else { 0 };
-        Label { alias: rng.random_range(0..200), meaning, depth, was_lost: depth % 2 == 1 }
+        let ancestry =
+            Ancestry::of_form([0, 1, 2, 3, 5, 6][rng.random_range(0..6)], || Some((parent, 5000))).unwrap();
+        let meaning = Meaning { name, ancestry, shift: bytes(rng) as i64 * rng.random_range(-1..=1) };
+        Label { alias: rng.random_range(0..200), meaning: rng.random_bool(0.8).then_some(meaning) }
     }
 
     fn summary(rng: &mut Pcg64) -> Summary {

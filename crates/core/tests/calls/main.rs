@@ -2,6 +2,7 @@
 
 mod aging;
 mod batches;
+mod boots;
 mod budget;
 mod damage;
 mod disks;
@@ -15,6 +16,7 @@ mod refill;
 mod retirement;
 mod status;
 mod team;
+mod tokens;
 mod unicast;
 mod urgent;
 mod urgent_coding;

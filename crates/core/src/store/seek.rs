@@ -1,0 +1,81 @@
+//! Places that a client has presented, in a token or a receipt, and that this disk does not know.
+//!
+//! Such a place may be of a past that the disk has lost, or of another team. So a client's word never makes a run or
+//! lengthens one: only teammates do that. The node [queries](crate::bulk) them, until one knows the place or all have
+//! said that they do not. That answer is saved, because the token will be presented again.
+
+use rille_log::RunNo;
+use rille_types::BootId;
+use serde::{Deserialize, Serialize};
+
+use super::{Span, Store, table};
+use crate::RecordId;
+use crate::wire::RunName;
+
+/// What is known of a place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// It exists, at this position.
+    Here(RunNo, u64),
+    /// Teammates are being asked.
+    Sought,
+    /// No teammate knew it.
+    Absent,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredQuery {
+    /// The first offset that this disk did not know of the boot.
+    seq: u64,
+    /// The boot in which the query began, until it is answered.
+    asked_in: Option<BootId>,
+}
+
+impl Store {
+    /// Looks for a place in a stream that teammates share, and has them asked if it is not known here.
+    pub fn seek(&mut self, place: RecordId) -> Presence {
+        if let Some((no, position)) = self.locate(place) {
+            return Presence::Here(no, position);
+        }
+        let (name, key) = (place.into(), self.query_key(place.into()));
+        let beyond = |(no, span): (RunNo, Span)| span.offset_at(span.end.min(self[no].end)) + 1;
+        let seq = self.nearest(name, place.seq).map_or(0, beyond);
+        let stored: Option<StoredQuery> = table::load(&self.log, &key);
+        if stored.is_none() && place.origin == self.me {
+            self.note_lost_past();
+        }
+        let asked_in =
+            stored.filter(|query| query.seq == seq).map_or(Some(self.boot), |query| query.asked_in);
+        let Some(boot) = asked_in else { return Presence::Absent };
+        table::save(&mut self.log, &key, &StoredQuery { seq, asked_in });
+        self.sought.insert(name, (RecordId { seq, ..place }, boot));
+        Presence::Sought
+    }
+
+    /// Whether teammates are being asked about a boot.
+    pub fn is_sought(&self, name: RunName) -> bool {
+        self.sought.contains_key(&name)
+    }
+
+    /// The open queries: each a place, and the boot in which this disk began to ask for it.
+    pub fn queries(&self) -> impl Iterator<Item = (RecordId, BootId)> {
+        self.sought.values().copied()
+    }
+
+    /// Ends the query for a place that has turned up, or that no teammate knows.
+    pub fn end_query(&mut self, place: RecordId) {
+        let key = self.query_key(place.into());
+        self.sought.remove(&place.into());
+        match self.locate(place) {
+            Some(_) => self.log.delete(&key),
+            None => {
+                tracing::info!(?place, "a client has presented a place that no teammate knows");
+                table::save(&mut self.log, &key, &StoredQuery { seq: place.seq, asked_in: None });
+            }
+        }
+    }
+
+    fn query_key(&self, name: RunName) -> Vec<u8> {
+        [&self.type_key(table::QUERY, name.kind)[..], &[name.origin.0], &name.boot.0].concat()
+    }
+}

@@ -1,0 +1,97 @@
+//! The items by which nodes learn the boots of a stream.
+
+use rille_types::{BootId, NodeId, NodeSet, TypeId};
+
+use super::fields::{tag, tagged, take_node, take_nodes, take_offset};
+use super::label::{Ancestry, RunName};
+use crate::codec::{Put, Take};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Boots {
+    /// Asks `node` for a [`List`](Self::List) of up to `most` boots.
+    Ask { node: NodeId, name: RunName, most: u8 },
+    /// What precedes the boot of `name`, what precedes that boot's parent, and so on.
+    List { name: RunName, ancestries: Vec<Ancestry> },
+    /// The nodes that have said that they do not know a boot, or not up to `seq`.
+    Query { name: RunName, seq: u64, asked_in: BootId, signed: NodeSet },
+}
+
+impl Boots {
+    /// The most that a list takes without its rows, and that each row takes.
+    pub const LIST_BYTES: usize = 10;
+    pub const ROW_BYTES: usize = 13;
+
+    pub fn name(&self) -> RunName {
+        let (Self::Ask { name, .. } | Self::List { name, .. } | Self::Query { name, .. }) = self;
+        *name
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        let flags = [matches!(self, Self::Ask { .. }), matches!(self, Self::List { .. })];
+        let RunName { kind, origin, boot } = self.name();
+        out.extend([tagged(tag::UNKNOWN, &[true, flags[0], flags[1]]), kind.0, origin.0]);
+        out.extend(boot.0);
+        match self {
+            Self::Ask { node, most, .. } => out.extend([node.0, *most]),
+            Self::List { ancestries, .. } => {
+                out.push(ancestries.len() as u8);
+                for ancestry in ancestries {
+                    let parent = ancestry.parent();
+                    out.put_varint(parent.map_or(0, |(_, len)| len) << 3 | u64::from(ancestry.form()));
+                    out.extend(parent.iter().flat_map(|(boot, _)| boot.0));
+                }
+            }
+            Self::Query { seq, asked_in, signed, .. } => {
+                out.put_varint(*seq);
+                out.extend(asked_in.0);
+                out.put_varint(signed.0.into());
+            }
+        }
+    }
+
+    pub(super) fn decode(input: &mut Take, [_, is_ask, is_list, _]: [bool; 4]) -> Option<Self> {
+        let name = RunName { kind: TypeId(input.byte()?), origin: take_node(input)?, boot: input.boot()? };
+        Some(if is_ask {
+            Self::Ask { name, node: take_node(input)?, most: input.byte()? }
+        } else if is_list {
+            let count = input.byte()?;
+            let row = |_| {
+                let word = input.varint().filter(|word| word >> 3 < super::fields::MOST_OFFSET)?;
+                Ancestry::of_form(word as u8 & 7, || Some((input.boot()?, word >> 3)))
+            };
+            Self::List { name, ancestries: (0..count).map(row).collect::<Option<_>>()? }
+        } else {
+            Self::Query {
+                name,
+                seq: take_offset(input)?,
+                asked_in: input.boot()?,
+                signed: take_nodes(input)?,
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Item;
+    use crate::wire::said::Said;
+
+    #[test]
+    fn each_item_is_read_as_it_was_written_and_a_list_keeps_to_its_size() {
+        let (boot, len) = (BootId::from_u64(7), (1 << 46) - 1);
+        let name = RunName { kind: TypeId(100), origin: NodeId(31), boot };
+        let ancestries = vec![Ancestry::Continues { boot, len }, Ancestry::After { boot, len }];
+        let list = |last| Boots::List { name, ancestries: [&ancestries[..], &[last]].concat() };
+        let lists =
+            [Ancestry::Unknown, Ancestry::First, Ancestry::Lost, Ancestry::Proxy, ancestries[0]].map(list);
+        let ask = Boots::Ask { node: NodeId(3), name, most: 200 };
+        let query = Boots::Query { name, seq: len, asked_in: boot, signed: NodeSet(u32::MAX) };
+        for item in lists.into_iter().chain([ask, query]).map(Item::Boots) {
+            let mut out = Vec::new();
+            item.encode(&mut out, &mut Said::default());
+            assert!(out.len() <= Boots::LIST_BYTES + 3 * Boots::ROW_BYTES);
+            assert_eq!(Item::decode(&mut Take(&out), &mut Said::default()), Some(item));
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Where subscriptions start, and what a token or a receipt that a client presents may do.
+
+use rille_core::{Event, Mark, Notice, Receipt, RecordId, Start, Token};
+use rille_log::SimDisk;
+use rille_types::{BootId, NodeId};
+
+use crate::team::*;
+
+const FOREIGN: BootId = BootId([0xab; 6]);
+
+fn first_bytes(events: &[Event]) -> Vec<Option<u8>> {
+    events.iter().map(|event| event.record.as_ref().map(|record| record.payload[0])).collect()
+}
+
+fn token(origin: u8, boot: BootId, seq: u64) -> Start {
+    Start::Token(Token([((ALL, NodeId(origin), boot), Mark { seq, version: 0 })].into()))
+}
+
+#[test]
+fn a_subscription_that_starts_now_gets_what_waits_behind_a_hole_in_order() {
+    for is_one_run in [true, false] {
+        let mut team = Script::new(2, None);
+        team.write(0, ALL, "", &[0]);
+        team.run(2);
+        team.in_range[1] = false;
+        team.write(0, ALL, "", &[1; 4_000_000]);
+        if !is_one_run {
+            team.write(0, NONE, "", b"damaged");
+            team.write(0, NONE, "", b"intact");
+            team.damage_first(0, b"damaged");
+        }
+        team.restart(0);
+        team.write(0, ALL, "", &[2]);
+        team.in_range[1] = true;
+        while team.nodes[1].counters().bulk_useful < 2_000_000 {
+            team.step();
+        }
+        let (subscription, start) = team.subscribe(1, ALL, Start::Now);
+        team.restart(0);
+        team.write(0, ALL, "", &[3]);
+        team.run(10);
+        assert_eq!(first_bytes(&team.drain(1, subscription)), [Some(1), Some(2), Some(3)]);
+        let (resumed, _) = team.subscribe(1, ALL, Start::Token(start));
+        assert_eq!(first_bytes(&team.drain(1, resumed)), [Some(1), Some(2), Some(3)]);
+    }
+}
+
+#[test]
+fn a_foreign_token_holds_up_only_its_own_subscription_until_every_teammate_has_answered() {
+    for origin in [0, 1] {
+        let mut team = Script::new(3, None);
+        team.in_range[2] = false;
+        team.write(origin, ALL, "", b"a");
+        team.restart(origin);
+        team.run(5);
+        let (subscription, _) = team.subscribe(0, ALL, token(origin as u8, FOREIGN, 500));
+        team.run(30);
+        assert_eq!(team.drain(0, subscription), []);
+        team.write(origin, ALL, "", b"b");
+        // The last teammate's word comes by way of another.
+        for in_range in [[true, true, false], [false, true, true], [true, true, false]] {
+            team.in_range = in_range.into();
+            team.run(10);
+        }
+        assert_eq!(first_bytes(&team.drain(0, subscription)), [Some(b'a'), Some(b'b')]);
+        team.in_range.fill(true);
+        team.run(30);
+        for node in 0..3 {
+            assert_eq!(team.history(node, ALL), records(["a", "b"]));
+        }
+
+        team.in_range.fill(false);
+        team.restart(0);
+        assert_eq!(team.events(0, ALL, token(origin as u8, FOREIGN, 500)), records(["a", "b"]));
+    }
+}
+
+#[test]
+fn no_place_that_a_client_makes_up_becomes_a_gap() {
+    let mut team = Script::new(3, None);
+    let receipt = team.write(0, ALL, "", b"a");
+    team.restart(0);
+    team.write(0, ALL, "", b"b");
+    team.run(3);
+    let mut expected = Vec::new();
+    for boot in [receipt.id.boot, FOREIGN] {
+        for node in 0..3 {
+            let Start::Token(made_up) = token(0, boot, 1 << 40) else { unreachable!() };
+            team.nodes[node].set_cursor(team.now, "made up", Some(&made_up)).unwrap();
+            team.subscribe(node, ALL, Start::Cursor("made up".into()));
+        }
+        let made_up = Receipt { id: RecordId { boot, seq: 1 << 40, ..receipt.id }, ..receipt.clone() };
+        expected.push(Notice::Expired(team.nodes[0].wait_replicated(team.now, made_up).unwrap()));
+        team.run(30);
+    }
+    team.notices[0].retain(|notice| matches!(notice, Notice::Expired(_) | Notice::Replicated(_)));
+    assert_eq!(team.notices[0], expected);
+    team.write(0, ALL, "", b"c");
+    team.run(3);
+    for node in 0..3 {
+        assert_eq!(team.history(node, ALL), records(["a", "b", "c"]));
+        assert_eq!(team.nodes[node].counters().holes_given_up, 0);
+    }
+}
+
+#[test]
+fn a_token_that_is_many_boots_ahead_of_a_backup_repeats_nothing() {
+    let mut team = Script::new(4, None);
+    team.write(0, ALL, "", b"read");
+    team.run(2);
+    let backup = team.disks[1].snapshot();
+    let (subscription, mut token) = team.subscribe(1, ALL, Start::Token(Token::default()));
+    for _ in 0..10 {
+        team.restart(0);
+        team.write(0, ALL, "", b"read");
+        team.run(3);
+        team.drain(1, subscription).iter().for_each(|event| token.advance(event));
+    }
+    assert!(token.0.len() <= 2, "{token:?}");
+    team.write(0, ALL, "", b"new");
+    for disk in [backup, SimDisk::new(9)] {
+        team.in_range[1] = false;
+        team.replace_disk(1, disk);
+        let (subscription, _) = team.subscribe(1, ALL, Start::Token(token.clone()));
+        let mut events = team.drain(1, subscription);
+        team.in_range[1] = true;
+        for _ in 0..5000 {
+            team.step();
+            events.extend(team.drain(1, subscription));
+        }
+        assert_eq!(first_bytes(&events), [Some(b'n')]);
+    }
+}
+
+#[test]
+fn a_wait_on_an_empty_disk_finds_the_one_teammate_that_has_its_record() {
+    let mut team = Script::new(3, None);
+    team.in_range[1] = false;
+    let receipt = team.write(0, ALL, "", b"record");
+    team.run(3);
+    team.in_range = vec![true, true, false];
+    team.replace_disk(0, SimDisk::new(9));
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(30);
+    assert_eq!(team.notices[0], []);
+    team.in_range.fill(true);
+    team.run(10);
+    assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+}
