@@ -46,6 +46,7 @@ fn a_teammates_copy_stands_in_for_two_damaged_places_of_a_value() {
     let receipt = team.write(0, LATEST, "key", &value);
     let backup = team.disks[0].snapshot();
     // The team gives up the first place, so the backup sends a copy.
+    team.announce(&value);
     team.replace_disk(0, SimDisk::new(9));
     team.nodes[0].wait_replicated(team.now, receipt).unwrap();
     team.in_range[1] = true;

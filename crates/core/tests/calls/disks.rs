@@ -249,7 +249,7 @@ fn a_value_that_was_sent_twice_is_delivered_at_its_first_place() {
 }
 
 #[test]
-fn a_backup_that_had_regained_its_past_gives_way_to_a_chain_that_has_lost_its_link() {
+fn a_backup_that_had_regained_its_past_gives_way_to_later_boots() {
     let mut team = Script::new(2, None);
     team.write(0, LATEST, "key", b"first");
     team.run(2);
@@ -264,12 +264,11 @@ fn a_backup_that_had_regained_its_past_gives_way_to_a_chain_that_has_lost_its_li
         team.write(0, LATEST, "other", &[1; 100]);
         team.write(0, LATEST, key, &[2; 1000]);
     }
-    // The teammate meets the last boot, too briefly to ask what came before it.
+    // The teammate meets the last boot only until it has the value.
     team.in_range[1] = true;
-    let before = team.nodes[1].counters().bulk_useful;
     let step = |_| {
         team.step();
-        team.nodes[1].counters().bulk_useful > before + 1000
+        team.get(1, LATEST, "key") == Some(vec![2; 1000])
     };
     assert!((0..5000).any(step));
     team.replace_disk(0, backup);
@@ -319,6 +318,7 @@ fn the_copy_of_a_value_outlasts_pruning_and_stands_in_when_damage_takes_its_firs
     let receipt = team.write(0, LATEST, "key", &value);
     let backup = team.disks[0].snapshot();
     // The team gives up the first place, so the backup sends the value again.
+    team.announce(&value);
     team.replace_disk(0, SimDisk::new(9));
     team.in_range[1] = true;
     for disk in [None, Some(backup)] {

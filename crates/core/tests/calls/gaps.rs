@@ -22,6 +22,7 @@ fn a_record_that_the_team_has_given_up_is_not_replicated_when_a_backup_returns()
     team.in_range[1] = false;
     let receipt = team.write(0, ALL, "", b"lost");
     let backup = team.disks[0].snapshot();
+    team.announce(b"lost");
     team.replace_disk(0, SimDisk::new(9));
     team.in_range[1] = true;
     for disk in [None, Some(backup)] {
@@ -34,29 +35,28 @@ fn a_record_that_the_team_has_given_up_is_not_replicated_when_a_backup_returns()
 }
 
 #[test]
-fn the_pieces_of_a_chain_that_has_lost_links_are_read_in_order() {
+fn boots_that_reached_different_teammates_are_read_in_order() {
     let mut team = Script::new(3, None);
     team.in_range.fill(false);
-    // Each teammate meets one boot, too briefly to ask what came before it.
+    // The bytes of every other boot are damaged before any teammate meets them.
     for (boot, teammate) in (0..).zip([None, Some(2), None, Some(1)]) {
         team.restart(0);
-        team.write(0, ALL, "", &[boot; 1000]);
-        if let Some(node) = teammate {
-            (team.in_range[0], team.in_range[node]) = (true, true);
-            let step = |_| {
-                team.step();
-                team.nodes[node].counters().bulk_useful > 1000
-            };
-            assert!((0..5000).any(step));
-            team.in_range.fill(false);
+        team.write(0, ALL, "", &[0xa0 + boot; 1000]);
+        match teammate {
+            Some(node) => meet(&mut team, &[0, node]),
+            None => {
+                team.write(0, ALL, "", &[0xb0 + boot]);
+                team.damage_first(0, &[0xa0 + boot; 1000]);
+            }
         }
+        team.in_range.fill(false);
     }
     team.replace_disk(0, SimDisk::new(9));
     team.in_range.fill(true);
-    team.run(40);
+    team.run(60);
     for node in 0..3 {
         let boots: Vec<_> = team.history(node, ALL).into_iter().map(|event| Some(event?[0])).collect();
-        assert_eq!(boots, [None, Some(1), None, Some(3)]);
+        assert_eq!(boots, [None, Some(0xb0), Some(0xa1), None, Some(0xb2), Some(0xa3)]);
     }
 }
 
@@ -68,12 +68,14 @@ fn an_empty_disk_that_hears_of_a_lost_boot_first_reads_the_boots_before_it_first
     team.in_range[0] = false;
     team.restart(0);
     let receipt = team.write(0, ALL, "", b"lost");
-    team.replace_disk(0, SimDisk::new(9));
+    team.announce(b"lost");
+    lose(&mut team, &receipt, 9);
     team.in_range[0] = true;
-    team.nodes[0].wait_replicated(team.now, receipt).unwrap();
-    while team.nodes[1].counters().holes_given_up == 0 {
+    let step = |_| {
         team.step();
-    }
+        team.history(1, ALL).len() == 2
+    };
+    assert!((0..30_000).any(step));
     team.replace_disk(2, SimDisk::new(10));
     let (subscription, _) = team.subscribe(2, ALL, Start::Token(Token::default()));
     let mut are_records = Vec::new();
@@ -94,6 +96,7 @@ fn a_node_that_was_away_hears_of_a_gap_before_a_backup_can_fill_it() {
     let earlier = team.disks[0].snapshot();
     let receipt = team.write(0, ALL, "", &[2; 100_000]);
     let later = team.disks[0].snapshot();
+    team.announce(&[2; 100]);
     team.replace_disk(0, earlier);
     team.nodes[0].wait_replicated(team.now, receipt).unwrap();
     team.in_range[1] = true;
@@ -119,6 +122,7 @@ fn signatures_from_before_a_backup_returned_do_not_count_after_it() {
     team.in_range.fill(false);
     let receipt = team.write(0, ALL, "", b"record");
     let backup = team.disks[0].snapshot();
+    team.announce(b"record");
     lose(&mut team, &receipt, 9);
     meet(&mut team, &[0, 1, 2]);
     // One node carries the signatures away, and another that has signed gets the record after all.
@@ -140,6 +144,7 @@ fn an_inquiry_does_not_end_far_from_an_origin_whose_backup_has_handed_the_record
         team.in_range.fill(false);
         let receipt = team.write(0, ALL, "", b"record");
         let backup = team.disks[0].snapshot();
+        team.announce(b"record");
         lose(&mut team, &receipt, 9);
         meet(&mut team, &[0, 1, 2]);
         let inquiring = team.disks[0].snapshot();
@@ -165,6 +170,7 @@ fn an_inquiry_outlasts_restarts_of_its_origin() {
     let mut team = Script::new(3, None);
     team.in_range.fill(false);
     let receipt = team.write(0, ALL, "", b"lost");
+    team.announce(b"lost");
     lose(&mut team, &receipt, 9);
     for nodes in [[0, 1], [1, 2], [0, 1]] {
         meet(&mut team, &nodes);
@@ -250,6 +256,7 @@ fn a_backup_that_has_heard_of_a_gap_does_not_fill_it_for_a_node_that_has_not() {
         team.in_range.fill(false);
         let receipt = team.write(0, ALL, "", b"lost");
         let backup = team.disks[0].snapshot();
+        team.announce(b"lost");
         lose(&mut team, &receipt, 9);
         for nodes in [[0, 1], [1, 2], [0, 1]] {
             meet(&mut team, &nodes);
@@ -266,7 +273,7 @@ fn a_backup_that_has_heard_of_a_gap_does_not_fill_it_for_a_node_that_has_not() {
 }
 
 #[test]
-fn a_backup_that_brings_back_a_lost_link_has_its_boots_read_in_order() {
+fn a_backup_that_brings_back_boots_that_nobody_knew_has_them_read_in_order() {
     let mut team = Script::new(2, None);
     team.in_range[1] = false;
     team.write(0, ALL, "", &[1; 100_000]);
@@ -274,12 +281,11 @@ fn a_backup_that_brings_back_a_lost_link_has_its_boots_read_in_order() {
     let receipt = team.write(0, ALL, "", &[2]);
     team.write(0, ALL, "", &[3]);
     let backup = team.disks[0].snapshot();
-    lose(&mut team, &receipt, 9);
-    let (subscription, mut token) = team.subscribe(1, ALL, Start::Token(Token::default()));
+    team.replace_disk(0, SimDisk::new(9));
+    team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    let (subscription, token) = team.subscribe(1, ALL, Start::Token(Token::default()));
     meet(&mut team, &[0, 1]);
-    let events = team.drain(1, subscription);
-    assert!(matches!(&events[..], [gap] if gap.record.is_none()));
-    token.advance(&events[0]);
+    assert_eq!(team.drain(1, subscription), []);
 
     team.replace_disk(0, backup);
     team.write(0, ALL, "", &[4]);
@@ -288,7 +294,7 @@ fn a_backup_that_brings_back_a_lost_link_has_its_boots_read_in_order() {
         team.step();
         read.extend(team.drain(1, subscription).into_iter().map(|event| event.record.unwrap().payload[0]));
     }
-    assert_eq!(read, [1, 3, 4]);
+    assert_eq!(read, [1, 2, 3, 4]);
     team.restart(1);
     let resumed = team.events(1, ALL, Start::Token(token));
     assert!(resumed.into_iter().map(|payload| payload.unwrap()[0]).eq(read));
@@ -351,6 +357,7 @@ fn a_wait_ends_when_its_value_is_sent_again_just_behind_a_newer_write() {
         team.in_range[1] = false;
         let receipt = team.write(0, LATEST, "key", b"given up");
         let backup = team.disks[0].snapshot();
+        team.announce(b"given up");
         team.in_range[1] = true;
         lose(&mut team, &receipt, 9);
         team.run(15);

@@ -45,7 +45,7 @@ fn a_token_that_has_passed_a_lost_link_is_given_the_boot_before_it_on_any_disk()
         team.run(10);
         team.in_range[2] = true;
         team.run(10);
-        assert_eq!(read(&mut team, node, &mut reader), [1, 3], "node {node}");
+        assert_eq!(read(&mut team, node, &mut reader), [1, 2, 3], "node {node}");
         team.restart(node);
         assert_eq!(team.events(node, ALL, Start::Token(reader.1)), [], "node {node}");
     }

@@ -157,6 +157,15 @@ impl Script {
         }
     }
 
+    /// Lets the whole team hear of a record of node 0, and nobody get it, because it is damaged there.
+    pub fn announce(&mut self, payload: &[u8]) {
+        let in_range = std::mem::replace(&mut self.in_range, vec![true; self.nodes.len()]);
+        self.restart(0);
+        self.damage_first(0, payload);
+        self.run(3);
+        self.in_range = in_range;
+    }
+
     pub fn run(&mut self, seconds: u64) {
         let end = self.now + Duration::from_secs(seconds);
         while self.now < end {
