@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rille_codec::training::{self, ALL_WEIGHTS, ODDS_UNIT, PRIOR_BYTES, Sample, WEIGHT_UNIT, WEIGHTS};
 use rille_content::{Content, Source};
 
-const TILES: u64 = 2_500;
+const TILES: u64 = 6_000;
 /// AdaGrad's steps, and what its sums start from, which keeps rare features near zero.
 const FEATURE_RATE: f32 = 0.2;
 const WEIGHT_RATE: f32 = 0.05;

@@ -89,7 +89,7 @@ pub fn code<C: Channel>(channel: &mut C, band: &mut Band) -> Option<()> {
         None => channel.uniform(given[0].into(), palette.len() as u64 - 1) as Rank,
     };
     let mut labels = Labels {
-        model: Model::new(channel, given.len()),
+        model: Model::new(channel),
         now: Plane::filled(corner, row, rows),
         in_flat: vec![Counter::RARE; palette.len()],
         successors: (0..palette.len() as Rank).collect(),
@@ -213,7 +213,6 @@ impl<C: Channel> Labels<'_, C> {
                 return guess;
             }
             let (same, tries) = (equal(near, guess), excluded.len.min(3) as u32);
-            let order = bits([w < guess, n < guess, ne < guess, w > guess, n > guess, ne > guess]);
             let features = [
                 same << 1 | is_coarse,
                 (same >> 6) << 4 | tries << 2 | richness,
@@ -223,10 +222,8 @@ impl<C: Channel> Labels<'_, C> {
             let contexts = [
                 same >> 2 << 2 | tries,
                 guess_then(same >> 8 << 2 | tries),
-                guess_then(same >> 4),
                 context([guess, w, n]),
-                context([guess, w, n, ne, nw]),
-                guess_then(order),
+                context([guess, w, n, ne]),
             ];
             if self.model.code(&LIKE_NEIGHBOUR, features, contexts, rank == guess) {
                 return guess;
@@ -268,8 +265,7 @@ impl<C: Channel> Labels<'_, C> {
         ];
         let old_then = |rest: u32| rest << 10 | u32::from(old);
         let contexts = [
-            changed >> 2,
-            old_then(activity),
+            changed >> 6,
             old_then(changed >> 8),
             old_then(around << 1 | u32::from(changed != 0)),
             context([old, near[0], near[1]]),
@@ -318,10 +314,8 @@ impl<C: Channel> Labels<'_, C> {
             let guess_then = |rest: u32| rest << 10 | u32::from(guess);
             let contexts = [
                 (same >> 8) << 5 | (was_alike >> 8) << 1 | is_successor,
-                guess_then(tries),
                 guess_then(same >> 8),
                 context([guess, old]),
-                context([guess, old, w, n]),
                 context([guess, w, n]),
             ];
             let is_it = self.model.code(&CHANGED_TO, features, contexts, rank == guess);

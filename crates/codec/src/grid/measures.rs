@@ -53,7 +53,7 @@ pub fn code<C: Channel>(channel: &mut C, band: &mut Band) {
         scale.exponent += channel.uniform(largest as u64 - 1, number.last_exponent() as u64 - 2) as i64;
     }
     let mut measures = Measures {
-        model: Model::new(channel, 0),
+        model: Model::new(channel),
         scale,
         blank,
         marks: Plane::filled(0, row, rows),
@@ -229,7 +229,7 @@ impl<C: Channel> Measures<'_, C> {
             (changed >> 8) << 7 | (known >> 10) << 5 | after << 1 | u32::from(was_known),
             size(w.max(n).max(ne)) << 6 | changed.count_ones() << 2 | state,
         ];
-        let contexts = [changed >> 8 << 2 | state, changed >> 2 << 2 | state, changed << 2 | state];
+        let contexts = [changed >> 8 << 2 | state, changed >> 2 << 2 | state];
         self.model.code(&MEASURED, features, contexts, is_changed)
     }
 
@@ -307,7 +307,7 @@ impl<C: Channel> Measures<'_, C> {
                 offset << 6 | kind,
                 (forecast.witnesses << 2 | is_barred) << 5 | u32::from(old.is_some()) << 3 | place,
             ];
-            let contexts = [(fit << 2 | is_barred) << 6 | kind, (roughness << 4 | offset) >> 1 << 6 | kind];
+            let contexts = [(fit << 2 | is_barred) << 6 | kind];
             if !self.model.code(&FURTHER, features, contexts, wanted.unsigned_abs() > distance) {
                 break;
             }

@@ -20,10 +20,12 @@ pub const ODDS_UNIT: i32 = 16;
 pub const WEIGHT_UNIT: i32 = 64;
 
 /// The weights of every question, and then the log-odds of every feature. It is part of the stored format.
-static PRIOR: &[u8] = include_bytes!("prior-1.bin");
+static PRIOR: &[u8; super::questions::PRIOR_BYTES] = include_bytes!("prior-1.bin");
 
 /// Log-odds are in 256ths, and stay within this.
 const MOST_ODDS: i32 = 11 * 256;
+/// The counters take 32 KiB, which suits a processor's first cache.
+const SLOT_BITS: u32 = 13;
 /// A counter forgets at the rate of one in this many.
 const MOST_USES: u8 = 255;
 
@@ -143,17 +145,17 @@ impl Counter {
 
 pub struct Model<'a, C> {
     pub channel: &'a mut C,
-    counters: Vec<Counter>,
+    counters: Box<[Counter; 1 << SLOT_BITS]>,
     /// In 65,536ths.
     weights: [[i32; WEIGHTS]; QUESTIONS],
 }
 
 impl<'a, C: Channel> Model<'a, C> {
-    pub fn new(channel: &'a mut C, cells: usize) -> Self {
+    pub fn new(channel: &'a mut C) -> Self {
         let weight = |entry: usize| i32::from(PRIOR[entry] as i8) * (65536 / WEIGHT_UNIT);
         Self {
             channel,
-            counters: vec![Counter::default(); (cells * 2).next_power_of_two().clamp(1 << 10, 1 << 17)],
+            counters: Box::new([Counter::default(); 1 << SLOT_BITS]),
             weights: std::array::from_fn(|number| {
                 std::array::from_fn(|input| weight(number * WEIGHTS + input))
             }),
@@ -175,19 +177,18 @@ impl<'a, C: Channel> Model<'a, C> {
         });
         let prior =
             entries.iter().map(|entry| i32::from(PRIOR[*entry] as i8)).sum::<i32>() * (256 / ODDS_UNIT);
-        let (weights, mask) = (&mut self.weights[question.number], self.counters.len() - 1);
-        let counters = &mut self.counters[..=mask];
+        let (weights, counters) = (&mut self.weights[question.number], &mut *self.counters);
         let (mut slots, mut inputs) = ([0; USED], [(0, 0); USED]);
         let mut sum = i64::from(prior) * i64::from(weights[WEIGHTS - 1]);
         for input in 0..USED {
             let salt = (question.number * CONTEXTS + input + 1) as u64;
             let hash = (salt << 32 | u64::from(contexts[input])).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let (slot, check) = ((hash >> 47) as usize & mask, (hash >> 39) as u8);
+            let (slot, check) = ((hash >> (64 - SLOT_BITS)) as usize, (hash >> 40) as u8);
             let counter = &mut counters[slot];
             if counter.check != check {
                 *counter = Counter { lean: 0, uses: 0, check };
             }
-            let weight = input * AGES + usize::from(LEARNING[usize::from(counter.uses)].1);
+            let weight = input * AGES + usize::from(LEARNING[usize::from(counter.uses)].1).min(AGES - 1);
             let odds = i32::from(ODDS[counter.chance() as usize >> 4]);
             (slots[input], inputs[input]) = (slot, (weight, odds));
             sum += i64::from(odds) * i64::from(weights[weight]);

@@ -116,9 +116,9 @@ fn number(bytes: &[u8], cell: usize) -> Number {
     let of = |kind| Number { bytes: cell, kind };
     let tops = || bytes.chunks_exact(cell).map(|bytes| bytes[cell - 1]);
     // The first byte of a float between 2 to the -31 and 2 to the 33, or of a NaN.
-    let floats = tops().filter(|top| matches!(top & 0x7f, 0x30..0x50 | 0x7f) && *top != 0xff).count();
+    let floats = || tops().filter(|top| matches!(top & 0x7f, 0x30..0x50 | 0x7f) && *top != 0xff).count();
     let others = || bytes.chunks_exact(cell).filter(|bytes| bytes.iter().any(|byte| *byte != 0)).count();
-    if cell == 8 || cell == 4 && floats * 2 > others() {
+    if cell == 8 || cell == 4 && floats() * 2 > others() {
         return of(Kind::Float);
     }
     // Signed numbers cross zero by small steps. A byte of all ones is more often a blank.
