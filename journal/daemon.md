@@ -90,7 +90,7 @@ grown without bound. Writes and subscriptions go round them.
 
 The node's thread, before and after, for a Python client (three alternate runs each, load 25 to 33): a small write with its delivery
 took 0.42 to 0.81 ms and takes 0.41 to 0.70. A read of 16 MiB took 13 to 25 ms and takes 26 to 30, for the copy into chunks. A write of
-16 MiB went from 27–40 ms to 42–59, for a copy into tonic's buffer.
+16 MiB went from 27–40 ms to 42–59, for a copy into tonic's buffer, which I then removed.
 
 ## Poses beside heavy clients
 

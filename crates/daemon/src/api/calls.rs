@@ -11,6 +11,7 @@ use tokio_stream::Stream;
 use tonic::{Request, Response, Result, Streaming};
 
 use super::connections::Parcel;
+use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::streams::Subscriber;
 use super::turns::Turns;
@@ -102,6 +103,10 @@ impl Calls {
     }
 }
 
+fn inbox_of<T>(write: &Request<T>) -> Inbox {
+    Parcel::take(write.extensions()).expect("the server passes on the inbox of each write")
+}
+
 #[tonic::async_trait]
 impl node_server::Node for Calls {
     type WriteStreamStream = Replies<proto::WriteStreamReply>;
@@ -109,16 +114,14 @@ impl node_server::Node for Calls {
     type WatchClaimsStream = Replies<proto::Tasks>;
 
     async fn write(&self, request: Request<proto::WriteRequest>) -> Reply<proto::WriteReply> {
-        Ok(self.writer.write(request.into_inner()).await?.into())
+        Ok(self.writer.write(inbox_of(&request)).await?.into())
     }
 
     async fn write_stream(
         &self,
         requests: Request<Streaming<proto::WriteRequest>>,
     ) -> Reply<Self::WriteStreamStream> {
-        let inbox =
-            Parcel::take(requests.extensions()).expect("the server passes on each write stream's inbox");
-        Ok(Response::new(Box::pin(self.writer.clone().stream(inbox)?)))
+        Ok(Response::new(Box::pin(self.writer.clone().stream(inbox_of(&requests))?)))
     }
 
     async fn wait_replicated(&self, request: Request<proto::Receipt>) -> Reply<proto::Replication> {

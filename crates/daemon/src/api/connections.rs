@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use http_body_util::Full;
-use hyper::body::Incoming;
+use hyper::body::{Bytes, Incoming};
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
@@ -142,9 +142,10 @@ impl Server {
             return Err(Status::resource_exhausted(self.shared.connections.complaint()));
         }
         let mut inbox = Inbox::new(body, self.limits.clone());
-        let (message, _admission) = if method == Some("WriteStream") {
+        let (message, _admission) = if matches!(method, Some("Write" | "WriteStream")) {
+            // Writes are decoded where they lie, without a copy in tonic's buffer. Tonic gets an empty message.
             head.extensions.insert(Parcel::new(inbox));
-            Default::default()
+            (Bytes::from_static(&[0; inbox::PREFIX_BYTES]), Default::default())
         } else {
             inbox.next().await?.unwrap_or_default()
         };

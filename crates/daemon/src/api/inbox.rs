@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
+use prost::Message;
 use rille_client::MAX_MESSAGE_BYTES;
 use tokio::sync::Semaphore;
 use tonic::{Result, Status};
@@ -77,6 +78,13 @@ pub struct Inbox {
 impl Inbox {
     pub fn new(body: Incoming, limits: Limits) -> Self {
         Self { body, unread: Bytes::new(), limits }
+    }
+
+    /// The next message, decoded, or `None` at the end.
+    pub async fn next_decoded<M: Message + Default>(&mut self) -> Result<Option<(M, Admission)>> {
+        let Some((message, admission)) = self.next().await? else { return Ok(None) };
+        let decoded = M::decode(message.slice(PREFIX_BYTES..));
+        Ok(Some((decoded.map_err(|error| Status::invalid_argument(error.to_string()))?, admission)))
     }
 
     /// The next message with its prefix, or `None` at the end.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use prost::Message;
 use rille_client::proto::{self, WriteReply, WriteRequest, WriteStreamReply};
 use rille_core::{Batch, Notice, Write};
 use rille_types::{BootId, Urgency};
@@ -12,7 +11,7 @@ use tokio_stream::Stream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Result, Status};
 
-use super::inbox::{Inbox, PREFIX_BYTES};
+use super::inbox::Inbox;
 use super::replies::Form;
 use super::{packing, replies, requests};
 use crate::shared::Shared;
@@ -48,7 +47,9 @@ impl Writer {
     }
 
     /// Returns once the records are saved.
-    pub async fn write(&self, request: WriteRequest) -> Result<WriteReply> {
+    pub async fn write(&self, mut inbox: Inbox) -> Result<WriteReply> {
+        let missing = || Status::invalid_argument("the call has no request");
+        let (request, _admission) = inbox.next_decoded().await?.ok_or_else(missing)?;
         self.saved(self.submit(self.shared.boot_id()?, request).await).await
     }
 
@@ -75,13 +76,11 @@ impl Writer {
         queue: mpsc::UnboundedSender<(Submitted, Option<OwnedSemaphorePermit>)>,
     ) -> Result<()> {
         let unanswered = Arc::new(Semaphore::new(UNANSWERED_RECORDS));
-        while let Some((message, admission)) = requests.next().await? {
-            let request = WriteRequest::decode(message.slice(PREFIX_BYTES..))
-                .map_err(|error| Status::invalid_argument(error.to_string()))?;
+        while let Some((request, admission)) = requests.next_decoded().await? {
             let records = requests::record_count(&request).clamp(1, UNANSWERED_RECORDS);
             let submitted = self.submit(boot, request).await;
             // Before the wait for a client that may never read.
-            drop((message, admission));
+            drop(admission);
             let _ = queue.send((submitted, take(&unanswered, records).await));
         }
         Ok(())
