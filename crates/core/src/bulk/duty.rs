@@ -92,7 +92,9 @@ impl<'a> Lottery<'a> {
         let winners = (winners | links.layout.better_placed) - links.layout.worse_placed;
         let mut duties = Duties::default();
         for node in want.iter() {
-            let rivals = winners & links.session(node).hears;
+            // Over a faint link this node goes after all who reach the listener well.
+            let near = links.well_heard(node);
+            let rivals = if near.contains(self.cx.store.me) { winners & near } else { near };
             if self.first == Some(self.cx.store.me) {
                 duties.mine.insert(node);
             } else if self.first.is_some_and(|first| holders.contains(first) && links.are_linked(first, node))
@@ -103,7 +105,7 @@ impl<'a> Lottery<'a> {
                 if !self.is_stalled(node, span, offset, self.patience) {
                     duties.theirs.insert(node);
                 }
-            } else if (rivals - links.heard).is_empty() {
+            } else if (rivals - links.well_heard(self.cx.store.me)).is_empty() {
                 duties.mine.insert(node);
             } else if self.cx.now < self.view.nodes[node.index()].fed_at + self.patience / 2 {
                 duties.fed.insert(node);

@@ -222,10 +222,16 @@ impl Bulk {
             node.moved_at = cx.now;
         }
         let is_first = !view.known.contains(from);
+        if !is_first
+            && prefix < u64::MAX
+            && node.told_at + cx.links.round_trip_to(from) >= cx.links.session(from).since
+        {
+            self.fairness.note_progress(from, prefix.saturating_sub(node.prefix));
+        }
         if is_first {
             self.follow_ups.note_introduction(cx.now, from);
         }
-        (node.prefix, node.rooted, node.told_at) = (prefix, summary.rooted, cx.links.session(from).spoke_at);
+        (node.prefix, node.rooted, node.told_at) = (prefix, summary.rooted, cx.links.answered_until(from));
         node.limit = summary.limit;
         view.known.insert(from);
         self.wake(no);

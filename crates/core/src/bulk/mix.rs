@@ -13,7 +13,7 @@ use crate::tempo::Class;
 use crate::wire::{Draft, GRID_BYTES, Item, MAX_SEGMENTS, Mix, Segment};
 
 /// Less room than this is not worth a mix's labels.
-const LEAST_BYTES: usize = 48;
+pub const LEAST_BYTES: usize = 48;
 /// About what describing a segment takes.
 const LABEL_BYTES: usize = 7;
 /// While key records wait, they get a byte for this many of mission-critical ones.
@@ -126,15 +126,16 @@ impl Bulk {
         segments.iter().for_each(|segment| self.names.told(&segment.run, frame.listeners));
         assert!(frame.draft.push(&Item::Mix(Mix { segments, body: &body })), "the labels were counted");
 
-        let mut value = 0.0;
+        let (mut value, near) = (0.0, cx.links.earshot(cx.store.me));
         for piece in pieces {
             let (offer, len) = (&mut offers[piece.offer], piece.place.len());
             let sent = offer.range.start..offer.range.start + len as u64;
             offer.range.start = sent.end;
             self.weights.note_aired(cx.store[offer.run].name.kind, len as u64);
-            let to = if pieces.len() == 1 { frame.listeners } else { piece.served };
+            let to = if pieces.len() == 1 { frame.listeners & (near | piece.served) } else { piece.served };
             self.note_sent(cx, offer.run, sent, to, frame.flown);
-            value += worth::bid(offer.weight, offer.gain(piece.served), piece.served) * len as f32;
+            value += worth::bid(offer.weight, offer.gain(piece.served), (piece.served & near).len().max(1))
+                * len as f32;
         }
         Some(value)
     }

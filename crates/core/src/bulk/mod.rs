@@ -9,6 +9,7 @@ mod bisect;
 mod clique;
 mod dropped;
 mod duty;
+mod fairness;
 mod hearsay;
 mod holes;
 mod inquiry;
@@ -43,6 +44,7 @@ use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 
 use self::ask::FollowUps;
 use self::dropped::{Dropped, Report};
+use self::fairness::Fairness;
 use self::hearsay::Hearsay;
 use self::holes::Holes;
 use self::inquiry::Inquiries;
@@ -80,6 +82,7 @@ pub struct Bulk {
     /// The neighbours as this module last saw them.
     neighbours: NodeSet,
     weights: Weights,
+    fairness: Fairness,
     names: Names,
     lineage: Lineage,
     queries: Queries,
@@ -123,6 +126,12 @@ struct View {
 }
 
 impl View {
+    /// How far `node` is behind this one in its run.
+    fn lag(&self, cx: &Context, no: RunNo, node: NodeId) -> u64 {
+        let is_known = (cx.sharing(no) & self.known).contains(node);
+        if is_known { cx.store[no].prefix().saturating_sub(self.nodes[node.index()].prefix) } else { 0 }
+    }
+
     /// How far the neighbours are from the end of its run, on average.
     fn mean_lag(&self, cx: &Context, no: RunNo) -> u64 {
         let nodes = cx.sharing(no) & self.known;
@@ -139,7 +148,7 @@ struct NodeView {
     /// From where it has no room.
     limit: Option<u64>,
     rooted: bool,
-    /// When it made its last summary.
+    /// Its last summary allows for all that was sent by then.
     told_at: Time,
     /// When its prefix last moved, or it had nothing to wait for.
     moved_at: Time,
@@ -163,6 +172,7 @@ impl Bulk {
             active: vec![BTreeSet::new(); store.schema.types.len()],
             neighbours: NodeSet::EMPTY,
             weights: Weights::new(&store.schema, tempo.frame_bytes),
+            fairness: Fairness::new(store.schema.team.radio.rate_bps as f32 / 8.0),
             names: Names::new(size),
             lineage: Lineage::default(),
             queries: Queries::default(),
@@ -290,6 +300,10 @@ impl Bulk {
         if !cx.links.neighbours.is_empty() {
             let waiting = |no: &RunNo| self.views[*no as usize].mean_lag(cx, *no);
             self.weights.update(|kind| self.active[kind.index()].iter().map(waiting).sum());
+            let lag = |node| {
+                self.active.iter().flatten().map(|no| self.views[*no as usize].lag(cx, *no, node)).sum()
+            };
+            self.fairness.update(cx.store.me, cx.links.neighbours, lag);
         }
         self.tend_transit(cx);
         self.tell_of_room(cx);
@@ -338,6 +352,11 @@ impl Context<'_> {
 
     fn class(&self, no: RunNo) -> Class {
         Class::of(&self.store.schema, self.store[no].name.kind)
+    }
+
+    /// The neighbours that have probably heard a frame of `sender` which this node heard.
+    fn overhearers(&self, sender: NodeId) -> NodeSet {
+        if self.store.schema.team.radio.broadcast { self.links.earshot(sender) } else { NodeSet::EMPTY }
     }
 
     /// The neighbours that can be relied on for a run. What a retired one holds may be given up.

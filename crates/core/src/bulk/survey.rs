@@ -11,6 +11,7 @@ use rille_log::RunNo;
 use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 
 use super::duty::{self, Duties, Lottery};
+use super::fairness::Fairness;
 use super::offer::{Offer, Offers};
 use super::spread::Span;
 use super::{Bulk, Context, View, worth};
@@ -66,6 +67,7 @@ struct Surveyor<'a> {
     lottery: Lottery<'a>,
     class: Class,
     weight: f32,
+    fairness: &'a Fairness,
     flight_time: Duration,
     /// How long lost bytes wait for the other listeners' summaries, so that one frame can repair for them all.
     gather_time: Duration,
@@ -90,6 +92,7 @@ impl Bulk {
         let (run, view, class) = (&cx.store[no], &self.views[no as usize], cx.class(no));
         let summary_delay = self.summary_delay(cx, no);
         let flight_time = self.tempo.flight_time(summary_delay);
+        let round_trip = lacking.iter().map(|node| cx.links.round_trip_to(node)).min().unwrap_or_default();
         let gathers =
             class != Class::Claims && cx.store.schema.team.radio.broadcast && cx.links.neighbours.len() > 2;
         // Only fsynced records leave their origin.
@@ -100,11 +103,12 @@ impl Bulk {
             cx,
             no,
             view,
-            lottery: Lottery::new(cx, no, view, flight_time * 2),
+            lottery: Lottery::new(cx, no, view, (flight_time + round_trip) * 2),
             class,
             weight: self.weights.of(run.name.kind),
+            fairness: &self.fairness,
             flight_time,
-            gather_time: if gathers { summary_delay * 3 / 2 } else { Duration::ZERO },
+            gather_time: if gathers { summary_delay * 3 / 2 + round_trip } else { Duration::ZERO },
             lacking,
             limited: lacking.iter().filter(|node| view.nodes[node.index()].limit.is_some()).collect(),
             usual: cx.links.usual(cx.now),
@@ -191,7 +195,8 @@ impl Surveyor<'_> {
         }
         for node in (span.flying & want).iter() {
             // After an outage a node gets time to say what reached it before.
-            let overdue_at = span.flown.max(self.cx.links.session(node).since) + self.flight_time;
+            let (links, sent) = (self.cx.links, span.flown.max(self.cx.links.session(node).since));
+            let overdue_at = sent + self.flight_time + links.round_trip_to(node);
             if self.view.nodes[node.index()].told_at <= span.flown && self.awaits(overdue_at) {
                 want.remove(node);
             }
@@ -248,7 +253,8 @@ impl Surveyor<'_> {
         let is_among_first = listener.rooted && self.open.contains(node);
         let hole = is_among_first.then(|| self.view.spread.hole_at(offset, node)).flatten();
         let release = hole.map_or(1.0, |(hole, held)| worth::release(hole, held));
-        worth::nearness(listener, offset) * release * worth::reach(self.cx, node, self.usual)
+        let fairness = if is_among_first { self.fairness.weight(node) } else { 1.0 };
+        worth::nearness(listener, offset) * release * fairness * worth::reach(self.cx, node, self.usual)
     }
 
     fn push(&mut self, span: &Span, want: NodeSet, range: Range<u64>, duties: Duties) {

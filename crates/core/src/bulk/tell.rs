@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::mix::LEAST_BYTES;
 use super::{Bulk, Context};
 use crate::bucket::Bucket;
 use crate::tempo::{Class, ms};
@@ -218,11 +219,21 @@ impl Bulk {
         }
         let pending = self.teller.outlets[outlet].pending.iter().filter(|(_, telling)| telling.due <= cx.now);
         // The runs of one boot are cheaper to name together.
-        let mut due: Vec<_> =
-            pending.map(|(no, telling)| (telling.due, cx.store[*no].last_span().name.boot, *no)).collect();
+        let order = |(no, telling): (&RunNo, &Telling)| {
+            (cx.class(*no) != Class::Claims, telling.due, cx.store[*no].last_span().name.boot, *no)
+        };
+        let mut due: Vec<_> = pending.map(order).collect();
         due.sort_unstable();
+        // Claim messages follow in the same frame, and a call waits for them.
+        let claims = self.offers(cx, listeners, true).size() as usize;
+        let spare = if claims > 0 {
+            (claims + LEAST_BYTES).min(draft.room().saturating_sub(2 * SUMMARY_BYTES))
+        } else {
+            0
+        };
         for (.., no) in due {
-            if draft.room() < SUMMARY_BYTES || !self.fill_summary(cx, outlet, no, listeners, draft) {
+            let room = draft.room().saturating_sub(spare);
+            if room < SUMMARY_BYTES || !self.fill_summary(cx, outlet, no, listeners, room, draft) {
                 break;
             }
         }
@@ -238,11 +249,11 @@ impl Bulk {
         outlet: usize,
         no: RunNo,
         listeners: NodeSet,
+        room: usize,
         draft: &mut Draft,
     ) -> bool {
         let (run, telling) = (&cx.store[no], &self.teller.outlets[outlet].pending[&no]);
-        let fitting =
-            ((draft.room() - SUMMARY_BYTES) / RANGE_BYTES).saturating_sub(cx.store.loss(no).told_holes());
+        let fitting = ((room - SUMMARY_BYTES) / RANGE_BYTES).saturating_sub(cx.store.loss(no).told_holes());
         let (prefix, most) = (run.prefix(), fitting.min(200));
         let news: RangeSet<u64> = telling.news.iter().chain(telling.again.iter()).cloned().collect();
         let repeated = repeated_ranges(cx, listeners).min(most / 2);
@@ -315,6 +326,7 @@ impl Bulk {
 /// On a bad link both tellings of news are often lost, and senders work on the first holes that they know of.
 /// This is none at a loss of 20%, 12 at a half, and 72 at 90%.
 fn repeated_ranges(cx: &Context, listeners: NodeSet) -> usize {
-    let loss = listeners.iter().map(|node| cx.links.losses.share(node)).fold(0.0, f64::max);
+    let senders = listeners & cx.links.well_heard(cx.store.me);
+    let loss = senders.iter().map(|node| 1.0 - cx.links.delivery(cx.store.me, node)).fold(0.0, f64::max);
     (100.0 * loss.powi(3)) as usize
 }

@@ -36,7 +36,7 @@ impl Bulk {
         self.views[no as usize].spread.mark_sent(
             range.clone(),
             NodeSet::of(from),
-            cx.links.earshot(from),
+            cx.overhearers(from),
             cx.now,
         );
         self.wake(no);
@@ -64,6 +64,7 @@ impl Bulk {
             }
         }
         let Yield { mut recovered, useful, blocked } = self.recover(cx, from, &terms, mix.body);
+        self.fairness.note_progress(cx.store.me, useful as u64);
         counters.bulk_useful += useful as u64;
         counters.bulk_duplicate += (mix.body.len() - useful - blocked) as u64;
         if useful + blocked == 0 && terms[1..].iter().all(|term| term.at > 0) {
@@ -135,7 +136,7 @@ impl Bulk {
     /// Tells again of bytes that this node holds, if no other listener can have needed them.
     fn correct(&mut self, cx: &Context, from: NodeId, terms: &[Term]) {
         for (no, range) in resolved(terms) {
-            if self.views[no as usize].spread.at(range.start).done.covers(cx.links.earshot(from)) {
+            if self.views[no as usize].spread.at(range.start).done.covers(cx.overhearers(from)) {
                 self.tell(cx, no, range.clone());
             }
         }

@@ -41,17 +41,23 @@ pub fn release(hole: u64, held: u64) -> f32 {
     (1.0 + held as f32 / (hole.max(LEAST_HOLE_BYTES) as f32 * RELEASE_RATIO)).min(MOST_RELEASE)
 }
 
-/// What a listener counts for. One that can pass bytes on to nodes out of range counts for more.
+/// What a listener counts for: the share of frames that reach it, and more if it can pass bytes on to nodes out of range.
 /// `usual`: the teammates that this node meets.
 pub fn reach(cx: &Context, listener: NodeId, usual: NodeSet) -> f32 {
-    let behind = cx.links.session(listener).hears - cx.links.heard - NodeSet::of(cx.store.me);
-    1.0 + RELAY_BONUS * behind.len().min(MOST_BEHIND) as f32 + GATEWAY_BONUS * (behind - usual).len() as f32
+    let (links, me) = (cx.links, cx.store.me);
+    let faint = links.heard - links.well_heard(me);
+    let behind = links.well_heard(listener) - links.well_heard(me) - NodeSet::of(me);
+    let strangers = behind - (usual - faint);
+    let relay = RELAY_BONUS * behind.len().min(MOST_BEHIND) as f32 + GATEWAY_BONUS * strangers.len() as f32;
+    // Few of its summaries arrive over a faint link, so it has much of what it seems to lack.
+    let back = if faint.contains(listener) { links.delivery(listener, me) } else { 1.0 };
+    (1.0 + relay) * (links.delivery(me, listener) * back) as f32
 }
 
 /// What a byte counts for in the bid for turns: the geometric mean of its worth and its number of listeners.
 ///
 /// Worth orders one node's offers. Between nodes it would hand the air to whoever has a coarse tile for one listener,
 /// and that tile would have found a place in a mix soon enough.
-pub fn bid(weight: f32, gain: f32, listeners: NodeSet) -> f32 {
-    (weight.min(MOST_BID_WEIGHT) * gain * listeners.len() as f32).sqrt()
+pub fn bid(weight: f32, gain: f32, listeners: usize) -> f32 {
+    (weight.min(MOST_BID_WEIGHT) * gain * listeners as f32).sqrt()
 }

@@ -25,7 +25,8 @@ pub struct Layout {
 impl Layout {
     pub(super) fn of(links: &Links) -> Self {
         let placed = |order| {
-            let compares = |node: &NodeId| links.session(*node).hears.len().cmp(&links.heard.len()) == order;
+            let compares =
+                |node: &NodeId| links.well_heard(*node).len().cmp(&links.well_heard(links.me).len()) == order;
             links.heard.iter().filter(compares).collect()
         };
         let mut layout = Self {

@@ -143,14 +143,6 @@ impl Links {
         self.session(a).hears.contains(b) && self.session(b).hears.contains(a)
     }
 
-    /// The neighbours that have probably heard a frame of `sender` which this node heard.
-    pub fn earshot(&self, sender: NodeId) -> NodeSet {
-        if !self.schema.team.radio.broadcast {
-            return NodeSet::EMPTY;
-        }
-        self.neighbours.iter().filter(|&node| self.session(node).hears.contains(sender)).collect()
-    }
-
     pub fn receive(
         &mut self,
         now: Time,

@@ -1,7 +1,9 @@
-//! How well each link in earshot delivers, in each direction.
+//! How well each link in earshot delivers, in each direction, and how fast.
 //!
 //! A node measures only what it receives. So each says now and then what share of every teammate's frames it gets, from
 //! which its neighbours learn how well they reach it, and who reaches it better.
+
+use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
@@ -10,12 +12,16 @@ use crate::wire::{Draft, Item};
 
 /// A report gives each share in four bits.
 const STEPS: f64 = 15.0;
+/// A link is *faint* if it delivers less than this part of its listener's best. Two good hops then cost no more air.
+const FAINT: f64 = 0.5;
 
 /// What is known of the reports that have gone each way between this node and one teammate.
 #[derive(Default)]
 pub struct Reports {
     /// Its last, in which each byte is about two nodes.
     theirs: Vec<u8>,
+    /// The nodes that it hears faintly, by that report.
+    faint: NodeSet,
     next_at: Time,
 }
 
@@ -39,6 +45,36 @@ impl Links {
 
     pub fn take_report(&mut self, from: NodeId, shares: &[u8]) {
         shares.clone_into(&mut self.peers[from.index()].reports.theirs);
+        self.peers[from.index()].reports.faint = self.faint(from, self.session(from).hears);
+        self.layout = super::Layout::of(self);
+    }
+
+    /// The nodes that `listener` hears, other than faintly. It is this node, or one that has been heard.
+    pub fn well_heard(&self, listener: NodeId) -> NodeSet {
+        let heard = if listener == self.me { self.heard } else { self.session(listener).hears };
+        heard - self.peer(listener).reports.faint
+    }
+
+    /// The neighbours that have probably heard a broadcast of `sender`.
+    pub fn earshot(&self, sender: NodeId) -> NodeSet {
+        self.neighbours.iter().filter(|&node| self.well_heard(node).contains(sender)).collect()
+    }
+
+    /// A time such that `node` made its newest frame after it could have heard all that this node had sent by then.
+    pub fn answered_until(&self, node: NodeId) -> Time {
+        let session = self.session(node);
+        Time(session.anchor.earliest(session.stamp.0 as i64).max(0) as u64)
+    }
+
+    /// How long it takes for a frame to reach `node`, and for one of its frames to come back.
+    pub fn round_trip_to(&self, node: NodeId) -> Duration {
+        self.session(node).heard_at - self.answered_until(node)
+    }
+
+    /// Those of `senders` whose links to `listener` are far worse than its best.
+    fn faint(&self, listener: NodeId, senders: NodeSet) -> NodeSet {
+        let best = senders.iter().map(|node| self.delivery(node, listener)).fold(0.0, f64::max);
+        senders.iter().filter(|node| self.delivery(*node, listener) < best * FAINT).collect()
     }
 
     /// Adds this node's report, if a neighbour in `audience` is due one.
@@ -47,6 +83,7 @@ impl Links {
         if listeners.iter().all(|node| now < self.peer(node).reports.next_at) {
             return;
         }
+        self.peers[self.me.index()].reports.faint = self.faint(self.me, self.heard);
         let mut shares = vec![0; self.peers.len().div_ceil(2)];
         for node in self.heard.iter() {
             let steps = (self.delivery(node, self.me) * STEPS).round().max(1.0) as u8;

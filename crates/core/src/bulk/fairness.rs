@@ -1,0 +1,51 @@
+//! Keeps a listener from starving because it is dear to serve: on a weak link, at a far end, or behind a hub.
+//!
+//! The most bytes are delivered by serving those who are cheap to serve. So each listener is due a part of the mean
+//! progress around here, and what it has missed of that, its *deficit*, raises its worth until it gets that part.
+//! A listener that keeps up, or to which this node has nothing to give, has no deficit.
+
+use rille_types::{MAX_NODES, NodeId, NodeSet};
+
+/// The part of the mean progress that each listener is due. A listener that loses 30% can keep in step with 0.78.
+const DUE: f32 = 0.8;
+/// Each step of deficit, in seconds of the radio's rate, counts for one more listener.
+const STEP_SECONDS: f32 = 0.5;
+/// The steps that count for nothing. Summaries come in lumps, which cost `patchy-short` 0.013 without them.
+const FREE_STEPS: f32 = 3.0;
+/// This bounds what the others give up: a listener that loses over two thirds cannot outweigh six of them.
+const MOST_WEIGHT: f32 = 16.0;
+
+#[derive(Default)]
+pub struct Fairness {
+    /// For each node, the bytes that it has got in order since the last update.
+    progress: [f32; MAX_NODES],
+    deficits: [f32; MAX_NODES],
+    /// The deficit that counts for one more listener.
+    step: f32,
+}
+
+impl Fairness {
+    pub fn new(bytes_a_second: f32) -> Self {
+        Self { step: bytes_a_second * STEP_SECONDS, ..Self::default() }
+    }
+
+    pub fn note_progress(&mut self, node: NodeId, bytes: u64) {
+        self.progress[node.index()] += bytes as f32;
+    }
+
+    /// `lag`: the bytes that this node could give a neighbour.
+    pub fn update(&mut self, me: NodeId, neighbours: NodeSet, lag: impl Fn(NodeId) -> u64) {
+        let (progress, around) = (std::mem::take(&mut self.progress), neighbours | NodeSet::of(me));
+        let due = DUE * around.iter().map(|node| progress[node.index()]).sum::<f32>() / around.len() as f32;
+        for node in neighbours.iter() {
+            let deficit = &mut self.deficits[node.index()];
+            let most = (lag(node) as f32).min(self.step * (FREE_STEPS + MOST_WEIGHT - 1.0));
+            *deficit = (*deficit + due - progress[node.index()]).clamp(0.0, most);
+        }
+    }
+
+    /// For how many ordinary listeners `node` counts.
+    pub fn weight(&self, node: NodeId) -> f32 {
+        1.0 + (self.deficits[node.index()] / self.step - FREE_STEPS).max(0.0)
+    }
+}
