@@ -10,9 +10,10 @@ use crate::tempo::{Tempo, ms};
 const SHARE_FRAMES: f64 = 100.0;
 /// Without broadcast a boot takes long to hear so many, so its first guess counts as only this many.
 const FIRST_FRAMES: f64 = 15.0;
-/// The chance that a burst goes on covers about this many losses.
-const BURST_LOSSES: f64 = 1000.0;
-/// A burst is followed this far. A longer one may be an outage.
+/// The chance that a burst goes on covers about this many frames, so that a radio which has stopped losing any is
+/// soon trusted again. At a loss of 10% they give it to within 0.03.
+const BURST_FRAMES: f64 = 2000.0;
+/// Longer bursts are left out, since they may be outages.
 const LONGEST_BURST: u8 = 4;
 
 /// As a guess at whether a burst goes on, the share of lost frames counts as this many losses.
@@ -44,7 +45,7 @@ impl Losses {
     pub fn new(team: &Team, tempo: &Tempo) -> Self {
         // A radio repeats a frame that has one addressee.
         let (share, frames) = if team.radio.broadcast { (0.1, SHARE_FRAMES) } else { (0.002, FIRST_FRAMES) };
-        let radio = Tally { share, frames, losses: 0.0, followed: 0.0, wariness: 1.0 };
+        let radio = Tally { share, frames, shorter: 0.0, longer: 0.0, wariness: 1.0 };
         let speed = WARY_ROUND
             .div_duration_f64(tempo.beacon_round)
             .min(WARY_FRAME.div_duration_f64(tempo.full_frame));
@@ -92,9 +93,10 @@ struct Tally {
     share: f64,
     /// How many frames the share covers.
     frames: f64,
-    /// The recent losses, and those of them that another followed.
-    losses: f64,
-    followed: f64,
+    /// The recent bursts that were shorter than the longest, and those that were longer than one frame. If each loss
+    /// is followed by another with one chance, their ratio is that chance.
+    shorter: f64,
+    longer: f64,
     /// How much of the first caution is left.
     wariness: f64,
 }
@@ -105,16 +107,41 @@ impl Tally {
         let kept = 1.0 - 1.0 / self.frames;
         self.frames = (self.frames + 1.0 + f64::from(missed)).min(SHARE_FRAMES);
         self.share = (1.0 - (1.0 - self.share) * kept.powi(missed.into())) * kept;
-        if missed > 0 {
-            let losses = f64::from(missed.min(LONGEST_BURST));
-            let kept = 1.0 - losses / BURST_LOSSES;
-            self.losses = self.losses * kept + losses;
-            self.followed = self.followed * kept + f64::from((missed - 1).min(LONGEST_BURST));
-        }
+        let kept = 1.0 - 1.0 / BURST_FRAMES;
+        self.shorter = self.shorter * kept + f64::from((1..LONGEST_BURST).contains(&missed));
+        self.longer = self.longer * kept + f64::from((2..=LONGEST_BURST).contains(&missed));
     }
 
     /// The chance that a frame is lost when the one before it was. `guess` counts as `weight` losses.
     fn persistence(&self, guess: f64, weight: f64) -> f64 {
-        (self.followed + guess * weight) / (self.losses + weight)
+        (self.longer + guess * weight) / (self.shorter + weight)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const FRESH: Tally = Tally { share: 0.1, frames: SHARE_FRAMES, shorter: 0.0, longer: 0.0, wariness: 0.0 };
+
+    #[test]
+    fn the_chance_that_a_burst_goes_on_is_measured_between_outages_and_then_forgotten() {
+        let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+        for chance in [0.1, 0.5, 0.7] {
+            let mut tally = FRESH;
+            for frame in 0..10_000 {
+                let burst = if rng.random_bool(0.2) {
+                    1 + (0..).take_while(|_| rng.random_bool(chance)).count()
+                } else {
+                    0
+                };
+                tally.note(if frame % 20 == 0 { 40 } else { burst as u8 }, 1.0);
+            }
+            assert!((tally.persistence(0.0, SHARE_LOSSES) - chance).abs() < 0.07, "{chance}");
+            (0..20_000).for_each(|_| tally.note(0, 1.0));
+            assert!(tally.persistence(0.0, SHARE_LOSSES) < 0.01);
+        }
     }
 }
