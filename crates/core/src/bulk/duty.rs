@@ -61,6 +61,8 @@ pub struct Lottery<'a> {
     unsent: u64,
     /// How long a listener waits for a stripe's owner before the others step in.
     patience: Duration,
+    /// The neighbours that store what they hear of the run. The others lack its type, or room for it.
+    takers: NodeSet,
     /// The nodes that have pruned some of the run, and so cannot send all that they do not need.
     pruners: NodeSet,
     /// The last stripe that was drawn, and the nodes that beat this one there.
@@ -75,7 +77,8 @@ impl<'a> Lottery<'a> {
         let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
         let first = Some(run.name.origin)
             .filter(|origin| !cx.store.schema.team.radio.broadcast && !cx.store.retired.contains(*origin));
-        Self { cx, view, seed, first, unsent, patience, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
+        let takers = cx.sharing(no).iter().filter(|node| view.nodes[node.index()].limit.is_none()).collect();
+        Self { cx, view, seed, first, unsent, patience, takers, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
     }
 
     /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
@@ -85,7 +88,7 @@ impl<'a> Lottery<'a> {
         }
         let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.links);
         // Those that the bytes are on their way to will most likely have them.
-        let holders = links.heard & (span.done | ((span.flying & links.neighbours) - want));
+        let holders = links.heard & (span.done | ((span.flying & self.takers) - want));
         let pruned = self.pruners.iter().filter(|node| self.view.nodes[node.index()].pruned > offset);
         let holders = holders - pruned.collect() - self.cx.store.retired;
         // Turns go to those who reach the most, so only nodes that are placed alike draw lots.
