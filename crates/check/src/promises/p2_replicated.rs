@@ -3,10 +3,10 @@
 use rille_types::{NodeSet, Policy, Time};
 
 use super::p1_saved;
-use crate::Promise;
 use crate::facts::Facts;
 use crate::history::Entry;
 use crate::violation::Violations;
+use crate::{Phase, Promise};
 
 /// A wait ended in "replicated".
 pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
@@ -55,7 +55,11 @@ fn is_replicated(facts: &Facts, entry: &Entry) -> bool {
 /// Whether a copy must still exist, whatever became of the origin's.
 pub fn survives(facts: &Facts, entry: &Entry) -> bool {
     let lost = facts.world.lost_disks(entry.write.called);
-    let held_by_a_peer = !(entry.write.given - lost - NodeSet::of(entry.origin)).is_empty();
+    let holders = match entry.write.phase {
+        Phase::History => facts.audience(entry.origin, entry.kind),
+        Phase::Backlog | Phase::Run => entry.write.given,
+    };
+    let held_by_a_peer = !(holders - lost - NodeSet::of(entry.origin)).is_empty();
     held_by_a_peer || lost.len() <= 1 && is_replicated(facts, entry)
 }
 

@@ -63,6 +63,8 @@ struct Values {
     /// The write with the highest version, and the one that was called last.
     highest: Option<Sight>,
     last: Option<Sight>,
+    /// The highest version from before the run, which subscriptions may start after.
+    history: Option<u64>,
     replies: VecDeque<Reply>,
     /// For each node.
     seen: Vec<Seen>,
@@ -114,6 +116,7 @@ impl Latest {
         self.slots.resize_with(slots.len(), || Values {
             highest: None,
             last: None,
+            history: None,
             replies: VecDeque::new(),
             seen: vec![Seen::default(); facts.team_size()],
         });
@@ -124,7 +127,10 @@ impl Latest {
 
     pub fn first_sight(&mut self, at: Time, entry: &Entry) {
         let sight = Sight::of(at, entry, entry.write.version);
-        let Values { highest, last, .. } = &mut self.slots[entry.write.slot as usize];
+        let Values { highest, last, history, .. } = &mut self.slots[entry.write.slot as usize];
+        if entry.write.phase == Phase::History {
+            *history = Some(sight.version).max(*history);
+        }
         if highest.is_none_or(|highest| highest.version <= sight.version) {
             *highest = Some(sight);
         }
@@ -253,7 +259,7 @@ impl Latest {
     /// The value that every subscription must have given, for each node whose has not.
     fn owed<'a>(&'a self, facts: &'a Facts, slot: usize) -> impl Iterator<Item = (NodeId, Entry)> + 'a {
         let top = self.top(facts, slot).map(|top| (top.version, top.entry(facts, slot)));
-        let top = top.filter(|(_, entry)| entry.write.phase != Phase::History);
+        let top = top.filter(|&(version, _)| Some(version) > self.slots[slot].history);
         top.into_iter().flat_map(move |(version, entry)| {
             let lacks = move |node: &NodeId| {
                 let Seen { highest_delivered, highest, .. } = self.slots[slot].seen[node.index()];
