@@ -48,7 +48,7 @@ impl Claims {
                 }
                 Item::Retire(node, voters) => self.retirements.agree(node, voters | NodeSet::of(me)),
                 Item::Resend(nodes) => self.snapshot_wanted |= nodes.contains(me),
-                Item::Echo(..) | Item::Boot(..) | Item::Roster(_) => {}
+                Item::Echo(..) | Item::Boot(..) | Item::Boots(..) | Item::Roster(_) => {}
             }
         }
     }

@@ -15,6 +15,7 @@
 mod api;
 mod barrier;
 mod bids;
+mod boots;
 mod calls;
 mod claims;
 mod exchange;

@@ -10,6 +10,7 @@ use std::mem::take;
 use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
+use crate::boots::Boots;
 use crate::register::Ballot;
 use crate::roster::Roster;
 use crate::saved::Key;
@@ -45,7 +46,7 @@ impl Votes {
 
 #[derive(Clone, Debug, Default, Hash)]
 struct Peer {
-    boots: BTreeSet<BootId>,
+    boots: Boots,
     head: Option<Head>,
     /// The chain holds an acknowledgement of this node's present boot.
     knows_me: bool,
@@ -64,7 +65,6 @@ pub struct Peers {
     peers: Vec<Peer>,
     has_copy: bool,
     unsaid_boots: BTreeSet<(NodeId, BootId)>,
-    unsaved_boots: BTreeSet<(NodeId, BootId)>,
     unsaved_heads: NodeSet,
     /// The teammates whose snapshots this node waits for.
     gaps: NodeSet,
@@ -83,7 +83,6 @@ impl Peers {
             peers: Vec::new(),
             has_copy: false,
             unsaid_boots: BTreeSet::new(),
-            unsaved_boots: BTreeSet::new(),
             unsaved_heads: NodeSet::EMPTY,
             gaps: NodeSet::EMPTY,
             unsaid_gaps: NodeSet::EMPTY,
@@ -108,8 +107,8 @@ impl Peers {
     }
 
     /// A boot is said in the same step in which it is saved, so a saved one needs no saying.
-    pub fn restore_boot(&mut self, node: NodeId, boot: BootId) {
-        self.peer_mut(node).boots.insert(boot);
+    pub fn saved_boots(&mut self, node: NodeId) -> &mut Boots {
+        &mut self.peer_mut(node).boots
     }
 
     pub fn restore_head(&mut self, node: NodeId, head: Head) {
@@ -119,7 +118,6 @@ impl Peers {
     pub fn learn_boot(&mut self, node: NodeId, boot: BootId) {
         if self.peer_mut(node).boots.insert(boot) {
             self.unsaid_boots.insert((node, boot));
-            self.unsaved_boots.insert((node, boot));
         }
     }
 
@@ -132,7 +130,12 @@ impl Peers {
         let mut knows_me = false;
         self.learn_boot(from, boot);
         for item in &message.items {
-            if let Item::Boot(node, boot) = *item {
+            let (node, boots) = match item {
+                Item::Boot(node, boot) => (*node, std::slice::from_ref(boot)),
+                Item::Boots(node, boots) => (*node, &boots[..]),
+                _ => continue,
+            };
+            for &boot in boots {
                 self.learn_boot(node, boot);
                 knows_me |= (node, boot) == (self.me, self.boot);
             }
@@ -233,9 +236,8 @@ impl Peers {
     pub fn say(&mut self, snapshot: bool, items: &mut Vec<Item>) {
         let unsaid = take(&mut self.unsaid_boots);
         if snapshot {
-            for (node, peer) in (0..).map(NodeId).zip(&self.peers) {
-                items.extend(peer.boots.iter().map(|&boot| Item::Boot(node, boot)));
-            }
+            let peers = (0..).map(NodeId).zip(&self.peers).filter(|(_, peer)| peer.boots.len() > 0);
+            items.extend(peers.map(|(node, peer)| Item::Boots(node, peer.boots.to_vec())));
         } else {
             items.extend(unsaid.into_iter().map(|(node, boot)| Item::Boot(node, boot)));
         }
@@ -247,8 +249,9 @@ impl Peers {
 
     /// Heads go last: a disk that has one also has everything that the messages up to it taught.
     pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
-        let boots = take(&mut self.unsaved_boots).into_iter();
-        outputs.extend(boots.map(|(node, boot)| Key::Boot(node, boot).save(&())));
+        for (node, peer) in (0..).map(NodeId).zip(&mut self.peers) {
+            peer.boots.save(node, outputs);
+        }
         let unsaved = take(&mut self.unsaved_heads);
         let heads = self.heads().filter(|(node, _)| unsaved.contains(*node));
         outputs.extend(heads.map(|(node, head)| Key::Head(node).save(&(head, head.roster))));

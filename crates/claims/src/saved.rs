@@ -16,7 +16,7 @@ pub enum Key {
     Sent,
     /// A task's register.
     Task(String),
-    /// A boot that this node knows of. The value is empty.
+    /// A boot that this node knows of, up to 0.3.0. The value is empty.
     Boot(NodeId, BootId),
     /// The head of a teammate's chain, followed by the number of its roster. Up to 0.3.0 there was no such number.
     Head(NodeId),
@@ -24,11 +24,17 @@ pub enum Key {
     Retirement(NodeId),
     /// The roster that this node has entered. Without it, that is roster 0.
     Roster,
+    /// One page of the boots of a node that this node knows of.
+    Boots(NodeId, u32),
 }
 
 impl Key {
     pub fn save(&self, value: &impl Serialize) -> Output {
         Output::Save(encode(self), Some(encode(value)))
+    }
+
+    pub fn remove(&self) -> Output {
+        Output::Save(encode(self), None)
     }
 }
 
@@ -42,10 +48,13 @@ impl Claims {
                     |register: &Register| register.facts().all(|fact| fact.fits(&self.config, MAX_NODES));
                 self.tasks.restore(task, decode(value).filter(fits)?);
             }
-            Key::Boot(node, _) | Key::Head(node) | Key::Retirement(node) if node.index() >= MAX_NODES => {
+            Key::Boot(node, _) | Key::Boots(node, _) | Key::Head(node) | Key::Retirement(node)
+                if node.index() >= MAX_NODES =>
+            {
                 return None;
             }
-            Key::Boot(node, boot) => self.peers.restore_boot(node, boot),
+            Key::Boot(node, boot) => self.peers.saved_boots(node).restore_loose(boot),
+            Key::Boots(node, page) => self.peers.saved_boots(node).restore_page(page, decode(value)?),
             Key::Head(node) => {
                 let (head, roster) = decode(value).or_else(|| Some((decode(value)?, 0)))?;
                 self.peers.restore_head(node, Head { roster, ..head });

@@ -77,6 +77,8 @@ pub enum Item {
     Resend(NodeSet),
     /// The sender's roster, for the chain that this snapshot starts. It comes first, and is left out for roster 0.
     Roster(Roster),
+    /// As a [`Boot`](Self::Boot) for each.
+    Boots(NodeId, Vec<BootId>),
 }
 
 /// What a node can say about a task. A ballot's owner asks for votes by casting its own.
@@ -138,7 +140,9 @@ impl Message {
         message.items.retain(|item| !is_early(item));
         let fits = |item: &Item| match item {
             Item::Task(_, fact) => fact.fits(config, roster.size),
-            Item::Boot(node, _) | Item::Echo(node, ..) | Item::Retire(node, _) => node.index() < MAX_NODES,
+            Item::Boot(node, _) | Item::Boots(node, _) | Item::Echo(node, ..) | Item::Retire(node, _) => {
+                node.index() < MAX_NODES
+            }
             Item::Resend(_) => true,
             Item::Roster(roster) => roster.fits(config),
         };

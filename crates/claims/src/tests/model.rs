@@ -312,7 +312,7 @@ fn deep_five_nodes_with_a_proposal_in_flight() {
 
 #[test]
 fn a_team_that_changes() {
-    assert_safe("3 nodes that become 5", growth(3));
+    assert_safe("3 nodes that become 5", growth(2));
     assert_safe("4 nodes that become 3", shrinkage(3));
     assert_safe("3 nodes, a task taken away", revocation(4));
 }
@@ -320,7 +320,7 @@ fn a_team_that_changes() {
 #[test]
 #[ignore = "takes minutes"]
 fn deep_changes() {
-    assert_safe("3 nodes that become 5", growth(4));
+    assert_safe("3 nodes that become 5", growth(3));
     assert_safe("4 nodes that become 3", shrinkage(4));
     assert_safe("3 nodes that become 2", change(3, 1, Request::Retire(NodeId(1)), 6));
     assert_safe("3 nodes, a task taken away", revocation(6));

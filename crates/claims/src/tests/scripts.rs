@@ -351,3 +351,21 @@ fn messages_and_saved_state_of_earlier_versions_are_read() {
     assert_eq!(claims.tasks()[0].state, TaskState::Completed(A));
     assert_eq!(claims.peers.current(A).map(|head| head.position.number), Some(5));
 }
+
+#[test]
+fn boots_are_saved_in_pages_and_those_of_earlier_versions_move_there() {
+    let world = &mut World::settled(3, 1, None);
+    let loose = (0..200).map(|boot| (vec![1, 2, 2, boot, 0, 0, 0, 0, 0], vec![1]));
+    let mut disk = Disk::default();
+    disk.saved.extend(loose);
+    world.swap_disk(A, disk);
+    // The first start is cut short among its pages.
+    world.boot_until_crash(A, 3);
+    for _ in 0..100 {
+        world.boot(A);
+        world.settle(world.team());
+    }
+    assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 1 });
+    assert_eq!([A, C].map(|node| world.claims(node).peers.own_boots()), [102, 201]);
+    assert!(world.team().iter().all(|node| world.machine(node).disk.saved.len() < 16));
+}

@@ -35,7 +35,7 @@ pub type StreamId = (NodeId, u32);
 
 #[derive(Clone, Default, Hash)]
 pub struct Disk {
-    saved: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub saved: BTreeMap<Vec<u8>, Vec<u8>>,
     /// How much of each stream the node has taken or written.
     cursors: BTreeMap<StreamId, usize>,
 }
@@ -140,6 +140,11 @@ impl World {
     }
 
     pub fn boot(&mut self, node: NodeId) {
+        self.boot_until_crash(node, usize::MAX);
+    }
+
+    /// See [`run_until_crash`](Self::run_until_crash).
+    pub fn boot_until_crash(&mut self, node: NodeId, limit: usize) {
         let (founders, disk_faults, mistake) = (self.founders, self.disk_faults, self.mistake);
         self.crash(node);
         let machine = self.machine_mut(node);
@@ -151,7 +156,7 @@ impl World {
         claims.mistake = mistake;
         claims.peers.skip_boot_check = mistake == Some(Mistake::NoBootCheck);
         machine.claims = Some(claims);
-        self.run(node);
+        self.run_until_crash(node, limit);
     }
 
     /// Switches on the machines that are off.
