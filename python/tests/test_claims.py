@@ -36,6 +36,8 @@ def test_an_operator_takes_a_task_away_and_changes_the_team(team: list[Node]) ->
 
     lander.change_team(disk_faults=0, timeout=LONG)
     assert lander.status().roster.disk_faults == 0
+    with pytest.raises(rille.Invalid, match="from the start"):
+        lander.change_team(add={"rover-1": None}, timeout=LONG)
 
 
 def test_a_watch_does_not_repeat_itself_after_a_restart(team: list[Node]) -> None:

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rille_client::proto::Roster;
@@ -12,6 +13,9 @@ use serde_json::{Value, json};
 
 use super::client::text::safe;
 use super::client::{Output, Printable, Target, Timeout, status, tasks};
+
+/// The node opens its log again when the team grows. That takes seconds on a slow disk.
+const RESTART: Duration = Duration::from_secs(60);
 
 /// Change a running team
 #[derive(clap::Args)]
@@ -51,7 +55,11 @@ fn newcomer(text: &str) -> Result<Newcomer> {
 }
 
 pub fn run(Args { action: Action::Change(change) }: Args) -> Result<ExitCode> {
-    change.target.run(async |client| change.make(&client).await)
+    change.target.run(async |client| {
+        // A node that is not running is an error now, and no longer once it has taken the call.
+        client.status().await?;
+        change.make(&client.with_patience(RESTART)).await
+    })
 }
 
 impl Change {

@@ -1,7 +1,23 @@
 //! Changing the team, and taking tasks away.
 
-use crate::commands::text;
-use crate::team;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::UdpSocket;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use rille_client::{Client, Error, Event, Outcome, Start};
+
+use crate::commands::{finish, text};
+use crate::team::{self, LONG, Node};
+
+fn add(operator: &Node, name: &str, into: &Path) -> Command {
+    let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut command = operator.command(&["team", "change", "--add", &format!("{name}={address}")]);
+    command.arg("--into").arg(into);
+    command
+}
 
 #[test]
 fn a_stuck_rovers_task_is_taken_away_and_the_rover_is_told_later() {
@@ -22,4 +38,129 @@ fn a_stuck_rovers_task_is_taken_away_and_the_rover_is_told_later() {
     assert!(text(&lander, &["revoke", "pit"], 3).contains("--reopen"));
     text(&lander, &["revoke", "pit", "--reopen"], 0);
     assert_eq!(text(&stuck, &["claim", "pit"], 0), "granted pit, with fencing number 3\n");
+}
+
+#[test]
+fn a_change_that_cannot_work_is_refused_with_its_cause() {
+    let (team, [lander, _rover, _spare]) = team::running();
+    let changes: [(&[&str], &str); 5] = [
+        (&["--add", "new"], "unicast needs an `address`"),
+        (&["--add", "new=nowhere"], "not the IPv4 address"),
+        (&["--add", "a/b=127.0.0.1:9"], "cannot be the name of a directory"),
+        (&["--add", "rover-1=127.0.0.1:9"], "from the start"),
+        (&["--disk-faults", "2"], "give 0 to 1"),
+    ];
+    for (options, cause) in changes {
+        let mut command = lander.command(&["team", "change"]);
+        let errors = finish(command.args(options).arg("--into").arg(team.path().join("new")), 1).1;
+        assert!(errors.contains(cause), "{errors}");
+    }
+    assert!(!team.path().join("new").exists());
+    assert!(text(&lander, &["status"], 0).contains("2 of 3 decide, with disk_faults = 1"));
+}
+
+/// What the applications have been told.
+#[derive(Default)]
+struct Load {
+    /// For each task that is held for certain, its holder.
+    holders: RefCell<BTreeMap<String, String>>,
+    fences: RefCell<BTreeMap<String, u64>>,
+    grants: Cell<usize>,
+}
+
+impl Load {
+    /// Claims and releases a few tasks for as long as it is polled. While its node is down, it waits.
+    async fn work(&self, name: &str, client: Client) {
+        for task in ["pit", "ridge", "pit", "rim"].into_iter().cycle() {
+            if let Outcome::Granted { fence } = client.claim(task).await.unwrap() {
+                assert_eq!(
+                    self.holders.borrow_mut().insert(task.into(), name.into()),
+                    None,
+                    "{name} got {task}"
+                );
+                assert!(self.fences.borrow_mut().insert(task.into(), fence) < Some(fence));
+                self.grants.set(self.grants.get() + 1);
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                self.holders.borrow_mut().remove(task);
+                while let Err(error) = client.release(task).await {
+                    assert!(matches!(error, Error::OutcomeUnknown(_)), "{error}");
+                }
+            }
+        }
+    }
+
+    async fn goes_on(&self) {
+        let goal = self.grants.get() + 3;
+        while self.grants.get() < goal {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+/// Runs a command beside the load.
+async fn succeed(mut command: Command) {
+    tokio::task::spawn_blocking(move || finish(&mut command, 0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_team_grows_and_shrinks_under_load_through_kills() {
+    let (team, [mut lander, mut first, mut second]) = team::running();
+    let [mut third, mut fourth] = ["rover-3", "rover-4"].map(|name| Node::at(team.path().join(name)));
+    let load = Load::default();
+    let work = |name, node: &Node| load.work(name, node.client().with_patience(Duration::MAX));
+    let [a, b, c, d, e] = [
+        ("lander", &lander),
+        ("rover-1", &first),
+        ("rover-2", &second),
+        ("rover-3", &third),
+        ("rover-4", &fourth),
+    ]
+    .map(|(name, node)| work(name, node));
+    let workers = async { tokio::join!(a, b, c, d, e) };
+    let operator = async {
+        first.client().write("finding", "early", "before the change").await.unwrap();
+        load.goes_on().await;
+        // Each change meets kills at whatever stage it has reached, its caller's too.
+        for (name, newcomer) in [("rover-3", &mut third), ("rover-4", &mut fourth)] {
+            let command = add(&lander, name, team.path());
+            let kills = async {
+                for node in [&mut first, &mut lander, &mut second] {
+                    tokio::time::sleep(Duration::from_millis(60)).await;
+                    node.kill();
+                    node.start();
+                }
+            };
+            tokio::join!(succeed(command), kills);
+            newcomer.start();
+            assert!(matches!(newcomer.client().claim(name).await.unwrap(), Outcome::Granted { fence: 1 }));
+            load.goes_on().await;
+        }
+        let mut findings = fourth.client().subscribe(["finding"], Start::beginning()).await.unwrap();
+        assert!(
+            matches!(findings.next().await.unwrap(), Some(Event::Record(record)) if record.key == "early")
+        );
+
+        for (name, dead) in [("rover-1", &mut first), ("rover-2", &mut second), ("lander", &mut lander)] {
+            for node in [&third, &fourth] {
+                while !node.client().status().await.unwrap().voting {}
+            }
+            dead.kill();
+            // Its application may still be on its way to a release.
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            succeed(third.command(&["retire", name, "--yes"])).await;
+            fourth.kill();
+            fourth.start();
+            load.goes_on().await;
+        }
+        let roster = fourth.client().status().await.unwrap().roster.unwrap();
+        assert_eq!((roster.voters, roster.majority), (vec!["rover-3".into(), "rover-4".into()], 2));
+        assert_eq!(
+            fourth.client().claim("rover-3").await.unwrap(),
+            Outcome::Refused { holder: "rover-3".into() }
+        );
+    };
+    tokio::select! {
+        _ = workers => unreachable!("the load has no end"),
+        ended = tokio::time::timeout(3 * LONG, operator) => ended.expect("the team has stopped granting tasks"),
+    }
 }

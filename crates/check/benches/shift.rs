@@ -59,7 +59,15 @@ fn setup() -> Setup {
     let (name, policy, urgency) = ("pose".to_owned(), Policy::Latest, Urgency::TimeSensitive);
     let types = vec![TypeDef { name, policy, urgency, limits, ..event }, event];
     let nodes = (0..NODES).map(|node| format!("node-{node}")).collect();
-    let team = Team { name: "bench".to_owned(), nodes, types, radio, disk_faults: 2, disk_budget: None };
+    let team = Team {
+        name: "bench".to_owned(),
+        nodes,
+        newcomers: 0,
+        types,
+        radio,
+        disk_faults: 2,
+        disk_budget: None,
+    };
     Setup {
         name: "bench".to_owned(),
         seed: 1,

@@ -11,7 +11,6 @@ use crate::directory::{read_deployment, read_newcomers, write_newcomers};
 
 /// The `nodes` that an operator wants to add, if every node's files would still make sense with them.
 pub fn check(dir: &NodeDir, nodes: Vec<NodeTable>) -> Result<Vec<Newcomer>> {
-    ensure!(nodes.is_empty(), "this build cannot add nodes");
     let mut newcomers = read_newcomers(dir)?;
     let team = read_deployment(dir, &newcomers)?.team;
     for node in &nodes {

@@ -46,7 +46,9 @@ impl TeamFile {
             let (address, interface) = (address.or(newcomer.address.clone()), own.or(interface.clone()));
             file.nodes.push(NodeTable { name, address, interface });
         }
-        file.check() // No newcomers.
+        let mut deployment = file.check()?;
+        deployment.team.newcomers = newcomers.nodes.len();
+        Ok(deployment)
     }
 }
 
@@ -65,7 +67,7 @@ mod tests {
         for listed in [&["a", "b", "c"][..], &["e", "a", "b", "c", "d"]] {
             let team = file(listed).check_with(&newcomers).unwrap().team;
             assert_eq!(team.nodes, ["a", "b", "c", "d", "e"]);
-            assert_eq!(team.disk_faults, 1);
+            assert_eq!((team.founders().len(), team.disk_faults), (3, 1));
         }
     }
 }

@@ -20,6 +20,8 @@ pub struct Team {
     pub name: String,
     /// The 2 to 32 node names. Their order is part of the team's identity.
     pub nodes: Vec<String>,
+    /// How many of the last of them were added to the running team.
+    pub newcomers: usize,
     /// At most 100 types, whose names have at most 64 bytes.
     pub types: Vec<TypeDef>,
     /// The channel's nominal figures.
@@ -38,7 +40,7 @@ impl Team {
 
     /// The nodes that the team started with.
     pub fn founders(&self) -> &[String] {
-        &self.nodes // No newcomers.
+        &self.nodes[..self.nodes.len() - self.newcomers]
     }
 
     /// Looks a type up by name.

@@ -182,6 +182,7 @@ impl TeamFile {
             disk_faults: self.disk_faults()?,
             disk_budget: self.disk_budget()?,
             nodes,
+            newcomers: 0,
             radio,
         };
         let transports = self.transport.as_ref().map(|table| table.check(&self.nodes)).transpose()?;

@@ -33,7 +33,15 @@ pub fn setup() -> Setup {
         def("diary", Policy::None, Urgency::Key),
     ];
     let nodes = ["a", "b", "c"].map(str::to_owned).to_vec();
-    let team = Team { name: "test".to_owned(), nodes, types, radio, disk_faults: 1, disk_budget: None };
+    let team = Team {
+        name: "test".to_owned(),
+        nodes,
+        newcomers: 0,
+        types,
+        radio,
+        disk_faults: 1,
+        disk_budget: None,
+    };
     let duration = Duration::from_secs(100);
     Setup {
         name: "test".to_owned(),

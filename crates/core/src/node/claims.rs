@@ -51,7 +51,7 @@ impl ClaimsHost {
     }
 
     pub fn poll_at(&self) -> Time {
-        self.machine.poll_at().min(self.watch.due)
+        self.machine.poll_at()
     }
 }
 
@@ -81,10 +81,6 @@ impl Node {
 
     /// Gives the machine the messages in `grown`, and does what it then asks.
     pub(super) fn run_claims(&mut self, now: Time, grown: &[RunNo]) {
-        if self.claims.watch.due <= now {
-            self.claims.watch.due = now + super::TICK * 4;
-            self.watch_claims(now);
-        }
         let ClaimsHost { machine, inbox, pieces, token, .. } = &mut self.claims;
         let has_mail = grown.iter().filter(|no| inbox.grown(&self.store, **no)).count() > 0;
         if has_mail {

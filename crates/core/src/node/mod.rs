@@ -125,8 +125,6 @@ pub struct Node {
     wrote_at: Time,
     tick_at: Time,
     ticks: u64,
-    /// When a frame last came from another boot of this node.
-    namesake_heard: Option<Time>,
     counters: Counters,
     /// Holds each frame's body while it is read.
     scratch: Vec<u8>,
@@ -170,7 +168,6 @@ impl Node {
             wrote_at: Time::ZERO,
             tick_at: now + TICK,
             ticks: 0,
-            namesake_heard: None,
             counters: Counters::default(),
             scratch: Vec::new(),
             schema,
@@ -182,7 +179,7 @@ impl Node {
             node.store.close_local_holes(no);
         }
         // The claims say who is retired, and so whose acknowledgements count.
-        node.store.retired = node.claims.machine.retired();
+        node.store.retired = node.retired();
         node.runs_grew(now, &runs);
         node.store.start_hold();
         node.follow_store(now);
@@ -276,6 +273,7 @@ impl Node {
     }
 
     fn tick(&mut self, now: Time) {
+        self.watch_claims(now);
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
         if self.ticks.is_multiple_of(REPORT_TICKS) {

@@ -21,7 +21,11 @@ use crate::wire::{Ancestry, RunName};
 
 /// Stages the mark that says whose log this is.
 pub fn format(log: &mut Log, team: &Team, me: NodeId) {
-    table::save(log, &[table::IDENTITY], &Identity { format: table::FORMAT, nodes: team.nodes.clone(), me });
+    table::save(
+        log,
+        &[table::IDENTITY],
+        &Identity { format: table::FORMAT, nodes: team.founders().into(), me },
+    );
 }
 
 impl Store {
@@ -116,6 +120,8 @@ impl Store {
             run.applied = if damaged { 0 } else { stored.applied };
             run.acked =
                 table::load(&self.log, &table::key(table::ACKED, &no.to_be_bytes())).unwrap_or(run.acked);
+            // The team may have grown since.
+            run.acked.resize(self.schema.team.nodes.len(), 0);
             self.insert_run(no, run);
             let done = self.stored_ranges(no);
             let run = &mut self[no];
@@ -179,19 +185,28 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
         )));
     }
     let identity: Identity = table::decode(bytes);
-    if identity.nodes != team.nodes {
+    if identity.nodes != team.founders() {
         return Err(OpenError::Mismatch(format!(
             "the log belongs to the team {:?}, but the team file lists {:?}. Majorities rest on that list: \
-             restore it in its old order, and use `rille retire` to drop a node",
-            identity.nodes, team.nodes
+             restore it in its old order, and use `rille retire` or `rille team change`",
+            identity.nodes,
+            team.founders()
         )));
     }
     if identity.me != me {
         return Err(OpenError::Mismatch(format!(
             "the log belongs to {:?}, not to {:?}: start that node here, or use an empty log",
-            team.nodes[identity.me.index()],
+            team.nodes.get(identity.me.index()).map_or("a node that was added", String::as_str),
             team.nodes[me.index()]
         )));
+    }
+    let origins = table::tagged(log, table::RUN).map(|(_, value)| table::decode::<StoredRun>(value).origin);
+    if origins.max().is_some_and(|origin| origin.index() >= team.nodes.len()) {
+        return Err(OpenError::Mismatch(
+            "the log has records of a node that was added to the team, and that this directory does not list: \
+             copy newcomers.toml from a teammate"
+                .into(),
+        ));
     }
     Ok(Some(format))
 }

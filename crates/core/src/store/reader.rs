@@ -205,8 +205,15 @@ mod tests {
     fn a_record_is_whole_behind_a_fragment_that_looks_like_the_start_of_a_longer_one() {
         let (nodes, radio) =
             (vec!["a".into(), "b".into()], Radio { rate_bps: 1_000_000, mtu: 1500, broadcast: true });
-        let team =
-            Team { name: "test".into(), nodes, types: Vec::new(), radio, disk_faults: 1, disk_budget: None };
+        let team = Team {
+            name: "test".into(),
+            nodes,
+            newcomers: 0,
+            types: Vec::new(),
+            radio,
+            disk_faults: 1,
+            disk_budget: None,
+        };
         let (schema, boot) = (Arc::new(Schema::new(Arc::new(team))), BootId::from_u64(1));
         let name = RunName { kind: schema.claims, origin: NodeId(1), boot };
         let log = Log::open(Arc::new(SimDisk::new(1)), None).unwrap();

@@ -4,6 +4,7 @@ mod aging;
 mod batches;
 mod boots;
 mod budget;
+mod claims;
 mod damage;
 mod disks;
 mod epochs;

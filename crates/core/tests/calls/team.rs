@@ -50,6 +50,7 @@ impl Script {
             nodes: (0..size).map(|node| format!("n{node}")).collect(),
             types: [("all", Policy::All), ("latest", Policy::Latest), ("none", Policy::None)].map(def).into(),
             radio: Radio { rate_bps: 20_000_000, mtu: 1500, broadcast: true },
+            newcomers: 0,
             disk_faults: 1,
             disk_budget,
         };
@@ -95,6 +96,19 @@ impl Script {
         });
         (0..self.nodes.len()).for_each(|node| self.restart(node));
         kind
+    }
+
+    /// Starts one more node, with the team file that the others get when they restart.
+    pub fn add_node(&mut self, disk: SimDisk) {
+        let place = self.nodes.len();
+        self.team.nodes.push(format!("n{place}"));
+        self.team.newcomers += 1;
+        self.disks.push(disk);
+        self.in_range.push(true);
+        self.notices.push(Vec::new());
+        self.commits.push(None);
+        let node = self.open(place);
+        self.nodes.push(node);
     }
 
     fn open(&mut self, node: usize) -> Node {

@@ -16,7 +16,6 @@ const LONG_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Watch {
-    pub due: Time,
     copy_heard: Option<Time>,
     /// Since when some voters have been missing and no call has been answered, and which are missing now.
     stall: Option<(Time, NodeSet)>,

@@ -1,0 +1,78 @@
+//! What keeps claims from being granted, and that status says so.
+
+use rille_claims::{Change, Newcomer, Outcome, Request};
+use rille_core::Notice;
+use rille_log::SimDisk;
+use rille_types::NodeId;
+
+use crate::team::*;
+
+fn problems(team: &Script, node: usize) -> String {
+    team.nodes[node].status(team.now).problems.concat()
+}
+
+fn answer(team: &mut Script, node: usize, request: Request) -> Option<Outcome> {
+    let call = team.nodes[node].claim(team.now, request).unwrap();
+    team.run(5);
+    team.notices[node].iter().find_map(|notice| match notice {
+        Notice::Claim(answered, outcome) if *answered == call => Some(outcome.clone()),
+        _ => None,
+    })
+}
+
+#[test]
+fn status_shows_a_lost_majority_although_no_call_waits() {
+    let mut team = Script::new(5, None);
+    team.run(3);
+    team.in_range[3..].fill(false);
+    team.run(40);
+    assert_eq!(problems(&team, 0), "");
+    team.in_range[2] = false;
+    team.run(40);
+    assert!(problems(&team, 0).contains(r#"3 of the 5 voters, and ["n2", "n3", "n4"] are out of reach"#));
+    team.in_range[2] = true;
+    team.run(5);
+    assert_eq!(problems(&team, 0), "");
+}
+
+#[test]
+fn both_survivors_show_that_one_of_them_cannot_vote_again() {
+    let mut team = Script::new(3, None);
+    team.run(3);
+    team.in_range[2] = false;
+    team.restart(0);
+    team.run(40);
+    assert!((0..2).all(|node| problems(&team, node).contains("Claims cannot be granted")));
+    assert_eq!(answer(&mut team, 1, Request::Retire(NodeId(2))), None);
+    assert!(problems(&team, 0).contains("Lower `disk_faults`"));
+}
+
+#[test]
+fn a_node_works_with_a_newcomer_once_it_has_been_opened_again() {
+    let mut team = Script::new(3, None);
+    team.write(0, ALL, "", b"early");
+    let add = vec![Newcomer { name: "n3".into(), address: None }];
+    assert_eq!(
+        answer(&mut team, 0, Request::Change(Change { add: add.clone(), disk_faults: None })),
+        Some(Outcome::Done)
+    );
+    assert!(team.nodes.iter().all(|node| node.outgrown_by() == Some(&add[..])));
+
+    // The last founder goes on with its old team for now, and hears of a task that the newcomer holds.
+    team.add_node(SimDisk::new(9));
+    (0..2).for_each(|node| team.restart(node));
+    team.write(3, ALL, "", b"new");
+    assert_eq!(answer(&mut team, 3, Request::Claim("pit".into())), Some(Outcome::Granted { fence: 1 }));
+    assert_eq!(team.history(2, ALL), records(["early"]));
+    assert!(team.nodes[2].tasks().iter().all(|task| task.fence == 0));
+
+    team.restart(2);
+    assert_eq!(
+        answer(&mut team, 2, Request::Claim("pit".into())),
+        Some(Outcome::Refused { holder: NodeId(3) })
+    );
+    for node in 0..4 {
+        assert_eq!((team.history(node, ALL).len(), team.nodes[node].outgrown_by()), (2, None));
+        assert_eq!(problems(&team, node), "");
+    }
+}
