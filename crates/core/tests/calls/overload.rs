@@ -50,8 +50,8 @@ fn is_refusing(script: &Script, node: usize) -> bool {
 #[test]
 fn the_lowest_priority_is_refused_on_whichever_node_and_status_says_so_while_it_lasts() {
     let (mut script, [low, high]) = team([0, 1]);
-    let [low, high] = granted(&mut script, [(0, low, 2000), (1, high, 1000)]);
-    assert!((high - 0.4).abs() < 1e-6 && (0.1..0.3).contains(&low), "{low}, {high}");
+    let [low, high] = granted(&mut script, [(0, low, 2000), (1, high, 750)]);
+    assert!((high - 0.3).abs() < 1e-6 && (0.05..0.2).contains(&low), "{low}, {high}");
     assert!(is_refusing(&script, 0) && !is_refusing(&script, 1));
     script.run(20);
     assert!(!is_refusing(&script, 0));
@@ -62,7 +62,7 @@ fn large_flows_of_one_priority_share_evenly_what_a_small_one_leaves() {
     let (mut script, [large, small]) = team([0, 0]);
     let [a, b, small] = granted(&mut script, [(0, large, 2000), (1, large, 1000), (0, small, 100)]);
     assert!((small - 0.04).abs() < 1e-6, "{small}");
-    assert!((0.45..0.7).contains(&(a + b)) && (0.75..1.33).contains(&(a / b)), "{a}, {b}");
+    assert!((0.3..0.5).contains(&(a + b)) && (0.75..1.33).contains(&(a / b)), "{a}, {b}");
 }
 
 #[test]
