@@ -14,8 +14,9 @@ outage made 3,618 poses and other warnings late.
 | **Each node reports its demand, and all work out the same max-min shares** | Chosen. Reports cost 0.2% of the air in `kestrel-short` (feedback rose from 2.9% to 3.1%), and also carry what each node has waiting. |
 
 The meter is an exponential average over the 500 ms deadline, and is itself the rate limit. With a longer time, a burst that is
-accepted could not cross in time. The 70% and 50% are from the design's "about half", with the rest left for frame headers and
-feedback.
+accepted could not cross in time. The first version allowed 70% of the air before it refused, and 50% before it thinned while other
+records waited. With `overload`'s odometry as a stream and no outages, 18% and 25% of the accepted records were then late on two seeds,
+and `delivered_share` was 0.03. With one limit of 50%, 2% were late and it was 0.17.
 
 ## Where a version is skipped
 

@@ -4,7 +4,7 @@
 //! version of each key in [`VERSION_GAP`], with their expected retransmissions. Its other versions are *optional*.
 //!
 //! - The needs of the team stay within [`MOST_SHARE`]. A write beyond its flow's allowance is refused.
-//! - Optional versions get what the needs leave of that, or of [`BUSY_SHARE`] while other records wait.
+//! - Optional versions get what the needs leave of that.
 //! - Both go to higher priorities first, and max-min fairly within one. Every node works out the same allowances from
 //!   the team's [`Reports`].
 //! - Reports lag, and a node that is alone gets none. So a flow's optional share has a slow start: it doubles with
@@ -23,10 +23,9 @@ use crate::tempo::Tempo;
 use crate::wire::Demand;
 use crate::{Refusal, Write};
 
-/// The most of the air that time-sensitive records are given. The rest is for headers, feedback and other records.
-pub const MOST_SHARE: f64 = 0.7;
-/// Versions are thinned above this share while other records wait.
-const BUSY_SHARE: f64 = 0.5;
+/// The most of the air that time-sensitive records are given. At 70% their retransmissions came too late, and other
+/// records hardly moved.
+pub const MOST_SHARE: f64 = 0.5;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
 /// A link that loses more is too poor for P6, and costs no more than this one.
@@ -93,7 +92,7 @@ impl Load {
             flows: BTreeMap::new(),
             copies: 1.0,
             tries: 1.0,
-            first_share: BUSY_SHARE / 2.0 / schema.team.nodes.len() as f64,
+            first_share: MOST_SHARE / 2.0 / schema.team.nodes.len() as f64,
         }
     }
 
@@ -187,9 +186,8 @@ impl Load {
         let flow = self.flows.get(&kind)?;
         let rivals = self.rivals(now, reports, kind);
         let needs = rivals.iter().map(|rival| rival.need).sum::<f64>() + self.demand(now, flow).need;
-        let share = if reports.has_waiting(now) { BUSY_SHARE } else { MOST_SHARE };
         let wants = rivals.iter().map(|rival| (rival.priority, rival.optional));
-        let fair = allowance(share - needs, flow.priority, wants);
+        let fair = allowance(MOST_SHARE - needs, flow.priority, wants);
         let started = self.first_share * (now - flow.slow_start).div_duration_f64(DEADLINE).exp2();
         let allowed = fair.min(started) / self.copies;
         let thinned = (flow.optional.read(now) > allowed).then(|| flow.needed.read(now) + allowed)?;

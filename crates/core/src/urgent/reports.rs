@@ -20,6 +20,8 @@ const REPORT_SHARE: f64 = 0.001;
 const REPORT_BYTES: usize = 12;
 /// However fast the radio is, nobody needs reports more often.
 const LEAST_PERIOD: Duration = Duration::from_secs(2);
+/// A teammate that has been away for longer leaves its share to the others. Most outages are shorter.
+const ABSENCE: Duration = Duration::from_secs(300);
 /// News is told for this long, at this gap: three times, in case of loss.
 const NEWS_TIME: Duration = ms(300);
 const NEWS_GAP: Duration = ms(100);
@@ -101,10 +103,14 @@ impl Reports {
         Some(Waiting { age: entry.age(now), mission_critical, key, for_this_node })
     }
 
-    /// The teammates' flows. An absent one may be back at any moment, so it keeps its demand, up to an equal share.
+    /// The teammates' flows. An absent one may be back at any moment, so it keeps its demand for a while, up to an equal
+    /// share among the writers.
     pub fn demands(&self, now: Time) -> impl Iterator<Item = Demand> {
-        let equal_share = MOST_SHARE / self.entries.len() as f64;
-        self.known().filter(|(node, _)| *node != self.me).flat_map(move |(_, entry)| {
+        let is_writer = move |(node, entry): &(NodeId, &Entry)| {
+            *node != self.me && !entry.demands.is_empty() && entry.age(now) < ABSENCE
+        };
+        let equal_share = MOST_SHARE / (self.known().filter(is_writer).count() + 1) as f64;
+        self.known().filter(is_writer).flat_map(move |(_, entry)| {
             let total: f64 = entry.demands.iter().map(Demand::total).sum();
             let kept = if self.is_present(now, entry) { 1.0 } else { (equal_share / total).min(1.0) };
             let scaled = move |&demand: &Demand| Demand {
@@ -114,12 +120,6 @@ impl Reports {
             };
             entry.demands.iter().map(scaled)
         })
-    }
-
-    /// Whether records that are not time-sensitive wait on a node that is about, for another.
-    pub fn has_waiting(&self, now: Time) -> bool {
-        let present = || self.known().filter(|(_, entry)| self.is_present(now, entry));
-        present().any(|(_, entry)| present().any(|(node, _)| entry.waiting.each.get(node.index()) > Some(&0)))
     }
 
     /// Adds this node's report, if it is due.
