@@ -276,7 +276,7 @@ impl Node {
         self.watch_claims(now);
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
-        if self.ticks.is_multiple_of(REPORT_TICKS) {
+        if self.ticks % REPORT_TICKS == 1 {
             self.urgent.reports.set_waiting(now, &self.bulk.owed(&self.store));
         }
         let (bulk, mut cx) = self.bulk(now);

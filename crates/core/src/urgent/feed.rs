@@ -122,6 +122,20 @@ impl Feed {
         }
     }
 
+    /// Looks at the newest parts, where nearly all changes are.
+    pub fn check_invariants(&self) {
+        let Some(last) = self.parts.back() else { return };
+        assert!(
+            self.parts.iter().nth_back(1).is_none_or(|before| before.seq < last.seq),
+            "parts are out of order"
+        );
+        assert!(last.seq < self.top() && last.index < last.count, "part {} is not accounted for", last.seq);
+        assert!(
+            !matches!(last.coding, Coding::Base | Coding::Delta { .. }),
+            "a held part does not stand alone"
+        );
+    }
+
     /// One more than the newest part.
     pub fn top(&self) -> u64 {
         self.done.last().map_or(0, |range| range.end)

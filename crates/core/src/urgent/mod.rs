@@ -120,6 +120,14 @@ impl Urgent {
         urgent
     }
 
+    pub fn check_invariants(&self) {
+        for pair in self.feeds.windows(2) {
+            let [a, b] = [&pair[0], &pair[1]].map(|feed| (feed.kind, feed.origin, feed.boot));
+            assert!(a < b, "feeds are out of order: {a:?}, {b:?}");
+        }
+        self.feeds.iter().for_each(Feed::check_invariants);
+    }
+
     fn limits(&self, kind: TypeId) -> UrgentLimits {
         self.schema[kind].limits.expect("a time-sensitive type")
     }
