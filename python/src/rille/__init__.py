@@ -59,10 +59,10 @@ __all__ = [
     "Revoked",
     "Scan",
     "Status",
-    "Waiting",
     "Subscription",
     "Task",
     "TooLarge",
     "Value",
     "Values",
+    "Waiting",
 ]
