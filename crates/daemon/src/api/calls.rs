@@ -110,8 +110,8 @@ fn inbox_of<T>(write: &Request<T>) -> Inbox {
 #[tonic::async_trait]
 impl node_server::Node for Calls {
     type WriteStreamStream = Replies<proto::WriteStreamReply>;
-    type SubscribeStream = streams::Unsent;
-    type WatchClaimsStream = Replies<proto::Tasks>;
+    type SubscribeStream = streams::Unsent<proto::Events>;
+    type WatchClaimsStream = streams::Unsent<proto::Tasks>;
 
     async fn write(&self, request: Request<proto::WriteRequest>) -> Reply<proto::WriteReply> {
         Ok(self.writer.write(inbox_of(&request)).await?.into())
@@ -210,7 +210,7 @@ impl node_server::Node for Calls {
     }
 
     async fn watch_claims(&self, _: Request<Empty>) -> Reply<Self::WatchClaimsStream> {
-        Ok(Response::new(Box::pin(streams::watch_claims(self.shared.clone()))))
+        Ok(self.subscriber.watch_claims())
     }
 
     async fn resume(&self, _: Request<Empty>) -> Reply<proto::Resumption> {

@@ -7,7 +7,6 @@ use rille_client::proto::{self, Events};
 use rille_core::{Event, Giants, Node, Subscribe, SubscriptionId};
 use rille_types::{BootId, Time};
 use tokio::sync::broadcast::error::RecvError;
-use tokio_stream::Stream;
 use tonic::{Response, Result};
 
 use super::outbox::Outbox;
@@ -20,8 +19,8 @@ const BATCH_BYTES: usize = 64 << 10;
 /// What an event takes beside its key and payload, roughly.
 const EVENT_OVERHEAD_BYTES: usize = 96;
 
-/// A subscription is sent by the [`Outbox`], so the generated code has nothing to send.
-pub type Unsent = tokio_stream::Empty<Result<Events>>;
+/// These streams are sent by the [`Outbox`], so the generated code has nothing to send.
+pub type Unsent<M> = tokio_stream::Empty<Result<M>>;
 
 /// Closes the subscription when its client leaves.
 struct Subscription {
@@ -85,7 +84,7 @@ impl Subscription {
     }
 }
 
-/// Opens subscriptions. Those to time-sensitive types alone do not wait for the others.
+/// Opens subscriptions and watches. Subscriptions to time-sensitive types alone do not wait for the others.
 pub struct Subscriber {
     shared: Arc<Shared>,
     urgent_turns: Turns,
@@ -99,7 +98,7 @@ impl Subscriber {
         Self { urgent_turns: turns(), bulk_turns: turns(), outbox: Outbox::new(), shared }
     }
 
-    pub fn subscribe(&self, request: Subscribe, until_caught_up: bool) -> Result<Response<Unsent>> {
+    pub fn subscribe(&self, request: Subscribe, until_caught_up: bool) -> Result<Response<Unsent<Events>>> {
         let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
         let is_urgent = request.kinds.iter().all(|kind| shared.team().types[kind.index()].limits.is_some());
         let turns = if is_urgent { &self.urgent_turns } else { &self.bulk_turns }.clone();
@@ -128,25 +127,28 @@ impl Subscriber {
             }
         }))
     }
-}
 
-pub fn watch_claims(shared: Arc<Shared>) -> impl Stream<Item = Result<proto::Tasks>> {
-    async_stream::try_stream! {
-        // A watcher that has missed changes starts over with the whole list.
-        loop {
-            let (tasks, mut changes) = shared.with_boot(|boot, _| {
-                // Changes still in the node are older than the list, and must not follow it.
-                boot.hand_out_notices();
-                (boot.node.tasks(), boot.task_changes())
-            })?;
-            yield replies::tasks(&shared, tasks);
+    pub fn watch_claims(&self) -> Response<Unsent<proto::Tasks>> {
+        let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
+        self.outbox.stream(tokio_stream::empty(), async move |outlet| {
+            // A watcher that has missed changes starts over with the whole list.
             loop {
-                match changes.recv().await {
-                    Ok(view) => yield replies::tasks(&shared, [view]),
-                    Err(RecvError::Lagged(_)) => break,
-                    Err(RecvError::Closed) => Err(shared.why_ended())?,
+                outlet.ready().await;
+                let share = outbox.reserve().await;
+                let (tasks, mut changes) = shared.with_boot(|boot, _| {
+                    // Changes still in the node are older than the list, and must not follow it.
+                    boot.hand_out_notices();
+                    (boot.node.tasks(), boot.task_changes())
+                })?;
+                outlet.send(replies::tasks(&shared, tasks), Some(share)).await?;
+                loop {
+                    match changes.recv().await {
+                        Ok(view) => outlet.send(replies::tasks(&shared, [view]), None).await?,
+                        Err(RecvError::Lagged(_)) => break,
+                        Err(RecvError::Closed) => return Err(shared.why_ended().into()),
+                    }
                 }
             }
-        }
+        })
     }
 }
