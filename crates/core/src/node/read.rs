@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+use rille_types::{NodeId, Policy, Time, TypeId};
 
 use super::Node;
 use super::write::check_name;
 use crate::store::Current;
-use crate::store::{MAX_CLOCK, PAGE_BYTES, PAGE_KEYS};
+use crate::store::{PAGE_BYTES, PAGE_KEYS};
 use crate::subscription::{Subscription, cursors};
 use crate::{
     CallId, Event, Floor, Giants, Keys, Notice, Read, Record, RecordId, Refusal, Start, Subscribe,
@@ -207,15 +207,11 @@ impl Node {
                 cursors::load(&self.store, name).1
             }
         };
-        for (&(kind, origin, boot), mark) in token.0.iter().filter(|(_, mark)| mark.version > 0) {
-            if !self.schema.is_bulk_latest(kind) {
-                self.take_version(now, origin, boot, mark.version.min(MAX_CLOCK));
-            }
-        }
         for place in token.places().filter(|place| kinds.contains(&place.kind)) {
             self.seek_mark(place);
         }
-        let mut subscription = Subscription::new(&self.store, &self.urgent.board, &kinds, &token, floors);
+        let mut subscription =
+            Subscription::new(now, &self.store, &self.urgent.board, &kinds, &token, floors);
         if matches!(start, Start::Now) {
             subscription.skip_posts();
         }
@@ -233,16 +229,6 @@ impl Node {
         };
         if is_news && self.schema.is_bulk(place.kind) {
             self.store.seek(place);
-        }
-    }
-
-    /// Learns of a version that a boot gave out, so that its node's later boots can be made to outrank it.
-    pub(super) fn take_version(&mut self, now: Time, origin: NodeId, boot: BootId, version: u64) {
-        if origin != self.store.me {
-            self.urgent.note_version(now, origin, boot, version);
-        } else if boot != self.store.boot {
-            self.urgent.outrank(now, &mut self.store, version);
-            self.wake_subscriptions(&[]);
         }
     }
 

@@ -1,8 +1,10 @@
 //! Where subscriptions start, and what a token or a receipt that a client presents may do.
 
-use rille_core::{Event, Mark, Notice, Receipt, RecordId, Start, Token};
+use std::time::Duration;
+
+use rille_core::{Event, Mark, Notice, Receipt, Record, RecordId, Start, Token};
 use rille_log::SimDisk;
-use rille_types::{BootId, NodeId};
+use rille_types::{BootId, NodeId, Policy};
 
 use crate::team::*;
 
@@ -146,4 +148,34 @@ fn a_wait_on_an_empty_disk_finds_the_one_teammate_that_has_its_record() {
     team.in_range.fill(true);
     team.run(10);
     assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+}
+
+#[test]
+fn a_foreign_version_changes_no_time_sensitive_record() {
+    for (policy, node) in [(Policy::All, 0), (Policy::All, 1), (Policy::Latest, 0), (Policy::Latest, 1)] {
+        let mut team = Script::new(3, None);
+        let kind = team.add_urgent_type(policy, Duration::from_secs(60));
+        team.run(2);
+        let (bystander, _) = team.subscribe(2, kind, Start::Now);
+        let mut receipts = vec![team.write(0, kind, "before", b"before")];
+        team.run(1);
+        let foreign = Token([((kind, NodeId(0), FOREIGN), Mark { seq: 7, version: 1 << 50 })].into());
+        let (stranger, _) = team.subscribe(node, kind, Start::Token(foreign));
+        for key in ["a", "b"] {
+            team.run(1);
+            receipts.push(team.write(0, kind, key, key.as_bytes()));
+        }
+        team.run(2);
+        let [seen, shown] = [(2, bystander), (node, stranger)].map(|(node, subscription)| {
+            let records = team.drain(node, subscription).into_iter().filter_map(|event| event.record);
+            records.map(|Record { id, key, version, .. }| Receipt { id, key, version }).collect::<Vec<_>>()
+        });
+        assert_eq!(seen, receipts);
+        assert!(receipts[2].version < 1 << 50);
+        // Its own subscriber gets every new `all` record, and no value below the version that it has presented.
+        assert!(
+            if policy == Policy::All { shown.ends_with(&receipts[1..]) } else { shown.is_empty() },
+            "{shown:?}"
+        );
+    }
 }

@@ -1,0 +1,132 @@
+//! A subscriber's place among the time-sensitive records on the board.
+//!
+//! Versions order the boots of a stream. But a token's version may be from a past that the origin has lost, or from
+//! another team, and the node takes no client's word for it. So it withholds no `all` record of a boot that has run since
+//! the token was presented: boots do not overlap, and that one is the later. Of a `latest` type it is a floor (P4).
+
+use std::collections::BTreeMap;
+
+use rille_types::{BootId, NodeId, Policy, Time, TypeId, UrgentLimits};
+
+use crate::store::Store;
+use crate::urgent::{Board, seq_after};
+use crate::{Event, Mark, Record, RecordId, Token};
+
+pub struct PostCursor {
+    kinds: Vec<TypeId>,
+    /// The next post to look at, and the first that came after the subscription began.
+    next: u64,
+    first_new: u64,
+    began: Time,
+    /// The subscriber's marks, now and as it presented them.
+    marks: Token,
+    presented: Token,
+    /// For each stream, the highest version that this subscription has given of each boot.
+    given: BTreeMap<(TypeId, NodeId, BootId), u64>,
+    /// For each origin, the last boot that has written since the subscription began.
+    running: BTreeMap<NodeId, BootId>,
+}
+
+/// The entries of the other boots of a record's stream.
+fn others<T>(
+    map: &BTreeMap<(TypeId, NodeId, BootId), T>,
+    id: RecordId,
+) -> impl Iterator<Item = (BootId, &T)> {
+    let stream = map.range((id.kind, id.origin, BootId([0; 6]))..=(id.kind, id.origin, BootId([0xff; 6])));
+    stream.map(|(&(.., boot), value)| (boot, value)).filter(move |(boot, _)| *boot != id.boot)
+}
+
+impl PostCursor {
+    pub fn new(now: Time, board: &Board, kinds: Vec<TypeId>, token: &Token) -> Self {
+        let mut marks = token.clone();
+        marks.0.retain(|(kind, ..), _| kinds.contains(kind));
+        let (presented, given, running) = (marks.clone(), BTreeMap::new(), BTreeMap::new());
+        Self { kinds, next: 0, first_new: board.next(), began: now, marks, presented, given, running }
+    }
+
+    /// Passes over the records that were here when the subscription began.
+    pub fn skip_old(&mut self) {
+        self.next = self.first_new;
+    }
+
+    pub fn has_news(&self, board: &Board) -> bool {
+        board.next() > self.next && !self.kinds.is_empty()
+    }
+
+    /// The next record or gap. Of a `latest` type, only values that `is_new` accepts.
+    pub fn next(
+        &mut self,
+        now: Time,
+        store: &Store,
+        board: &Board,
+        is_new: impl Fn(&Record) -> bool,
+    ) -> Option<Event> {
+        for (number, post) in board.posts_from(self.next) {
+            let (record, id) = (&post.record, post.record.id);
+            let is_outdated = post.superseded && number < self.first_new;
+            if !self.kinds.contains(&id.kind)
+                || record.expires <= Some(now)
+                || is_outdated
+                || self.is_past(store, record)
+            {
+                continue;
+            }
+            let key = (id.kind, id.origin, id.boot);
+            if store.schema[id.kind].policy == Policy::Latest {
+                if !is_new(record) {
+                    continue;
+                }
+            } else {
+                let mark = self.marks.0.get(&key).or(self.presented.0.get(&key));
+                let newest_other = others(&self.marks.0, id).map(|(boot, mark)| (mark.version, boot)).max();
+                let start = || newest_other.map_or(0, |(version, boot)| seq_after(boot, version));
+                if mark.is_some_and(|mark| id.seq <= mark.seq) {
+                    continue;
+                } else if mark.map_or_else(start, |Mark { seq, .. }| *seq) + 1 != id.seq {
+                    // The other boot's mark stays until the record itself has been read.
+                    let place = RecordId { seq: id.seq - 1, ..id };
+                    let gap = Event { place, replaces: Vec::new(), record: None };
+                    self.marks.advance(&gap);
+                    self.next = number;
+                    return Some(gap);
+                }
+            }
+            let replaces = others(&self.marks.0, id).map(|(boot, _)| boot).collect();
+            let event = Event { place: id, replaces, record: Some(record.clone()) };
+            self.marks.advance(&event);
+            self.note_given(record);
+            self.next = number + 1;
+            return Some(event);
+        }
+        self.next = board.next();
+        None
+    }
+
+    /// Whether the subscriber has had a record of a later boot. After a lost disk an origin's versions may start low,
+    /// until a neighbour tells it so and it sends its records again.
+    fn is_past(&mut self, store: &Store, record: &Record) -> bool {
+        let id = record.id;
+        let is_claimed = others(&self.presented.0, id).any(|(_, mark)| mark.version >= record.version);
+        let is_young = |limits: UrgentLimits| record.expires >= Some(self.began + limits.expiry);
+        if (id.origin, id.boot) == (store.me, store.boot)
+            || store.schema[id.kind].limits.is_some_and(is_young)
+        {
+            self.running.insert(id.origin, id.boot);
+        }
+        let is_later =
+            self.running.get(&id.origin) == Some(&id.boot) && store.schema[id.kind].policy != Policy::Latest;
+        is_claimed && !is_later || others(&self.given, id).any(|(_, version)| *version >= record.version)
+    }
+
+    /// Keeps two boots of the stream, which is all that [`is_past`](Self::is_past) needs.
+    fn note_given(&mut self, record: &Record) {
+        let id = record.id;
+        let given = self.given.entry((id.kind, id.origin, id.boot)).or_default();
+        *given = record.version.max(*given);
+        if others(&self.given, id).count() > 1
+            && let Some((boot, _)) = others(&self.given, id).min_by_key(|(_, version)| **version)
+        {
+            self.given.remove(&(id.kind, id.origin, boot));
+        }
+    }
+}
