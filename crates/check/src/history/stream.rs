@@ -68,9 +68,14 @@ impl Run {
         Some(self.count_before(seq)).filter(|&index| self.writes.get(index).is_some_and(|at| at.seq == seq))
     }
 
+    /// Whether it was written before `other`, on whatever disk.
+    pub fn is_older(&self, other: &Self) -> bool {
+        self.order < other.order
+    }
+
     /// Whether the origin promises to deliver this run before `other`.
     pub fn precedes(&self, other: &Self) -> bool {
-        self.life == other.life && self.order < other.order
+        self.life == other.life && self.is_older(other)
     }
 }
 

@@ -24,6 +24,8 @@ struct Cursor {
     had_record: bool,
     /// Whether a gap has ended inside the next record, which may have been pruned. Nothing more need be told of it.
     is_cut: bool,
+    /// Whether a gap in a boot after a disk fault may have stood for the rest. That may still come, but is not owed.
+    is_covered: bool,
 }
 
 /// How far one application has read one stream.
@@ -203,6 +205,7 @@ impl Order {
             // One gap can stand for many pruned boots.
             if facts.setup.may_prune {
                 step.pass_runs_before(run);
+                step.cover_runs_before(run);
             }
             step.pass(run, place.seq.saturating_add(1));
             step.note_cut(run, place.seq);
@@ -241,7 +244,9 @@ impl Order {
         let is_owed =
             lasting && start != Start::Never && facts.audience(stream.origin, stream.kind).contains(node);
         let unread = (0..stream.runs.len()).filter(move |_| is_owed).flat_map(move |run| {
-            let Cursor { next, is_cut, .. } = reader.cursors.get(run).copied().unwrap_or_default();
+            let Cursor { next, is_cut, is_covered, .. } =
+                reader.cursors.get(run).copied().unwrap_or_default();
+            let next = if is_covered { u64::MAX } else { next };
             let unread = between(stream, run, next, u64::MAX).iter().skip(usize::from(is_cut));
             unread.map(move |write| stream.entry(run, write))
         });
@@ -323,6 +328,18 @@ impl Step<'_> {
         let runs = &self.stream.runs;
         for earlier in (0..runs.len()).filter(|&earlier| runs[earlier].precedes(&runs[run])) {
             self.pass(earlier, u64::MAX);
+        }
+    }
+
+    fn cover_runs_before(&mut self, run: usize) {
+        let stream = self.stream;
+        for earlier in
+            (0..stream.runs.len()).filter(|&earlier| stream.runs[earlier].is_older(&stream.runs[run]))
+        {
+            let rest = between(stream, earlier, self.reader().cursors[earlier].next, u64::MAX);
+            if rest.iter().all(|write| self.may_be_gap(&stream.entry(earlier, write))) {
+                self.reader().cursors[earlier].is_covered = true;
+            }
         }
     }
 
