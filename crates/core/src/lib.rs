@@ -5,7 +5,8 @@
 //! | `node` | The public calls, and the order in which the other parts run. |
 //! | `store` | Runs and current values on the log. |
 //! | `subscription` | Reading streams in order, from a token. |
-//! | `link` | Sessions, greetings, clocks, losses and pacing. |
+//! | `link` | Sessions, greetings, clocks and losses. |
+//! | `scheduler` | When a frame leaves, for whom, and how large it is. |
 //! | `urgent` | Time-sensitive records. |
 //! | `bulk` | Everything else that is owed: summaries, repair and mixing. |
 //! | `offline` | Reading a stopped node's log. |
@@ -20,6 +21,7 @@ mod giants;
 mod link;
 mod node;
 mod offline;
+mod scheduler;
 mod schema;
 mod status;
 mod store;
@@ -33,4 +35,5 @@ pub use batch::Batch;
 pub use giants::Giants;
 pub use node::{Config, Node, OpenError, Sender, Transmit};
 pub use offline::{Archive, Archived};
+pub use scheduler::Tuning;
 pub use status::*;

@@ -10,8 +10,6 @@ use crate::wire::SEAL_BYTES;
 
 /// IP and UDP headers.
 const PACKET_HEADER_BYTES: usize = 28;
-/// A guess at the preamble and the wait before each frame. An error shows as delay, which the pacer answers.
-const FRAME_OVERHEAD: Duration = Duration::from_micros(800);
 
 /// About what one echo takes.
 const ECHO_BYTES: usize = 20;
@@ -58,6 +56,9 @@ pub struct Tempo {
 }
 
 impl Tempo {
+    /// A guess at the preamble and the wait before each frame. An error shows as delay, which the pacer answers.
+    pub const FRAME_OVERHEAD: Duration = Duration::from_micros(800);
+
     pub fn new(team: &Team) -> Self {
         let mut tempo = Self {
             rate_bps: team.radio.rate_bps,
@@ -102,9 +103,19 @@ impl Tempo {
         Duration::from_micros(bytes as u64 * 8_000_000 / self.rate_bps)
     }
 
+    /// The bytes that take `time`.
+    pub fn bytes_in(&self, time: Duration) -> usize {
+        (time.as_micros() as u64 * self.rate_bps / 8_000_000) as usize
+    }
+
+    /// How long the IP packet of a UDP payload takes, without the radio's overhead.
+    pub fn packet_time(&self, bytes: usize) -> Duration {
+        self.bytes_time(bytes + PACKET_HEADER_BYTES)
+    }
+
     /// How long a UDP payload of `bytes` holds the channel at the nominal rate.
     pub fn airtime(&self, bytes: usize) -> Duration {
-        FRAME_OVERHEAD + self.bytes_time(bytes + PACKET_HEADER_BYTES)
+        Self::FRAME_OVERHEAD + self.packet_time(bytes)
     }
 
     /// How long news of a run may wait for a summary. Haste is cheap for a lone record, and dear for a steady flow.

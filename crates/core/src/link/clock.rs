@@ -47,6 +47,10 @@ impl Default for LagMeter {
 }
 
 impl LagMeter {
+    pub fn least(&self) -> i64 {
+        self.least
+    }
+
     pub fn wait(&mut self, now: Time, stamp: Time, airtime: Duration) -> Duration {
         let lag = now.0 as i64 - stamp.0 as i64 - airtime.as_micros() as i64;
         // The least lag creeps up, or drift would look like a growing queue. After a silence it creeps less,

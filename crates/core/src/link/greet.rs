@@ -6,7 +6,6 @@ use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::Links;
 use super::Session;
-use super::clock::DRIFT_DIVISOR;
 use crate::schema::fingerprint;
 use crate::tempo::ms;
 use crate::wire::{Draft, Echo, Envelope, Item};
@@ -59,13 +58,6 @@ impl Links {
         }
     }
 
-    /// At most how long it took for a frame to reach the sender of `echo`, and for that to come back.
-    pub fn round_trip(&self, now: Time, echo: &Echo) -> Option<Duration> {
-        let held = Duration::from_micros(echo.held_micros);
-        let due = self.born + (echo.stamp - Time::ZERO) + (held - held / DRIFT_DIVISOR as u32);
-        (echo.boot == self.boot).then(|| now - due)
-    }
-
     /// Whether frames of `node` are arriving from a boot that has not answered a greeting.
     pub fn is_calling(&self, now: Time, node: NodeId) -> bool {
         let without_session = |(newest, at): (Envelope, Time)| {
@@ -73,6 +65,12 @@ impl Links {
                 && self.peer(node).session.as_ref().is_none_or(|session| session.boot != newest.boot)
         };
         self.peer(node).newest.is_some_and(without_session)
+    }
+
+    /// Whether a node has just been heard that is not known to hear this one.
+    pub fn is_greeting(&self, now: Time) -> bool {
+        let others = self.schema.team.everyone() - self.neighbours;
+        others.iter().any(|node| self.last_heard(node).is_some_and(|at| now < at + PRESSED_TIME))
     }
 
     /// When a greeting is worth a frame for `audience`. A greeting is given `gap` to be answered.

@@ -16,10 +16,8 @@ pub struct Layout {
     /// The nodes in range that hear more nodes than this one does, and those that hear fewer.
     pub better_placed: NodeSet,
     pub worse_placed: NodeSet,
-    /// The nodes that some neighbour does not hear, other than that neighbour itself.
-    pub unheard: NodeSet,
-    /// Whether a neighbour hears a node that this one does not, or is deaf to one that this one hears.
-    pub has_hidden: bool,
+    /// The nodes that a neighbour hears, and this one does not.
+    beyond: NodeSet,
 }
 
 impl Layout {
@@ -35,9 +33,9 @@ impl Layout {
             ..Self::default()
         };
         for node in links.neighbours.iter() {
-            let circle = links.session(node).hears | NodeSet::of(node);
-            layout.unheard |= links.schema.team.everyone() - circle;
-            layout.has_hidden |= circle != links.heard | NodeSet::of(links.me);
+            layout.beyond |= (links.session(node).hears & links.schema.team.everyone())
+                - links.heard
+                - NodeSet::of(links.me);
         }
         layout
     }
@@ -51,5 +49,14 @@ impl Links {
             .iter()
             .filter(|node| now < self.last_heard(*node).unwrap_or(self.born) + USUAL_ABSENCE)
             .collect()
+    }
+}
+
+impl Links {
+    /// Whether a neighbour hears a node of which no frame has come here lately. A team that is still exchanging
+    /// greetings has none.
+    pub fn has_hidden(&self, now: Time) -> bool {
+        let mut unheard = self.layout.beyond.iter();
+        unheard.any(|node| self.last_heard(node).is_none_or(|at| at + Duration::from_secs(1) < now))
     }
 }

@@ -60,11 +60,6 @@ impl Losses {
         self.links[node.index()].note(missed, WARY_LINK_FRAMES);
     }
 
-    /// Whether this boot has heard few frames as yet.
-    pub fn is_wary(&self) -> bool {
-        self.radio.wariness > 0.5
-    }
-
     /// The share of `node`'s frames that are lost.
     pub fn share(&self, node: NodeId) -> f64 {
         self.links[node.index()].share

@@ -4,19 +4,13 @@
 //! than the last. So a recorded frame, played back at any time, can at most provoke a greeting.
 
 pub mod clock;
-mod congestion;
 mod greet;
 mod health;
 mod kinds;
 mod layout;
 mod loss;
-pub mod pacer;
 mod quality;
-mod rumours;
 mod session;
-mod slowdown;
-mod stragglers;
-mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +22,6 @@ pub use self::kinds::Kinds;
 use self::layout::Layout;
 use self::loss::Losses;
 pub use self::session::Session;
-use self::stragglers::{Passage, Stragglers};
 use crate::schema::Schema;
 use crate::tempo::{Class, Tempo, ms};
 use crate::wire::{Echo, Envelope, Preamble};
@@ -42,7 +35,6 @@ pub struct Links {
     pressed_gap: Duration,
     /// The gap between reports of how well this node hears.
     report_gap: Duration,
-    stragglers: Stragglers,
     /// When this boot's stamps were zero.
     pub born: Time,
     peers: Vec<Peer>,
@@ -107,7 +99,6 @@ impl Links {
             echo_round: tempo.echo_round,
             pressed_gap: tempo.answer_gap.max(ms(20)),
             report_gap: tempo.idle_beacon * 3,
-            stragglers: Stragglers::new(tempo.full_frame),
             schema,
             me,
             boot,
@@ -129,6 +120,11 @@ impl Links {
         self.peers[node.index()].session.as_ref().expect("a node that has been heard")
     }
 
+    /// The least that this boot's stamp has led those of a node's frames by at their arrival, less their airtime.
+    pub fn least_lag(&self, node: NodeId) -> i64 {
+        self.session(node).lag.least() - self.born.0 as i64
+    }
+
     pub fn last_heard(&self, node: NodeId) -> Option<Time> {
         self.peer(node).newest.map(|(_, at)| at)
     }
@@ -146,6 +142,7 @@ impl Links {
     pub fn receive(
         &mut self,
         now: Time,
+        arrived: Time,
         envelope: Envelope,
         preamble: Preamble,
         echo: Option<&Echo>,
@@ -184,10 +181,7 @@ impl Links {
         if let Some(echo) = echo {
             self.take_echo(now, envelope, echo);
         }
-        let behind = (self.session(from).heard_at, self.session(from).missed_before(preamble));
-        let wait = self.note_frame(now, envelope, preamble, airtime);
-        let wait = self.stragglers.channel_wait(Passage { made: self.session(from).spoke_at, wait, behind });
-        Arrival::Fresh { first, wait }
+        Arrival::Fresh { first, wait: self.note_frame(now, arrived, envelope, preamble, airtime) }
     }
 
     fn open_session(&mut self, now: Time, envelope: Envelope, preamble: Preamble, echo: &Echo) {
@@ -215,6 +209,7 @@ impl Links {
     fn note_frame(
         &mut self,
         now: Time,
+        arrived: Time,
         envelope: Envelope,
         preamble: Preamble,
         airtime: Duration,
@@ -231,7 +226,7 @@ impl Links {
         let least_loss = if self.schema.team.radio.broadcast { 0.05 } else { 0.005 };
         let frames = (-5.0 / self.losses.share(from).clamp(least_loss, 0.8).log10()).min(30.0);
         let has_moved = !was_heard || session.hears != preamble.hears;
-        let wait = session.note_frame(now, envelope, preamble, airtime, frames);
+        let wait = session.note_frame(now, arrived, envelope, preamble, airtime, frames);
         if !was_heard {
             self.met_at = now;
         }

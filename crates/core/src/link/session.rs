@@ -36,7 +36,8 @@ pub struct Session {
     echoes: u8,
     pub(super) stamp: Time,
     count: u8,
-    lag: LagMeter,
+    pub(super) lag: LagMeter,
+    pub opened_at: Time,
     pub heard_at: Time,
     /// When it promised its next frame, and when its silence means that the link is down.
     pub expected_by: Time,
@@ -69,6 +70,7 @@ impl Session {
             stamp: envelope.stamp,
             count: preamble.count.wrapping_sub(1),
             lag: LagMeter::default(),
+            opened_at: now,
             heard_at: now,
             expected_by: now,
             heard_until: now,
@@ -110,14 +112,15 @@ impl Session {
     pub(super) fn note_frame(
         &mut self,
         now: Time,
+        arrived: Time,
         envelope: Envelope,
         preamble: Preamble,
         airtime: Duration,
         patience: f64,
     ) -> Duration {
-        let wait = self.lag.wait(now, envelope.stamp, airtime);
+        let wait = self.lag.wait(arrived, envelope.stamp, airtime);
         (self.stamp, self.count, self.hears) = (envelope.stamp, preamble.count, preamble.hears);
-        (self.heard_at, self.spoke_at) = (now, now - wait - airtime);
+        (self.heard_at, self.spoke_at) = (now, arrived - wait - airtime);
         self.expected_by = now + preamble.pace;
         self.heard_until = now + preamble.pace.mul_f64(patience) + wait + airtime * 2;
         wait
@@ -149,7 +152,7 @@ mod tests {
     fn many_echoes_of_one_stale_stamp_do_not_put_off_asking_for_a_better_one() {
         let (boot, at) = (BootId::from_u64(1), |millis| Time::ZERO + ms(millis));
         let envelope = Envelope { sender: NodeId(1), boot, stamp: at(100) };
-        let preamble = Preamble { count: 0, pace: ms(100), bid: None, hears: NodeSet::EMPTY };
+        let preamble = Preamble { count: 0, pace: ms(100), congestion: None, hears: NodeSet::EMPTY };
         let echo = Echo {
             node: NodeId(0),
             boot,

@@ -3,18 +3,14 @@
 mod claims;
 mod commit;
 mod invariants;
-mod outlet;
 mod pieces;
-mod ration;
 mod read;
 mod receive;
 mod report;
 mod schedule;
-mod search;
 mod transmit;
 mod values;
 mod waits;
-mod window;
 mod write;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,15 +23,13 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 
 use self::claims::ClaimsHost;
 use self::commit::Commits;
-use self::outlet::Outlet;
 pub use self::receive::Sender;
-use self::search::Search;
+use self::schedule::Outbox;
 use self::waits::Waits;
-use self::window::Window;
 use self::write::Writer;
 use crate::bulk::{Bulk, Context};
 use crate::link::Links;
-use crate::link::pacer::Pacer;
+use crate::scheduler::{Scheduler, Tuning};
 use crate::schema::Schema;
 use crate::store::{self, Event, Store};
 use crate::subscription::{Subscription, cursors};
@@ -101,28 +95,20 @@ pub struct Node {
     sealer: Sealer,
     store: Store,
     links: Links,
-    pacer: Pacer,
+    scheduler: Scheduler,
     urgent: Urgent,
     bulk: Bulk,
     claims: ClaimsHost,
     writer: Writer,
     commits: Commits,
     waits: Waits,
-    outlets: Vec<Outlet>,
-    search: Search,
-    window: Option<Window>,
+    outbox: Outbox,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
     notices: VecDeque<Notice>,
     /// The last number given to a call or a subscription.
     last_id: u64,
     /// The stamp of the last frame.
     stamp: Time,
-    /// When a frame is next due, as of the last [`poll_frame`](Self::poll_frame).
-    frame_at: Time,
-    /// When the radio will have sent this node's frames, if it has the channel to itself.
-    drained_at: Time,
-    /// When a key or mission-critical record of this node's last became durable.
-    wrote_at: Time,
     tick_at: Time,
     ticks: u64,
     counters: Counters,
@@ -144,28 +130,23 @@ impl Node {
         let Config { team, key, me, boot } = config;
         let (schema, tempo) = (Arc::new(Schema::new(team.clone())), Tempo::new(&team));
         let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
-        let outlets = Outlet::all(&team, me);
-        let audiences: Vec<_> = outlets.iter().map(|outlet| outlet.audience).collect();
+        let scheduler = Scheduler::new(&team, &tempo, Tuning::DEFAULT, me, now);
+        let audiences: Vec<_> = scheduler.audiences().collect();
         let mut node = Self {
             sealer: Sealer::new(&key),
             links: Links::new(schema.clone(), &tempo, me, boot, now),
-            pacer: Pacer::new(&tempo, &team, me, now),
+            scheduler,
             urgent: Urgent::new(&store, tempo.clone(), now),
             bulk: Bulk::new(&store, tempo.clone(), &audiences),
             claims: ClaimsHost::new(&mut store, now),
             writer: Writer::new(&store, now),
             commits: Commits::default(),
             waits: Waits::default(),
-            outlets,
-            search: Search::new(&tempo, now),
-            window: Window::new(&schema, &tempo),
+            outbox: Outbox::new(&audiences),
             subscriptions: BTreeMap::new(),
             notices: VecDeque::new(),
             last_id: 0,
             stamp: Time::ZERO,
-            frame_at: now,
-            drained_at: now,
-            wrote_at: Time::ZERO,
             tick_at: now + TICK,
             ticks: 0,
             counters: Counters::default(),
@@ -194,7 +175,7 @@ impl Node {
 
     /// When to poll again if nothing else happens.
     pub fn poll_at(&self) -> Time {
-        self.frame_at.min(self.tick_at).min(self.commits.due()).min(self.claims.poll_at())
+        self.frame_at().min(self.tick_at).min(self.commits.due()).min(self.claims.poll_at())
     }
 
     fn next_call(&mut self) -> CallId {
@@ -214,9 +195,9 @@ impl Node {
             let (bulk, cx) = self.bulk(now);
             bulk.grown(&cx, no);
             if self.store.is_current(no) && self.store[no].name.kind == self.schema.claims {
-                self.outlets.iter_mut().for_each(|outlet| outlet.has_claims = true);
+                self.outbox.note_claims();
             } else if self.store.is_current(no) && self.schema.is_bulk(self.store[no].name.kind) {
-                self.wrote_at = now;
+                self.outbox.note_write(now);
             }
         }
         self.run_claims(now, runs);

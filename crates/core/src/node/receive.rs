@@ -1,12 +1,11 @@
 //! Checks each frame, and hands its items to the parts that they are for.
 
-use std::time::Duration;
-
 use rille_types::{NodeId, Time};
 
 use super::Node;
 use crate::bulk::Context;
 use crate::link::Arrival;
+use crate::scheduler::Heard;
 use crate::tempo::Class;
 use crate::wire::{self, Envelope, Feedback, Item, Preamble};
 
@@ -68,14 +67,14 @@ impl Node {
             Item::Echo(echo) if echo.node == me => Some(echo),
             _ => None,
         });
-        let arrival = self.links.receive(now, envelope, preamble, echo, self.tempo.airtime(size));
-        if !matches!(arrival, Arrival::Replayed) {
-            self.search.heard(now, from, echo.and_then(|echo| self.links.round_trip(now, echo)));
-        }
+        let heard = Heard { from, arrived, bytes: size, preamble, items };
+        let arrival =
+            self.links.receive(now, arrived, envelope, preamble, echo, self.tempo.packet_time(size));
         let (first, wait) = match arrival {
             Arrival::Fresh { first, wait } => (first, wait),
             Arrival::Stranger => {
                 tracing::trace!(from = from.0, "stranger");
+                self.scheduler.hear_stranger(now, &heard);
                 if items.iter().any(|item| matches!(item, Item::Part(part) if part.relayed.is_none())) {
                     self.links.press(now, from);
                 }
@@ -88,8 +87,7 @@ impl Node {
         };
         self.counters.frames_received += 1;
         tracing::trace!(from = from.0, ?wait, queued = ?(now - arrived), "heard");
-        self.pacer.observe(now, from, self.tempo.airtime(size), wait, preamble.bid);
-        self.follow_window(now, from, preamble.count, wait, items);
+        self.scheduler.hear(now, &self.links, &heard, wait);
         let (bulk, cx) = self.bulk(now);
         if first {
             bulk.new_session(&cx, from);
@@ -99,13 +97,13 @@ impl Node {
         for item in items {
             match item {
                 Item::Feedback(Feedback::More) => self.make_way(now),
-                Item::Feedback(_) => {}
+                Item::Feedback(_) | Item::Schedule(_) => {}
                 Item::Full { mission_critical: true } => full = Some(Class::MissionCritical),
                 Item::Full { .. } => full = Some(Class::Key),
                 _ => self.take_item(now, envelope, item),
             }
         }
-        self.urgent.take_feedback(&self.links, envelope, items, self.latency());
+        self.urgent.take_feedback(&self.links, envelope, items, self.scheduler.latency());
         if self.links.set_full(from, full) {
             self.bulk.meet_again(from);
         }
@@ -127,14 +125,9 @@ impl Node {
                 self.bulk.meet_again(from);
             }
             Item::Hearing(shares) => self.links.take_report(from, shares),
-            Item::Wait { node, millis } => {
-                self.pacer.complained(now, node, node == me, Duration::from_millis(millis))
-            }
             Item::Part(part) => {
-                self.pacer.note_urgent(self.tempo.bytes_time(part.bytes.len()));
                 if self.urgent.receive(now, &mut self.store, &self.links, envelope, &part) {
                     self.links.doubt(now, from);
-                    self.answer_at_once(from);
                 }
             }
             Item::Save { kind, seq } if self.store.disk_room() > self.store.room_kept_from_urgent() => {

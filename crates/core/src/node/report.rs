@@ -28,8 +28,8 @@ impl Node {
             cursors: cursors::names(&self.store).into_iter().filter(|name| name != cursors::CLAIMS).collect(),
             disk_used: self.store.disk_used(),
             disk_room: self.store.disk_room(),
-            channel_share: self.pacer.share(),
-            queue_delay: self.pacer.delay(),
+            channel_share: self.scheduler.share(),
+            queue_delay: self.scheduler.queue(now),
             counters: self.counters(),
         }
     }
@@ -71,7 +71,8 @@ impl Node {
         let frames = (owed_mission_critical + owed_key) as f64
             / (self.tempo.frame_bytes as f64 * 0.9 * (1.0 - loss).max(0.01));
         // While this node is sending at its limit, that is the share to expect. Otherwise it would get most of the air.
-        let share = if self.pacer.is_hungry() && link == Link::Up { self.pacer.share() } else { 0.8 };
+        let share =
+            if self.scheduler.has_backlog() && link == Link::Up { self.scheduler.share() } else { 0.8 };
         PeerStatus {
             node,
             link,

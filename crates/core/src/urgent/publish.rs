@@ -68,7 +68,8 @@ impl Urgent {
 
     /// The most bytes of a record in one part.
     fn part_bytes(&self) -> usize {
-        self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES - Part::OVERHEAD
+        let room = self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES;
+        (if room > 1000 { room / 2 } else { room }) - Part::OVERHEAD
     }
 
     /// A plain record, if it may be sent as a delta. A listener must be able to hold it as one part without deflate.

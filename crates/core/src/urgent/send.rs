@@ -11,6 +11,8 @@ use crate::wire::{Draft, Feedback, Item, Part};
 
 /// The room that parts leave for a question, and for saying that the acknowledgements did not fit.
 const ASK_BYTES: usize = 7;
+/// About what a part takes beside its bytes.
+const PART_HEADER_BYTES: usize = 10;
 /// The room that they leave for acknowledgements.
 const FEEDBACK_BYTES: usize = 24;
 
@@ -79,6 +81,8 @@ pub struct Due {
     pub hasty: Time,
     /// Whether a sender waits to be told what this node has.
     pub is_asked: bool,
+    /// The room that the parts take which are new, or worth a frame by now.
+    pub bytes: usize,
 }
 
 /// What a frame's parts ask of those that follow.
@@ -94,9 +98,18 @@ impl Urgent {
     pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Due {
         let soon = self.confirmations_due(audience & links.neighbours).min(self.release_due());
         let is_asked = self.questions.is_open(audience);
-        let mut due = Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked };
+        let mut due =
+            Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked, bytes: 0 };
+        let mut counted = Vec::new();
         self.pick_own(now, links, audience, &mut |pick| {
             let feed = &self.feeds[pick.feed];
+            if pick.worth_at <= now
+                && !counted.contains(&(pick.feed, pick.part))
+                && due.bytes < self.tempo.frame_bytes
+            {
+                counted.push((pick.feed, pick.part));
+                due.bytes += feed.parts[pick.part].bytes.len() + PART_HEADER_BYTES;
+            }
             match pick.reason {
                 Reason::Fresh if feed.is_latest && feed.parts[pick.part].count == 1 => {
                     due.soon = due.soon.min(pick.at);
@@ -135,7 +148,9 @@ impl Urgent {
             let recent = own.parts.iter().enumerate().rev();
             for (index, part) in recent.take_while(|(_, part)| now < part.arrived + DEADLINE) {
                 // The old copy of an `all` record that is sent again would call the living ones before it dead.
-                let is_wanted = if own.is_latest { part.expires > now } else { part.is_live(now) };
+                // Without broadcast each version costs a copy for every neighbour, so only the newest is sent.
+                let is_free = own.is_latest && self.schema.team.radio.broadcast;
+                let is_wanted = if is_free { part.expires > now } else { part.is_live(now) };
                 if part.sent[first.index()] == Time::ZERO && is_wanted {
                     let asks = Self::asked_at_once(links, audience, part);
                     pick(Pick {

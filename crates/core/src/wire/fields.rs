@@ -12,7 +12,7 @@ pub const MOST_OFFSET: u64 = 1 << 46;
 pub mod tag {
     pub const ECHO: u8 = 0;
     pub const TYPE: u8 = 1;
-    pub const WAIT: u8 = 2;
+    pub const SCHEDULE: u8 = 2;
     pub const PART: u8 = 3;
     pub const FEEDBACK: u8 = 4;
     pub const SAVE: u8 = 5;

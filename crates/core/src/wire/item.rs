@@ -9,7 +9,7 @@ use rille_types::{BootId, NodeId, NodeSet, Radio, TypeId};
 
 use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_offset, take_range};
 use super::said::Said;
-use super::{Boots, Echo, Feedback, Label, Loss, Mix, Part, Summary, ValueItem};
+use super::{Boots, Echo, Feedback, Label, Loss, Mix, Part, Schedule, Summary, ValueItem};
 use crate::codec::{Put, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,14 +24,7 @@ pub enum Item<'a> {
         /// What that file says of the radio. Only the last line has it.
         radio: Option<Radio>,
     },
-    /// The frames of `node` have lately waited this long for the channel.
-    Wait {
-        node: NodeId,
-        millis: u64,
-    },
-    Receipt(Receipt),
-    /// The addressee is to send a frame at once, for the sake of its receipt.
-    AskReceipt,
+    Schedule(Schedule),
     Part(Part<'a>),
     Feedback(Feedback),
     /// Asks listeners to fsync the sender's time-sensitive record that starts with part `seq`.
@@ -137,15 +130,7 @@ impl<'a> Item<'a> {
                     out.put_varint(radio.mtu as u64);
                 }
             }
-            Self::Wait { node, millis } => {
-                out.extend([tag::WAIT, node.0]);
-                out.put_varint(*millis);
-            }
-            Self::Receipt(Receipt { count, millis }) => {
-                out.extend([tagged(tag::WAIT, &[true]), *count]);
-                out.put_varint(*millis);
-            }
-            Self::AskReceipt => out.push(tagged(tag::WAIT, &[false, true])),
+            Self::Schedule(schedule) => schedule.encode(out),
             Self::Part(part) => part.encode(out),
             Self::Feedback(feedback) => feedback.encode(out),
             Self::Save { kind, seq } => {
@@ -243,9 +228,7 @@ impl<'a> Item<'a> {
                     false => None,
                 },
             },
-            tag::WAIT if flags[0] => Self::Receipt(Receipt { count: input.byte()?, millis: input.varint()? }),
-            tag::WAIT if flags[1] => Self::AskReceipt,
-            tag::WAIT => Self::Wait { node: take_node(input)?, millis: input.varint()? },
+            tag::SCHEDULE => Self::Schedule(Schedule::decode(input, flags)?),
             tag::PART => Self::Part(Part::decode(input, flags)?),
             tag::FEEDBACK => Self::Feedback(Feedback::decode(input, flags)?),
             tag::SAVE => Self::Save { kind: TypeId(input.byte()?), seq: input.varint()? },
@@ -315,15 +298,6 @@ impl<'a> Item<'a> {
             tag::FULL.. => Self::Full { mission_critical: flags[0] },
         })
     }
-}
-
-/// Tells a frame's one addressee which of its own frames came last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt {
-    /// The count in that frame's preamble.
-    pub count: u8,
-    /// How long it waited for the channel.
-    pub millis: u64,
 }
 
 /// What the signatures of an inquiry are given for.

@@ -8,16 +8,18 @@ mod loss;
 mod preamble;
 mod runs;
 mod said;
+mod schedule;
 mod seal;
 mod urgent;
 mod values;
 
 pub use boots::Boots;
-pub use item::{Item, Receipt, Terms};
+pub use item::{Item, Terms};
 pub use label::{Ancestry, Label, Meaning, RunName};
 pub use loss::Loss;
-pub use preamble::{Bid, COUNT_MASK, Preamble, Rumour};
+pub use preamble::{Congestion, Preamble};
 pub use runs::*;
+pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, Schedule, TableEntry};
 pub use seal::{Envelope, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use urgent::*;
 pub use values::*;
@@ -58,11 +60,6 @@ impl Draft {
             said: Said::default(),
             bytes: FrameBytes { header, ..Default::default() },
         }
-    }
-
-    /// Changes the worth of the frame's bid, if it has one.
-    pub fn revise_bid(&mut self, worth: u8) {
-        Preamble::revise_bid(&mut self.buffer[seal::HEADER_BYTES..], worth);
     }
 
     pub fn room(&self) -> usize {
@@ -127,7 +124,8 @@ mod tests {
                 version,
             })
         };
-        let preamble = Preamble { count: 0, pace: Default::default(), bid: None, hears: NodeSet::EMPTY };
+        let preamble =
+            Preamble { count: 0, pace: Default::default(), congestion: None, hears: NodeSet::EMPTY };
         let mut draft = Draft::new(preamble, 200);
         assert!(!draft.push_sparing(&echo(5), 160));
         assert!(draft.push(&echo(0)) && draft.push(&echo(7)));

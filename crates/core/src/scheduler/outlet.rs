@@ -13,19 +13,20 @@ pub struct Outlet {
     /// Counts its frames, so that listeners can measure loss.
     pub count: u8,
     pub last_sent: Option<Time>,
-    pub last_turn: Time,
+    pub last_bulk: Time,
     /// When the last frame said that the next would come at the latest.
     pub promised: Time,
     /// The share of a full silence after which the next frame is due.
     patience: f32,
-    /// Whether this node has claim messages of its own that have not been sent here.
-    pub has_claims: bool,
-    /// Whether its last frame had no room for some pressing time-sensitive parts.
-    pub has_more_urgent: bool,
     /// The airtime of its last frame, without the bulk.
     pub own_air: Duration,
-    /// Until then there is too little bulk for a frame of its own, unless more comes.
-    pub quiet_until: Time,
+    /// The airtime of the bulk that its one addressee has been sent since it was last heard, and the reverse.
+    pub unanswered: Duration,
+    pub unacknowledged: Duration,
+    /// Whether that node has been asked for an answer since it was last heard.
+    pub is_asked: bool,
+    /// The bytes of bulk that wait for it.
+    pub backlog: u64,
 }
 
 impl Outlet {
@@ -35,13 +36,14 @@ impl Outlet {
             audience,
             count: 0,
             last_sent: None,
-            last_turn: Time::ZERO,
+            last_bulk: Time::ZERO,
             promised: Time::ZERO,
             patience: 1.0,
-            has_claims: false,
-            has_more_urgent: false,
             own_air: Duration::ZERO,
-            quiet_until: Time::ZERO,
+            unanswered: Duration::ZERO,
+            unacknowledged: Duration::ZERO,
+            is_asked: false,
+            backlog: 0,
         };
         let teammates = team.everyone() - NodeSet::of(me);
         match team.radio.broadcast {
@@ -66,5 +68,6 @@ impl Outlet {
         let chance = f32::from(frame[frame.len() - 1]) / 256.0;
         self.patience = 1.0 - chance * if self.last_sent.is_some() { JITTER } else { 1.0 };
         (self.count, self.last_sent, self.promised) = (self.count.wrapping_add(1), Some(now), now + pace);
+        self.unacknowledged = Duration::ZERO;
     }
 }

@@ -1,0 +1,101 @@
+//! Measures the queue in the radios, which tell nothing of it.
+//!
+//! A listener sees how much longer each frame takes than the quickest of its sender's. That *wait* is a queue, or
+//! jitter on the way to the listener. Jitter also brings frames closer together than their airtime, which no queue can,
+//! and what that shows is taken off. Times here are in seconds.
+
+use std::time::Duration;
+
+use rille_types::{MAX_NODES, NodeId, Time};
+
+use super::Tuning;
+
+/// How long jitter is remembered, and the most that is believed: a node that was paused finds seconds of frames at once.
+const JITTER_MEMORY: f64 = 10.0;
+const MOST_JITTER: f64 = 0.2;
+/// A measurement of the queue fades over this time when no other follows.
+const QUEUE_MEMORY: f64 = 0.5;
+/// The usual wait covers about this many frames.
+const USUAL_FRAMES: f64 = 64.0;
+
+pub struct Delay {
+    tuning: Tuning,
+    /// For each node, the wait of its last frame.
+    last_waits: [f64; MAX_NODES],
+    heard_at: Time,
+    /// The mean wait of the last few frames, and of many.
+    wait: f64,
+    usual_wait: f64,
+    /// How much more airtime has just arrived than time has passed, and the most that this has lately been.
+    bunching: f64,
+    jitter: f64,
+    /// The wait that has lasted although bulk had nearly stopped, and so is no queue.
+    floor: f64,
+    /// The mean of the queues that neighbours report. Only they see this node's own.
+    reported: f64,
+}
+
+impl Delay {
+    pub fn new(tuning: Tuning, now: Time) -> Self {
+        let last_waits = [0.0; MAX_NODES];
+        Self {
+            tuning,
+            last_waits,
+            heard_at: now,
+            wait: 0.0,
+            usual_wait: 0.0,
+            bunching: 0.0,
+            jitter: 0.0,
+            floor: 0.0,
+            reported: 0.0,
+        }
+    }
+
+    /// Notes a frame whose bytes take `bytes_time`, and the queue that its sender sees.
+    pub fn hear(&mut self, arrived: Time, from: NodeId, wait: f64, bytes_time: f64, reported: f64) {
+        let elapsed = (arrived - self.heard_at).as_secs_f64();
+        self.heard_at = arrived;
+        self.bunching = (self.bunching + bytes_time - elapsed).clamp(0.0, MOST_JITTER);
+        self.jitter = (self.jitter * (1.0 - elapsed.min(0.1) / JITTER_MEMORY)).max(self.bunching);
+
+        // One frame that is held up on its way shows no queue.
+        let before = std::mem::replace(&mut self.last_waits[from.index()], wait);
+        let wait = wait.min(before.max(self.wait) * 2.0 + 0.025);
+        let gain = self.tuning.mean_frames.recip().max(elapsed / QUEUE_MEMORY).min(1.0);
+        self.wait += (wait - self.wait) * gain;
+        self.reported += (reported - self.reported) * gain;
+        self.usual_wait += (wait - self.usual_wait) / USUAL_FRAMES;
+        self.floor = self.floor.min(self.usual_wait);
+    }
+
+    /// The queue that this node sees.
+    pub fn seen(&self) -> f64 {
+        (self.wait - self.jitter.max(self.floor)).max(0.0)
+    }
+
+    /// The queue that this node or its neighbours see.
+    pub fn queue(&self, now: Time) -> f64 {
+        if (now - self.heard_at).as_secs_f64() > QUEUE_MEMORY * 2.0 {
+            0.0
+        } else {
+            self.seen().max(self.reported)
+        }
+    }
+
+    /// Notes that bulk has been nearly stopped for `elapsed`.
+    pub fn note_starved(&mut self, elapsed: f64) {
+        self.floor += (self.usual_wait - self.floor) * elapsed;
+    }
+
+    /// The wait that few frames exceed, whatever its cause.
+    pub fn long_wait(&self) -> Duration {
+        Duration::from_secs_f64(
+            (self.wait.min(self.jitter) * 1.3 + (self.wait - self.jitter).max(0.0) * 2.0).min(1.0),
+        )
+    }
+
+    /// The most that frames have lately been held up on their way to this node.
+    pub fn jitter(&self) -> f64 {
+        self.jitter
+    }
+}

@@ -1,0 +1,95 @@
+//! What the node tells the scheduler, and what it is told.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Time};
+
+use crate::wire::{Item, Preamble};
+
+/// From when each kind of content wants a frame for one outlet.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    /// Time-sensitive parts that did not fit the last frame.
+    pub overflow: Time,
+    /// A new time-sensitive record that no later one stands in for.
+    pub record: Time,
+    /// A retransmission that must arrive now or be late.
+    pub last_call: Time,
+    /// Any other retransmission, a greeting or an answer.
+    pub repeat: Time,
+    /// A new time-sensitive value. It can wait for the home slot.
+    pub value: Time,
+    /// Summaries and claim messages, which can too.
+    pub report: Time,
+    pub bulk: Time,
+}
+
+/// What the node knows of the time-sensitive traffic.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    /// The longest that an outlet may stay silent.
+    pub pace: Duration,
+    /// How many nodes write time-sensitive records, counting this one.
+    pub origins: usize,
+    /// When this node wrote its newest.
+    pub last_written: Option<Time>,
+}
+
+/// Why a frame leaves, most pressing first. Most are the fields of [`Demand`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    Overflow,
+    Record,
+    LastCall,
+    Repeat,
+    Value,
+    Report,
+    /// The outlet has been silent for as long as it promised.
+    Beacon,
+    /// Its one addressee may be out of range.
+    Probe,
+    Bulk,
+}
+
+/// Leave to send one frame now.
+#[derive(Clone, Copy, Debug)]
+pub struct Grant {
+    pub outlet: usize,
+    pub to: Option<NodeId>,
+    pub audience: NodeSet,
+    pub reason: Reason,
+    /// The size of the UDP payload that fits its slot.
+    pub bytes: usize,
+    /// Whether a larger frame would collide. Only time-sensitive parts that are due may then take more.
+    pub is_guarded: bool,
+    /// Whether it is the frame of the home slot.
+    pub is_home: bool,
+    /// Whether it has air for summaries and claim messages, whatever its slot holds.
+    pub takes_reports: bool,
+    /// Whether bulk may fill it.
+    pub takes_bulk: bool,
+    /// Whether its one addressee may be out of range.
+    pub is_doubtful: bool,
+}
+
+/// A frame that has left.
+pub struct Sent<'a> {
+    pub frame: &'a [u8],
+    /// Its bytes that could have waited.
+    pub optional_bytes: usize,
+    /// Whether it is paid for from the share of bulk.
+    pub is_bulk: bool,
+    /// Whether time-sensitive parts that were due did not fit.
+    pub has_overflow: bool,
+    /// Whether it asks its one addressee for an answer.
+    pub asks: bool,
+}
+
+/// A frame that has arrived.
+pub struct Heard<'a> {
+    pub from: NodeId,
+    pub arrived: Time,
+    pub bytes: usize,
+    pub preamble: Preamble,
+    pub items: &'a [Item<'a>],
+}

@@ -1,0 +1,143 @@
+//! Puts the scheduler's news in each frame that leaves, and takes it from each that arrives.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Time};
+
+use super::clock::SlotClock;
+use super::{Grant, Heard, Scheduler, Sent, Traffic};
+use crate::link::Links;
+use crate::tempo::ms;
+use crate::wire::{Clock, Congestion, Draft, Item, Preamble, Schedule};
+
+/// A node stays pressed for this long after time-sensitive parts did not fit its frame.
+const PRESSED_TIME: Duration = ms(1000);
+/// How often a neighbour is told the lag of its frames.
+const LAG_GAP: Duration = ms(1000);
+
+impl Scheduler {
+    /// Starts the frame of a grant.
+    pub fn draft(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic) -> Draft {
+        let bid = self.bid(now, links);
+        let congestion = self.is_busy.then(|| Congestion {
+            bid,
+            load: self.pacer.wire_load(),
+            is_limited: self.pacer.is_limited(now),
+            slowness: self.slowdown.own_step(),
+            queue: (self.delay.seen() * 1000.0) as u8,
+        });
+        let (count, pace) = (self.outlets[grant.outlet].count, self.pace(traffic));
+        let mut draft =
+            Draft::new(Preamble { count, pace, hears: links.heard, congestion }, self.tempo.frame_bytes);
+        self.slots.note_bid(self.me, bid);
+        if grant.is_home {
+            self.slots.fill(now, bid, &mut draft);
+        }
+        if grant.is_home || !grant.is_guarded {
+            self.has_bid = bid.backlog > 0;
+        }
+        self.fill_lag(now, links, grant.audience, &mut draft);
+        draft
+    }
+
+    /// Tells one neighbour the lag of its frames: a new one at once, and the others in turn.
+    fn fill_lag(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
+        let (told_at, last) = self.lag_told;
+        let is_due = |node: &NodeId| {
+            (now >= told_at + LAG_GAP || now < links.session(*node).opened_at + LAG_GAP / 4)
+                && !links.is_calling(now, *node)
+        };
+        let mut due = (links.neighbours & audience).iter().filter(is_due);
+        if let Some(node) = due.clone().find(|node| *node > last).or(due.next()) {
+            draft.push(&Item::Schedule(SlotClock::lag_report(node, links.least_lag(node))));
+            self.lag_told = (now, node);
+        }
+    }
+
+    /// Notes that the frame of a grant has left.
+    pub fn sent(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic, sent: &Sent) {
+        let (air, own_air) =
+            (self.airtime(sent.frame.len()), self.airtime(sent.frame.len() - sent.optional_bytes));
+        let (pace, outlet) = (self.pace(traffic), &mut self.outlets[grant.outlet]);
+        let tries = if grant.is_doubtful { self.probes.pay(now, links, outlet, air, traffic) } else { 1 };
+        self.drained_at = self.drained_at.max(now) + air * tries;
+        outlet.sent(now, sent.frame, pace);
+        (outlet.own_air, outlet.is_asked) = (own_air, outlet.is_asked || sent.asks);
+        if sent.is_bulk {
+            (outlet.last_bulk, outlet.unanswered) = (now, outlet.unanswered + air);
+        }
+        self.pacer.spend(air, sent.is_bulk);
+        if sent.has_overflow && self.slots.has_hidden_rivals() {
+            self.pressed_until = now + PRESSED_TIME;
+        }
+    }
+
+    /// Notes a frame of a boot that has no session. It may be a replay.
+    pub fn hear_stranger(&mut self, now: Time, heard: &Heard) {
+        if let Some((_, lead)) = self.clock_in(heard) {
+            self.slots.hear_foreign(now, lead);
+        }
+    }
+
+    /// Notes a fresh frame, which took `wait` longer than its sender's quickest.
+    pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Duration) {
+        let Heard { from, bytes, items, .. } = *heard;
+        self.hear_congestion(now, heard, wait);
+        let (air, has_bulk) = (self.airtime(bytes), items.iter().any(|item| matches!(item, Item::Mix(_))));
+        if let Some(outlet) = self.outlets.iter_mut().find(|outlet| outlet.to == Some(from)) {
+            // A probe that is answered has left the radio, and was not sent again and again.
+            if std::mem::take(&mut outlet.is_asked) || !links.neighbours.contains(from) {
+                self.drained_at = self.drained_at.min(now + outlet.own_air);
+            }
+            outlet.unanswered = Duration::ZERO;
+            outlet.unacknowledged += if has_bulk { air } else { Duration::ZERO };
+        }
+
+        let (clock, mut entries) = (self.clock_in(heard), &[][..]);
+        self.slots.note_air(
+            from,
+            Some(air).filter(|_| !has_bulk || bytes < self.tempo.frame_bytes / 4),
+            clock.is_some(),
+        );
+        for item in items {
+            match item {
+                Item::Schedule(Schedule::Table(table)) => entries = table,
+                &Item::Schedule(Schedule::Lag { node, ticks }) if node == self.me => {
+                    let is_settled = now > links.session(from).since + LAG_GAP / 2;
+                    self.slots.clock.take_lag(ticks, links.least_lag(from), is_settled, self.delay.jitter());
+                }
+                _ => {}
+            }
+        }
+        if let Some((clock, lead)) = clock {
+            self.slots.hear_home(now, from, clock, lead, entries);
+            if lead < 0 && !links.neighbours.contains(from) {
+                self.slots.hear_foreign(now, lead + wait.as_micros() as i64);
+            }
+        }
+    }
+
+    fn hear_congestion(&mut self, now: Time, heard: &Heard, wait: Duration) {
+        let Heard { from, arrived, bytes, preamble: Preamble { congestion, .. }, .. } = *heard;
+        let (bytes_time, wait) = (self.tempo.packet_time(bytes).as_secs_f64(), wait.as_secs_f64());
+        let reported = congestion.map_or(0.0, |congestion| f64::from(congestion.queue) / 1000.0);
+        self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
+        let queued = wait - bytes_time * (self.slots.slowdown() - 1.0);
+        self.delay.hear(arrived, from, queued.max(0.0), bytes_time, reported);
+        self.pacer.pause(now, (self.delay.queue(now) - self.queue_target() * self.tuning.pause_at) / 2.0);
+        self.slots.note_bid(from, congestion.map(|congestion| congestion.bid).unwrap_or_default());
+        if let Some(Congestion { load, is_limited, slowness, .. }) = congestion {
+            self.pacer.hear_load(now, load, is_limited);
+            self.slowdown.hear_step(now, slowness);
+        }
+    }
+
+    /// The slot clock in a home frame, and how far it is ahead.
+    fn clock_in(&self, heard: &Heard) -> Option<(Clock, i64)> {
+        let clock = heard.items.iter().find_map(|item| match item {
+            Item::Schedule(Schedule::Clock(clock)) => Some(*clock),
+            _ => None,
+        })?;
+        Some((clock, self.slots.clock.lead(heard.arrived, clock.micros, self.tempo.packet_time(heard.bytes))))
+    }
+}

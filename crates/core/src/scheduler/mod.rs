@@ -1,0 +1,273 @@
+//! Decides when a frame leaves, for whom, and how large it may be.
+//!
+//! The node states a [`Demand`] for each outlet, and the scheduler answers with a [`Grant`]. Three parts have a say:
+//!
+//! | part | question | evidence |
+//! | --- | --- | --- |
+//! | `slots` | Whose turn is it on a broadcast radio? | A shared `clock`, an `election` by the bids, `hidden` nodes |
+//! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
+//! | `probes` | Without broadcast, is a frame that may be in vain worth its air? | Silence |
+//!
+//! `timing` puts their answers together, and `frames` tells them of each frame that is sent or heard.
+
+mod clock;
+mod delay;
+mod demand;
+mod election;
+mod frames;
+mod grid;
+mod hidden;
+mod outlet;
+mod pacer;
+mod plan;
+mod probes;
+mod share;
+mod slots;
+mod slowdown;
+mod table;
+mod timing;
+mod tuning;
+
+use std::time::Duration;
+
+use rille_types::{MAX_NODES, NodeId, NodeSet, Team, Time};
+
+use self::delay::Delay;
+pub use self::demand::{Demand, Grant, Heard, Reason, Sent, Traffic};
+use self::outlet::Outlet;
+use self::pacer::{Conditions, Pacer};
+use self::probes::Probes;
+use self::share::Worth;
+use self::slots::Slots;
+use self::slowdown::Slowdown;
+use self::timing::Timer;
+pub use self::tuning::Tuning;
+use crate::link::Links;
+use crate::tempo::{Tempo, ms};
+use crate::wire::Bid;
+
+/// P6's limit does not follow the frames' length, so the queue's target counts in frames within these seconds.
+const QUEUE_UNIT: [f64; 2] = [0.012, 0.014];
+/// Bulk stays back this long after a backlog of warnings has left, while its losses are denied and repeated.
+const WAY_MARGIN: Duration = ms(80);
+
+pub struct Scheduler {
+    me: NodeId,
+    teammates: NodeSet,
+    broadcast: bool,
+    tempo: Tempo,
+    tuning: Tuning,
+    outlets: Vec<Outlet>,
+    pacer: Pacer,
+    delay: Delay,
+    slowdown: Slowdown,
+    slots: Slots,
+    probes: Probes,
+    worth: Worth,
+    /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
+    pressed_until: Time,
+    /// Whether this node or one that it knows of has bulk to send.
+    is_busy: bool,
+    is_alone: bool,
+    /// When the radio will have sent this node's frames, if it has the channel to itself.
+    drained_at: Time,
+    /// When the home slot was last used.
+    home_at: Time,
+    /// Whether the others know that this node has bulk to send.
+    has_bid: bool,
+    /// When a lag was last reported, and to whom.
+    lag_told: (Time, NodeId),
+    /// The next frame, as of the last poll.
+    timer: Option<Timer>,
+}
+
+impl Scheduler {
+    pub fn new(team: &Team, tempo: &Tempo, tuning: Tuning, me: NodeId, now: Time) -> Self {
+        let size = team.nodes.len();
+        Self {
+            me,
+            teammates: team.everyone() - NodeSet::of(me),
+            broadcast: team.radio.broadcast,
+            tempo: tempo.clone(),
+            tuning,
+            outlets: Outlet::all(team, me),
+            pacer: Pacer::new(tuning, now),
+            delay: Delay::new(tuning, now),
+            slowdown: Slowdown::new(tempo.packet_time(tempo.frame_bytes)),
+            slots: Slots::new(me, size, tempo, tuning, now),
+            probes: Probes::new(size, tuning),
+            worth: Worth::default(),
+            pressed_until: Time::ZERO,
+            is_busy: false,
+            is_alone: true,
+            drained_at: now,
+            home_at: Time::ZERO,
+            has_bid: false,
+            lag_told: (Time::ZERO, me),
+            timer: None,
+        }
+    }
+
+    /// For each outlet, the nodes that its frames are for.
+    pub fn audiences(&self) -> impl Iterator<Item = NodeSet> {
+        self.outlets.iter().map(|outlet| outlet.audience)
+    }
+
+    /// The frame to send now, if any. `demands` has one entry for each outlet.
+    pub fn poll(&mut self, now: Time, links: &Links, demands: &[Demand], traffic: &Traffic) -> Option<Grant> {
+        self.advance(now, links);
+        // A home frame that a late wake-up has missed leaves all the same: a collision costs less than a lost round.
+        let missed = self.timer.filter(|timer| timer.is_home && timer.at <= now);
+        self.timer = missed.or_else(|| self.next_frame(now, links, demands, traffic));
+        let timer = self.timer.take_if(|timer| timer.at <= now)?;
+        let grant = self.grant(now, links, timer, &demands[timer.outlet]);
+        if grant.is_home {
+            self.home_at = now;
+        }
+        Some(grant)
+    }
+
+    /// When to poll again if nothing else happens.
+    pub fn poll_at(&self) -> Time {
+        self.timer.map_or(Time::NEVER, |timer| timer.at)
+    }
+
+    /// Follows the links and the time.
+    fn advance(&mut self, now: Time, links: &Links) {
+        // Without broadcast a record's frames are too many for a home slot, and the radio retransmits them itself.
+        if self.broadcast {
+            self.slots.advance(now, links, self.slowdown.step(now), self.delay.jitter());
+        }
+        let latency = self.latency().as_secs_f64();
+        if std::mem::replace(&mut self.is_alone, links.neighbours.is_empty()) {
+            // When links return, everybody has greetings and warnings to send at once.
+            self.pacer.pause(now, self.tempo.greeting_gap.as_secs_f64().max(self.tuning.welcome) + latency);
+        }
+        let (mut bids, mut known) = ([Bid::default(); MAX_NODES], NodeSet::of(self.me));
+        for (node, bid) in
+            self.teammates.iter().filter_map(|node| Some((node, self.slots.bid_of(node, links)?)))
+        {
+            bids[node.index()] = bid;
+            known.insert(node);
+        }
+        let has_backlog = self.bid(now, links).backlog > 0;
+        self.is_busy = has_backlog || bids.iter().any(|bid| bid.backlog > 0);
+        bids[self.me.index()] =
+            Bid { worth: self.worth.of(now, links, &self.tuning), backlog: Bid::MOST_BACKLOG };
+        let frames = if self.broadcast { self.tuning.burst } else { 0.3 };
+        let starved = self.pacer.advance(
+            now,
+            &Conditions {
+                share: share::share(self.me, known, &bids, &self.tuning),
+                known: known.len(),
+                team_size: self.teammates.len() + 1,
+                has_slots: self.broadcast,
+                has_reuse: self.is_guarded(),
+                queue: self.delay.queue(now) / self.queue_target(),
+                burst: self.tempo.full_frame.as_secs_f64().max(QUEUE_UNIT[0] / 2.0) * frames,
+                has_backlog: has_backlog && !self.is_alone,
+                latency,
+            },
+        );
+        self.delay.note_starved(starved);
+    }
+
+    fn is_guarded(&self) -> bool {
+        self.broadcast && self.slots.is_guarded()
+    }
+
+    fn queue_target(&self) -> f64 {
+        let frames = match self.broadcast {
+            true if self.is_guarded() => self.tuning.hidden_target,
+            true => self.tuning.queue_target,
+            false => self.tuning.unicast_target,
+        };
+        frames * self.tempo.full_frame.as_secs_f64().clamp(QUEUE_UNIT[0], QUEUE_UNIT[1])
+    }
+
+    fn bid(&self, now: Time, links: &Links) -> Bid {
+        let bytes = self.outlets.iter().map(|outlet| outlet.backlog).fold(0, u64::saturating_add);
+        let backlog = bytes.div_ceil(self.tempo.frame_bytes as u64).min(Bid::MOST_BACKLOG.into()) as u8;
+        match now < self.pressed_until {
+            true => Bid { worth: Bid::PRESSED, backlog: backlog.max(1) },
+            false => Bid { worth: self.worth.of(now, links, &self.tuning), backlog },
+        }
+    }
+
+    /// What a frame takes of the channel. The radio's overhead may be far below the guess, as its latency shows.
+    fn airtime(&self, bytes: usize) -> Duration {
+        let measured = self.slots.clock.latency().map(|latency| latency.mul_f64(self.tuning.overhead));
+        let overhead = measured.map_or(Tempo::FRAME_OVERHEAD, |measured| measured.min(Tempo::FRAME_OVERHEAD));
+        overhead + self.tempo.packet_time(bytes).mul_f64(self.slots.slowdown())
+    }
+
+    /// The largest UDP payload that takes no more than `air`.
+    fn bytes_in(&self, air: Duration) -> usize {
+        let time = air.saturating_sub(self.airtime(0)).div_f64(self.slots.slowdown());
+        self.tempo.bytes_in(time).min(self.tempo.frame_bytes)
+    }
+
+    /// Notes the bytes of bulk that wait for an outlet.
+    pub fn set_backlog(&mut self, outlet: usize, bytes: u64) {
+        self.outlets[outlet].backlog = bytes;
+    }
+
+    /// Whether this node has bulk to send.
+    pub fn has_backlog(&self) -> bool {
+        self.outlets.iter().any(|outlet| outlet.backlog > 0)
+    }
+
+    /// Notes what a byte of the last frame was worth.
+    pub fn note_value(&mut self, value: f32, links: &Links) {
+        self.worth.note(value.into(), links, &self.tuning);
+    }
+
+    /// Stops bulk while an origin works through a backlog, or saves a record from being late. Returns until when.
+    pub fn make_way(&mut self, now: Time) -> Time {
+        let time = self.tempo.full_frame * 3 + self.delay.long_wait().min(WAY_MARGIN) + WAY_MARGIN;
+        self.pacer.pause(now, time.as_secs_f64());
+        now + time
+    }
+
+    /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
+    pub fn latency(&self) -> Duration {
+        self.delay.long_wait()
+            + self.slots.clock.latency().unwrap_or_default() * 2
+            + self.tempo.full_frame
+            + ms(1)
+    }
+
+    /// How long frames wait in the radios.
+    pub fn queue(&self, now: Time) -> Duration {
+        Duration::from_secs_f64(self.delay.queue(now))
+    }
+
+    /// The share of the nominal channel that this node's bulk may take.
+    pub fn share(&self) -> f64 {
+        self.pacer.rate().min(1.0)
+    }
+
+    /// The channel's real rate, as a share of the declared one, as far as large frames have lately shown it.
+    pub fn capacity(&self) -> f64 {
+        self.slowdown.factor().recip()
+    }
+
+    /// When an outlet will have been silent for `silence`.
+    pub fn after(&self, outlet: usize, silence: Duration) -> Time {
+        self.outlets[outlet].after(silence)
+    }
+
+    /// When an outlet last sent bulk.
+    pub fn last_bulk(&self, outlet: usize) -> Time {
+        self.outlets[outlet].last_bulk
+    }
+
+    /// A line for traces.
+    pub fn describe(&self, now: Time) -> String {
+        let (guarded, load, rate) = (self.is_guarded(), self.pacer.wire_load(), self.pacer.rate());
+        let (queue, slowdown, clock) = (self.queue(now), self.slots.slowdown(), self.slots.clock.read(now));
+        format!(
+            "guarded={guarded} load={load} rate={rate:.3} queue={queue:.1?} slowdown={slowdown} clock={clock}"
+        )
+    }
+}

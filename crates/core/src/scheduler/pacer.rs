@@ -1,0 +1,166 @@
+//! Limits the rate of this node's bulk.
+//!
+//! The rate is the node's share of all known bids, times the *load*. The load falls while frames queue in the radios
+//! and rises while it holds bulk back, and neighbours keep theirs alike. It makes up for all that slots and bids do not
+//! show: a channel that is slower than declared, or that far nodes cannot use at once. Times here are in seconds.
+
+use std::f64::consts::LOG2_E;
+use std::time::Duration;
+
+use rille_types::Time;
+
+use super::Tuning;
+
+/// On the wire the load has this many steps for each doubling, and this one for a load of one.
+const WIRE_STEPS: f64 = 20.0;
+const WIRE_ONE: f64 = 128.0;
+/// The binary logarithms of the least and the most load.
+const LEAST_LOAD: f64 = -5.0;
+const MOST_LOAD: f64 = 6.0;
+/// Below this share of the air for all bulk, a queue is not of its making.
+const STARVED: f64 = 0.1;
+const LONGEST_PAUSE: f64 = 0.5;
+/// The load counts as holding bulk back for this long after it last did.
+const LIMITED_TIME: Duration = Duration::from_millis(300);
+
+/// What the rate is set from.
+pub struct Conditions {
+    /// This node's share of the known bids.
+    pub share: f64,
+    /// The nodes whose bids are known. The others may be sending out of hearing.
+    pub known: usize,
+    pub team_size: usize,
+    /// Whether slots keep the team within the declared rate, and whether they let far nodes send at once.
+    pub has_slots: bool,
+    pub has_reuse: bool,
+    /// The queue, in multiples of its target.
+    pub queue: f64,
+    /// The most airtime that may be saved up.
+    pub burst: f64,
+    pub has_backlog: bool,
+    pub latency: f64,
+}
+
+pub struct Pacer {
+    tuning: Tuning,
+    /// The binary logarithm of the load.
+    load: f64,
+    /// The weight of the next neighbour's load, which is high while this boot has no experience of its own.
+    trust: f64,
+    rate: f64,
+    /// The most that the rate may be as yet. Nodes that start together do not know of each other at first.
+    slow_start: f64,
+    /// The airtime that may be spent. Bulk may leave while it is not negative.
+    credit: f64,
+    /// The share of the air that this node's other frames have taken in the last second or so.
+    plain_share: f64,
+    updated: Time,
+    paused_until: Time,
+    /// Until when the load counts as holding back this node's bulk, and that of any node in hearing.
+    limited_until: Time,
+    any_limited_until: Time,
+}
+
+impl Pacer {
+    pub fn new(tuning: Tuning, now: Time) -> Self {
+        Self {
+            tuning,
+            load: 0.0,
+            trust: 1.0,
+            rate: 1.0,
+            slow_start: 0.0,
+            credit: 0.0,
+            plain_share: 0.0,
+            updated: now,
+            paused_until: now,
+            limited_until: now,
+            any_limited_until: now,
+        }
+    }
+
+    /// The share of the nominal channel that this node's bulk may take.
+    pub fn rate(&self) -> f64 {
+        self.rate
+    }
+
+    /// Follows the time. Returns for how long bulk has been nearly stopped since the last call.
+    pub fn advance(&mut self, now: Time, around: &Conditions) -> f64 {
+        if around.has_backlog && self.credit < 0.0 && self.paused_until <= now {
+            (self.limited_until, self.any_limited_until) = (now + LIMITED_TIME, now + LIMITED_TIME);
+        }
+        let (elapsed, unpaused) = (now - self.updated, now - self.updated.max(self.paused_until));
+        self.credit = (self.credit + unpaused.as_secs_f64() * self.rate).min(around.burst);
+        self.plain_share *= (1.0 - elapsed.as_secs_f64()).max(0.0);
+        self.updated = now;
+
+        // The most of the air that the known bids may get together. Slots go by chance, so they need some to spare.
+        let ceiling = match (around.has_slots, around.has_reuse) {
+            (_, true) => self.tuning.rarest * 2.0,
+            (true, _) => 2.0,
+            _ => (1.0 - self.plain_share * around.known as f64).max(STARVED * 2.0),
+        };
+        // Nothing has been learnt in a long silence.
+        let (excess, learnt) = (around.queue.min(4.0) - 1.0, elapsed.as_secs_f64().min(0.1));
+        let known = around.known as f64 / around.team_size as f64;
+        let (most, change) =
+            ((ceiling / known).log2().min(MOST_LOAD), -excess * learnt * self.tuning.load_gain * LOG2_E);
+        if excess > 0.0 {
+            self.load = (self.load.min(most) + change).max(LEAST_LOAD);
+        } else if now < self.any_limited_until && self.load < most {
+            self.load += change;
+        }
+        let total = (self.load.exp2() * known * (1.0 - self.tuning.damping * excess).max(0.0)).min(ceiling);
+
+        let doublings = match around.has_backlog {
+            true => learnt / (around.latency + self.tuning.slow_start),
+            false => -elapsed.as_secs_f64() / (around.latency + self.tuning.slow_start) / 2.0,
+        };
+        let (wanted, safe) = (around.share * total, 0.8 / around.team_size as f64);
+        self.slow_start = (self.slow_start * doublings.exp2()).min(wanted.min(1.0) * 2.0).max(safe);
+        self.rate = wanted.min(self.slow_start).max(1e-4);
+        if total < STARVED { learnt } else { 0.0 }
+    }
+
+    /// When no more than `debt` of airtime is owed.
+    pub fn ready_at(&self, debt: f64) -> Time {
+        self.updated.max(self.paused_until)
+            + Duration::from_secs_f64((-self.credit - debt).max(0.0) / self.rate)
+    }
+
+    /// Notes a frame that has left.
+    pub fn spend(&mut self, airtime: Duration, is_bulk: bool) {
+        if is_bulk {
+            self.credit -= airtime.as_secs_f64();
+        } else {
+            self.plain_share += airtime.as_secs_f64();
+        }
+    }
+
+    pub fn pause(&mut self, now: Time, seconds: f64) {
+        if seconds > 0.0 {
+            self.paused_until =
+                self.paused_until.max(now + Duration::from_secs_f64(seconds.min(LONGEST_PAUSE)));
+        }
+    }
+
+    pub fn is_limited(&self, now: Time) -> bool {
+        now < self.limited_until
+    }
+
+    pub fn wire_load(&self) -> u8 {
+        (self.load * WIRE_STEPS + WIRE_ONE).round() as u8
+    }
+
+    /// Takes a neighbour's load, and whether that holds its bulk back.
+    pub fn hear_load(&mut self, now: Time, load: u8, is_limited: bool) {
+        if is_limited {
+            self.any_limited_until = now + LIMITED_TIME;
+        }
+        self.trust *= 0.8;
+        // Rounding on the wire must not hold the load back.
+        if load != self.wire_load() {
+            let theirs = ((f64::from(load) - WIRE_ONE) / WIRE_STEPS).clamp(LEAST_LOAD, MOST_LOAD);
+            self.load += (theirs - self.load) * self.trust.max(self.tuning.consensus);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Measures how many times longer bytes take than the team file says.
+//!
+//! On a slow channel no large frame comes as promptly as small ones do. A queue holds up both alike.
+
+use std::time::Duration;
+
+use rille_types::{MAX_NODES, NodeId, Time};
+
+use super::grid::Grid;
+
+/// An estimate rests on this many large frames at least. It is believed once this many small ones among them have
+/// found the channel free, since a large one then will have too.
+const SAMPLES: u32 = 32;
+const PROMPT_SAMPLES: u32 = 16;
+/// A frame is small below this share of a full one.
+const SMALL_SHARE: f64 = 0.2;
+/// A wait is measured against its sender's quickest frame, so that must have been a small one within this time.
+const BASELINE_TIME: Duration = Duration::from_secs(2);
+/// A lesser slowdown cannot be told from noise, and a larger one is not believed.
+const BOUNDS: [f64; 2] = [1.15, 32.0];
+
+/// The grid stays slow for this long after it was last seen to need to.
+const STEP_MEMORY: Duration = Duration::from_secs(10);
+
+pub struct Slowdown {
+    /// The time of a small frame's bytes, in seconds.
+    small: f64,
+    /// For each node, when it last sent a small frame.
+    small_at: [Time; MAX_NODES],
+    /// Of the frames for the next estimate: the large ones, the least slowdown that they show, and the small ones that
+    /// came promptly.
+    samples: u32,
+    least: f64,
+    prompt: u32,
+    factor: f64,
+    /// For each step of the grid's slowness, until when a neighbour is known to see that much.
+    told_until: [Time; Grid::SLOWEST as usize + 1],
+}
+
+impl Slowdown {
+    pub fn new(full_frame: Duration) -> Self {
+        let small = full_frame.as_secs_f64() * SMALL_SHARE;
+        Self {
+            small,
+            small_at: [Time::ZERO; MAX_NODES],
+            samples: 0,
+            least: f64::MAX,
+            prompt: 0,
+            factor: 1.0,
+            told_until: Default::default(),
+        }
+    }
+
+    /// Notes a frame that took `wait` longer than its sender's quickest, beside `bytes_time` and at most `jitter`.
+    pub fn hear(&mut self, now: Time, from: NodeId, bytes_time: f64, wait: f64, jitter: f64) {
+        if bytes_time < self.small {
+            self.small_at[from.index()] = now + BASELINE_TIME;
+            self.prompt += u32::from(wait < self.small / 4.0);
+        } else if now < self.small_at[from.index()] {
+            self.least = self.least.min(1.0 + (wait - jitter) / (bytes_time - self.small / 2.0));
+            self.samples += 1;
+        }
+        if self.samples >= SAMPLES
+            && (self.prompt >= PROMPT_SAMPLES || self.least < BOUNDS[0].max(self.factor))
+        {
+            self.factor = if self.least < BOUNDS[0] { 1.0 } else { self.least.min(BOUNDS[1]) };
+            self.hear_step(now, self.own_step());
+            (self.samples, self.least, self.prompt) = (0, f64::MAX, 0);
+        }
+    }
+
+    /// The slowness of the grid that this node's own estimate calls for.
+    pub fn own_step(&self) -> u8 {
+        (0..Grid::SLOWEST)
+            .find(|step| self.factor < Grid::slowdown(*step) * BOUNDS[0])
+            .unwrap_or(Grid::SLOWEST)
+    }
+
+    /// Notes a neighbour's.
+    pub fn hear_step(&mut self, now: Time, step: u8) {
+        self.told_until[usize::from(step)] = now + STEP_MEMORY;
+    }
+
+    /// The most that has lately been called for here. Neighbours share a channel, so they come to the same.
+    pub fn step(&self, now: Time) -> u8 {
+        (1..=Grid::SLOWEST).rfind(|step| now < self.told_until[usize::from(*step)]).unwrap_or(0)
+    }
+
+    pub fn factor(&self) -> f64 {
+        self.factor
+    }
+}

@@ -1,0 +1,252 @@
+//! Turns the demands into the time and the size of the next frame.
+//!
+//! Every frame costs a preamble and headers, so there should be few small ones. What can wait a little is held for the
+//! home slot. What cannot goes in the first place where it harms no other frame.
+
+use std::time::Duration;
+
+use rille_types::Time;
+
+use super::outlet::Outlet;
+use super::{Demand, Grant, Reason, Scheduler, Traffic};
+use crate::link::Links;
+use crate::tempo::ms;
+
+/// This many frames of a large new record may wait in the radio.
+const OVERFLOW_FRAMES: u32 = 2;
+/// About the size of a frame that has one retransmission.
+const SHORT_BYTES: usize = 150;
+/// A frame that leaves anyway takes bulk if that is due within this share of a full frame's airtime.
+const EARLY: f64 = 0.3;
+/// Without broadcast, a value is tried often enough to fail this seldom, within this time.
+const FAILURE: f64 = 1e-6;
+const TRY_TIME: f64 = 0.45;
+
+/// When to send next, and why. The order is that in which frames leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timer {
+    pub at: Time,
+    reason: Reason,
+    /// Outlets take turns.
+    last_turn: Time,
+    pub outlet: usize,
+    /// Whether that is the start of this node's home slot.
+    pub is_home: bool,
+}
+
+/// What one outlet's next frame is worked out from.
+struct Asking<'a> {
+    scheduler: &'a Scheduler,
+    now: Time,
+    links: &'a Links,
+    outlet: &'a Outlet,
+    demand: &'a Demand,
+    traffic: &'a Traffic,
+}
+
+impl Scheduler {
+    pub(super) fn next_frame(
+        &self,
+        now: Time,
+        links: &Links,
+        demands: &[Demand],
+        traffic: &Traffic,
+    ) -> Option<Timer> {
+        let timers = self.outlets.iter().zip(demands).enumerate().map(|(index, (outlet, demand))| {
+            let asking = Asking { scheduler: self, now, links, outlet, demand, traffic };
+            let timer = |(at, reason): (Time, Reason), is_home| {
+                let last_turn =
+                    if reason == Reason::Bulk { outlet.last_bulk } else { outlet.after(Duration::ZERO) };
+                Timer { at: at.max(now), reason, last_turn, outlet: index, is_home }
+            };
+            if self.broadcast {
+                timer(asking.at_home(), true).min(timer(asking.in_slots(), false))
+            } else if self.probes.is_doubtful(now, links, outlet, self.latency()) {
+                let (at, reason) = self.probes.next(now, links, outlet, demand, traffic);
+                timer((at.max(self.drained_at), reason), false)
+            } else {
+                timer(asking.addressed(), false)
+            }
+        });
+        timers.min().filter(|timer| timer.at < Time::NEVER)
+    }
+
+    /// The frame of a timer that has run out.
+    pub(super) fn grant(&self, now: Time, links: &Links, timer: Timer, demand: &Demand) -> Grant {
+        let (outlet, is_guarded, reason) = (&self.outlets[timer.outlet], self.is_guarded(), timer.reason);
+        // Bulk that starts with the home slot makes the home frame.
+        let is_home = timer.is_home
+            || self.broadcast && self.slots.next_home(now - ms(1)) <= now && self.home_at + ms(2) < now;
+        let bytes = match self.broadcast {
+            true => {
+                self.bytes_in(self.slots.air_left(now).saturating_sub(self.drained_at - now + self.trim()))
+            }
+            false => self.tempo.frame_bytes,
+        };
+        let may_ride = match is_guarded {
+            // A node that is not known to hear this one may be hearing others during the body.
+            true => !is_home || !links.is_greeting(now) && demand.last_call > now,
+            false => bytes > self.tempo.frame_bytes / 4,
+        };
+        Grant {
+            outlet: timer.outlet,
+            to: outlet.to,
+            audience: outlet.audience,
+            reason,
+            bytes,
+            is_guarded,
+            is_home,
+            takes_reports: !self.broadcast
+                || is_home && !is_guarded && self.delay.queue(now) < self.queue_target(),
+            takes_bulk: reason == Reason::Bulk || may_ride && self.bulk_at(now, links, outlet, EARLY) <= now,
+            is_doubtful: self.probes.is_doubtful(now, links, outlet, self.latency()),
+        }
+    }
+
+    /// The longest that an outlet stays silent. With home slots that is a whole number of rounds.
+    pub(super) fn pace(&self, traffic: &Traffic) -> Duration {
+        let round = self.slots.round();
+        if self.broadcast {
+            round.mul_f64(traffic.pace.div_duration_f64(round).round().max(1.0))
+        } else {
+            traffic.pace
+        }
+    }
+
+    /// When the pacer lets bulk leave, if `debt` full frames of it may be sent ahead of time.
+    fn bulk_at(&self, now: Time, links: &Links, outlet: &Outlet, debt: f64) -> Time {
+        let is_there = |node| !links.session(node).is_overdue(now - self.latency());
+        let is_open =
+            (outlet.audience & links.neighbours).iter().any(is_there) && self.probes.has_window(outlet);
+        if is_open { self.pacer.ready_at(debt * self.tempo.full_frame.as_secs_f64()) } else { Time::NEVER }
+    }
+
+    /// What a frame leaves of a slot that is not guarded, so that the queue drains.
+    fn trim(&self) -> Duration {
+        let share = if self.is_guarded() { 0.0 } else { self.tuning.trim };
+        Duration::from_secs_f64(self.delay.seen() * share).min(self.tempo.full_frame / 3)
+    }
+}
+
+impl Asking<'_> {
+    /// The next home slot that is needed.
+    fn at_home(&self) -> (Time, Reason) {
+        let Self { scheduler, now, demand, .. } = *self;
+        let (round, has_backlog) = (scheduler.slots.round(), scheduler.has_backlog());
+        let is_bid_due = scheduler.has_bid != has_backlog || has_backlog && scheduler.is_guarded();
+        let wanted = [
+            (demand.overflow, Reason::Overflow),
+            (demand.record, Reason::Record),
+            (demand.last_call, Reason::LastCall),
+            (demand.repeat, Reason::Repeat),
+            (demand.value, Reason::Value),
+            (if is_bid_due { now } else { demand.report }, Reason::Report),
+            (self.beacon() - round * 9 / 10, Reason::Beacon),
+            // This only has the node look for bulk, so that it can bid.
+            (
+                if has_backlog { Time::NEVER } else { demand.bulk.max(scheduler.pacer.ready_at(0.0)) },
+                Reason::Bulk,
+            ),
+        ];
+        let home = self.home_from(soonest(now, wanted).0);
+        (home, soonest(home, wanted).1)
+    }
+
+    fn home_from(&self, from: Time) -> Time {
+        let Scheduler { slots, home_at, .. } = self.scheduler;
+        slots.next_home(from.max(*home_at + slots.round() / 2))
+    }
+
+    /// The next frame outside the home slot.
+    fn in_slots(&self) -> (Time, Reason) {
+        let Self { scheduler, now, links, outlet, demand, .. } = *self;
+        let Scheduler { slots, tempo, tuning, .. } = scheduler;
+        let fit = |due: Time, air, may_borrow| match due {
+            Time::NEVER => due,
+            _ => slots.next_fit(due.max(now).max(scheduler.drained_at), air, may_borrow),
+        };
+        let held_until = self.home_from(now) - Duration::from_secs_f64(tuning.hold);
+        let least_air = scheduler.airtime(tempo.frame_bytes).mul_f64(tuning.least_cut);
+        let pressing = self.pressing().map(|(due, reason)| match reason {
+            Reason::Record | Reason::Repeat if due >= held_until => (Time::NEVER, reason),
+            _ if reason == Reason::LastCall || !slots.has_hidden_rivals() => (due, reason),
+            Reason::Overflow => (fit(due, least_air, false), reason),
+            _ => (fit(due, scheduler.airtime(SHORT_BYTES), true), reason),
+        });
+        let bulk = fit(
+            demand.bulk.max(scheduler.bulk_at(now, links, outlet, 0.0)),
+            least_air + scheduler.trim(),
+            false,
+        );
+        let greeting = slots.next_foreign_home(now.max(self.backed_off()));
+        soonest(now, pressing.into_iter().chain([(bulk, Reason::Bulk), (greeting, Reason::Repeat)]))
+    }
+
+    /// The next frame for the one addressee, which is known to be in range.
+    fn addressed(&self) -> (Time, Reason) {
+        let Self { scheduler, now, links, outlet, demand, traffic } = *self;
+        // The radio retransmits each frame, so a few within the deadline are enough. More come while they are cheap.
+        let risk = outlet.audience.iter().map(|node| links.losses.risk(node)).fold(FAILURE.sqrt(), f64::max);
+        let round = outlet.own_air.as_secs_f64() * (traffic.origins * scheduler.outlets.len()) as f64;
+        let gap = (round / scheduler.tuning.value_share).min(TRY_TIME * risk.ln() / FAILURE.ln());
+        let (spaced, backed_off) = (outlet.about(Duration::from_secs_f64(gap)), self.backed_off());
+        let report = match scheduler.probes.owes_acknowledgement(outlet) {
+            true => now,
+            false => demand.report.max(outlet.after(scheduler.tempo.claims_gap)).max(backed_off),
+        };
+        let others = [
+            (demand.value.max(spaced), Reason::Value),
+            (report, Reason::Report),
+            (self.beacon().max(backed_off), Reason::Beacon),
+            (demand.bulk.max(scheduler.bulk_at(now, links, outlet, 0.0)), Reason::Bulk),
+        ];
+        let pressing = self
+            .pressing()
+            .map(|(at, reason)| (if reason == Reason::Repeat { at.max(spaced) } else { at }, reason));
+        soonest(now, pressing.into_iter().chain(others))
+    }
+
+    /// When each demand that cannot be held may have a frame, as far as the radio's queue goes.
+    fn pressing(&self) -> [(Time, Reason); 4] {
+        let Self { scheduler, now, outlet, demand, traffic, .. } = *self;
+        // The radio sends one frame of each node at a time, so a second would only wait behind the first.
+        let gap = (scheduler.queue(now) * 3 / 2).max(outlet.own_air * (traffic.origins as u32 / 2).max(2));
+        let served = outlet.after(gap).max(scheduler.drained_at);
+        let shared = outlet.after(Duration::from_secs_f64(if scheduler.is_busy {
+            scheduler.tuning.hold
+        } else {
+            0.0
+        }));
+        [
+            (
+                demand.overflow.max(scheduler.drained_at - scheduler.tempo.full_frame * OVERFLOW_FRAMES),
+                Reason::Overflow,
+            ),
+            (demand.record.max(served).max(shared), Reason::Record),
+            (demand.last_call.max(served), Reason::LastCall),
+            (demand.repeat.max(self.backed_off()), Reason::Repeat),
+        ]
+    }
+
+    /// When a frame without a new record may follow the last. All nodes have such frames, and together they could jam
+    /// the channel for good.
+    fn backed_off(&self) -> Time {
+        let Self { scheduler, now, outlet, traffic, .. } = *self;
+        let everybody = outlet.own_air * ((scheduler.teammates.len() + 1) * scheduler.outlets.len()) as u32;
+        let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(scheduler.tuning.repeat_share);
+        let blind =
+            scheduler.latency().mul_f64(scheduler.tuning.latency_share).min(scheduler.slots.round() / 2);
+        outlet.after((scheduler.queue(now).min(everybody) * 3).max(fair).max(blind)).max(scheduler.drained_at)
+    }
+
+    /// When the outlet's silence must end.
+    fn beacon(&self) -> Time {
+        let (outlet, pace) = (self.outlet, self.scheduler.pace(self.traffic));
+        outlet.promised.min(if outlet.to.is_some() { outlet.about(pace) } else { outlet.after(pace) })
+    }
+}
+
+/// The first of some times, and of those that have come by `now` the most pressing.
+fn soonest(now: Time, times: impl IntoIterator<Item = (Time, Reason)>) -> (Time, Reason) {
+    times.into_iter().map(|(at, reason)| (at.max(now), reason)).min().unwrap_or((Time::NEVER, Reason::Bulk))
+}

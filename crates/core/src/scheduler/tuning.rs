@@ -1,0 +1,120 @@
+//! The scheduler's constants, in one struct that the simulator can vary.
+//!
+//! `journal/scheduler.md` has the runs in which each was halved and doubled.
+
+macro_rules! tuning {
+    ($($(#[doc = $doc:literal])+ $name:ident = $value:expr,)+) => {
+        /// The constants that decide when frames leave. Every node of a team must have the same.
+        ///
+        /// Times are in seconds, and shares are of the channel's airtime.
+        #[derive(Clone, Copy, Debug)]
+        pub struct Tuning {
+            $($(#[doc = $doc])+ pub $name: f64,)+
+        }
+
+        impl Tuning {
+            /// The values that nodes use.
+            pub const DEFAULT: Self = Self { $($name: $value as f64,)+ };
+            /// The names of the fields.
+            pub const NAMES: &[&str] = &[$(stringify!($name),)+];
+
+            /// The field that has this name.
+            pub fn field(&mut self, name: &str) -> Option<&mut f64> {
+                match name {
+                    $(stringify!($name) => Some(&mut self.$name),)+
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+tuning! {
+    /// A round lasts about this long: one pose at 10 Hz, and five tries within P6's limit.
+    round = 0.1,
+    /// What a home slot holds, beside a byte for each node: the headers, a pose, feedback and a few summaries.
+    home_bytes = 190,
+    /// In a large team the round grows, so that home slots take no more than this share.
+    home_share = 0.75,
+    /// What is left free at the end of a slot, for the errors of clocks and timers.
+    guard = 0.00015,
+    /// Jitter blurs the slot clock, so this share of it is left free at both ends of a body.
+    jitter_guard = 0.04,
+    /// Without hidden nodes a frame may outlast its cell by this much, which takes up the slack of the others.
+    overrun = 0.001,
+    /// It is cut short by this share of the queue.
+    trim = 0.3,
+    /// A frame of bulk is not cut to less than this share of a full one.
+    least_cut = 0.5,
+    /// A frame's overhead is at most this multiple of the latency, which is what it takes on a free channel.
+    overhead = 1.5,
+
+    /// Hidden nodes must be seen for this long before slots are guarded. Links that change show some briefly.
+    hidden_after = 1,
+    /// A home slot is kept free for this long after its owner was last within two hops.
+    memory = 20,
+    /// The rounds after which a node's entry in the table counts. It must have travelled two hops by then.
+    lead_rounds = 2,
+    /// The rounds after which an entry is made again, even if nothing has changed.
+    refresh_rounds = 4,
+    /// Each node passes an entry on this many times.
+    tellings = 2,
+
+    /// A backlog of this many frames asks for a node's whole share. A smaller one asks for the square of its part.
+    full_backlog = 8,
+    /// A node's share follows this power of what its bulk is worth.
+    preference = 2.4,
+    /// The poorest offer gets one frame for this many of the best. Only sending shows a node what its offer is worth.
+    rarest = 24,
+    /// What a node's bulk is worth follows this power of its listeners.
+    listener_power = 2,
+    /// It is raised for a node that meets fewer teammates than this.
+    edge_circle = 3,
+    /// How much the newest frame counts in it.
+    value_gain = 0.3,
+    /// A node whose time-sensitive parts do not fit its slots counts as this many of the best bids.
+    pressed_weight = 2,
+
+    /// The mean wait for the channel that is aimed at, in full frames.
+    queue_target = 1.8,
+    /// The same with hidden nodes, where the queue is less even.
+    hidden_target = 1.5,
+    /// The same without broadcast, where a record's frames wait one after another.
+    unicast_target = 1,
+    /// The mean covers about this many frames.
+    mean_frames = 6,
+    /// The load grows by this share a second while there is no queue.
+    load_gain = 0.3,
+    /// The rate falls at once by this share for each target's worth of excess wait.
+    damping = 0.25,
+    /// Bulk pauses for half of what the queue exceeds this many targets by.
+    pause_at = 2.5,
+    /// Each frame moves a listener's load by this share towards its sender's.
+    consensus = 0.05,
+    /// A node's rate doubles in this time, and the latency, at the most.
+    slow_start = 0.15,
+    /// The full frames of airtime that a node may save up for its slots.
+    burst = 3,
+    /// When a node is no longer alone, its bulk waits this long for the greetings, and the latency.
+    welcome = 0.1,
+
+    /// The share that frames outside the slots take if every writer sends them as often as it may.
+    repeat_share = 0.5,
+    /// They come no more often than this share of the latency, since no answer could have spared them.
+    latency_share = 0.3,
+    /// A new record or a retransmission waits this long for the home slot. New records also share a frame for this long.
+    hold = 0.04,
+
+    /// Without broadcast, the share that the team's frames for new values may take.
+    value_share = 0.5,
+    /// The share in which writers of time-sensitive records probe for absent nodes.
+    probe_share = 0.45,
+    /// The share in which all other nodes do.
+    idle_probe_share = 0.15,
+    /// The gap between probes for one node, while a record waits.
+    probe_gap = 0.19,
+    /// The airtime that the team may spend on probes at once.
+    probe_burst = 0.15,
+    /// The airtime of bulk that may be sent to a node since it was last heard.
+    window = 0.04,
+}

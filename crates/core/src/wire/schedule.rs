@@ -1,0 +1,107 @@
+//! What the [scheduler](crate::scheduler) tells its neighbours, beyond the preamble.
+
+use rille_types::{NodeId, NodeSet};
+
+use super::fields::{tag, tagged, take_node, take_nodes};
+use crate::codec::{Put, Take};
+
+/// The resolution of the slot clock. On the wire it has 37 bits, and so starts again after 101 days.
+pub const CLOCK_TICK_MICROS: i64 = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Schedule {
+    Clock(Clock),
+    /// Entries of the election's table, in the order of their nodes.
+    Table(Vec<TableEntry>),
+    /// The least that the sender's stamp has led those of `node`'s frames by at their arrival, less their airtime.
+    /// These are the low 24 bits, in ticks of the slot clock.
+    Lag {
+        node: NodeId,
+        ticks: u32,
+    },
+}
+
+/// What a frame in its sender's home slot says of the slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Clock {
+    /// The sender's slot clock.
+    pub micros: i64,
+    /// How slow a channel its grid is for, from 0 to 7.
+    pub slowness: u8,
+    /// Whether it has seen hidden nodes itself, and does not just follow its neighbours.
+    pub sees_hidden: bool,
+}
+
+/// What a node asks of the channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bid {
+    /// What a byte of its bulk is worth, on a logarithmic scale, or [`Bid::PRESSED`].
+    pub worth: u8,
+    /// The frames that it has waiting, up to [`Bid::MOST_BACKLOG`].
+    pub backlog: u8,
+}
+
+impl Bid {
+    /// The worth of a node whose time-sensitive records need more than its home slot.
+    pub const PRESSED: u8 = u8::MAX;
+    pub const MOST_BACKLOG: u8 = 15;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TableEntry {
+    pub node: NodeId,
+    /// The rounds since that node made it, up to [`TableEntry::OLDEST`].
+    pub age: u8,
+    pub bid: Bid,
+    pub hears: NodeSet,
+}
+
+impl TableEntry {
+    pub const OLDEST: u8 = 15;
+}
+
+impl Schedule {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Clock(Clock { micros, slowness, sees_hidden }) => {
+                out.push(tagged(tag::SCHEDULE, &[false, false, *sees_hidden]));
+                out.extend(&(micros / CLOCK_TICK_MICROS << 3 | i64::from(*slowness)).to_le_bytes()[..5]);
+            }
+            Self::Table(entries) => {
+                let widest = entries.iter().fold(1, |nodes, entry| nodes | entry.hears.0).ilog2() as u8 / 8;
+                out.push(tagged(tag::SCHEDULE, &[true]) | widest << 6);
+                out.put_varint(entries.iter().map(|entry| entry.node).collect::<NodeSet>().0.into());
+                for entry in entries {
+                    out.extend([entry.age << 4 | entry.bid.backlog, entry.bid.worth]);
+                    out.extend(&entry.hears.0.to_le_bytes()[..=widest.into()]);
+                }
+            }
+            Self::Lag { node, ticks } => {
+                out.extend([tagged(tag::SCHEDULE, &[false, true]), node.0]);
+                out.extend(&ticks.to_le_bytes()[..3]);
+            }
+        }
+    }
+
+    pub(super) fn decode(input: &mut Take, flags: [bool; 4]) -> Option<Self> {
+        let number = |bytes: &[u8]| bytes.iter().rfold(0, |sum, byte| sum << 8 | i64::from(*byte));
+        if flags[0] {
+            let width = 1 + usize::from(flags[2]) + 2 * usize::from(flags[3]);
+            let entries = take_nodes(input)?.iter().map(|node| {
+                let [first, worth] = input.array()?;
+                let hears = NodeSet(number(input.bytes(width)?) as u32);
+                Some(TableEntry { node, age: first >> 4, bid: Bid { worth, backlog: first & 15 }, hears })
+            });
+            entries.collect::<Option<_>>().map(Self::Table)
+        } else if flags[1] {
+            Some(Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 })
+        } else {
+            let bits = number(input.bytes(5)?);
+            Some(Self::Clock(Clock {
+                micros: (bits >> 3) * CLOCK_TICK_MICROS,
+                slowness: bits as u8 & 7,
+                sees_hidden: flags[2],
+            }))
+        }
+    }
+}
