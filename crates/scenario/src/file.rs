@@ -247,6 +247,7 @@ pub struct FaultTable {
     pub by: Option<OffsetText>,
     pub sync: Option<DurationText>,
     pub free: Option<u64>,
+    pub disk_faults: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -268,6 +269,9 @@ pub enum FaultWord {
     Damage,
     Stall,
     Retire,
+    Join,
+    Revoke,
+    ChangeDiskFaults,
     SubscribeNow,
     LoseFloors,
     ForeignToken,

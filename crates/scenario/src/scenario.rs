@@ -57,6 +57,17 @@ impl Scenario {
         self.team.everyone().iter()
     }
 
+    /// The team as it is once `size` nodes are in it.
+    pub fn team_of(&self, size: usize) -> Arc<Team> {
+        let (nodes, newcomers) = (self.team.nodes[..size].into(), size - self.team.founders().len());
+        Arc::new(Team { nodes, newcomers, ..(*self.team).clone() })
+    }
+
+    /// The team that `node` knows of when it first starts.
+    pub fn first_team(&self, node: NodeId) -> Arc<Team> {
+        self.team_of(self.team.founders().len().max(node.index() + 1))
+    }
+
     /// The team's key. It follows from the seed, so it is no secret.
     pub fn key(&self) -> TeamKey {
         TeamKey(self.rng("key", 0).random())
@@ -269,6 +280,12 @@ pub enum Trouble {
     Stall,
     /// It dies for good, and a teammate's operator retires it.
     Retire,
+    /// A teammate's operator adds it to the team. Until then it has no power, and it starts on an empty disk.
+    Join,
+    /// A teammate's operator takes away the tasks that it holds, and one that it has completed.
+    Revoke,
+    /// Its operator sets the disk faults that the team survives.
+    DiskFaults(usize),
     /// Its clients do this, as soon as it is running.
     Client(Quirk),
 }

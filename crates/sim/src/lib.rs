@@ -18,6 +18,7 @@ mod clock;
 mod crew;
 mod judge;
 mod machine;
+mod operator;
 mod recorder;
 mod setup;
 mod simulation;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use rille_check::{NodeChange, Observation};
+use rille_claims::TaskView;
 use rille_core::{Config, Counters, Node, Status};
 use rille_log::Commit;
 use rille_scenario::{Notice, Scenario, Trouble};
@@ -74,7 +75,7 @@ impl Machine {
         clock.restart(Time::ZERO, prepared.local);
         let mut machine = Self {
             me,
-            team: scenario.team.clone(),
+            team: scenario.first_team(me),
             key: scenario.key(),
             clock,
             storage: prepared.storage,
@@ -96,6 +97,11 @@ impl Machine {
 
     pub fn status(&self, now: Time) -> Option<Status> {
         self.process.as_ref().map(|process| process.node.status(self.clock.monotonic(now)))
+    }
+
+    /// The tasks that the node has heard of, if it is running.
+    pub fn tasks(&self) -> Vec<TaskView> {
+        self.process.as_ref().map(|process| process.node.tasks()).unwrap_or_default()
     }
 
     /// Takes the stint's frame, and does all that is [`due`](Self::due) before its end.
@@ -167,6 +173,7 @@ impl Machine {
             }
             busy = true;
         }
+        let has_committed = busy;
         let (me, team, may_be_full) = (self.me, &*self.team, self.storage.may_be_full(now));
         let recorder = &mut self.recorder;
         let mut cx =
@@ -191,6 +198,14 @@ impl Machine {
                 break;
             }
             busy = true;
+        }
+        if has_committed && let Some(newcomers) = process.node.outgrown_by() {
+            let nodes =
+                self.team.founders().iter().chain(newcomers.iter().map(|node| &node.name)).cloned().collect();
+            self.team = Arc::new(Team { nodes, newcomers: newcomers.len(), ..(*self.team).clone() });
+            self.recorder.count(Path::ReopenedForNewcomer);
+            self.reopen(now);
+            return true;
         }
         if self.checks_invariants {
             process.node.check_invariants();
@@ -262,12 +277,16 @@ impl Machine {
         process.commit.map(|(_, commit)| commit)
     }
 
-    /// The node starts again on the same page cache. To the checker that is a very short power cut.
     fn commit_failed(&mut self, error: &std::io::Error, now: Time) {
         self.recorder.count(Path::FailedCommit);
         if !self.storage.explains_failure() {
             self.recorder.fail(now, self.me, format!("a commit failed on a sound disk: {error}"));
         }
+        self.reopen(now);
+    }
+
+    /// The node starts again on the same page cache. To the checker that is a very short power cut.
+    fn reopen(&mut self, now: Time) {
         self.close(now);
         self.tell(NodeChange::PowerOff, now);
         self.tell(NodeChange::PowerOn, now);
@@ -348,7 +367,7 @@ impl Machine {
                 self.tell(NodeChange::Damage, now);
             }
             Trouble::Stall => self.application.stalls += 1,
-            Trouble::Retire => {}
+            Trouble::Retire | Trouble::Join | Trouble::Revoke | Trouble::DiskFaults(_) => {}
             Trouble::Client(quirk) => {
                 self.application.quirks.push(quirk);
                 self.nudge(now);

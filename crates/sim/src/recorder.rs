@@ -66,6 +66,9 @@ pub enum Path {
     ClaimOfCompletedTask,
     TaskRegainedAfterWipe,
     NodeRetired,
+    TaskTakenAway,
+    TeamChanged,
+    ReopenedForNewcomer,
 }
 
 /// How often each path was taken. Those never taken are left out.

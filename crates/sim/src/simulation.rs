@@ -14,6 +14,7 @@ use crate::air::{Air, Arrival, Frame};
 use crate::crew::Crew;
 use crate::judge::Judge;
 use crate::machine::{Machine, Stint};
+use crate::operator;
 use crate::recorder::{Path, PathCounts};
 use crate::setup::{SetupError, prepare};
 use crate::trace;
@@ -287,10 +288,16 @@ impl Simulation {
                 };
                 crew.with(node, |machine| machine.roll_back(number, notice, now));
             }
-            Change::Trouble(dead, Trouble::Retire) => {
+            Change::Trouble(
+                node,
+                trouble @ (Trouble::Retire | Trouble::Join | Trouble::Revoke | Trouble::DiskFaults(_)),
+            ) => {
+                let operator = if let Trouble::DiskFaults(_) = trouble { Some(node) } else { operator };
                 let Some(operator) = operator else { return };
                 crew.with(operator, |machine| {
-                    machine.application.tasks.retire(dead);
+                    for order in operator::orders(&self.scenario.team, node, trouble, &machine.tasks()) {
+                        machine.application.tasks.order(order);
+                    }
                     machine.nudge(now);
                 });
             }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use rille_radio::{Mischief, Settings};
-use rille_types::{FileError, MAX_RECORD_BYTES, Mistake, NodeSet, Radio, Team, TeamFile, Time, parse_toml};
+use rille_types::{
+    FileError, MAX_RECORD_BYTES, Mistake, NewcomerFile, NodeSet, Radio, Team, TeamFile, Time, parse_toml,
+};
 
 use self::values::{each, instant, length, node, nodes, period, within};
 use crate::file::*;
@@ -45,7 +47,7 @@ impl ScenarioFile {
             types: self.types.clone(),
             ..TeamFile::default()
         };
-        let team = team_file.check()?.team;
+        let team = team_file.check_with(&self.newcomers()?)?.team;
         let duration = period("duration", self.duration)?;
         let radio = self.radio.check().map_err(|mistake| mistake.within("radio"))?;
         let outages = self.outages.as_ref().map(OutagesTable::check).transpose();
@@ -62,12 +64,49 @@ impl ScenarioFile {
             topology: self.topology(&team, radio.loss)?,
             loads: each("load", &self.loads, |load| load.check(&team, duration))?,
             claim_loads: each("claims", &self.claims, |claims| claims.check(&team))?,
-            faults: each("fault", &self.faults, |fault| fault.check(&team))?,
+            faults: self.faults(&team)?,
             name: self.name,
             team: Arc::new(team),
             team_file,
             radio,
         })
+    }
+
+    /// The nodes that join later.
+    fn newcomers(&self) -> Result<NewcomerFile, Mistake> {
+        let joins = |name: &String| {
+            self.faults.iter().any(|fault| fault.kind == FaultWord::Join && fault.node == *name)
+        };
+        let founders = self.nodes.iter().take_while(|node| !joins(&node.name)).count();
+        let later = &self.nodes[founders..];
+        let (key, cause, fix) = if !later.iter().all(|node| joins(&node.name)) {
+            (
+                format!("node.{founders}"),
+                "a node that joins is listed before one that does not",
+                "list it last",
+            )
+        } else if !later.is_empty() && later.len() >= founders {
+            (format!("node.{founders}"), "half of the nodes or more join later", "let fewer nodes join")
+        } else if let Some(load) = self.loads.iter().position(|load| load.history > 0 && !later.is_empty()) {
+            (format!("load.{load}.history"), "a team that grows can have no `history`", "remove the line")
+        } else {
+            let nodes = later.iter().map(|node| rille_types::NodeTable::named(&node.name)).collect();
+            return Ok(NewcomerFile { nodes });
+        };
+        Err(Mistake::new(key, cause, fix))
+    }
+
+    fn faults(&self, team: &Team) -> Result<Vec<Fault>, Mistake> {
+        let mut faults = each("fault", &self.faults, |fault| fault.check(team))?;
+        let joins = faults.iter().filter(|fault| fault.kind == FaultKind::Trouble(Trouble::Join));
+        let absence = |join: &Fault| Fault {
+            at: Time::ZERO,
+            kind: FaultKind::Wipe,
+            length: join.at - Time::ZERO,
+            ..*join
+        };
+        faults.extend(joins.map(absence).collect::<Vec<_>>());
+        Ok(faults)
     }
 
     fn topology(&self, team: &Team, loss: f64) -> Result<Vec<Topology>, Mistake> {
@@ -283,6 +322,7 @@ impl FaultTable {
             ("by", self.by.is_some(), self.kind == ClockStep),
             ("sync", self.sync.is_some(), self.kind == SlowSync),
             ("free", self.free.is_some(), self.kind == FullDisk),
+            ("disk_faults", self.disk_faults.is_some(), self.kind == ChangeDiskFaults),
         ];
         if let Some((key, stated, _)) = keys.into_iter().find(|(_, stated, needed)| stated != needed) {
             return Err(if stated {
@@ -320,6 +360,13 @@ impl FaultTable {
             Damage => FaultKind::Trouble(Trouble::Damage),
             Stall => FaultKind::Trouble(Trouble::Stall),
             Retire => FaultKind::Trouble(Trouble::Retire),
+            Join => FaultKind::Trouble(Trouble::Join),
+            Revoke => FaultKind::Trouble(Trouble::Revoke),
+            ChangeDiskFaults => {
+                let faults =
+                    within("disk_faults", self.disk_faults.unwrap_or_default(), 0..=team.nodes.len() / 2)?;
+                FaultKind::Trouble(Trouble::DiskFaults(faults))
+            }
         };
         Ok(Fault {
             at: instant("at", self.at)?,

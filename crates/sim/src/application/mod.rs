@@ -412,6 +412,8 @@ impl Application {
             (_, Outcome::AlreadyCompleted { .. }) => cx.recorder.count(Path::ClaimOfCompletedTask),
             (_, Outcome::Mine(tasks)) => cx.recorder.add(Path::TaskRegainedAfterWipe, tasks.len() as u64),
             (Request::Retire(_), Outcome::Done) => cx.recorder.count(Path::NodeRetired),
+            (Request::Change(_), Outcome::Done) => cx.recorder.count(Path::TeamChanged),
+            (_, Outcome::Revoked { .. }) => cx.recorder.count(Path::TaskTakenAway),
             _ => {}
         }
         self.tasks.answered(cx.now, &request, &outcome);

@@ -26,6 +26,7 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
         Focus::Disks => draw.disk_faults(),
     }
     draw.aside(Draw::clients);
+    draw.aside(Draw::operators);
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
     format!("check_deadline = {}\n{text}", deadline_is_possible(&scenario))
@@ -48,6 +49,8 @@ pub(super) struct Draw {
     /// Whether the whole team is together between its disk faults.
     pub is_spaced: bool,
     pub clocks_are_right: bool,
+    /// The nodes that die and are retired.
+    pub retired: Vec<usize>,
     /// The nodes that write batches.
     pub batchers: Vec<usize>,
     pub focus: Focus,
@@ -108,6 +111,7 @@ impl Draw {
             clocks_are_right: side_rng.random_bool(0.2),
             side_rng,
             batchers: Vec::new(),
+            retired: Vec::new(),
             focus,
             theme,
             size,
@@ -120,6 +124,11 @@ impl Draw {
             bulk_bytes,
             tables,
         }
+    }
+
+    /// Whether any table so far has this key.
+    pub fn has_set(&self, key: &str) -> bool {
+        self.tables.contains(&format!("\n{key} = "))
     }
 
     /// Draws from a second sequence, which leaves the rest of a seed's case as it is without those draws.

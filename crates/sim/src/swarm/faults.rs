@@ -3,7 +3,7 @@
 use rand::Rng;
 
 use super::Focus;
-use super::draw::{Draw, list, name, time};
+use super::draw::{Draw, Theme, list, name, time};
 
 const KINDS: [&str; 12] = [
     "kill",
@@ -146,6 +146,43 @@ impl Draw {
         if majority >= self.disk_faults + 2 && self.chance(chance) {
             let (at, node) = (self.uniform(0.0..=self.duration), self.rng.random_range(0..self.size));
             self.fault(at, node, "retire");
+            self.retired.push(node);
+        }
+    }
+
+    /// Takes tasks away, and changes the team no further than leaves it able to recover whenever its dead are retired.
+    pub fn operators(&mut self) {
+        for _ in 0..self.one_of([0, 0, 1, 4]) {
+            let (at, node) = (self.uniform(0.0..=self.duration), self.rng.random_range(0..self.size));
+            self.fault(at, node, "revoke");
+        }
+        let spares = |size: usize, faults: usize| (size / 2).checked_sub(faults);
+        // A newcomer is owed only what has not been pruned, which the checks cannot tell from a loss.
+        let may_grow =
+            self.size > 2 && self.theme != Theme::Budget && !self.is_spaced && !self.has_set("history");
+        let (last, faults) = (self.size - 1, self.disk_faults);
+        let grows = may_grow
+            && spares(last, faults) >= Some(self.retired.len())
+            && !self.retired.contains(&last)
+            && self.chance(0.2);
+        if grows {
+            let at = self.uniform(0.0..=self.duration);
+            self.fault(at, last, "join");
+        }
+        let founders = self.size - usize::from(grows);
+        if self.retired.is_empty() && self.chance(0.1) {
+            let (at, node) = (self.uniform(0.0..=self.duration), self.rng.random_range(0..founders));
+            let faults = self.rng.random_range(faults..=founders / 2);
+            self.fault(at, node, "change-disk-faults");
+            self.set("disk_faults", faults);
+        }
+        while !self.retired.is_empty()
+            && spares(founders, faults) > Some(self.retired.len())
+            && self.chance(0.6)
+        {
+            let (at, node) = (self.uniform(0.0..=self.duration), self.rng.random_range(0..founders));
+            self.fault(at, node, "retire");
+            self.retired.push(node);
         }
     }
 
