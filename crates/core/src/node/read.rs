@@ -126,7 +126,7 @@ impl Node {
             match self.store.fetch(value) {
                 // The page was cut by its stored size, and may inflate to a thousand times that.
                 Some(content)
-                    if (bytes >= PAGE_BYTES || !giants.is_empty())
+                    if bytes + giants.bytes() as u64 >= PAGE_BYTES
                         && records.last().is_some_and(|last| last.key != content.key) =>
                 {
                     next = Some(content.key);

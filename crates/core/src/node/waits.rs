@@ -147,7 +147,11 @@ impl Node {
         let store = &mut self.store;
         let voucher = needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end));
         // A neighbour may know what has become of a record that this disk has skipped as pruned.
-        match (store.is_kept(no, end).or(voucher.flatten()), voucher) {
+        let is_kept = match store.is_kept(no, end) {
+            Some(true) => store.has_lost_base(no, end).map(|is_lost| !is_lost),
+            other => other,
+        };
+        match (is_kept.or(voucher.flatten()), voucher) {
             (None, _) | (Some(true), Some(None)) => Verdict::Unvouched,
             (Some(false), _) | (_, Some(Some(false))) => Verdict::Lost,
             (_, Some(_)) if store.loss(no).is_forfeit(end) => Verdict::AfterGap,

@@ -9,8 +9,8 @@ use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId
 
 use super::Node;
 use crate::bucket::Bucket;
-use crate::store::payload::Payload;
-use crate::store::record::Content;
+use crate::store::payload::{Coded, Payload};
+use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
 use crate::store::{MAX_CLOCK, Section, Store};
 use crate::tempo::Class;
 use crate::urgent;
@@ -21,8 +21,6 @@ const BRISK_COMMIT_BYTES: usize = 1 << 20;
 const QUIET_COMMIT_BYTES: usize = 8 << 20;
 /// A write this small joins the next commit whatever else is in it.
 const SMALL_WRITE_BYTES: usize = 64 << 10;
-/// What a record takes beside its key and payload, at most.
-const RECORD_OVERHEAD_BYTES: usize = 32;
 /// A time-sensitive type may use this many seconds of its budget at once.
 const BURST_SECONDS: f64 = 2.0;
 
@@ -60,11 +58,11 @@ impl Accepted {
     }
 
     /// Adds a record to this boot's run of its type. Returns its identity.
-    fn add(&mut self, store: &mut Store, kind: TypeId, content: &Content) -> RecordId {
+    fn add(&mut self, store: &mut Store, kind: TypeId, content: &Content, coded: Option<Coded>) -> RecordId {
         // Neighbours in one run share a place, because staging costs more for each place than for its bytes.
         let last = self.places.back_mut().filter(|(no, _)| store[*no].name.kind == kind);
         let no = last.as_ref().map_or_else(|| store.own_run(kind), |(no, _)| *no);
-        let place = store.reserve(no, content, &mut self.encoded);
+        let place = store.reserve_write(no, content, coded, &mut self.encoded);
         let id = store[no].id_at(place.end);
         match last {
             Some((_, last)) => last.end = place.end,
@@ -152,7 +150,15 @@ impl Writer {
 impl Node {
     /// Accepts all of `records` or none. Answered by [`Notice::Saved`].
     pub fn write(&mut self, now: Time, wall_ms: u64, records: Vec<Write>) -> Result<CallId, Refusal> {
-        self.write_batch(now, wall_ms, Batch::new(&self.schema.team, records))
+        let mut batch = Batch::new(&self.schema.team, records);
+        self.find_bases(now, &mut batch);
+        self.write_batch(now, wall_ms, batch)
+    }
+
+    /// Gives a batch the earlier versions that its records may be coded against, before it is compressed.
+    pub fn find_bases(&mut self, now: Time, batch: &mut Batch) {
+        batch.find_bases(&mut self.store);
+        self.follow_store(now);
     }
 
     /// The same for records that may have been compressed already.
@@ -269,9 +275,10 @@ impl Node {
                 0
             };
             let urgent_payload = is_urgent.then(|| payload.clone());
+            let (stored, coded) = packed.unzip();
             let content =
-                Content { key, version, payload: packed.unwrap_or_else(|| Payload::plain(payload)) };
-            let mut id = write.add(store, kind, &content);
+                Content { key, version, payload: stored.unwrap_or_else(|| Payload::plain(payload)) };
+            let mut id = write.add(store, kind, &content, coded);
             if let Some(payload) = urgent_payload {
                 if def.policy != Policy::Latest {
                     self.writer.counts[kind.index()] += 1;
@@ -305,7 +312,7 @@ impl Node {
     pub(super) fn write_copy(&mut self, now: Time, kind: TypeId, content: &Content) {
         self.store.begin_write(kind, &content.key, content.version);
         let mut write = Accepted::new(None, now);
-        let id = write.add(&mut self.store, kind, content);
+        let id = write.add(&mut self.store, kind, content, None);
         write.receipts.push(Receipt { id, key: content.key.clone(), version: content.version });
         self.writer.queue.push_back(write);
         self.commits.within(now, Duration::ZERO);
@@ -314,7 +321,7 @@ impl Node {
 
 /// The most that records take in their runs.
 fn most_bytes(records: &[Write]) -> usize {
-    records.iter().map(|record| record.key.len() + record.payload.len() + RECORD_OVERHEAD_BYTES).sum()
+    records.iter().map(|record| record.key.len() + record.payload.len() + MOST_OVERHEAD_BYTES).sum()
 }
 
 /// Checks a key, or the name of a task or a cursor.

@@ -78,14 +78,16 @@ impl Store {
     pub fn fetch(&mut self, current: Current) -> Option<Content> {
         let bytes = self.read(current.run, current.start..current.end)?.into();
         match self[current.run].decode(current.start, &bytes) {
-            Decoded::Whole(content, _) => Some(content),
+            Decoded::Whole(stored, _) => self.resolve(current.place(), stored).ok(),
             _ => None,
         }
     }
 
     /// Whether all that it takes to read a value is here, as far as is known without reading it.
     pub(super) fn is_intact(&self, value: Current) -> bool {
-        self.holds(value.run, &(value.start..value.end))
+        let mut chain =
+            std::iter::successors(Some(value.place()), |place| self.base_of(place.run, place.start));
+        chain.all(|place| self.holds(place.run, &(place.start..place.end)))
     }
 
     /// Whether some of that is never to come.

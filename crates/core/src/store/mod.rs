@@ -15,7 +15,9 @@ mod access;
 mod acks;
 mod birth;
 mod chain;
+mod chains;
 mod current;
+mod deltas;
 pub mod digest;
 mod enter;
 mod event;
@@ -26,6 +28,7 @@ mod loss;
 mod open;
 mod pages;
 pub mod payload;
+mod pins;
 mod pledge;
 mod prune;
 pub mod reader;
@@ -118,6 +121,8 @@ pub struct Store {
     first_stage: Option<Stage>,
     noted_file: NotedFile,
     wounds: Wounds,
+    chains: chains::Chains,
+    pins: pins::Pins,
     /// How many of this disk's values have lost to one from another disk of this node, in this boot.
     pub values_overtaken: u64,
     /// The highest version given out or seen, of time-sensitive and `none` types. Every commit saves it.

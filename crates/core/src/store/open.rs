@@ -54,6 +54,8 @@ impl Store {
             first_stage: None,
             noted_file: NotedFile::default(),
             wounds: Wounds::default(),
+            chains: Default::default(),
+            pins: Default::default(),
             values_overtaken: 0,
             log,
             schema,
@@ -82,6 +84,7 @@ impl Store {
             store.upgrade_from_format_1();
         }
         store.load_values();
+        store.load_pins();
         store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();
         Ok(store)
     }

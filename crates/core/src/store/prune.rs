@@ -8,6 +8,7 @@ use rille_types::{NodeSet, Policy, Time};
 
 use super::Store;
 use super::reader::{Reader, Step};
+use super::record::Content;
 use super::room::Obstacles;
 use super::table::Current;
 
@@ -35,16 +36,13 @@ impl Store {
         // What only this node has any use for goes first.
         runs.sort();
         self.obstacles = Obstacles::default();
+        let limit = |store: &Self, no| passed(store, no).min(store.acked_by_all(no)).min(store[no].durable());
         for (shared, no) in runs {
             let run = &self[no];
             let has_freed = match shared {
                 _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, &mut left),
                 false => self.sweep_run(no, passed(self, no).min(run.applied), &mut left),
-                true => self.prune_run(
-                    no,
-                    passed(self, no).min(self.acked_by_all(no)).min(run.durable()),
-                    &mut left,
-                ),
+                true => self.prune_run(no, &limit, &mut left),
             };
             shortened.extend(has_freed.then_some(no));
             if !self.schema.is_urgent(self[no].name.kind) {
@@ -70,12 +68,16 @@ impl Store {
         self.obstacles.unread += unread;
     }
 
-    /// Drops the whole records before `limit`. Returns whether there were any.
-    fn prune_run(&mut self, no: RunNo, limit: u64, left: &mut u64) -> bool {
+    /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.
+    fn prune_run(&mut self, no: RunNo, limit: &impl Fn(&Self, RunNo) -> u64, left: &mut u64) -> bool {
         let mut has_freed = false;
-        let end = self.walk(no, self[no].pruned..limit, left, |_, _, _| {
-            has_freed = true;
-            0
+        let end = self.walk(no, self[no].pruned..limit(self, no), left, |store, content, place| {
+            let may_go = content
+                .payload
+                .window_bits()
+                .is_none_or(|bits| store.is_window_passed(no, place.end, bits, limit));
+            has_freed |= may_go;
+            may_go.then_some(0)
         });
         if end > self[no].pruned {
             self.log.discard(no, 0..end);
@@ -87,7 +89,8 @@ impl Store {
 
     /// Drops the records that have expired, and superseded values. Returns whether there were any.
     fn prune_urgent_run(&mut self, now: Time, no: RunNo, left: &mut u64) -> bool {
-        let has_freed = self.prune_run(no, self.expired_until(now, no), left);
+        let expired = self.expired_until(now, no);
+        let has_freed = self.prune_run(no, &|_, _| expired, left);
         let is_latest = self.schema[self[no].name.kind].policy == Policy::Latest;
         let voided = if is_latest { self.void_superseded(no, *left) } else { 0 };
         *left = left.saturating_sub(voided);
@@ -100,13 +103,13 @@ impl Store {
         let mut dead: Vec<_> =
             sweep.superseded.iter().take_while(|range| range.end <= limit).cloned().collect();
         dead.iter().for_each(|range| sweep.superseded.remove(range.clone()));
-        sweep.end = self.walk(no, sweep.end..limit, left, |store, key, place| {
-            let current = store.current(name.kind, key, name.origin);
+        sweep.end = self.walk(no, sweep.end..limit, left, |store, content, place| {
+            let current = store.current(name.kind, &content.key, name.origin);
             if current.is_some_and(|current| (current.run, current.end) == (no, place.end)) {
-                return LOOK_UP_BYTES;
+                return Some(LOOK_UP_BYTES);
             }
             dead.push(place);
-            0
+            Some(0)
         });
         self.sweeps.insert(no, sweep);
         dead.iter().for_each(|range| self.log.void(no, range.clone()));
@@ -120,20 +123,21 @@ impl Store {
         }
     }
 
-    /// Shows `visit` the key and place of each whole record in `range`, while bytes are `left` to read. It returns
-    /// what that has cost beside the reading. Returns how far it came.
+    /// Shows `visit` each whole record in `range` and its place, while bytes are `left` to read. It returns what that
+    /// has cost beside the reading, or `None` to stop before the record. Returns how far it came.
     fn walk(
         &mut self,
         no: RunNo,
         range: Range<u64>,
         left: &mut u64,
-        mut visit: impl FnMut(&Self, &str, Range<u64>) -> u64,
+        mut visit: impl FnMut(&Self, &Content, Range<u64>) -> Option<u64>,
     ) -> u64 {
         let (mut reader, mut offset) = (Reader::default(), range.start);
         while offset < range.end && *left > 0 {
-            offset = match reader.next(self, no, offset) {
+            offset = match reader.skim(self, no, offset) {
                 Step::Record { content, end } if end <= range.end => {
-                    *left = left.saturating_sub(end - offset + visit(self, &content.key, offset..end));
+                    let Some(cost) = visit(self, &content, offset..end) else { break };
+                    *left = left.saturating_sub(end - offset + cost);
                     end
                 }
                 Step::Gap { end } if end <= range.end => {

@@ -4,6 +4,7 @@ use bytes::{Buf, Bytes};
 use rille_log::RunNo;
 
 use super::Store;
+use super::deltas::{NoBase, Place};
 use super::record::{self, Content, Decoded, MAX_BODY_BYTES, MAX_HEAD_BYTES};
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -42,7 +43,7 @@ impl Store {
         let (mut reader, mut place) = (Reader::default(), offset.saturating_sub(NEAR_BYTES));
         let mut boundary = (place == 0).then_some(0);
         while place < offset
-            && let Step::Record { end, .. } | Step::Gap { end } = reader.next(self, no, place)
+            && let Step::Record { end, .. } | Step::Gap { end } = reader.skim(self, no, place)
             && end <= offset
         {
             (place, boundary) = (end, Some(end));
@@ -83,7 +84,7 @@ impl Store {
         if void.end >= end || void.end < self[no].pruned {
             return Some(void.end < end);
         }
-        match Reader::default().next(self, no, void.end) {
+        match Reader::default().skim(self, no, void.end) {
             Step::Record { .. } => Some(true),
             Step::Gap { end: next_start } => Some(next_start < end),
             // The search may wait at bytes that only look like the start of a record, which cannot end by `end`.
@@ -103,8 +104,22 @@ impl Store {
 }
 
 impl Reader {
-    /// What follows `offset`.
+    /// What follows `offset`. A delta comes with its base, or counts as the wait or the gap that its base is.
     pub fn next(&mut self, store: &mut Store, no: RunNo, offset: u64) -> Step {
+        match self.skim(store, no, offset) {
+            Step::Record { content, end } => {
+                match store.resolve(Place { run: no, start: offset, end }, content) {
+                    Ok(content) => Step::Record { content, end },
+                    Err(NoBase::NotYet) => Step::Wait { needed: offset + 1 },
+                    Err(NoBase::Gone(_)) => Step::Gap { end },
+                }
+            }
+            step => step,
+        }
+    }
+
+    /// The same with each record as it is stored, for callers that only look for their places.
+    pub fn skim(&mut self, store: &mut Store, no: RunNo, offset: u64) -> Step {
         if let Some(end) = store.gone_until(no, offset) {
             return Step::Gap { end };
         }

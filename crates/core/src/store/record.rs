@@ -17,6 +17,8 @@ const COMPRESSED: u64 = 2;
 const GUARDED_BYTES: usize = 256;
 /// With room for the version, and for what an obsolete record has before the key.
 pub const MAX_BODY_BYTES: usize = MAX_RECORD_BYTES + MAX_KEY_BYTES + 64;
+/// What a record takes beside its key and payload, at most.
+pub const MOST_OVERHEAD_BYTES: usize = 32;
 /// Enough to read any record's length.
 pub const MAX_HEAD_BYTES: usize = 12;
 

@@ -25,6 +25,7 @@ impl Store {
         }
         if !needed.is_empty() {
             self.bury_wounded(no, range);
+            self.void_dependants(no, range);
             if self.is_ordered(no) {
                 // Without an entry, a restart would take these bytes for lost.
                 self.learn_loss(no, &Loss::default());

@@ -93,8 +93,12 @@ impl Store {
     }
 
     pub(super) fn drop_superseded(&mut self, no: RunNo, range: Range<u64>) {
+        if self.release(no, range.start) {
+            return;
+        }
         // Damage may have made some of the bytes needed again.
         self.put_void(no, &range);
-        self.log.void(no, range);
+        self.log.void(no, range.clone());
+        self.unpin(no, range.start);
     }
 }

@@ -62,6 +62,10 @@ pub const CURRENT: u8 = b'L';
 pub const REPLACED: u8 = b'r';
 /// Run number and start: the end of a superseded own record that is kept until every peer has it.
 pub const STALE: u8 = b'S';
+/// Run number and start of a `latest` delta: its place, and that of its base.
+pub const BASE: u8 = b'a';
+/// Run number and start: present if that record is superseded, and is kept only as a base.
+pub const RELEASED: u8 = b'z';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';
 /// Cursor name: its types and marks.

@@ -103,7 +103,7 @@ impl Store {
             return offset;
         }
         let start = self.boundary_before(no, offset);
-        match (start < offset).then(|| Reader::default().next(self, no, start)) {
+        match (start < offset).then(|| Reader::default().skim(self, no, start)) {
             Some(Step::Record { end, .. } | Step::Gap { end } | Step::Wait { needed: end }) => {
                 end.max(offset)
             }

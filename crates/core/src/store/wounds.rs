@@ -68,17 +68,22 @@ impl Store {
         if !self.schema.is_bulk_latest(kind) {
             return;
         }
-        let damaged =
-            self.values_of(kind, origin).filter(|(_, value)| value.run == no && !self.is_intact(*value));
-        let damaged: Vec<_> =
-            damaged.map(|(key, value)| ((no, value.start), (key.to_owned(), value))).collect();
-        self.wounds.values.extend(damaged);
+        self.wound_values(no);
         self.wounds.has_hit_this_boot |= self.is_current(no)
             && self[no].done.gaps(&(self[no].last_span().start..self.known_end(no))).next().is_some();
         // The table does not know the versions of records that it has yet to enter.
         if origin == self.me && self[no].done.gaps(&(self[no].applied..self.known_end(no))).next().is_some() {
             self.fall_behind();
         }
+    }
+
+    /// Notes the values of a run's stream that are not intact.
+    pub(super) fn wound_values(&mut self, no: RunNo) {
+        let RunName { kind, origin, .. } = self[no].name;
+        let damaged = self.values_of(kind, origin).filter(|(_, value)| !self.is_intact(*value));
+        let damaged: Vec<_> =
+            damaged.map(|(key, value)| ((value.run, value.start), (key.to_owned(), value))).collect();
+        self.wounds.values.extend(damaged);
     }
 
     /// Removes the damaged values that a new void has cut.

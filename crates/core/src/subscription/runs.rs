@@ -269,7 +269,7 @@ impl RunCursor {
             Some(&passed) if passed >= len => true,
             // The parent may end inside a record, whose rest a lost disk has taken, or a crash of version 0.3.0.
             Some(&passed) if store[parent].settled.get(&passed).is_some_and(|settled| settled.end >= len) => {
-                match Reader::default().next(store, parent, passed) {
+                match Reader::default().skim(store, parent, passed) {
                     Step::Wait { needed } => needed > len && store[parent].settled.contains(&(len - 1)),
                     Step::Record { end, .. } => end > len,
                     // The rest of a damaged value, at which reading waited, has been superseded. That wakes no reader.

@@ -95,7 +95,11 @@ impl Writer {
         }
         let (form, called_us) = (Form::asked_by(&request), request.called_us);
         let records = requests::writes(self.shared.team(), request)?;
-        let mut batch = packing::compress(Batch::new(self.shared.team(), records)).await?;
+        let mut batch = Batch::new(self.shared.team(), records);
+        if batch.to_compress().next().is_some() {
+            self.shared.with_same_boot(boot, |boot, now| boot.node.find_bases(now, &mut batch))?;
+        }
+        let mut batch = packing::compress(batch).await?;
         let room = take(&self.room, self.bulk_bytes(batch.records()).min(UNSAVED_BYTES)).await;
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {

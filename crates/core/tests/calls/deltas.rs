@@ -1,0 +1,229 @@
+//! Deltas save air, and never outlive their bases.
+
+use rand::{Rng, SeedableRng};
+use rille_content::{Content, Source};
+use rille_core::{Batch, Keys, Notice, Start, Token, Write};
+use rille_log::SimDisk;
+use rille_types::TypeId;
+
+use crate::team::*;
+
+/// A team whose types are coded, and which has met.
+fn coding_team(size: usize, disk_budget: Option<u64>) -> Script {
+    let mut team = Script::new(size, disk_budget);
+    team.team.types.iter_mut().for_each(|def| def.compress = true);
+    (0..size).for_each(|node| team.restart(node));
+    team.run(2);
+    team
+}
+
+/// Each takes about 6 KB whole, and a hundredth of that as a delta.
+fn versions(count: usize) -> Vec<Vec<u8>> {
+    let mut source = Source::new(Content::Terrain, 16 << 10, 1);
+    (0..count).map(|_| source.next_version()).collect()
+}
+
+/// The length of a version that is stored whole, and some of its bytes.
+fn stored(version: &[u8]) -> (usize, Vec<u8>) {
+    let coded = rille_codec::encode(version).unwrap();
+    (coded.len(), coded[100..132].to_vec())
+}
+
+fn noise(len: usize) -> Vec<u8> {
+    rand_pcg::Pcg64::seed_from_u64(1).random_iter().take(len).collect()
+}
+
+fn bulk_sent(team: &Script) -> usize {
+    team.nodes.iter().map(|node| node.counters().sent.bulk as usize).sum()
+}
+
+fn write_slowly(team: &mut Script, kind: TypeId, versions: &[Vec<u8>]) {
+    for version in versions {
+        team.write(0, kind, "tile", version);
+        team.run(1);
+    }
+}
+
+fn some(versions: &[Vec<u8>]) -> Vec<Option<Vec<u8>>> {
+    versions.iter().cloned().map(Some).collect()
+}
+
+#[test]
+fn every_version_arrives_in_a_fraction_of_its_bytes() {
+    let versions = versions(20);
+    for kind in [ALL, LATEST] {
+        let mut team = coding_team(2, None);
+        let ((subscription, _), before) =
+            (team.subscribe(1, kind, Start::Token(Token::default())), bulk_sent(&team));
+        for version in &versions {
+            let receipt = team.write(0, kind, "tile", version);
+            team.run(1);
+            let record = team.drain(1, subscription).pop().unwrap().record.unwrap();
+            assert!((record.id, &record.key, record.version) == (receipt.id, &receipt.key, receipt.version));
+            assert!(record.payload == *version);
+        }
+        assert!(bulk_sent(&team) - before < 5 * stored(&versions[0]).0);
+        assert!(team.export(1, kind).last() == some(&versions).last());
+    }
+}
+
+#[test]
+fn a_sleeper_and_a_new_disk_get_the_value_from_a_relay_that_has_restarted() {
+    let (versions, mut team) = (versions(4), coding_team(4, None));
+    team.in_range[2] = false;
+    write_slowly(&mut team, LATEST, &versions);
+    team.restart(1);
+    team.in_range = vec![false, true, true, true];
+    team.replace_disk(3, SimDisk::new(9));
+    team.run(5);
+    assert!((1..4).all(|node| team.get(node, LATEST, "tile").as_ref() == versions.last()));
+}
+
+#[test]
+fn deltas_that_were_not_sent_are_cancelled() {
+    let (versions, mut team) = (versions(30), coding_team(2, None));
+    write_slowly(&mut team, LATEST, &versions[..1]);
+    team.in_range[1] = false;
+    team.run(20);
+    write_slowly(&mut team, LATEST, &versions[1..]);
+    let before = bulk_sent(&team);
+    team.in_range[1] = true;
+    team.run(10);
+    assert!(team.get(1, LATEST, "tile").as_ref() == versions.last());
+    assert_eq!(team.export(0, LATEST).len(), 2, "the base and one delta");
+    assert!(bulk_sent(&team) - before < stored(&versions[0]).0 / 2);
+}
+
+#[test]
+fn a_chain_goes_when_a_whole_version_replaces_it() {
+    let mut team = coding_team(2, None);
+    write_slowly(&mut team, LATEST, &versions(4));
+    (0..2).for_each(|node| team.restart(node));
+    team.write(0, LATEST, "tile", b"flat");
+    team.run(40);
+    assert_eq!([0, 1].map(|node| team.export(node, LATEST)), [0, 1].map(|_| records(["flat"])));
+}
+
+#[test]
+fn a_crash_before_a_delta_is_saved_leaves_its_base_free_to_go() {
+    let (versions, mut team) = (versions(2), coding_team(2, None));
+    write_slowly(&mut team, LATEST, &versions[..1]);
+    // The delta waits behind a write of several commits, of which one saves its pin.
+    team.call_write(0, LATEST, &[("large", &noise(9 << 20))]).unwrap();
+    team.call_write(0, LATEST, &[("tile", &versions[1])]).unwrap();
+    team.step();
+    team.restart(0);
+    assert!(team.get(0, LATEST, "tile").as_ref() == versions.first());
+    team.write(0, LATEST, "tile", b"flat");
+    team.run(10);
+    assert_eq!(team.export(0, LATEST), records(["flat"]));
+}
+
+#[test]
+fn a_write_whose_base_is_replaced_while_it_is_coded_stands_by_itself() {
+    let versions = versions(2);
+    for kind in [ALL, LATEST] {
+        let mut team = coding_team(2, None);
+        write_slowly(&mut team, kind, &versions[..1]);
+        let write = Write { kind, key: "tile".into(), payload: versions[1].clone().into(), after: 0 };
+        let mut batch = Batch::new(&team.team, vec![write]);
+        team.nodes[0].find_bases(team.now, &mut batch);
+        batch.compress();
+        team.write(0, kind, "tile", b"flat");
+        team.run(5);
+        team.nodes[0].write_batch(team.now, 1, batch).unwrap();
+        team.run(2);
+        assert!((0..2).all(|node| team.history(node, kind).last() == some(&versions).last()));
+    }
+}
+
+#[test]
+fn a_damaged_base_is_fetched_again() {
+    let versions = versions(3);
+    for kind in [ALL, LATEST] {
+        let mut team = coding_team(2, None);
+        write_slowly(&mut team, kind, &versions);
+        team.damage_first(1, &stored(&versions[0]).1);
+        let (subscription, _) = team.subscribe(1, kind, Start::Token(Token::default()));
+        assert_eq!(team.drain(1, subscription), []);
+        team.run(10);
+        let got: Vec<_> =
+            team.drain(1, subscription).into_iter().map(|event| event.record.unwrap().payload).collect();
+        assert!(got == versions[if kind == ALL { 0 } else { 2 }..]);
+    }
+}
+
+#[test]
+fn a_value_whose_base_is_lost_everywhere_is_lost_too_and_the_key_goes_on() {
+    let (versions, mut team) = (versions(4), coding_team(2, None));
+    write_slowly(&mut team, LATEST, &versions[..3]);
+    (0..2).for_each(|node| team.damage_first(node, &stored(&versions[0]).1));
+    (0..2).for_each(|node| assert_eq!(team.history(node, LATEST), []));
+    team.run(60);
+    assert!((0..2).all(|node| team.read(node, LATEST, Keys::One("tile".into())).records.is_empty()));
+    write_slowly(&mut team, LATEST, &versions[3..]);
+    assert!((0..2).all(|node| team.export(node, LATEST) == some(&versions[3..])));
+}
+
+#[test]
+fn a_write_after_damage_does_not_build_on_it() {
+    let (versions, mut team) = (versions(2), coding_team(2, None));
+    team.in_range[1] = false;
+    write_slowly(&mut team, ALL, &versions[..1]);
+    team.damage_first(0, &stored(&versions[0]).1);
+    write_slowly(&mut team, ALL, &versions[1..]);
+    team.in_range[1] = true;
+    team.run(30);
+    assert!(team.history(1, ALL).into_iter().flatten().eq(versions[1..].iter().cloned()));
+}
+
+#[test]
+fn a_record_whose_base_is_lost_is_a_gap_and_is_not_called_replicated() {
+    let (versions, mut team) = (versions(2), coding_team(2, None));
+    team.in_range[1] = false;
+    write_slowly(&mut team, ALL, &versions[..1]);
+    // This keeps the delta out of the damaged frame.
+    team.write(0, ALL, "", &noise(9000));
+    let receipt = team.write(0, ALL, "tile", &versions[1]);
+    team.write(0, ALL, "", b"after");
+    team.damage_first(0, &stored(&versions[0]).1);
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.in_range[1] = true;
+    team.run(30);
+    assert!(team.notices[0].contains(&Notice::Expired(call)));
+    for history in [team.history(1, ALL), team.export(1, ALL)] {
+        assert_eq!(history[history.len() - 2..], [None, Some(b"after".to_vec())]);
+    }
+}
+
+#[test]
+fn pruning_keeps_the_bases_of_deltas_that_have_yet_to_come() {
+    let (versions, mut team) = (versions(150), coding_team(3, BUDGET));
+    let subscriptions = [0, 1].map(|node| team.subscribe(node, ALL, Start::Token(Token::default())).0);
+    for some_versions in versions.chunks(10) {
+        write_slowly(&mut team, ALL, some_versions);
+        for (node, subscription) in subscriptions.into_iter().enumerate() {
+            let got = team.drain(node, subscription).into_iter().map(|event| event.record.unwrap().payload);
+            assert!(got.eq(some_versions));
+            team.prune(node);
+        }
+    }
+    // A new disk is told to skip what is pruned, and can read all the rest.
+    team.replace_disk(2, SimDisk::new(9));
+    team.run(10);
+    for node in 0..3 {
+        let history = team.history(node, ALL);
+        let kept: Vec<_> = history.into_iter().skip_while(Option::is_none).collect();
+        assert!((1..100).contains(&kept.len()) && some(&versions).ends_with(&kept), "{node}: {}", kept.len());
+    }
+}
+
+#[test]
+fn a_page_of_a_scan_has_many_tiles_and_is_cut_by_their_size_as_written() {
+    let (versions, mut team) = (versions(1), coding_team(2, None));
+    let keys: Vec<_> = (0..70).map(|key| key.to_string()).collect();
+    team.write_all(0, LATEST, &keys.iter().map(|key| (&key[..], &versions[0][..])).collect::<Vec<_>>())
+        .unwrap();
+    let page = team.read(0, LATEST, Keys::Prefix { prefix: String::new(), from: None });
+    assert_eq!((page.records.len(), page.next.is_some()), (64, true));
+}
