@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
+use rille_core::Tuning;
 use rille_program::terminal::safe;
 use rille_scenario::Scenario;
 use rille_sim::{Focus, Simulation, SwarmReport};
@@ -52,6 +53,22 @@ pub struct Args {
     /// Print the swarm's case for --seed as a scenario file, and do not play it
     #[arg(long, requires = "seed", conflicts_with = "scenario")]
     print: bool,
+    /// Change constants of the scheduler, to see what they are worth
+    #[arg(long, value_name = "NAME=VALUE", value_delimiter = ',', value_parser = setting, conflicts_with = "swarm")]
+    tune: Vec<(String, f64)>,
+}
+
+fn setting(text: &str) -> Result<(String, f64), String> {
+    let (name, value) = text.split_once('=').unwrap_or((text, ""));
+    if !Tuning::NAMES.contains(&name) {
+        return Err(format!("the names are {}", Tuning::NAMES.join(", ")));
+    }
+    let (mut usual, value) = (Tuning::DEFAULT, value.parse::<f64>().unwrap_or(f64::NAN));
+    let usual = *usual.field(name).expect("it is listed");
+    match (usual / 16.0..=usual * 16.0).contains(&value) {
+        true => Ok((name.to_owned(), value)),
+        false => Err(format!("expected a number within a factor of 16 of {usual}")),
+    }
 }
 
 fn focus(text: &str) -> Result<Focus, &'static str> {
@@ -84,7 +101,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         None if scenario.duration < LONG => NonZeroUsize::MIN,
         None => std::thread::available_parallelism()?,
     };
-    let prepare = |simulation: Simulation| if args.swarm { simulation } else { simulation.skip_invariants() };
+    let mut tuning = Tuning::DEFAULT;
+    args.tune.iter().for_each(|(name, value)| *tuning.field(name).expect("it was checked") = *value);
+    let prepare = |simulation: Simulation| {
+        if args.swarm { simulation } else { simulation.skip_invariants().tuned(tuning) }
+    };
     let play = || Simulation::new(&scenario).map(|simulation| prepare(simulation).finish_on(threads).report);
     args.output.give(|| Ok(rille_sim::traced(&scenario.team, args.trace.unwrap_or_default(), play)?))
 }

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use rille_check::{NodeChange, Observation};
 use rille_claims::TaskView;
-use rille_core::{Config, Counters, Node, Status};
+use rille_core::{Config, Counters, Node, Status, Tuning};
 use rille_log::Commit;
 use rille_scenario::{Notice, Scenario, Trouble};
 use rille_types::{BootId, NodeId, Team, TeamKey, Time};
@@ -64,6 +64,7 @@ pub struct Machine {
     crash_at_next_commit: bool,
     /// Whether the node asserts its invariants after every step.
     pub checks_invariants: bool,
+    tuning: Tuning,
     /// When it next has something to do.
     pub due: Time,
     rng: Pcg64Mcg,
@@ -87,12 +88,21 @@ impl Machine {
             excused: false,
             crash_at_next_commit: false,
             checks_invariants: true,
+            tuning: Tuning::DEFAULT,
             due: Time::ZERO,
             rng: scenario.rng("machine", me.0.into()),
         };
         machine.storage.take_written_bytes();
         machine.adopt(prepared.node, Time::ZERO);
         machine
+    }
+
+    /// Gives the node other constants, before it has run.
+    pub fn tune(&mut self, tuning: Tuning) {
+        self.tuning = tuning;
+        if let Some(process) = &mut self.process {
+            process.node.tune(self.clock.monotonic(Time::ZERO), tuning);
+        }
     }
 
     pub fn status(&self, now: Time) -> Option<Status> {
@@ -238,6 +248,7 @@ impl Machine {
     }
 
     fn adopt(&mut self, mut node: Node, now: Time) {
+        node.tune(self.clock.monotonic(now), self.tuning);
         self.application.connect(&mut Context {
             node: &mut node,
             me: self.me,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_check::Report;
-use rille_core::Status;
+use rille_core::{Status, Tuning};
 use rille_scenario::{Change, FaultKind, Scenario, Timeline, Trouble};
 use rille_types::{NodeId, NodeSet, Team, Time};
 
@@ -111,6 +111,12 @@ impl Simulation {
         self.scenario
             .node_ids()
             .for_each(|node| self.crew.with(node, |machine| machine.checks_invariants = false));
+        self
+    }
+
+    /// Gives every node's scheduler other constants, before the run begins.
+    pub fn tuned(mut self, tuning: Tuning) -> Self {
+        self.scenario.node_ids().for_each(|node| self.crew.with(node, |machine| machine.tune(tuning)));
         self
     }
 
