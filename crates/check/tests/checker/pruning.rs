@@ -121,17 +121,17 @@ fn a_current_value_is_never_pruned() {
 
 #[test]
 fn one_gap_may_stand_for_pruned_boots_on_both_sides_of_damage() {
-    for readers in [&[A, C][..], &[A]] {
-        let mut story = Story::with(budgeted());
+    for may_prune in [true, false] {
+        let mut story = Story::with(Setup { may_prune, ..setup() });
         story.at(1.0).change(B, NodeChange::Pause);
         let earlier = story.at(2.0).write(A, FINDING);
         story.at(3.0).restart(A, None);
         story.deliver(&earlier, &[A, C]);
         story.at(4.0).restart(A, Some(NodeChange::Damage));
         let later = story.write(A, FINDING);
-        story.deliver(&later, readers);
+        story.deliver(&later, &[A, C]);
         story.at(6.0).change(B, NodeChange::Resume);
         story.gap(&later, B);
-        assert_eq!(story.finish().violations.is_empty(), readers.contains(&C));
+        assert_eq!(story.finish().violations.is_empty(), may_prune);
     }
 }
