@@ -32,6 +32,15 @@ def test_a_value_reaches_teammates_and_a_later_write_beats_it(team: list[Node]) 
     ]
 
 
+def test_a_writer_waits_for_a_named_node(team: list[Node]) -> None:
+    lander, rover = team[0].client, team[1].client
+    receipt = lander.write("map.coarse", "route", b"north")
+    assert lander.wait_received(receipt, "rover-1", timeout=LONG)
+    assert payload(rover, "map.coarse", "route") == b"north"
+    with pytest.raises(rille.Error, match="rover-1"):
+        lander.wait_received(receipt, "nobody")
+
+
 def test_a_scan_of_more_keys_than_one_request_has_floors_for(alone: Node) -> None:
     keys = [f"b/{index:05}" for index in range(3000)]
     alone.client.write_batch(("map.coarse", key, b"x") for key in ["a", *keys, "c"])

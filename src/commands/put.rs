@@ -16,7 +16,7 @@ use super::client::{NO, Output, PENDING, Printable, Target, Timeout, records, te
 
 /// Save a record
 #[derive(clap::Args)]
-#[command(mut_arg("timeout", |timeout| timeout.requires("replicated")))]
+#[command(mut_arg("timeout", |timeout| timeout.requires("wait")))]
 pub struct Args {
     /// The record's type, from the team file
     #[arg(value_name = "TYPE")]
@@ -30,8 +30,11 @@ pub struct Args {
     #[arg(short, long, conflicts_with = "value")]
     file: Option<PathBuf>,
     /// Wait until another node has saved it too
-    #[arg(short, long)]
+    #[arg(short, long, group = "wait")]
     replicated: bool,
+    /// Wait until this teammate has saved it too
+    #[arg(long, value_name = "NODE", group = "wait")]
+    received_by: Option<String>,
     #[command(flatten)]
     timeout: Timeout,
     #[command(flatten)]
@@ -43,8 +46,11 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     args.target.run(async |client| {
         let receipt = client.write(&args.kind, &args.key, payload(&args)?).await?;
-        let (state, status) = if args.replicated {
-            let wait = args.timeout.wait(client.wait_replicated(&receipt)).await;
+        let (state, status) = if args.replicated || args.received_by.is_some() {
+            let wait = match &args.received_by {
+                Some(node) => args.timeout.wait(client.wait_received(&receipt, node)).await,
+                None => args.timeout.wait(client.wait_replicated(&receipt)).await,
+            };
             match wait.context("the record is saved, but the wait for its replication failed")? {
                 Some(Replication::Replicated) => ("replicated", 0),
                 Some(Replication::Expired) => ("expired", NO),

@@ -34,6 +34,12 @@ fn a_binary_file_reaches_a_teammate_intact() {
     let put =
         objects(&rover, &["put", "map.coarse", "3/4", "--file", file.to_str().unwrap(), "--replicated"], 0);
     assert_eq!(put[0]["state"], "replicated");
+    assert_eq!(
+        text(&rover, &["put", "finding", "k", "ice", "--received-by", "lander"], 0),
+        "replicated finding k\n"
+    );
+    let absent = ["put", "finding", "k", "ice", "--received-by", "rover-2", "--timeout", "1s"];
+    assert_eq!(text(&rover, &absent, 4), "saved finding k\n");
 
     let heard = objects(&lander, &["sub", "map.coarse", "--count", "1"], 0);
     assert_eq!((&heard[0]["base64"], &heard[0]["origin"]), (&json!("iVBORwD/"), &json!("rover-1")));

@@ -80,6 +80,11 @@ impl Checker {
                     self.facts.history.mark_replicated(&entry, with_earlier);
                 }
             }
+            Observation::Received(id, node) => {
+                if let Some(entry) = self.facts.history.find(id) {
+                    p2_replicated::received(&self.facts, &mut self.violations, at, &entry, node);
+                }
+            }
             Observation::Expired(id) => {
                 if let Some(entry) = self.facts.history.find(id) {
                     p2_replicated::expired(&self.facts, &mut self.violations, at, &entry);

@@ -45,8 +45,13 @@ impl Facts {
 
     /// The nodes whose applications are owed a stream, its origin included.
     pub fn audience(&self, origin: NodeId, kind: TypeId) -> NodeSet {
-        let shared = self.def(kind).policy != Policy::None;
-        (if shared { self.setup.team.everyone() } else { NodeSet::of(origin) }) - self.world.retired
+        let def = self.def(kind);
+        let to = if def.policy == Policy::None {
+            NodeSet::EMPTY
+        } else {
+            def.to.unwrap_or(self.setup.team.everyone())
+        };
+        (to | NodeSet::of(origin)) - self.world.retired
     }
 
     pub fn name(&self, node: NodeId) -> &str {

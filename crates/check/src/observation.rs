@@ -130,6 +130,8 @@ pub enum Observation {
     },
     /// A wait for replication ended in "replicated".
     Replicated(RecordId),
+    /// A wait for the named node to have a record ended in "replicated".
+    Received(RecordId, NodeId),
     /// A wait for replication ended in "expired".
     Expired(RecordId),
     /// A node's subscription to every type handed its application a record. Its own records count too.

@@ -68,11 +68,19 @@ impl Client {
 
     /// Waits until another node has fsynced the record, across restarts of this one.
     pub async fn wait_replicated(&self, receipt: &Receipt) -> Result<Replication> {
-        let Receipt { id, key, version } = receipt.clone();
-        let request = &proto::Receipt { id: Some(id), key, version, ..Default::default() };
+        let request = &request_for(receipt);
         let wait = self
             .connection
             .call(Repeat::Safe, |mut node| async move { node.wait_replicated(request.clone()).await });
+        Ok(if wait.await?.expired { Replication::Expired } else { Replication::Replicated })
+    }
+
+    /// Waits until the teammate `node` has fsynced the record, however many hops away it is.
+    pub async fn wait_received(&self, receipt: &Receipt, node: &str) -> Result<Replication> {
+        let request = &proto::WaitReceivedRequest { receipt: Some(request_for(receipt)), node: node.into() };
+        let wait = self
+            .connection
+            .call(Repeat::Safe, |mut node| async move { node.wait_received(request.clone()).await });
         Ok(if wait.await?.expired { Replication::Expired } else { Replication::Replicated })
     }
 
@@ -185,4 +193,9 @@ impl Receipts {
             Err(Failure::Broken(cause) | Failure::NotSent(cause)) => Err(Error::OutcomeUnknown(cause)),
         })
     }
+}
+
+fn request_for(receipt: &Receipt) -> proto::Receipt {
+    let Receipt { id, key, version } = receipt.clone();
+    proto::Receipt { id: Some(id), key, version, ..Default::default() }
 }

@@ -24,6 +24,7 @@ impl Schema {
             policy: Policy::All,
             urgency: Urgency::MissionCritical,
             priority: 0,
+            to: None,
             limits: None,
             compress: false,
         });
@@ -75,7 +76,7 @@ impl Index<TypeId> for Schema {
 
 /// Covers what two nodes must agree on to exchange a type. Priorities and budgets may differ.
 pub fn fingerprint(def: &TypeDef) -> u32 {
-    digest(&(def.policy, def.urgency, def.limits.map(|limits| limits.expiry)))
+    digest(&(def.policy, def.to, def.urgency, def.limits.map(|limits| limits.expiry)))
 }
 
 fn digest(value: &impl serde::Serialize) -> u32 {

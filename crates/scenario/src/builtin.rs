@@ -46,6 +46,7 @@ const BUILTIN: &[(&str, &str)] = embed!(
     "throng",
     "tube",
     "tube-short",
+    "tube-to-landers",
     "tube-wifi",
     "unicast",
     "weak"

@@ -93,6 +93,8 @@ pub struct TypeDef {
     pub name: String,
     /// What teammates are owed.
     pub policy: Policy,
+    /// The nodes that are owed it. `None` means all, those that join later too.
+    pub to: Option<NodeSet>,
     /// Its class in the send order.
     pub urgency: Urgency,
     /// Within one class, higher goes first.

@@ -178,7 +178,7 @@ impl TeamFile {
         let radio = self.radio()?;
         let team = Team {
             name: self.name.clone(),
-            types: check_types(&self.types, &radio)?,
+            types: check_types(&self.types, &nodes, &radio)?,
             disk_faults: self.disk_faults()?,
             disk_budget: self.disk_budget()?,
             nodes,

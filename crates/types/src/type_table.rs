@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::team_checks::check_names;
 use crate::{
-    DurationText, MAX_RECORD_BYTES, Mistake, Policy, Radio, TypeDef, Urgency, UrgentLimits, any_case,
+    DurationText, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio, TypeDef, Urgency, UrgentLimits,
+    any_case,
 };
 
 /// The most types that a team can declare.
@@ -29,6 +30,8 @@ pub struct TypeTable {
     /// See [`TypeDef::priority`].
     #[serde(default)]
     pub priority: i32,
+    /// The names of [`TypeDef::to`].
+    pub to: Option<Vec<String>>,
     /// Required for a time-sensitive type, and refused for others.
     pub expiry: Option<DurationText>,
     /// See [`UrgentLimits::max_bytes`].
@@ -53,6 +56,7 @@ impl TypeTable {
             policy,
             urgency,
             priority: 0,
+            to: None,
             expiry: None,
             max_bytes: None,
             max_rate: None,
@@ -60,7 +64,7 @@ impl TypeTable {
         }
     }
 
-    fn check(&self, radio: &Radio) -> Result<TypeDef, Mistake> {
+    fn check(&self, nodes: &[String], radio: &Radio) -> Result<TypeDef, Mistake> {
         let limits = if self.urgency == Urgency::TimeSensitive {
             Some(self.limits(radio)?)
         } else {
@@ -68,7 +72,27 @@ impl TypeTable {
             None
         };
         let Self { policy, urgency, priority, compress, .. } = *self;
-        Ok(TypeDef { name: self.name.clone(), policy, urgency, priority, limits, compress })
+        let to = self.to.as_ref().map(|names| self.recipients(names, nodes)).transpose()?;
+        Ok(TypeDef { name: self.name.clone(), policy, to, urgency, priority, limits, compress })
+    }
+
+    fn recipients(&self, names: &[String], nodes: &[String]) -> Result<NodeSet, Mistake> {
+        let name = &self.name;
+        if self.policy == Policy::None {
+            let cause = format!("{name:?} has policy `none`, so it is sent to nobody");
+            return Err(Mistake::new("to", cause, "remove the line, or give another policy"));
+        }
+        if names.is_empty() {
+            let cause = format!("{name:?} has no recipient");
+            return Err(Mistake::new("to", cause, "name a node, or set policy = \"none\""));
+        }
+        let find = |wanted: &String| {
+            nodes.iter().position(|node| node == wanted).map(|index| NodeId(index as u8)).ok_or_else(|| {
+                let cause = format!("{name:?} is addressed to {wanted:?}, which is not in the team");
+                Mistake::new("to", cause, format!("give some of {nodes:?}"))
+            })
+        };
+        names.iter().map(find).collect()
     }
 
     fn limits(&self, radio: &Radio) -> Result<UrgentLimits, Mistake> {
@@ -112,7 +136,7 @@ impl TypeTable {
 }
 
 /// Checks a file's `[[type]]` tables.
-pub fn check_types(tables: &[TypeTable], radio: &Radio) -> Result<Vec<TypeDef>, Mistake> {
+pub fn check_types(tables: &[TypeTable], nodes: &[String], radio: &Radio) -> Result<Vec<TypeDef>, Mistake> {
     if tables.len() > MAX_TYPES {
         let cause = format!("there are {} types, and a team can have {MAX_TYPES}", tables.len());
         return Err(Mistake::new(
@@ -123,7 +147,7 @@ pub fn check_types(tables: &[TypeTable], radio: &Radio) -> Result<Vec<TypeDef>, 
     }
     check_names("type", tables.iter().map(|table| table.name.as_str()))?;
     let check = |(index, table): (usize, &TypeTable)| {
-        table.check(radio).map_err(|mistake| mistake.within(format_args!("type.{index}")))
+        table.check(nodes, radio).map_err(|mistake| mistake.within(format_args!("type.{index}")))
     };
     tables.iter().enumerate().map(check).collect()
 }

@@ -114,6 +114,7 @@ class Client:
     write = _block(AsyncClient.write)
     write_batch = _block(AsyncClient.write_batch)
     wait_replicated = _block(AsyncClient.wait_replicated)
+    wait_received = _block(AsyncClient.wait_received)
     get = _block(AsyncClient.get)
     get_each_origin = _block(AsyncClient.get_each_origin)
     acknowledge = _block(AsyncClient.acknowledge)

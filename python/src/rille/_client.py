@@ -56,6 +56,13 @@ class AsyncClient:
         reply = await self._connection.call("WaitReplicated", request, proto.Replication, timeout=timeout)
         return not reply.expired
 
+    async def wait_received(self, receipt: Receipt, node: str, *, timeout: float | None = None) -> bool:
+        """Waits until the teammate `node` has fsynced the record. Returns False if it never will."""
+        record = proto.Receipt(id=receipt.id._asdict(), key=receipt.key, version=receipt.version)
+        request = proto.WaitReceivedRequest(receipt=record, node=node)
+        reply = await self._connection.call("WaitReceived", request, proto.Replication, timeout=timeout)
+        return not reply.expired
+
     async def get(self, kind: str, key: str) -> Value:
         """The value of a key that all nodes converge on, for a `latest` or `none` type."""
         records, in_step = await self._read_key(kind, key, each_origin=False)

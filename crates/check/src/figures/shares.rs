@@ -193,7 +193,7 @@ impl Shares {
         let write = entry.write;
         // An application that starts afresh gets everything again, which counts once.
         let is_news = node != entry.origin && !write.given.contains(node) && write.phase != Phase::History;
-        if !is_news || facts.world.retired.contains(node) {
+        if !is_news || !facts.audience(entry.origin, entry.kind).contains(node) {
             return;
         }
         self.sample_ages(at);

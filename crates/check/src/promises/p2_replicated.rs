@@ -1,6 +1,6 @@
 //! P2: a write is replicated only once another node has it, and then survives the loss of any one disk.
 
-use rille_types::{NodeSet, Policy, Time};
+use rille_types::{NodeId, NodeSet, Policy, Time};
 
 use super::p1_saved;
 use crate::facts::Facts;
@@ -22,13 +22,33 @@ pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &
     });
 }
 
+/// A wait for `node` ended in "replicated". An application that reads is given an `all` record once its node has it.
+pub fn received(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry, node: NodeId) {
+    let (world, written) = (&facts.world, entry.write.called);
+    let may_be_unread = facts.setup.applications_may_lag
+        || facts.def(entry.kind).policy != Policy::All
+        || facts.expiry(entry.kind).is_some()
+        || world.last_unread(node, at).is_some_and(|until| until >= written)
+        || world.last_loss(node).or(world.last_loss(entry.origin)).is_some();
+    let may_hold = may_be_unread && world.informed(entry.origin, written, at).contains(node);
+    if !entry.write.given.contains(node) && !may_hold {
+        violations.add(Promise::P2, at, entry.origin, || {
+            format!("was told that {} has {}, but it has not", facts.name(node), facts.describe(entry))
+        });
+    }
+}
+
 /// A wait ended in "expired". That is also the only answer left for a record that its origin has lost, and for a
 /// `latest` value that has lost to an older one.
 pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
     let may_have_lost = facts.def(entry.kind).policy == Policy::Latest
         && facts.history.life(entry.origin) > 0
         && !facts.history.conditions.are_met();
-    if facts.expiry(entry.kind).is_none() && !p1_saved::left_origin(facts, entry) && !may_have_lost {
+    let is_owed =
+        !(facts.audience(entry.origin, entry.kind) - facts.world.retiring - NodeSet::of(entry.origin))
+            .is_empty();
+    if is_owed && facts.expiry(entry.kind).is_none() && !p1_saved::left_origin(facts, entry) && !may_have_lost
+    {
         violations.add(Promise::P2, at, entry.origin, || {
             format!(
                 "was told that {} has expired, but it is neither time-sensitive nor lost",

@@ -43,7 +43,7 @@ impl Bulk {
     /// Plans to tell `from` which bytes of a mix that could not be decoded have been dropped here.
     pub(super) fn report_dropped(&mut self, cx: &Context, from: NodeId, terms: &[Term]) {
         for (no, range) in resolved(terms) {
-            let pruned = Some(0..cx.store[no].pruned).filter(|pruned| pruned.contains(&range.start));
+            let pruned = Some(0..cx.store[no].dropped()).filter(|pruned| pruned.contains(&range.start));
             for dropped in pruned.into_iter().chain(cx.store.voids(no).overlapping(range).cloned()) {
                 let report = (no, dropped, from);
                 if self.reports.len() < MOST_REPORTS && !self.reports.contains(&report) {

@@ -61,8 +61,6 @@ pub struct Lottery<'a> {
     unsent: u64,
     /// How long a listener waits for a stripe's owner before the others step in.
     patience: Duration,
-    /// The neighbours that store what they hear of the run. The others lack its type, or room for it.
-    takers: NodeSet,
     /// The nodes that have pruned some of the run, and so cannot send all that they do not need.
     pruners: NodeSet,
     /// The last stripe that was drawn, and the nodes that beat this one there.
@@ -77,20 +75,17 @@ impl<'a> Lottery<'a> {
         let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
         let first = Some(run.name.origin)
             .filter(|origin| !cx.store.schema.team.radio.broadcast && !cx.store.retired.contains(*origin));
-        let takers = cx.sharing(no).iter().filter(|node| view.nodes[node.index()].limit.is_none()).collect();
-        Self { cx, view, seed, first, unsent, patience, takers, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
+        Self { cx, view, seed, first, unsent, patience, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
     }
 
     /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
-    pub fn draw(&mut self, span: &Span, want: NodeSet, offset: u64) -> Duties {
+    pub fn draw(&mut self, span: &Span, holders: NodeSet, want: NodeSet, offset: u64) -> Duties {
         if offset >= self.unsent {
             return Duties { mine: want, ..Duties::default() };
         }
         let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.links);
-        // Those that the bytes are on their way to will most likely have them.
-        let holders = links.heard & (span.done | ((span.flying & self.takers) - want));
         let pruned = self.pruners.iter().filter(|node| self.view.nodes[node.index()].pruned > offset);
-        let holders = holders - pruned.collect() - self.cx.store.retired;
+        let holders = (holders & links.heard) - pruned.collect() - self.cx.store.retired;
         // Turns go to those who reach the most, so only nodes that are placed alike draw lots.
         let winners = (winners | links.layout.better_placed) - links.layout.worse_placed;
         let mut duties = Duties::default();

@@ -1,7 +1,11 @@
 //! Passes acknowledgements on, so that a node learns of receipt several hops away.
 //!
-//! Only pruning and the figures of what is owed depend on this, so it is slow, and rides in frames that leave anyway.
+//! Pruning, carriers and waits for a distant node depend on this. It is slow, and rides in frames that leave anyway.
+//!
+//! An acknowledgement that is passed on only rises, except in a run with carriers, which must learn that a keeper has
+//! lost its disk. There a neighbour that sees one fall counts a *setback*, and figures with fewer are ignored.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
@@ -9,7 +13,9 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::translate::Stretch;
 use super::{Bulk, Context};
+use crate::store::Run;
 use crate::wire::{Draft, Item};
 
 const GAP: Duration = Duration::from_secs(2);
@@ -20,6 +26,8 @@ const OTHERS: usize = 1;
 pub struct Hearsay {
     /// Each with the nodes that have yet to be told.
     changed: BTreeMap<(RunNo, NodeId), NodeSet>,
+    /// How often each has been seen to fall. Only the figures with the highest count are believed.
+    setbacks: BTreeMap<(RunNo, NodeId), u64>,
     /// For each outlet.
     rounds: Vec<Round>,
     /// The runs of this node's own whose acknowledgements have changed.
@@ -37,7 +45,16 @@ struct Round {
 
 impl Hearsay {
     pub fn new(outlets: usize) -> Self {
-        Self { changed: BTreeMap::new(), rounds: vec![Round::default(); outlets], own: Vec::new() }
+        Self {
+            changed: BTreeMap::new(),
+            setbacks: BTreeMap::new(),
+            rounds: vec![Round::default(); outlets],
+            own: Vec::new(),
+        }
+    }
+
+    fn setbacks(&self, no: RunNo, node: NodeId) -> u64 {
+        self.setbacks.get(&(no, node)).copied().unwrap_or(0)
     }
 
     pub fn note_own(&mut self, no: RunNo) {
@@ -49,7 +66,19 @@ impl Hearsay {
 
 impl Bulk {
     /// Takes a node's own word for what it has fsynced. That may be less than before.
-    pub(super) fn acknowledge(&mut self, cx: &mut Context, no: RunNo, node: NodeId, acked: u64) {
+    pub(super) fn acknowledge(&mut self, cx: &mut Context, no: RunNo, node: NodeId, mut acked: u64) {
+        let run = &cx.store[no];
+        if cx.store.has_carriers(no) && cx.store.keepers(no).contains(node) {
+            // An origin that has all of its run will have whatever it adds.
+            acked = if node == run.name.origin && acked >= run.end { u64::MAX } else { acked };
+            if acked < run.acked[node.index()] {
+                *self.hearsay.setbacks.entry((no, node)).or_default() += 1;
+            }
+        }
+        self.note_acked(cx, no, node, acked);
+    }
+
+    fn note_acked(&mut self, cx: &mut Context, no: RunNo, node: NodeId, acked: u64) {
         if cx.store.set_acked(no, node, acked) {
             self.hearsay.changed.insert((no, node), cx.store.schema.team.everyone());
             if cx.store[no].name.origin == cx.store.me {
@@ -63,10 +92,41 @@ impl Bulk {
         std::mem::take(&mut self.hearsay.own)
     }
 
-    pub(super) fn take_hearsay(&mut self, cx: &mut Context, no: RunNo, node: NodeId, acked: u64) {
-        let first_hand = cx.links.heard.contains(node) || !cx.store.teammates().contains(node);
-        if !first_hand && acked > cx.store[no].acked[node.index()] {
-            self.acknowledge(cx, no, node, acked);
+    pub(super) fn take_hearsay(
+        &mut self,
+        cx: &mut Context,
+        stretch: &Stretch,
+        node: NodeId,
+        acked: Option<u64>,
+        setbacks: u64,
+    ) {
+        let (no, ours) = (stretch.no, self.hearsay.setbacks(stretch.no, node));
+        if !cx.store.keepers(no).contains(node) || setbacks < ours {
+            return;
+        }
+        if setbacks > ours {
+            self.hearsay.setbacks.insert((no, node), setbacks);
+            self.hearsay.changed.insert((no, node), cx.store.schema.team.everyone());
+        }
+        let known = if setbacks > ours { 0 } else { cx.store[no].acked[node.index()] };
+        // A node in hearing speaks for itself. Taking a higher figure all the same shows when it has to be taken back.
+        if !cx.links.heard.contains(node) || cx.store.has_carriers(no) {
+            self.note_acked(cx, no, node, acked.map_or(u64::MAX, |acked| stretch.extend(known, acked)));
+        }
+    }
+
+    /// Has a carrier let go of what has been delivered, and ask again for what a keeper has lost.
+    pub(super) fn tend_carried(&mut self, cx: &mut Context) {
+        for no in cx.bulk_runs() {
+            let prefix = cx.store[no].prefix();
+            if cx.store.is_carried(no) {
+                cx.store.follow_keepers(no);
+            }
+            match cx.store[no].prefix().cmp(&prefix) {
+                Ordering::Less => self.introduce(cx, no),
+                Ordering::Greater => self.tell(cx, no, prefix..prefix + 1),
+                Ordering::Equal => {}
+            }
         }
     }
 
@@ -77,7 +137,8 @@ impl Bulk {
         listeners: NodeSet,
         draft: &mut Draft,
     ) {
-        let (changed, round) = (&mut self.hearsay.changed, &mut self.hearsay.rounds[outlet]);
+        let Hearsay { changed, setbacks, rounds, .. } = &mut self.hearsay;
+        let round = &mut rounds[outlet];
         let size = cx.store.schema.team.nodes.len();
         if cx.now < round.sent_at + GAP.max(self.tempo.idle_beacon) || draft.room() < 64 {
             return;
@@ -87,7 +148,10 @@ impl Bulk {
         let unheard = listeners.iter().fold(NodeSet::EMPTY, |nodes, listener| nodes | unheard_by(listener));
         let is_news = |&(no, node): &(RunNo, NodeId)| {
             let run = cx.store.get(no).filter(|run| cx.store.schema.is_bulk(run.name.kind));
-            unheard.contains(node) && run.is_some_and(|run| (1..u64::MAX).contains(&run.acked[node.index()]))
+            let says_something = |run: &Run| {
+                (1..u64::MAX).contains(&run.acked[node.index()]) || setbacks.contains_key(&(no, node))
+            };
+            unheard.contains(node) && run.is_some_and(says_something) && cx.store.keepers(no).contains(node)
         };
         changed.retain(|pair, untold| {
             if !is_news(pair) {
@@ -100,6 +164,12 @@ impl Bulk {
             changed.range((after, Bound::Unbounded)).filter(|(_, untold)| !(**untold & listeners).is_empty());
         let mut news: Vec<_> = untold.map(|(pair, _)| *pair).take(CHANGED).collect();
         round.last_changed = news.get(CHANGED - 1).copied();
+        // Carriers spend air on delivered bytes until they hear of that.
+        let is_pressing = |(pair, untold): &(&(RunNo, NodeId), &NodeSet)| {
+            cx.store.has_carriers(pair.0) && !(**untold & listeners).is_empty() && !news.contains(pair)
+        };
+        let pressing: Vec<_> = changed.iter().filter(is_pressing).map(|(pair, _)| *pair).collect();
+        news.extend(pressing);
         let pairs = cx.store.run_count() * size;
         let next_pair = |_| {
             round.turn = (round.turn + 1) % pairs;
@@ -107,9 +177,14 @@ impl Bulk {
         };
         news.extend((0..pairs.min(256)).map(next_pair).filter(is_news).take(OTHERS));
         for (no, node) in news {
-            let acked = cx.store[no].acked[node.index()];
-            if self.names.push(cx.store, no, listeners, draft, |run| Item::Hearsay { run, node, acked })
-                && let Some(untold) = changed.get_mut(&(no, node))
+            let acked = Some(cx.store[no].acked[node.index()]).filter(|acked| *acked < u64::MAX);
+            let setbacks = setbacks.get(&(no, node)).copied().unwrap_or(0);
+            if self.names.push(cx.store, no, listeners, draft, |run| Item::Hearsay {
+                run,
+                node,
+                acked,
+                setbacks,
+            }) && let Some(untold) = changed.get_mut(&(no, node))
             {
                 *untold &= cx.links.neighbours - listeners;
             }

@@ -50,10 +50,11 @@ impl Bulk {
                     }
                 }
             }
-            Item::Hearsay { run, node, acked } if node.index() < cx.store.schema.team.nodes.len() => {
-                for stretch in self.resolve(cx, from, run, *acked) {
-                    let acked = stretch.extend(cx.store[stretch.no].acked[node.index()], *acked);
-                    self.take_hearsay(cx, stretch.no, *node, acked);
+            &Item::Hearsay { ref run, node, acked, setbacks }
+                if node.index() < cx.store.schema.team.nodes.len() =>
+            {
+                for stretch in self.resolve(cx, from, run, acked.unwrap_or(0)) {
+                    self.take_hearsay(cx, &stretch, node, acked, setbacks);
                 }
             }
             &Item::Transit { round, proposer, ref run, end, signed } => {

@@ -22,6 +22,7 @@ mod names;
 mod offer;
 mod queries;
 mod repair;
+mod route;
 mod shelf;
 mod spread;
 mod standing;
@@ -128,13 +129,13 @@ struct View {
 impl View {
     /// How far `node` is behind this one in its run.
     fn lag(&self, cx: &Context, no: RunNo, node: NodeId) -> u64 {
-        let is_known = (cx.sharing(no) & self.known).contains(node);
+        let is_known = (cx.sharing(no) & self.known & cx.store.owed_to(no)).contains(node);
         if is_known { cx.store[no].prefix().saturating_sub(self.nodes[node.index()].prefix) } else { 0 }
     }
 
     /// How far the neighbours are from the end of its run, on average.
     fn mean_lag(&self, cx: &Context, no: RunNo) -> u64 {
-        let nodes = cx.sharing(no) & self.known;
+        let nodes = cx.sharing(no) & self.known & cx.store.owed_to(no);
         let lags = nodes.iter().map(|node| cx.store[no].end.saturating_sub(self.nodes[node.index()].prefix));
         lags.sum::<u64>() / nodes.len().max(1) as u64
     }
@@ -278,7 +279,9 @@ impl Bulk {
     pub fn owed(&self, store: &Store) -> [[u64; 2]; MAX_NODES] {
         let (mut owed, teammates) = ([[0; 2]; MAX_NODES], store.teammates());
         for (no, run) in store.bulk_runs().filter(|(_, run)| run.name.kind != store.schema.claims) {
-            for node in teammates.iter().filter(|node| run.acked[node.index()] < run.end) {
+            for node in
+                (teammates & store.owed_to(no)).iter().filter(|node| run.acked[node.index()] < run.end)
+            {
                 let unacked = run.acked[node.index()]..run.end;
                 let clip = |range: &Range<u64>| range.start.max(unacked.start)..range.end;
                 let lacking = |range: Range<u64>| match self.views.get(no as usize) {
@@ -305,6 +308,7 @@ impl Bulk {
             };
             self.fairness.update(cx.store.me, cx.links.neighbours, lag);
         }
+        self.tend_carried(cx);
         self.tend_transit(cx);
         self.tell_of_room(cx);
         self.chase_holes(cx);

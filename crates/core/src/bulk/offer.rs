@@ -108,7 +108,7 @@ impl Bulk {
                 if (lacking & open).is_empty() {
                     continue;
                 }
-                self.survey(cx, no, lacking & listeners, setting);
+                self.survey(cx, no, lacking, listeners, setting);
             }
             let survey = &self.views[no as usize].survey;
             offers

@@ -13,6 +13,7 @@ use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 use super::duty::{self, Duties, Lottery};
 use super::fairness::Fairness;
 use super::offer::{Offer, Offers};
+use super::route::Routes;
 use super::spread::Span;
 use super::{Bulk, Context, View, worth};
 use crate::tempo::Class;
@@ -71,8 +72,11 @@ struct Surveyor<'a> {
     flight_time: Duration,
     /// How long lost bytes wait for the other listeners' summaries, so that one frame can repair for them all.
     gather_time: Duration,
+    routes: Routes,
+    /// The neighbours that lack part of the run, and those of them that the offers are for.
     lacking: NodeSet,
-    /// Those of them that are short of room.
+    audience: NodeSet,
+    /// Those that are short of room.
     limited: NodeSet,
     usual: NodeSet,
     /// The listeners for which the search goes on.
@@ -84,12 +88,21 @@ struct Surveyor<'a> {
 }
 
 impl Bulk {
-    /// Renews the survey of a run for the listeners that are `lacking` part of it.
-    pub(super) fn survey(&mut self, cx: &Context, no: RunNo, lacking: NodeSet, setting: u64) {
+    /// Renews the survey of a run for those of `listeners` that are `lacking` part of it.
+    pub(super) fn survey(
+        &mut self,
+        cx: &Context,
+        no: RunNo,
+        lacking: NodeSet,
+        listeners: NodeSet,
+        setting: u64,
+    ) {
         let mut offers = std::mem::take(&mut self.views[no as usize].survey.offers);
         offers.bytes.clear();
         offers.voids.clear();
         let (run, view, class) = (&cx.store[no], &self.views[no as usize], cx.class(no));
+        let routes = Routes::new(cx, no, cx.sharing(no) & view.known);
+        let audience = lacking & listeners & routes.listeners();
         let summary_delay = self.summary_delay(cx, no);
         let flight_time = self.tempo.flight_time(summary_delay);
         let round_trip = lacking.iter().map(|node| cx.links.round_trip_to(node)).min().unwrap_or_default();
@@ -109,12 +122,14 @@ impl Bulk {
             fairness: &self.fairness,
             flight_time,
             gather_time: if gathers { summary_delay * 3 / 2 + round_trip } else { Duration::ZERO },
+            routes,
             lacking,
+            audience,
             limited: lacking.iter().filter(|node| view.nodes[node.index()].limit.is_some()).collect(),
             usual: cx.links.usual(cx.now),
-            open: lacking,
+            open: audience,
             enough: ENOUGH_BYTES
-                .max(ENOUGH_ALONE / (cx.links.neighbours.len() * lacking.len()).max(1) as u64),
+                .max(ENOUGH_ALONE / (cx.links.neighbours.len() * audience.len()).max(1) as u64),
             searches: [Search::default(); MAX_NODES],
             // A listener may stall without any event to show it.
             survey: Survey { offers, served: NodeSet::EMPTY, setting, expires: cx.now + flight_time / 4 },
@@ -162,7 +177,7 @@ impl Surveyor<'_> {
 
     /// Whether a search has ended among offers of this node's. Those may be slivers, with much more behind them.
     fn was_busy(&self) -> bool {
-        let mut ended = (self.lacking - self.open).iter().map(|node| &self.searches[node.index()]);
+        let mut ended = (self.audience - self.open).iter().map(|node| &self.searches[node.index()]);
         ended.any(|search| search.leads * 2 >= search.steps)
     }
 
@@ -180,28 +195,42 @@ impl Surveyor<'_> {
         let (start, want) = (span.start.max(held.start), self.want(span));
         let is_matched = self.survey.offers.bytes.iter().any(|offer| offer.leads && offer.want.covers(want));
         if reached <= start && start < end && !want.is_empty() && !is_matched {
-            let duties = self.lottery.draw(span, want, start);
+            let duties = self.draw(span, want, start);
             self.push(span, want, start..end, duties);
         }
     }
 
-    /// The listeners that need a span and have room for it, and that it is not on its way to.
+    /// The listeners that should be sent a span, and have room for it.
     fn want(&mut self, span: &Span) -> NodeSet {
-        let mut want = self.lacking - span.done;
-        for node in (self.limited & want).iter() {
-            if self.view.nodes[node.index()].limit.is_some_and(|limit| limit <= span.start) {
-                want.remove(node);
-            }
-        }
-        for node in (span.flying & want).iter() {
+        let missing = self.missing(span);
+        let want = self.routes.want(missing) & self.audience;
+        let is_full =
+            |node: &NodeId| self.view.nodes[node.index()].limit.is_some_and(|limit| limit <= span.start);
+        want - (self.limited & want).iter().filter(is_full).collect()
+    }
+
+    /// The neighbours that have a span, or most likely will, because it is on its way to them.
+    fn holders(&mut self, span: &Span) -> NodeSet {
+        span.done | ((span.flying & self.lacking) - self.limited - self.missing(span))
+    }
+
+    /// The neighbours that need a span, and that it is not on its way to.
+    fn missing(&mut self, span: &Span) -> NodeSet {
+        let mut missing = self.lacking - span.done;
+        for node in (span.flying & missing).iter() {
             // After an outage a node gets time to say what reached it before.
             let (links, sent) = (self.cx.links, span.flown.max(self.cx.links.session(node).since));
             let overdue_at = sent + self.flight_time + links.round_trip_to(node);
             if self.view.nodes[node.index()].told_at <= span.flown && self.awaits(overdue_at) {
-                want.remove(node);
+                missing.remove(node);
             }
         }
-        want
+        missing
+    }
+
+    fn draw(&mut self, span: &Span, want: NodeSet, offset: u64) -> Duties {
+        let holders = self.holders(span);
+        self.lottery.draw(span, holders, want, offset)
     }
 
     /// Whether `time` is still to come. If so, the survey lasts no longer.
@@ -224,7 +253,7 @@ impl Surveyor<'_> {
     }
 
     fn offer_void(&mut self, span: &Span, want: NodeSet, range: Range<u64>) {
-        let theirs = self.lottery.draw(span, want, range.start).theirs;
+        let theirs = self.draw(span, want, range.start).theirs;
         if theirs != want {
             self.count_lead(want - theirs);
             self.survey.offers.voids.push((self.no, range));
@@ -233,7 +262,7 @@ impl Surveyor<'_> {
 
     /// Offers `range`, if a listener is short of such offers. Its first stripe ends at `stripe_end`.
     fn offer_bytes(&mut self, span: &Span, want: NodeSet, range: Range<u64>, stripe_end: u64) {
-        let duties = self.lottery.draw(span, want, range.start);
+        let duties = self.draw(span, want, range.start);
         let bytes = stripe_end - range.start + OFFER_BYTES;
         let mut is_needed = !((want & self.open) - duties.theirs - self.survey.served).is_empty();
         for node in (want & self.open).iter() {
@@ -254,7 +283,11 @@ impl Surveyor<'_> {
         let hole = is_among_first.then(|| self.view.spread.hole_at(offset, node)).flatten();
         let release = hole.map_or(1.0, |(hole, held)| worth::release(hole, held));
         let fairness = if is_among_first { self.fairness.weight(node) } else { 1.0 };
-        worth::nearness(listener, offset) * release * fairness * worth::reach(self.cx, node, self.usual)
+        worth::nearness(listener, offset)
+            * release
+            * fairness
+            * worth::reach(self.cx, node, self.usual)
+            * self.routes.worth(node)
     }
 
     fn push(&mut self, span: &Span, want: NodeSet, range: Range<u64>, duties: Duties) {
@@ -279,8 +312,8 @@ impl Surveyor<'_> {
         let mut listeners = want.iter().map(|node| &self.view.nodes[node.index()]);
         let have = match listeners.any(|listener| listener.tries.are_vain(listener.prefix, &range)) {
             true => NodeSet::EMPTY,
-            // Most of those that it is on its way to will have it, and the rest can shelve the mix.
-            false => span.done | ((span.flying & self.lacking) - want),
+            // One that turns out to lack it can shelve the mix.
+            false => self.holders(span),
         };
         // No more than this of it goes into the next frame.
         let have = have - self.view.dropped.by(&(range.start..range.end.min(range.start + SHORT_BYTES)));

@@ -62,7 +62,7 @@ impl Kinds {
         let is_ours = |name: &str| schema.types.iter().any(|def| def.name == name);
         let unshared =
             lines.iter().flatten().filter(|line| line.ours.is_none()).map(|line| match is_ours(&line.name) {
-                true => format!("it gives {:?} another policy, urgency or expiry", line.name),
+                true => format!("it gives {:?} another policy, urgency, expiry or `to`", line.name),
                 false => format!("only it has {:?}", line.name),
             });
         let missing =

@@ -4,6 +4,7 @@
 //! than the last. So a recorded frame, played back at any time, can at most provoke a greeting.
 
 pub mod clock;
+mod distance;
 mod greet;
 mod health;
 mod kinds;

@@ -18,11 +18,28 @@ const FAINT: f64 = 0.5;
 /// What is known of the reports that have gone each way between this node and one teammate.
 #[derive(Default)]
 pub struct Reports {
-    /// Its last, in which each byte is about two nodes.
-    theirs: Vec<u8>,
+    /// From its last: four bits for how well it hears each node, and in a team with recipients four for its distance.
+    shares: Vec<u8>,
+    hops: Vec<u8>,
     /// The nodes that it hears faintly, by that report.
     faint: NodeSet,
     next_at: Time,
+}
+
+impl Reports {
+    pub fn hops(&self, target: NodeId) -> Option<u8> {
+        unpack(&self.hops, target)
+    }
+}
+
+fn pack(nodes: NodeSet, value: impl Fn(NodeId) -> u8) -> Vec<u8> {
+    let mut bytes = vec![0; nodes.len().div_ceil(2)];
+    nodes.iter().for_each(|node| bytes[node.index() / 2] |= value(node) << (node.0 % 2 * 4));
+    bytes
+}
+
+fn unpack(bytes: &[u8], node: NodeId) -> Option<u8> {
+    bytes.get(node.index() / 2).map(|byte| byte >> (node.0 % 2 * 4) & 15)
 }
 
 impl Links {
@@ -36,15 +53,15 @@ impl Links {
         if !self.heard.contains(to) || !self.session(to).hears.contains(from) {
             return 0.0;
         }
-        let byte = self.peer(to).reports.theirs.get(from.index() / 2);
-        match byte.map_or(0, |byte| byte >> (from.0 % 2 * 4) & 15) {
+        match unpack(&self.peer(to).reports.shares, from).unwrap_or(0) {
             0 => self.delivery(to, self.me),
             steps => f64::from(steps) / STEPS,
         }
     }
 
-    pub fn take_report(&mut self, from: NodeId, shares: &[u8]) {
-        shares.clone_into(&mut self.peers[from.index()].reports.theirs);
+    pub fn take_report(&mut self, from: NodeId, shares: &[u8], hops: &[u8]) {
+        let reports = &mut self.peers[from.index()].reports;
+        (reports.shares, reports.hops) = (shares.to_vec(), hops.to_vec());
         self.peers[from.index()].reports.faint = self.faint(from, self.session(from).hears);
         self.layout = super::Layout::of(self);
     }
@@ -84,12 +101,13 @@ impl Links {
             return;
         }
         self.peers[self.me.index()].reports.faint = self.faint(self.me, self.heard);
-        let mut shares = vec![0; self.peers.len().div_ceil(2)];
-        for node in self.heard.iter() {
-            let steps = (self.delivery(node, self.me) * STEPS).round().max(1.0) as u8;
-            shares[node.index() / 2] |= steps << (node.0 % 2 * 4);
-        }
-        if draft.push(&Item::Hearing(&shares)) {
+        let team = self.schema.team.everyone();
+        let shares = pack(team, |node| {
+            (self.delivery(node, self.me) * STEPS).round().max(self.heard.contains(node).into()) as u8
+        });
+        let has_recipients = self.schema.types.iter().any(|def| def.to.is_some());
+        let hops = if has_recipients { pack(team, |node| self.hops_to(now, node)) } else { Vec::new() };
+        if draft.push(&Item::Hearing { shares: &shares, hops: &hops }) {
             audience.iter().for_each(|node| self.peers[node.index()].reports.next_at = now + self.report_gap);
         }
     }

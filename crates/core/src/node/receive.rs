@@ -124,7 +124,7 @@ impl Node {
                 self.links.learn_type(from, kind, count, fingerprint, name);
                 self.bulk.meet_again(from);
             }
-            Item::Hearing(shares) => self.links.take_report(from, shares),
+            Item::Hearing { shares, hops } => self.links.take_report(from, shares, hops),
             Item::Part(part) => {
                 if self.urgent.receive(now, &mut self.store, &self.links, envelope, &part) {
                     self.links.doubt(now, from);
@@ -135,7 +135,7 @@ impl Node {
             }
             Item::Saved { kind, origin, boot, seq } if (origin, boot) == (me, self.store.boot) => {
                 let kind = self.links.session(from).kinds.ours(&self.schema, kind);
-                self.urgent.saved(kind, seq, |notice| self.notices.push_back(notice));
+                self.urgent.saved(from, kind, seq, |notice| self.notices.push_back(notice));
             }
             _ => {
                 let mut cx = Context { now, store: &mut self.store, links: &self.links };

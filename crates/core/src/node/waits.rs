@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rille_log::RunNo;
-use rille_types::{Policy, Time};
+use rille_types::{NodeId, NodeSet, Policy, Time};
 
 use super::Node;
 use crate::store::{Current, Presence, Store};
@@ -15,6 +15,8 @@ pub struct Waits {
     /// By run and end of the record: the receipt that was given for it.
     receipts: BTreeMap<(RunNo, u64, CallId), Receipt>,
     places: BTreeMap<CallId, (RunNo, u64)>,
+    /// The waits that are for one node, and not for any.
+    named: BTreeMap<CallId, NodeId>,
     /// The receipts whose records this disk does not know, by boot.
     unplaced: BTreeMap<RunName, BTreeMap<CallId, Receipt>>,
 }
@@ -40,6 +42,22 @@ impl Node {
     /// Answered by [`Notice::Replicated`], [`Notice::Expired`] or [`Notice::Retired`]. Works for receipts of earlier
     /// boots too.
     pub fn wait_replicated(&mut self, now: Time, receipt: Receipt) -> Result<CallId, Refusal> {
+        self.wait(now, receipt, None)
+    }
+
+    /// The same, until `node` has the record. Of a `latest` type, that is the key's newest value.
+    pub fn wait_received(&mut self, now: Time, receipt: Receipt, node: NodeId) -> Result<CallId, Refusal> {
+        let def = self.type_def(receipt.id.kind)?;
+        if node == self.store.me || !def.to.unwrap_or(self.schema.team.everyone()).contains(node) {
+            return Err(Refusal::Invalid(format!(
+                "that node is not a teammate to which {:?} is addressed",
+                def.name
+            )));
+        }
+        self.wait(now, receipt, Some(node))
+    }
+
+    fn wait(&mut self, now: Time, receipt: Receipt, named: Option<NodeId>) -> Result<CallId, Refusal> {
         let (id, def) = (receipt.id, self.type_def(receipt.id.kind)?);
         if def.policy == Policy::None {
             return Err(Refusal::Invalid(format!(
@@ -54,7 +72,7 @@ impl Node {
         }
         if def.limits.is_some() {
             let call = self.next_call();
-            if !self.urgent.wait(now, call, receipt) {
+            if !self.urgent.wait(now, call, receipt, named) {
                 self.notices.push_back(Notice::Expired(call));
             }
             return Ok(call);
@@ -63,6 +81,7 @@ impl Node {
             return Err(Refusal::Invalid("this node has not given out that receipt".into()));
         }
         let call = self.next_call();
+        self.waits.named.extend(named.map(|node| (call, node)));
         let placed = self.place_wait(call, receipt);
         self.follow_store(now);
         self.check_waits(placed.as_slice());
@@ -79,7 +98,7 @@ impl Node {
             Presence::Sought => {
                 _ = self.waits.unplaced.entry(receipt.id.into()).or_default().insert(call, receipt)
             }
-            Presence::Absent => self.notices.push_back(Notice::Expired(call)),
+            Presence::Absent => self.end_wait(call, Notice::Expired(call)),
         }
         None
     }
@@ -93,9 +112,16 @@ impl Node {
         self.check_waits(&Vec::from_iter(runs));
     }
 
+    fn end_wait(&mut self, call: CallId, notice: Notice) {
+        self.waits.remove(call);
+        self.waits.named.remove(&call);
+        self.notices.push_back(notice);
+    }
+
     /// Forgets a wait whose caller has gone.
     pub fn cancel_wait(&mut self, call: CallId) {
         self.waits.remove(call);
+        self.waits.named.remove(&call);
         self.waits.unplaced.values_mut().for_each(|waits| drop(waits.remove(&call)));
         self.urgent.cancel_wait(call);
     }
@@ -119,25 +145,27 @@ impl Node {
             let mut from = (no, 0, CallId(0));
             let last = (no, replicated(&self.store, no).min(self.store[no].durable()), CallId(u64::MAX));
             while let Some((&(_, end, call), receipt)) = self.waits.receipts.range(from..=last).next() {
+                let named = self.waits.named.get(&call).copied();
+                let nodes = named.map_or(self.store.keepers(no), NodeSet::of) - self.store.retired;
                 let verdict = match self.store.is_ordered(no) {
+                    _ if nodes.is_empty() => Verdict::Lost,
+                    _ if named.is_some() && acknowledged(&self.store, no, nodes) < end => Verdict::Open,
                     true => self.judge_record(no, end),
-                    false => self.judge_value(no, end, &receipt.clone()),
+                    false => self.judge_value(no, end, &receipt.clone(), named.is_some()),
                 };
                 from = (no, end, CallId(call.0 + 1));
                 match verdict {
-                    Verdict::Replicated => self.notices.push_back(Notice::Replicated(call)),
-                    Verdict::Lost => self.notices.push_back(Notice::Expired(call)),
-                    Verdict::AfterGap => self.notices.push_back(Notice::Retired(call)),
+                    Verdict::Replicated => self.end_wait(call, Notice::Replicated(call)),
+                    Verdict::Lost => self.end_wait(call, Notice::Expired(call)),
+                    Verdict::AfterGap => self.end_wait(call, Notice::Retired(call)),
                     Verdict::Moved(run, new_end) => {
                         let receipt = self.waits.remove(call).expect("it was just found");
                         self.waits.insert(call, (run, new_end), receipt);
                         next = if (run, new_end) < (no, end) { next.min(run) } else { next };
-                        continue;
                     }
-                    Verdict::Open => continue,
+                    Verdict::Open => {}
                     Verdict::Unvouched => break,
                 }
-                self.waits.remove(call);
             }
         }
     }
@@ -160,7 +188,13 @@ impl Node {
     }
 
     /// The same for a `latest` value. The place is the receipt's, or that of a successor or a copy.
-    fn judge_value(&mut self, no: RunNo, end: u64, Receipt { id, key, version }: &Receipt) -> Verdict {
+    fn judge_value(
+        &mut self,
+        no: RunNo,
+        end: u64,
+        Receipt { id, key, version }: &Receipt,
+        is_named: bool,
+    ) -> Verdict {
         let (store, RecordId { kind, origin, .. }) = (&mut self.store, *id);
         // Until the lost past is in the table, nothing says whether it has overtaken the value.
         let is_known = !self.bulk.level.awaits_past(kind) && store.hold_stage().is_none();
@@ -178,6 +212,8 @@ impl Node {
             };
         };
         match needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end)) {
+            // A relay that has the successor may have told the node to skip this place.
+            _ if is_named && (value.run, value.end) != (no, end) => Verdict::Moved(value.run, value.end),
             None | Some(Some(true)) if is_kept => Verdict::Replicated,
             Some(None) if is_kept => Verdict::Unvouched,
             _ if (value.run, value.end) != (no, end) => Verdict::Moved(value.run, value.end),
@@ -222,11 +258,17 @@ fn needs_voucher(store: &Store, no: RunNo, end: u64) -> bool {
         || !store.is_of_this_boot(no, end) && !store.known_replicated(no).contains(&(end - 1))
 }
 
-/// The longest prefix of an own run that a peer has fsynced, for `all` with everything before it in the stream.
+/// How far the waits on an own run may be over. With no keeper left, all are.
 fn replicated(store: &Store, no: RunNo) -> u64 {
+    let keepers = store.keepers(no);
+    if keepers.is_empty() { u64::MAX } else { acknowledged(store, no, keepers) }
+}
+
+/// The longest prefix of an own run that one of `nodes` has fsynced, for `all` with everything before it in the stream.
+fn acknowledged(store: &Store, no: RunNo, nodes: NodeSet) -> u64 {
     let in_order = store.is_ordered(no);
     let has_ancestors = |node: usize| store.ancestors(no).all(|(run, len)| store[run].acked[node] >= len);
-    let peers = store.teammates().iter().map(|node| node.index());
+    let peers = nodes.iter().map(|node| node.index());
     peers
         .filter(|node| !in_order || has_ancestors(*node))
         .map(|node| store[no].acked[node])

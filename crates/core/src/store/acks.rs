@@ -45,13 +45,13 @@ impl Store {
         start..end
     }
 
-    /// The prefix of a run that every teammate has acknowledged.
+    /// The prefix of a run that every keeper has acknowledged.
     pub fn acked_by_all(&self, no: RunNo) -> u64 {
-        self.teammates().iter().map(|node| self[no].acked[node.index()]).min().unwrap_or(u64::MAX)
+        self.keepers(no).iter().map(|node| self[no].acked[node.index()]).min().unwrap_or(u64::MAX)
     }
 
-    /// The longest prefix of a run that a teammate has acknowledged.
+    /// The longest prefix of a run that a keeper has acknowledged.
     pub(super) fn acked_by_any(&self, no: RunNo) -> u64 {
-        self.teammates().iter().map(|node| self[no].acked[node.index()]).max().unwrap_or(0)
+        self.keepers(no).iter().map(|node| self[no].acked[node.index()]).max().unwrap_or(0)
     }
 }

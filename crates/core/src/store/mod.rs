@@ -14,6 +14,7 @@
 mod access;
 mod acks;
 mod birth;
+mod carry;
 mod chain;
 mod chains;
 mod current;

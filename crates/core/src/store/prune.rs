@@ -41,6 +41,7 @@ impl Store {
             let run = &self[no];
             let has_freed = match shared {
                 _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, &mut left),
+                _ if self.is_carried(no) => false,
                 false => self.sweep_run(no, passed(self, no).min(run.applied), &mut left),
                 true => self.prune_run(no, &limit, &mut left),
             };
@@ -55,7 +56,7 @@ impl Store {
     /// Counts what keeps the rest of a run here. Its readers have come as far as `passed`.
     fn note_obstacles(&mut self, no: RunNo, passed: u64) {
         let run = &self[no];
-        let teammates = if self.schema.is_bulk(run.name.kind) { self.teammates() } else { NodeSet::EMPTY };
+        let teammates = if self.schema.is_bulk(run.name.kind) { self.keepers(no) } else { NodeSet::EMPTY };
         let lagging: NodeSet = teammates.iter().filter(|node| run.acked[node.index()] < run.top()).collect();
         let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
         let held = |range: Range<u64>| -> u64 {

@@ -33,6 +33,8 @@ pub struct Run {
     pub rooted: bool,
     /// Everybody had acknowledged the bytes before this, and they are dropped.
     pub pruned: u64,
+    /// On a [carrier](super::Store::is_carried): the keepers have the bytes before this, and they are dropped here.
+    pub delivered: u64,
     /// The records before this have been entered in the table of current values.
     pub applied: u64,
     /// For each node, the prefix that it has said it has fsynced.
@@ -63,6 +65,7 @@ impl Run {
             settled: RangeSet::new(),
             rooted: false,
             pruned: 0,
+            delivered: 0,
             applied: 0,
             acked,
             sent: 0,
@@ -74,6 +77,11 @@ impl Run {
     /// The first byte that this node needs.
     pub fn prefix(&self) -> u64 {
         prefix(&self.done)
+    }
+
+    /// No byte before this is held any more.
+    pub fn dropped(&self) -> u64 {
+        self.pruned.max(self.delivered)
     }
 
     /// The first byte that is not settled.

@@ -128,14 +128,19 @@ impl Store {
             if self.get(no).is_none() {
                 continue;
             }
-            let done = self.stored_ranges(no);
-            let run = &mut self[no];
-            run.settled = run.settled.intersection(&done).collect();
-            run.done = done;
-            self.update_rooted(no);
+            self.recount(no);
             self.find_wounds(no);
             self.events.insert(Event::Damaged(no));
         }
+    }
+
+    /// Makes all that is not stored needed again.
+    pub(super) fn recount(&mut self, no: RunNo) {
+        let done = self.stored_ranges(no);
+        let run = &mut self[no];
+        run.settled = run.settled.intersection(&done).collect();
+        run.done = done;
+        self.update_rooted(no);
     }
 
     /// Gives up what damage has taken from a run that no peer has.
@@ -148,7 +153,7 @@ impl Store {
     }
 
     pub(super) fn stored_ranges(&self, no: RunNo) -> rangemap::RangeSet<u64> {
-        let pruned = Some(0..self[no].pruned).filter(|range| !range.is_empty());
+        let pruned = Some(0..self[no].dropped()).filter(|range| !range.is_empty());
         let mut stored: rangemap::RangeSet<_> =
             self.log.held(no).iter().chain(self.log.voids(no).iter()).cloned().chain(pruned).collect();
         self.unfinished(no).into_iter().for_each(|range| stored.remove(range));

@@ -41,6 +41,8 @@ pub struct Save {
 
 struct Wait {
     receipt: Receipt,
+    /// The one node whose answer counts, if it is not any.
+    named: Option<NodeId>,
     /// No later than one lifetime from the call, or a wait on a key that keeps being rewritten would never end.
     ends: Time,
     /// The first parts of the records asked about: this one, or newer versions of it.
@@ -66,11 +68,11 @@ impl Confirmations {
 
 impl Urgent {
     /// Starts a wait. Returns false if its record has expired already.
-    pub fn wait(&mut self, now: Time, call: CallId, receipt: Receipt) -> bool {
+    pub fn wait(&mut self, now: Time, call: CallId, receipt: Receipt, named: Option<NodeId>) -> bool {
         let is_live = self.is_answerable(now, &receipt);
         if is_live {
             let ends = self.expires(receipt.id.kind, now.0 as i64);
-            self.confirmations.waits.insert(call, Wait { receipt, ends, asked: Vec::new() });
+            self.confirmations.waits.insert(call, Wait { receipt, named, ends, asked: Vec::new() });
         }
         is_live
     }
@@ -178,9 +180,11 @@ impl Urgent {
     }
 
     /// Takes a listener's word that it has fsynced the own record that starts with part `seq`.
-    pub fn saved(&mut self, kind: Option<TypeId>, seq: u64, mut notify: impl FnMut(Notice)) {
+    pub fn saved(&mut self, from: NodeId, kind: Option<TypeId>, seq: u64, mut notify: impl FnMut(Notice)) {
         self.confirmations.waits.retain(|call, wait| {
-            let answered = kind == Some(wait.receipt.id.kind) && wait.asked.contains(&seq);
+            let answered = kind == Some(wait.receipt.id.kind)
+                && wait.asked.contains(&seq)
+                && wait.named.is_none_or(|node| node == from);
             if answered {
                 notify(Notice::Replicated(*call));
             }

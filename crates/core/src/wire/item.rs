@@ -68,10 +68,16 @@ pub enum Item<'a> {
     Hearsay {
         run: Label,
         node: NodeId,
-        acked: u64,
+        /// `None` if it is the run's origin, and has all of it.
+        acked: Option<u64>,
+        /// How often that has been seen to fall, in a run with carriers.
+        setbacks: u64,
     },
-    /// Four bits for each node: how many fifteenths of its frames the sender gets.
-    Hearing(&'a [u8]),
+    /// Four bits for each node: how many fifteenths of its frames the sender gets, and how many hops away it is.
+    Hearing {
+        shares: &'a [u8],
+        hops: &'a [u8],
+    },
     /// The bytes for which full nodes are to open their last room, and the nodes that have agreed to that.
     Transit {
         round: u64,
@@ -167,14 +173,18 @@ impl<'a> Item<'a> {
                 out.put_varint((*alias).into());
             }
             Self::Boots(boots) => boots.encode(out),
-            Self::Hearsay { run, node, acked } => {
-                out.extend([tag::HEARSAY, node.0]);
+            Self::Hearsay { run, node, acked, setbacks } => {
+                out.extend([tagged(tag::HEARSAY, &[false, false, acked.is_none(), *setbacks > 0]), node.0]);
                 run.encode(out, said);
-                out.put_varint(*acked);
+                acked
+                    .iter()
+                    .chain(Some(setbacks).filter(|count| **count > 0))
+                    .for_each(|number| out.put_varint(*number));
             }
-            Self::Hearing(shares) => {
-                out.push(tagged(tag::HEARSAY, &[false, true]));
+            Self::Hearing { shares, hops } => {
+                out.push(tagged(tag::HEARSAY, &[false, true, !hops.is_empty()]));
                 out.put_sized(shares);
+                out.extend(*hops);
             }
             Self::Transit { round, proposer, run, end, signed } => {
                 out.extend([tagged(tag::HEARSAY, &[true]), proposer.0]);
@@ -255,7 +265,10 @@ impl<'a> Item<'a> {
             tag::UNKNOWN => {
                 Self::Unknown { node: take_node(input)?, alias: input.varint()?.try_into().ok()? }
             }
-            tag::HEARSAY if flags[1] => Self::Hearing(input.sized()?),
+            tag::HEARSAY if flags[1] => {
+                let shares = input.sized()?;
+                Self::Hearing { shares, hops: input.bytes(if flags[2] { shares.len() } else { 0 })? }
+            }
             tag::HEARSAY if flags[0] => Self::Transit {
                 proposer: take_node(input)?,
                 run: Label::decode(input, said)?,
@@ -266,7 +279,8 @@ impl<'a> Item<'a> {
             tag::HEARSAY => Self::Hearsay {
                 node: take_node(input)?,
                 run: Label::decode(input, said)?,
-                acked: take_offset(input)?,
+                acked: if flags[2] { None } else { Some(take_offset(input)?) },
+                setbacks: if flags[3] { take_offset(input)? } else { 0 },
             },
             tag::LACK if flags[0] => Self::AskWhole {
                 run: Label::decode(input, said)?,

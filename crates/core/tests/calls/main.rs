@@ -14,6 +14,7 @@ mod links;
 mod overload;
 mod piles;
 mod reading;
+mod recipients;
 mod refill;
 mod retirement;
 mod status;

@@ -22,7 +22,15 @@ pub fn with_lasting_types() -> Script {
     let limits = UrgentLimits::new(Duration::from_secs(3600), None, Some(1e6), &script.team.radio);
     for (name, policy) in [("sighting", Policy::Latest), ("alarm", Policy::All)] {
         let (name, urgency, limits) = (name.into(), Urgency::TimeSensitive, Some(limits));
-        script.team.types.push(TypeDef { name, policy, urgency, priority: 0, limits, compress: false });
+        script.team.types.push(TypeDef {
+            name,
+            policy,
+            urgency,
+            priority: 0,
+            to: None,
+            limits,
+            compress: false,
+        });
     }
     (0..2).for_each(|node| script.restart(node));
     script.in_range.fill(false);

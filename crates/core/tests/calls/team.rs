@@ -42,6 +42,7 @@ impl Script {
             policy,
             urgency: Urgency::Key,
             priority: 0,
+            to: None,
             limits: None,
             compress: false,
         };
@@ -91,6 +92,7 @@ impl Script {
             policy,
             urgency: Urgency::TimeSensitive,
             priority: 0,
+            to: None,
             limits: Some(UrgentLimits::new(expiry, None, None, &self.team.radio)),
             compress: false,
         });

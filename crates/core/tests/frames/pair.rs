@@ -32,6 +32,7 @@ fn team(broadcast: bool) -> Team {
         policy,
         urgency,
         priority: 0,
+        to: None,
         limits: (urgency == Urgency::TimeSensitive).then_some(limits),
         compress: true,
     };

@@ -66,6 +66,20 @@ impl Calls {
         })?
     }
 
+    async fn wait(
+        &self,
+        call: impl FnOnce(&mut Node, Time) -> Result<CallId, Refusal>,
+    ) -> Reply<proto::Replication> {
+        let (boot, call, answer) = self.start(call)?;
+        let _wait = Wait { shared: &self.shared, boot, call };
+        match answer.await? {
+            Notice::Replicated(_) => Ok(proto::Replication { expired: false }.into()),
+            Notice::Expired(_) => Ok(proto::Replication { expired: true }.into()),
+            Notice::Retired(_) => Err(replies::refusal(Refusal::Retired)),
+            other => Err(replies::mismatch(other)),
+        }
+    }
+
     async fn read(&self, read: &Read) -> Reply<proto::Values> {
         let mut giants = Giants::default();
         let mut fetch = |shared: &Shared| {
@@ -126,14 +140,14 @@ impl node_server::Node for Calls {
 
     async fn wait_replicated(&self, request: Request<proto::Receipt>) -> Reply<proto::Replication> {
         let receipt = requests::receipt(self.team(), request.into_inner())?;
-        let (boot, call, answer) = self.start(|node, now| node.wait_replicated(now, receipt))?;
-        let _wait = Wait { shared: &self.shared, boot, call };
-        match answer.await? {
-            Notice::Replicated(_) => Ok(proto::Replication { expired: false }.into()),
-            Notice::Expired(_) => Ok(proto::Replication { expired: true }.into()),
-            Notice::Retired(_) => Err(replies::refusal(Refusal::Retired)),
-            other => Err(replies::mismatch(other)),
-        }
+        self.wait(|node, now| node.wait_replicated(now, receipt)).await
+    }
+
+    async fn wait_received(&self, request: Request<proto::WaitReceivedRequest>) -> Reply<proto::Replication> {
+        let proto::WaitReceivedRequest { receipt, node } = request.into_inner();
+        let receipt = requests::receipt(self.team(), receipt.unwrap_or_default())?;
+        let by = requests::node(self.team(), &node)?;
+        self.wait(|node, now| node.wait_received(now, receipt, by)).await
     }
 
     async fn get(&self, request: Request<proto::GetRequest>) -> Reply<proto::Values> {

@@ -16,7 +16,7 @@ use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, Observation, Outcome, Phase, Request};
 use rille_core::{CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Write};
 use rille_scenario::{PlannedClaim, PlannedWrite, Quirk, Scenario, TaskKeeper};
-use rille_types::{NodeId, Policy, Team, Time};
+use rille_types::{NodeId, NodeSet, Policy, Team, Time};
 
 use self::joiner::Joiner;
 use self::memory::Memory;
@@ -88,6 +88,8 @@ pub struct Application {
     open_writes: BTreeMap<CallId, Vec<u64>>,
     open_claims: BTreeMap<CallId, (u64, Request)>,
     open_waits: BTreeMap<CallId, Receipt>,
+    /// The nodes that are never retired, for which it may wait by name.
+    lasting: NodeSet,
     /// Waits that a boot took with it, to ask of the next.
     cut_waits: Vec<Receipt>,
     next_read: Time,
@@ -121,6 +123,7 @@ impl Application {
             open_writes: BTreeMap::new(),
             open_claims: BTreeMap::new(),
             open_waits: BTreeMap::new(),
+            lasting: scenario.team.everyone() - scenario.retired(),
             cut_waits: Vec::new(),
             next_read: Time::ZERO,
             awake: true,
@@ -279,7 +282,13 @@ impl Application {
         let mut wait_ended = |call, path, observation: fn(_) -> _| match self.open_waits.remove(&call) {
             Some(receipt) => {
                 cx.recorder.count(path);
-                cx.observe(observation(recorder::record_id(receipt.id)));
+                let observation = observation(recorder::record_id(receipt.id));
+                if let (&Observation::Replicated(id), Some(node)) =
+                    (&observation, named_node(&receipt, self.lasting, cx))
+                {
+                    cx.observe(Observation::Received(id, node));
+                }
+                cx.observe(observation);
             }
             None => cx.fail(format!("ended the wait {call:?}, which is not open")),
         };
@@ -355,7 +364,11 @@ impl Application {
     }
 
     fn wait_replicated(&mut self, receipt: Receipt, cx: &mut Context) {
-        match cx.node.wait_replicated(cx.local, receipt.clone()) {
+        let outcome = match named_node(&receipt, self.lasting, cx) {
+            Some(node) => cx.node.wait_received(cx.local, receipt.clone(), node),
+            None => cx.node.wait_replicated(cx.local, receipt.clone()),
+        };
+        match outcome {
             Ok(call) => drop(self.open_waits.insert(call, receipt)),
             Err(refusal) => cx.refused("to wait for replication", &refusal),
         }
@@ -437,6 +450,13 @@ pub fn holdings(node: &mut Node, team: &Team, local: Time) -> Vec<rille_check::R
         }
     }
     records
+}
+
+/// The recipient for which one in four waits for a bulk record is. It follows from the receipt, so restarts keep it.
+fn named_node(Receipt { id, .. }: &Receipt, lasting: NodeSet, cx: &Context) -> Option<NodeId> {
+    let def = &cx.team.types[id.kind.index()];
+    let nodes = (def.to.unwrap_or(lasting) & lasting) - NodeSet::of(cx.me);
+    nodes.iter().nth(id.seq as usize % (4 * nodes.len()).max(1)).filter(|_| def.limits.is_none())
 }
 
 /// Makes the write that `planned` stands for, and tells the checker that it is about to be called.

@@ -43,6 +43,9 @@ impl Draw {
             self.set("urgency", format_args!("\"{urgency}\""));
             let priority = self.rng.random_range(0..=2);
             self.set("priority", priority);
+            if policy != "none" {
+                self.aside(Self::recipients);
+            }
             if urgency == "time-sensitive" {
                 self.urgent_load(&kind, policy, urgent_share / urgent_types, urgent_types);
                 continue;
@@ -51,6 +54,15 @@ impl Draw {
             if policy != "none" && std::mem::take(&mut giant_due) {
                 self.giant_load(&kind);
             }
+        }
+    }
+
+    /// Addresses one type in five to a few nodes.
+    fn recipients(&mut self) {
+        if self.chance(0.2) {
+            let count = self.rng.random_range(1..=self.size.min(3));
+            let nodes = self.some_nodes(count);
+            self.set("to", list(nodes.into_iter().map(name)));
         }
     }
 

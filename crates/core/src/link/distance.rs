@@ -1,0 +1,50 @@
+//! How many hops away each teammate is, by distance vector. Only a team with recipients needs that.
+//!
+//! A link counts until it has been silent for a while, so that the ways outlast an outage. Distances to a node that has
+//! gone count up to [`FAR`], which takes about 20 s at 1 Mbps.
+
+use rille_types::{NodeId, NodeSet, Time};
+
+use super::Links;
+
+/// No way is known.
+pub const FAR: u8 = 15;
+/// A faint link takes at least as many frames as this many good hops.
+const FAINT_HOPS: u8 = 3;
+
+impl Links {
+    /// The neighbours that are nearer to `target` than this node is, if a way to it is known.
+    pub fn nearer_to(&self, now: Time, target: NodeId) -> Option<NodeSet> {
+        if self.neighbours.contains(target) && self.link_hops(target) == 1 {
+            return Some(NodeSet::EMPTY);
+        }
+        let others = self.neighbours - NodeSet::of(target);
+        // These deliver at once, even if this node's own link to it has only just gone.
+        let is_beside =
+            |node: &NodeId| self.well_heard(*node).contains(target) && self.hops_from(*node, target) == 1;
+        let beside: NodeSet = others.iter().filter(is_beside).collect();
+        if !beside.is_empty() {
+            return Some(beside);
+        }
+        let hops = self.hops_to(now, target);
+        (hops < FAR).then(|| others.iter().filter(|node| self.hops_from(*node, target) < hops).collect())
+    }
+
+    pub(super) fn hops_to(&self, now: Time, target: NodeId) -> u8 {
+        let is_linked = |node: &NodeId| {
+            self.peer(*node).session.as_ref().is_some_and(|session| session.hears.contains(self.me))
+        };
+        let through = |node| self.link_hops(node) + self.hops_from(node, target);
+        self.usual(now).iter().filter(is_linked).map(through).fold(FAR, u8::min)
+    }
+
+    /// What a node that has been heard has said, or else what its last frame shows.
+    fn hops_from(&self, node: NodeId, target: NodeId) -> u8 {
+        let shown = if self.session(node).hears.contains(target) { 1 } else { FAR };
+        if node == target { 0 } else { self.peer(node).reports.hops(target).unwrap_or(shown) }
+    }
+
+    fn link_hops(&self, node: NodeId) -> u8 {
+        if self.well_heard(node).contains(self.me) { 1 } else { FAINT_HOPS }
+    }
+}

@@ -1,0 +1,77 @@
+//! Types with recipients, and waits for a named node.
+
+use std::time::Duration;
+
+use rille_core::{Notice, Refusal};
+use rille_types::{NodeId, NodeSet, Policy};
+
+use crate::team::*;
+
+const LAST: NodeId = NodeId(2);
+
+/// Three nodes, whose `all` type is for the last.
+fn addressed(disk_budget: Option<u64>) -> Script {
+    let mut team = Script::new(3, disk_budget);
+    team.team.types[ALL.index()].to = Some(NodeSet::of(LAST));
+    (0..3).for_each(|node| team.restart(node));
+    team
+}
+
+#[test]
+fn a_wait_for_a_named_node_ends_only_when_that_one_has_the_record() {
+    let mut team = Script::new(3, None);
+    let urgent = team.add_urgent_type(Policy::All, Duration::from_secs(60));
+    for kind in [ALL, LATEST, urgent] {
+        team.in_range[2] = false;
+        let receipt = team.write(0, kind, "key", b"first");
+        let any = team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
+        let named = team.nodes[0].wait_received(team.now, receipt, LAST).unwrap();
+        team.run(5);
+        team.write(0, kind, "key", b"second");
+        team.run(5);
+        assert_eq!(std::mem::take(&mut team.notices[0]), [Notice::Replicated(any)]);
+        team.in_range[2] = true;
+        team.run(5);
+        assert_eq!(std::mem::take(&mut team.notices[0]), [Notice::Replicated(named)]);
+    }
+}
+
+#[test]
+fn a_carrier_neither_shows_a_record_nor_counts_as_its_second_disk() {
+    let mut team = addressed(None);
+    team.in_range[2] = false;
+    let receipt = team.write(0, ALL, "", b"sample");
+    let call = team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
+    assert!(matches!(team.nodes[0].wait_received(team.now, receipt, NodeId(1)), Err(Refusal::Invalid(_))));
+    team.run(60);
+    assert_eq!(team.export(1, ALL), records(["sample"]));
+    assert_eq!((team.history(1, ALL), &team.notices[0]), (vec![], &vec![]));
+
+    team.in_range = vec![false, true, true];
+    team.run(10);
+    assert_eq!(team.history(2, ALL), records(["sample"]));
+    team.in_range = vec![true, true, false];
+    team.run(10);
+    assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+    assert!(team.export(1, ALL).iter().all(Option::is_none));
+}
+
+#[test]
+fn an_absent_node_that_is_not_a_recipient_holds_nothing_up() {
+    let mut team = addressed(BUDGET);
+    team.in_range[1] = false;
+    for _ in 0..6 {
+        assert!(team.fill(0) > 0);
+        team.run(10);
+    }
+    assert_eq!(team.history(0, ALL)[0], None);
+}
+
+#[test]
+fn a_wait_that_no_teammate_can_answer_ends() {
+    let mut team = addressed(None);
+    let receipt = team.write(2, ALL, "", b"for its own writer");
+    let call = team.nodes[2].wait_replicated(team.now, receipt).unwrap();
+    team.run(1);
+    assert_eq!(team.notices[2], [Notice::Expired(call)]);
+}
