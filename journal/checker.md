@@ -121,12 +121,14 @@ no P4 violation: outside the conditions the new design is no better.
 It cannot express catching up that ends too early, two copies of one node, a retirement that is answered too early, or
 the daemon's and the bridge's faults.
 
-**Two mistakes of mine.**
+**Mistakes of mine.**
 - I demanded that each subscription's *last* value is the winner. A client that has lost its floors may be given an older
   one from a restored disk, and its token has passed the newer (disk seeds 223 and 918). That showed a hole: no subscription
   can tell whether a restored node ever regains a value. So the simulator now lists what each node holds after settling.
 - I let a subscriber that starts now begin anywhere in the past. 0.3.0 handed one a whole boot that its node already held
   (seed 20), which only showed because the checker had not been told of that history.
+- I demanded that a write beats a pose that its writer had forgotten, and that had expired while its node was off (disk seeds
+  7998 and 8378). To keep that, a node would have to save every pose that it hears.
 
 **Overload.** A refusal is fair if arithmetic on the scenario says that the types of that priority and above can need over
 half of the air in 500 ms, after thinning. It errs towards the node: largest records, the worst link, four standard

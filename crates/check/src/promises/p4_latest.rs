@@ -121,7 +121,13 @@ impl Latest {
             seen: vec![Seen::default(); facts.team_size()],
         });
         let of_key = facts.history.slots_of(call.kind, &slots[call.write.slot as usize].key);
-        let seen = of_key.filter_map(|slot| Some((slot, self.floor(facts, call.origin, slot)?))).collect();
+        // No node holds a value that has expired, so only a client that remembers it can ask to beat it.
+        let is_gone = |sight: &Sight| {
+            self.floors_lost.get(&call.origin).is_some_and(|&lost| lost >= sight.at)
+                && facts.expiry(call.kind).is_some_and(|expiry| sight.called + expiry < call.write.called)
+        };
+        let seen = of_key.filter_map(|slot| Some((slot, self.floor(facts, call.origin, slot)?)));
+        let seen = seen.filter(|(_, sight)| !is_gone(sight)).collect();
         self.to_beat.insert(call.number, seen);
     }
 

@@ -241,3 +241,18 @@ fn a_restored_node_must_regain_a_value_that_its_subscriber_has_had() {
         }
     }
 }
+
+#[test]
+fn a_write_need_not_beat_an_expired_value_that_its_writer_has_forgotten() {
+    for (at, is_forgotten, violations) in [(5.0, true, 0), (1.0, true, 1), (5.0, false, 1)] {
+        let mut story = Story::unsettled();
+        let theirs = Record { version: 900, ..story.call(B, POSE) };
+        story.save(&theirs);
+        story.deliver(&theirs, &[A]);
+        if is_forgotten {
+            story.observe(Observation::FloorsLost(A));
+        }
+        story.at(at).write(A, POSE);
+        assert_eq!(story.checker.violation_count(), violations);
+    }
+}
