@@ -191,7 +191,8 @@ impl RunCursor {
             }
             let (content, end) = match step {
                 Step::Record { content, end } => (Some(content), end),
-                Step::Gap { end } => (None, end),
+                // Each boot has a gap of its own, wherever this disk has cut the stream into runs.
+                Step::Gap { end } => (None, end.min(store[no].span_at(offset).end)),
                 Step::Wait { .. } => {
                     self.open.remove(&no);
                     self.passed.insert(no, offset);

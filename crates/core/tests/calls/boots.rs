@@ -109,3 +109,15 @@ fn an_empty_disk_regains_its_own_boots_as_one_run() {
     assert_eq!(team.history(0, ALL).iter().flatten().count(), 300);
     assert_eq!(team.nodes[0].run_count(), 4);
 }
+
+#[test]
+fn each_pruned_boot_has_a_gap_of_its_own() {
+    let mut team = Script::new(2, BUDGET);
+    for _ in 0..3 {
+        team.restart(0);
+        team.write(0, ALL, "", b"pruned");
+    }
+    team.run(3);
+    team.prune(1);
+    assert_eq!(team.history(1, ALL), [None, None, None]);
+}
