@@ -96,6 +96,7 @@ impl Store {
     }
 
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
+        self.wall_ms = wall_ms;
         table::save(&mut self.log, &[table::CLOCK], &self.clock);
         self.versions.save(&mut self.log, self.me);
         self.noted_file.refresh(&mut self.log);

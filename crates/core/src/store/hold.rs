@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::{self, Current};
 use super::versions::{Standing, moved_to_epoch};
-use super::{Event, Store};
+use super::{Event, MAX_CLOCK, Store};
 use crate::wire::RunName;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ pub struct Hold {
 pub struct Answer {
     /// The highest version that it has heard from the asker.
     pub top: u64,
+    /// Above the versions that its clients can have seen of time-sensitive types.
+    pub clock: u64,
     /// Whether it has values of the hold's first boot, or of one that follows that.
     pub knows_boot: bool,
     /// Whether it is in a hold of [`Stage::Behind`] itself.
@@ -179,6 +181,7 @@ impl Store {
         });
         Answer {
             top: self.versions.top(asker),
+            clock: self.clock.max(self.wall_ms),
             knows_boot: descendants.any(|(no, start)| self[no].top() > start),
             is_behind: self.hold_stage() == Some(Stage::Behind),
         }
@@ -197,6 +200,8 @@ impl Store {
             Stage::Behind => {}
             _ => return,
         }
+        // Otherwise a node with a slow clock could stay below the floors that clients have from its lost past.
+        self.raise_clock(answer.clock.min(MAX_CLOCK));
         let (teammates, Some(mut hold)) = (self.teammates(), self.hold.take()) else { return };
         if answer.knows_boot {
             // The earlier boots' writes have had their turn, and may have been replaced since.

@@ -128,6 +128,8 @@ pub struct Store {
     pub values_overtaken: u64,
     /// The highest version given out or seen, of time-sensitive and `none` types. Every commit saves it.
     clock: u64,
+    /// The Unix time at the start of the last commit.
+    wall_ms: u64,
     events: BTreeSet<Event>,
 }
 

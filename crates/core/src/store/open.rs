@@ -41,6 +41,7 @@ impl Store {
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
             clock: table::load(&log, &[table::CLOCK]).unwrap_or(0),
+            wall_ms: 0,
             pledges: Pledges::load(&log),
             transit: table::load(&log, &[table::TRANSIT]),
             obstacles: Default::default(),

@@ -58,9 +58,10 @@ impl ValueItem {
                 out.push(tagged(if boot.is_some() { QUESTION_WITH_BOOT } else { QUESTION }));
                 out.extend(boot.iter().flat_map(|boot| boot.0));
             }
-            Self::Answer { node, answer: Answer { top, knows_boot, is_behind } } => {
+            Self::Answer { node, answer: Answer { top, clock, knows_boot, is_behind } } => {
                 out.extend([tagged(ANSWER + u8::from(*knows_boot) + 2 * u8::from(*is_behind)), node.0]);
                 out.put_varint(*top);
+                out.put_varint(*clock);
             }
             Self::Digest { kind, origin, digest, asked } => {
                 out.extend([tagged(DIGEST), kind.0, origin.0]);
@@ -91,7 +92,12 @@ impl ValueItem {
             QUESTION_WITH_BOOT => Self::Question(Some(input.boot()?)),
             ANSWER..DIGEST => Self::Answer {
                 node: take_node(input)?,
-                answer: Answer { top: input.varint()?, knows_boot: form & 1 != 0, is_behind: form & 2 != 0 },
+                answer: Answer {
+                    top: input.varint()?,
+                    clock: input.varint()?,
+                    knows_boot: form & 1 != 0,
+                    is_behind: form & 2 != 0,
+                },
             },
             DIGEST => Self::Digest {
                 kind: TypeId(input.byte()?),
@@ -152,7 +158,7 @@ mod tests {
             bucket(Contents::Sums([1, 2, 3, 4, 5, 6, 7, u32::MAX])),
         ];
         for flag in [false, true] {
-            let answer = Answer { top: 1 << 55, knows_boot: flag, is_behind: !flag };
+            let answer = Answer { top: 1 << 55, clock: 1 << 52, knows_boot: flag, is_behind: !flag };
             let keys = vec![(u64::MAX, 1 << 55); LIST_KEYS * usize::from(flag)];
             items.push(ValueItem::Standing { standing, asks: flag });
             items.push(ValueItem::Answer { node, answer });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_core::{Event, Mark, Notice, Receipt, Record, RecordId, Start, Token};
+use rille_core::{Event, Mark, Notice, Receipt, Record, RecordId, Start, Token, Write};
 use rille_log::SimDisk;
 use rille_types::{BootId, NodeId, Policy};
 
@@ -178,4 +178,27 @@ fn a_foreign_version_changes_no_time_sensitive_record() {
             "{shown:?}"
         );
     }
+}
+
+#[test]
+fn a_token_gets_the_poses_of_an_emptied_origin_whose_clock_has_stopped() {
+    let mut team = Script::new(2, None);
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    team.run(2);
+    let (subscription, mut token) = team.subscribe(1, pose, Start::Now);
+    team.wall_ms = 1_800_000_000_000;
+    let old = Write { kind: pose, key: "key".into(), payload: "old".into(), after: 0 };
+    team.nodes[0].write(team.now, team.wall_ms, vec![old]).unwrap();
+    team.run(1);
+    token.advance(&team.drain(1, subscription)[0]);
+    // The teammate forgets what it has seen, and the origin's next write is dated 1970.
+    team.wall_ms += 1000;
+    team.restart(1);
+    team.replace_disk(0, SimDisk::new(9));
+    let (subscription, _) = team.subscribe(1, pose, Start::Token(token));
+    team.run(2);
+    let new = Write { kind: pose, key: "key".into(), payload: "new".into(), after: 0 };
+    team.nodes[0].write(team.now, 1, vec![new]).unwrap();
+    team.run(1);
+    assert_eq!(first_bytes(&team.drain(1, subscription)), [Some(b'n')]);
 }
