@@ -1,6 +1,8 @@
 //! What a node does again and again should take no longer as boots, keys and waits pile up.
 //!
 //! `cargo bench -p rille-core --bench aging` times each thing on a small and a large pile, and fails if one has grown.
+//! With a number after `--`, it restarts every node of a team of eight that often instead, and measures a start. A year
+//! is 5840.
 
 #![allow(dead_code, reason = "the tests use the rest of these modules")]
 
@@ -10,18 +12,26 @@ mod piles;
 mod team;
 
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rille_claims::Request;
-use rille_core::{Start, Write};
-use rille_types::{TypeDef, TypeId};
+use rille_core::{Config, Node, Start, Write};
+use rille_types::{BootId, NodeId, TeamKey, TypeDef, TypeId};
 
 use self::piles::*;
 use self::team::*;
 
 const MOST_GROWTH: u32 = 8;
 
+/// A rover restarts after each of its 90-minute cycles.
+const BOOTS_A_DAY: u32 = 16;
+
 fn main() -> ExitCode {
+    if let Some(boots) = std::env::args().find_map(|argument| argument.parse().ok()) {
+        start_after(boots);
+        return ExitCode::SUCCESS;
+    }
     let times = [
         ("a tick after 1 and 300 boots", [1, 300].map(tick_after_boots)),
         ("replaying a boot of 30 and 1,000", [30, 1000].map(replay)),
@@ -67,6 +77,46 @@ fn tick_after_boots(boots: u32) -> Duration {
         script.step();
     }
     tick(script)
+}
+
+/// Each boot writes four shared types, and the team meets once a day.
+fn start_after(boots: u32) {
+    let mut script = Script::new(8, None);
+    let like =
+        |number: usize| TypeDef { name: format!("t{number}"), ..script.team.types[number % 2].clone() };
+    script.team.types = (0..4).map(like).collect();
+    for boot in 1..=boots {
+        script.in_range.fill(false);
+        for node in 0..8 {
+            script.restart(node);
+            let write = |kind| Write { kind, key: "key".into(), payload: "record".into(), after: 0 };
+            script.nodes[node].write(script.now, 1, script.team.type_ids().map(write).collect()).unwrap();
+        }
+        script.step();
+        if boot % BOOTS_A_DAY == 0 || boot == boots {
+            script.in_range.fill(true);
+            script.run(3);
+        }
+        if boot.is_power_of_two() && boot >= BOOTS_A_DAY || boot == boots {
+            report_start(&mut script, boot);
+        }
+    }
+}
+
+fn report_start(script: &mut Script, boots: u32) {
+    script.run(10);
+    assert_eq!(script.history(0, ALL).iter().flatten().count(), 8 * boots as usize);
+    let (team, boot) = (Arc::new(script.team.clone()), BootId::from_u64(0));
+    let (config, disk) =
+        (Config { team, key: TeamKey([7; 32]), me: NodeId(0), boot }, script.disks[0].snapshot());
+    let open = || Node::open(config.clone(), Arc::new(disk.clone()), script.now).unwrap();
+    let mut node = None;
+    let heap = allocation_counter::measure(|| node = Some(open()));
+    let (runs, time) = (node.unwrap().run_count(), quickest(|| _ = open()));
+    let [kept, most] = [heap.bytes_current as u64, heap.bytes_max].map(|bytes| bytes as f64 / 1e6);
+    println!(
+        "{boots:5} boots: {runs} runs, a start takes {time:.1?} and {kept:.1} MB, and {most:.1} MB on the way"
+    );
 }
 
 fn replay(boots: u32) -> Duration {
