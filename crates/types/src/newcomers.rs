@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Deployment, FileError, Mistake, NodeTable, TeamFile, parse_toml};
+use crate::{Deployment, FileError, Mistake, NodeTable, TeamFile, check_nodes, parse_toml};
 
 /// The file of the nodes that were added, in the order of their places.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,7 +36,8 @@ impl TeamFile {
     pub fn check_with(&self, newcomers: &NewcomerFile) -> Result<Deployment, Mistake> {
         let mut file = self.clone();
         file.nodes.retain(|node| newcomers.nodes.iter().all(|newcomer| newcomer.name != node.name));
-        file.disk_faults = Some(file.check()?.team.disk_faults);
+        check_nodes(&file.nodes.iter().map(|node| node.name.clone()).collect::<Vec<_>>())?;
+        file.disk_faults = Some(file.disk_faults()?);
         // Where each founder names its own interface, the first one's is the best guess.
         let has_interface = self.transport.as_ref().is_some_and(|transport| transport.interface.is_some());
         let interface = file.nodes[0].interface.clone().filter(|_| !has_interface);
@@ -69,5 +70,14 @@ mod tests {
             assert_eq!(team.nodes, ["a", "b", "c", "d", "e"]);
             assert_eq!((team.founders().len(), team.disk_faults), (3, 1));
         }
+    }
+
+    #[test]
+    fn a_type_may_be_addressed_to_a_newcomer() {
+        let text = r#"node = [{ name = "a" }, { name = "b" }]
+            type = [{ name = "order", policy = "all", urgency = "key", to = ["c"] }]"#;
+        let newcomers = NewcomerFile { nodes: file(&["c"]).nodes };
+        let team = parse_toml(text, |file: TeamFile| file.check_with(&newcomers)).unwrap().team;
+        assert_eq!(team.types[0].to, team.node_id("c").map(crate::NodeSet::of));
     }
 }

@@ -204,7 +204,7 @@ impl TeamFile {
         check_radio(&radio).map(|()| radio)
     }
 
-    fn disk_faults(&self) -> Result<usize, Mistake> {
+    pub(crate) fn disk_faults(&self) -> Result<usize, Mistake> {
         let (size, most) = (self.nodes.len(), self.nodes.len() / 2);
         let faults = self.disk_faults.unwrap_or(default_disk_faults(size));
         if faults > most {
