@@ -37,7 +37,9 @@ def check(history: History) -> Iterator[Finding]:
     for call in history.all["task"] + history.all["mine"] + history.all["retire"]:
         if "answer" in call and "error" not in call["answer"]:
             history.counts[f"claim calls answered {call['answer'].get('outcome', call['what'])}"] += 1
-            if 2 * len(_within_reach(history, call)) <= len(history.nodes):
+            retired = sum(retirement["t"] < answered(call) for retirement in history.retirements.values())
+            voters = len(history.nodes) - (0 if call["what"] == "retire" else retired)
+            if 2 * len(_within_reach(history, call)) <= voters:
                 yield Finding("P7", f"{_describe(call)} without a majority in reach")
 
 
