@@ -1,8 +1,25 @@
 //! The calls that an operator makes.
 
+use std::cmp::Reverse;
+
 use rille_claims::{Change, Newcomer, Request, Revocation, TaskState, TaskView};
-use rille_scenario::Trouble;
-use rille_types::{NodeId, Team};
+use rille_scenario::{FaultKind, Scenario, Trouble};
+use rille_types::{NodeId, Team, Time};
+
+/// The node at which an operator brings `trouble` upon `node`: the first of those that live longest.
+pub fn place(scenario: &Scenario, node: NodeId, trouble: Trouble) -> NodeId {
+    let death = |node| {
+        let faults = scenario.faults.iter().filter(|fault| fault.node == node && fault.at < scenario.end());
+        let deaths = faults.filter(|fault| fault.kind == FaultKind::Trouble(Trouble::Retire));
+        deaths.map(|fault| fault.at).min().unwrap_or(Time::NEVER)
+    };
+    let candidates = match trouble {
+        Trouble::DiskFaults(_) => return node,
+        Trouble::Join => scenario.team.founders().len(),
+        _ => scenario.nodes.len(),
+    };
+    scenario.node_ids().take(candidates).min_by_key(|node| Reverse(death(*node))).unwrap_or(node)
+}
 
 /// What an operator who sees `tasks` asks for, to bring `trouble` upon `node`.
 pub fn orders(team: &Team, node: NodeId, trouble: Trouble, tasks: &[TaskView]) -> Vec<Request> {

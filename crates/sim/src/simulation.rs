@@ -266,7 +266,7 @@ impl Simulation {
     }
 
     fn apply(&mut self, change: Change) {
-        let (now, operator) = (self.now, self.alive().iter().next());
+        let now = self.now;
         trace::enter(now, None);
         tracing::debug!("{change:?}");
         let (air, crew) = (&mut self.air, &mut self.crew);
@@ -298,8 +298,7 @@ impl Simulation {
                 node,
                 trouble @ (Trouble::Retire | Trouble::Join | Trouble::Revoke | Trouble::DiskFaults(_)),
             ) => {
-                let operator = if let Trouble::DiskFaults(_) = trouble { Some(node) } else { operator };
-                let Some(operator) = operator else { return };
+                let operator = operator::place(&self.scenario, node, trouble);
                 crew.with(operator, |machine| {
                     for order in operator::orders(&self.scenario.team, node, trouble, &machine.tasks()) {
                         machine.application.tasks.order(order);

@@ -1,4 +1,5 @@
 use rille_check::{Outcome, Promise, Request};
+use rille_claims::Revocation;
 use rille_types::NodeId;
 
 use crate::story::*;
@@ -148,4 +149,65 @@ fn delays_count_from_the_first_call_and_only_some_are_connected() {
     assert_eq!((claims.granted, claims.refused, claims.pending, claims.cut_off), (1, 1, 0, 0));
     assert_eq!((claims.delay_ms.p50, claims.delay_ms.max), (Some(50.0), Some(2000.0)));
     assert_eq!((claims.connected_delay_ms.count, claims.connected_delay_ms.max), (1, Some(50.0)));
+}
+
+fn revoke(fence: Option<u64>, reopen: bool) -> Request {
+    Request::Revoke("crater".to_owned(), Revocation { fence, reopen })
+}
+
+/// `c` has taken the task away from `a` at 2 s.
+fn revoked() -> Story {
+    let mut story = held();
+    story.exchange(C, revoke(None, false), Outcome::Revoked { from: A, fence: 5 });
+    story.at(3.0);
+    story
+}
+
+#[test]
+fn a_task_that_has_been_taken_away_goes_to_one_other_node() {
+    let granted_again = || {
+        let mut story = revoked();
+        story.exchange(B, claim(), Outcome::Granted { fence: 6 });
+        story.at(4.0).exchange(A, release(), Outcome::NotHolder);
+        story
+    };
+    granted_again().keeps_all();
+    let mut story = granted_again();
+    story.exchange(C, claim(), Outcome::Granted { fence: 7 });
+    story.breaks(Promise::P7, "which b has held since 3.000 s");
+}
+
+#[test]
+fn objects_to_answers_that_rest_on_a_grant_which_has_been_taken_away() {
+    let answers = [
+        (A, claim(), Outcome::Granted { fence: 5 }, "had been taken away"),
+        (A, Request::Mine, Outcome::Mine(vec![("crater".to_owned(), 5)]), "had been taken away"),
+        (B, claim(), Outcome::Refused { holder: A }, "has not held it since"),
+    ];
+    for (node, request, outcome, words) in answers {
+        let mut story = revoked();
+        story.exchange(node, request, outcome);
+        story.breaks(Promise::P7, words);
+    }
+}
+
+#[test]
+fn a_call_to_take_away_an_earlier_grant_excuses_no_double_grant() {
+    let mut story = held();
+    story.exchange(C, revoke(Some(4), false), Outcome::Refused { holder: A });
+    story.exchange(B, claim(), Outcome::Granted { fence: 6 });
+    story.breaks(Promise::P7, "which a has held since 1.000 s");
+}
+
+#[test]
+fn a_completed_task_is_granted_again_only_after_a_call_to_reopen_it() {
+    let completed = |reopen, outcome| {
+        let mut story = held();
+        story.exchange(A, Request::Complete("crater".to_owned()), Outcome::Done);
+        story.at(3.0).exchange(C, revoke(None, reopen), outcome);
+        story.at(4.0).exchange(B, claim(), Outcome::Granted { fence: 6 });
+        story
+    };
+    completed(true, Outcome::Revoked { from: A, fence: 5 }).keeps_all();
+    completed(false, Outcome::AlreadyCompleted { by: A }).breaks(Promise::P7, "had been completed");
 }

@@ -158,13 +158,16 @@ impl Draw {
         }
         let spares = |size: usize, faults: usize| (size / 2).checked_sub(faults);
         // A newcomer is owed only what has not been pruned, which the checks cannot tell from a loss.
-        let may_grow =
-            self.size > 2 && self.theme != Theme::Budget && !self.is_spaced && !self.has_set("history");
+        let may_grow = self.size > 2
+            && self.theme != Theme::Budget
+            && !self.is_spaced
+            && !self.has_set("history")
+            && !self.has_set("to");
         let (last, faults) = (self.size - 1, self.disk_faults);
         let grows = may_grow
             && spares(last, faults) >= Some(self.retired.len())
             && !self.retired.contains(&last)
-            && self.chance(0.2);
+            && self.chance(0.5);
         if grows {
             let at = self.uniform(0.0..=self.duration);
             self.fault(at, last, "join");
