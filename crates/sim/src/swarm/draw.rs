@@ -27,6 +27,7 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
     }
     draw.aside(Draw::clients);
     draw.aside(Draw::operators);
+    draw.aside(Draw::tiles);
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
     format!("check_deadline = {}\n{text}", deadline_is_possible(&scenario))
@@ -53,6 +54,8 @@ pub(super) struct Draw {
     pub retired: Vec<usize>,
     /// The nodes that write batches.
     pub batchers: Vec<usize>,
+    /// The key and mission-critical types, each with its policy.
+    pub bulk_kinds: Vec<(String, &'static str)>,
     pub focus: Focus,
     pub theme: Theme,
     pub size: usize,
@@ -112,6 +115,7 @@ impl Draw {
             side_rng,
             batchers: Vec::new(),
             retired: Vec::new(),
+            bulk_kinds: Vec::new(),
             focus,
             theme,
             size,

@@ -11,6 +11,9 @@ use super::draw::{Draw, Theme, list, name, time};
 const BULK_RECEPTIONS: f64 = 40_000.0;
 /// Likewise for time-sensitive records, which cost frames and commits of their own.
 const URGENT_RECEPTIONS: f64 = 20_000.0;
+/// The most tiles of a case, which take about a fifth of a second to make and to code, and their size on the air.
+const TILES: f64 = 600.0;
+const TILE_BYTES: f64 = 400.0;
 
 impl Draw {
     fn bulk_receptions(&self) -> f64 {
@@ -51,6 +54,7 @@ impl Draw {
                 continue;
             }
             self.bulk_load(&kind, policy, bulk_bytes / bulk_types);
+            self.bulk_kinds.push((kind.clone(), policy));
             if policy != "none" && std::mem::take(&mut giant_due) {
                 self.giant_load(&kind);
             }
@@ -124,6 +128,31 @@ impl Draw {
             if self.theme != Theme::Budget && self.chance(0.15) {
                 self.set(key, (records / 2.0).ceil());
             }
+        }
+    }
+
+    /// In two cases of five, adds loads of tiles. They share their types and keys with the random payloads.
+    pub fn tiles(&mut self) {
+        let share = self.one_of([0.0, 0.0, 0.0, 0.5, 1.0]);
+        let capacity = self.duration / self.airtime(TILE_BYTES) / self.copies();
+        let affordable = capacity.min(TILES * self.focus.pick(1.0, 0.4)) / self.bulk_kinds.len() as f64;
+        for (kind, policy) in std::mem::take(&mut self.bulk_kinds) {
+            if !self.chance(share) {
+                continue;
+            }
+            let (writers, tiles) =
+                (self.rng.random_range(1..=self.size), affordable * self.uniform(0.2..=1.0));
+            self.bulk_bytes += tiles * TILE_BYTES;
+            let (every, most_bytes) =
+                (self.duration * writers as f64 / tiles, self.any_scale(256.0..=3000.0));
+            // Few keys, so that each is written often.
+            self.load(&kind, "all", writers, every, most_bytes.round());
+            let (keys, shared) = (self.rng.random_range(1..=4), policy != "all" && self.chance(0.5));
+            let content =
+                self.one_of(["occupancy", "three-state", "log-odds", "height", "height-f32", "terrain"]);
+            self.set("content", format_args!("\"{content}\""));
+            self.set("keys", keys);
+            self.set("shared_keys", shared);
         }
     }
 
