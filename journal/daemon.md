@@ -64,6 +64,9 @@ Each wake-up has a cause: a frame, a call, a commit or a deadline. What could go
 `recvmmsg`) and the timer's resetting (58 a second, as that scheduler moved its deadline with each frame). Those calls take
 1.8% in all, so I did not build it. Less must come from fewer frames and commits, which the core decides.
 
+With the new scheduler (286818c), a node took 2.12 to 2.54% of a core in 30 s of that scenario, and 0.3.0 beside it 2.01 to 2.42% (three
+runs, development builds, load 40).
+
 The alarm rang 0.11 to 0.12 ms late at the median, 0.15 to 0.18 at p90 and 0.3 to 0.6 at p99, and at worst 5 ms (three runs of 1,000, load
 33, in a virtual machine). A timerfd has no timer slack, so what is left is the kernel's scheduling.
 
