@@ -47,6 +47,7 @@ commands! {
 
     // Talking to a running node.
     Put => put,
+    Delete => delete,
     Get => get,
     Scan => scan,
     Sub => sub,

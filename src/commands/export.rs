@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 
 use self::mcap_file::McapFile;
 use super::check::DAMAGED;
-use super::client::records::add_payload;
+use super::client::records::{add_deletion, add_payload};
 
 /// Write the records in a stopped node's directory as MCAP or JSON Lines
 ///
@@ -124,6 +124,10 @@ fn as_json(team: &Team, step: &Archived) -> Value {
             object["version"] = record.version.into();
             object["saved_ms"] = (*saved_ms).into();
             add_payload(&mut object, &record.payload);
+        }
+        Archived::Deletion { deletion, saved_ms } => {
+            object["saved_ms"] = (*saved_ms).into();
+            add_deletion(&mut object, &deletion.key, deletion.version);
         }
         Archived::Gap(_) => object["gap"] = true.into(),
     }

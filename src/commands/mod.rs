@@ -6,6 +6,7 @@ pub mod claims;
 mod client;
 pub mod complete;
 pub mod completions;
+pub mod delete;
 pub mod export;
 pub mod get;
 pub mod init;

@@ -8,15 +8,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use rille_client::{Receipt, Replication};
 use rille_types::MAX_RECORD_BYTES;
-use serde_json::Value;
 
-use super::client::{NO, Output, PENDING, Printable, Target, Timeout, records, text};
+use super::client::saving::Saving;
 
 /// Save a record
 #[derive(clap::Args)]
-#[command(mut_arg("timeout", |timeout| timeout.requires("wait")))]
 pub struct Args {
     /// The record's type, from the team file
     #[arg(value_name = "TYPE")]
@@ -29,38 +26,14 @@ pub struct Args {
     /// Read the payload from a file
     #[arg(short, long, conflicts_with = "value")]
     file: Option<PathBuf>,
-    /// Wait until another node has saved it too
-    #[arg(short, long, group = "wait")]
-    replicated: bool,
-    /// Wait until this teammate has saved it too
-    #[arg(long, value_name = "NODE", group = "wait")]
-    received_by: Option<String>,
     #[command(flatten)]
-    timeout: Timeout,
-    #[command(flatten)]
-    target: Target,
-    #[command(flatten)]
-    output: Output,
+    saving: Saving,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    args.target.run(async |client| {
+    args.saving.target.run(async |client| {
         let receipt = client.write(&args.kind, &args.key, payload(&args)?).await?;
-        let (state, status) = if args.replicated || args.received_by.is_some() {
-            let wait = match &args.received_by {
-                Some(node) => args.timeout.wait(client.wait_received(&receipt, node)).await,
-                None => args.timeout.wait(client.wait_replicated(&receipt)).await,
-            };
-            match wait.context("the record is saved, but the wait for its replication failed")? {
-                Some(Replication::Replicated) => ("replicated", 0),
-                Some(Replication::Expired) => ("expired", NO),
-                None => ("saved", PENDING),
-            }
-        } else {
-            ("saved", 0)
-        };
-        args.output.print(&Written { receipt, state })?;
-        Ok(status.into())
+        args.saving.report(&client, receipt).await
     })
 }
 
@@ -80,23 +53,4 @@ fn read_payload(source: impl Read) -> Result<Vec<u8>> {
     source.take(MAX_RECORD_BYTES as u64 + 1).read_to_end(&mut payload)?;
     ensure!(payload.len() <= MAX_RECORD_BYTES, "a record may have at most 16 MiB");
     Ok(payload)
-}
-
-struct Written {
-    receipt: Receipt,
-    state: &'static str,
-}
-
-impl Printable for Written {
-    fn text(&self) -> String {
-        text::safe(format_args!("{} {} {}", self.state, self.receipt.id.kind, self.receipt.key))
-    }
-
-    fn json(&self) -> Value {
-        let mut object = records::identity(&self.receipt.id);
-        object["key"] = self.receipt.key.as_str().into();
-        object["version"] = self.receipt.version.into();
-        object["state"] = self.state.into();
-        object
-    }
 }

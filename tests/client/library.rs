@@ -27,6 +27,7 @@ async fn keys(subscription: &mut Subscription, count: usize) -> String {
     for _ in 0..count {
         match soon(subscription.next()).await {
             Some(Event::Record(record)) => keys += &record.key,
+            Some(Event::Deletion(_)) => keys += "-",
             Some(Event::Gap(_)) => keys += "_",
             None => break,
         }

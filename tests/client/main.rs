@@ -2,6 +2,7 @@
 
 mod changes;
 mod commands;
+mod deletion;
 mod library;
 mod limits;
 mod restore;

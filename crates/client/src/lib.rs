@@ -49,7 +49,7 @@ pub use client::Client;
 pub use error::{Error, Result};
 pub use proto::{Newcomer, Policy, RecordId, Status, Task, Urgency};
 pub use read::{Scan, Value, Values};
-pub use record::{Event, NewRecord, Receipt, Record};
+pub use record::{Deletion, Event, NewRecord, Receipt, Record};
 #[doc(hidden)]
 pub use socket::Socket;
 pub use subscription::{Start, Subscription};

@@ -2,12 +2,12 @@
 
 use crate::connection::Repeat;
 use crate::proto::{self, GetRequest, ScanRequest};
-use crate::{Client, Policy, Record, Result};
+use crate::{Client, Deletion, Policy, Record, Result};
 
 /// The winning value of one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Value {
-    /// `None` if the key has no value, or it has expired.
+    /// `None` if the key has no value, or it has expired or been deleted.
     pub record: Option<Record>,
     /// Whether the node has been level with a peer, for this type, since it booted.
     pub in_step: bool,
@@ -56,6 +56,10 @@ impl Client {
         let mut floors = self.floors();
         for record in records.iter().filter(|record| record.policy == Policy::Latest) {
             floors.raise(&record.id.kind, &record.key, &record.id.origin, record.version);
+        }
+        for deletion in values.deletions {
+            let Deletion { id, key, version } = deletion.try_into()?;
+            floors.raise(&id.kind, &key, &id.origin, version);
         }
         records.retain(|record| !record.is_expired());
         Ok(Values { records, in_step: values.in_step })

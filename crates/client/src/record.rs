@@ -74,11 +74,32 @@ impl TryFrom<proto::Record> for Record {
     }
 }
 
+/// Says that a key has no value with a lower version, from any origin.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Deletion {
+    /// Its identity. The origin is the node that deleted the key.
+    pub id: RecordId,
+    /// The key.
+    pub key: String,
+    /// See [`Record::version`].
+    pub version: u64,
+}
+
+impl TryFrom<proto::Deletion> for Deletion {
+    type Error = Error;
+
+    fn try_from(proto::Deletion { id, key, version }: proto::Deletion) -> Result<Self> {
+        Ok(Self { id: id.ok_or(Error::BadAnswer("deletion identity"))?, key, version })
+    }
+}
+
 /// One step of a subscription.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// The next record.
     Record(Record),
+    /// A key of a `latest` type has been deleted.
+    Deletion(Deletion),
     /// Records of an `all` or `none` stream, up to this place, expired, were pruned or were lost with a disk.
     Gap(RecordId),
 }

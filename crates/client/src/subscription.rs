@@ -8,7 +8,7 @@ use crate::connection::{Connection, Repeat, receive};
 use crate::proto::{
     self, AcknowledgeRequest, DeleteCursorRequest, Floor, SubscribeRequest, subscribe_request,
 };
-use crate::{Client, Error, Event, Policy, Record, Result, Token};
+use crate::{Client, Deletion, Error, Event, Policy, Record, Result, Token};
 
 /// Where a subscription starts.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,10 +118,16 @@ impl Subscription {
 
     /// The next event if it has already arrived. Use it to work in batches, storing the token once for each.
     pub fn next_received(&mut self) -> Result<Option<Event>> {
-        for proto::Event { place, replaces, record } in self.received.by_ref() {
+        for proto::Event { place, replaces, record, deletion } in self.received.by_ref() {
             let place = place.ok_or(Error::BadAnswer("place for an event"))?;
             let record = record.map(Record::try_from).transpose()?;
             self.token.advance(&place, &replaces, record.as_ref().map_or(0, |record| record.version));
+            if let Some(deletion) = deletion.map(Deletion::try_from).transpose()? {
+                if self.client.floors().raise(&place.kind, &deletion.key, &place.origin, deletion.version) {
+                    return Ok(Some(Event::Deletion(deletion)));
+                }
+                continue;
+            }
             match record {
                 Some(record) if record.policy == Policy::Latest => {
                     let Record { id, key, version, .. } = &record;

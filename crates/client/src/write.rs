@@ -9,7 +9,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Streaming;
 
 use crate::connection::{Failure, Repeat, check_size};
-use crate::proto::{self, ReceiptGroup, RecordGroup, WriteRequest, WriteStreamReply};
+use crate::proto::{self, DeleteRequest, ReceiptGroup, RecordGroup, WriteRequest, WriteStreamReply};
 use crate::{Client, Error, NewRecord, Policy, Receipt, RecordId, Result};
 
 /// Batches that a [`Writer`] holds before it makes its caller wait. The connection buffers more.
@@ -25,7 +25,7 @@ type Sent = Vec<NewRecord>;
 pub enum Replication {
     /// Another node has fsynced the record.
     Replicated,
-    /// The time-sensitive record expired first.
+    /// The record expired, or was lost or overtaken after a disk fault.
     Expired,
 }
 
@@ -43,6 +43,18 @@ impl Client {
         let write =
             self.connection.call(Repeat::Never, |mut node| async move { node.write(request.clone()).await });
         self.take_receipts(write.await?.groups, sent)
+    }
+
+    /// Deletes a key of a `latest` type that is not time-sensitive, whoever wrote it. Returns once that is fsynced.
+    pub async fn delete(&self, kind: &str, key: &str) -> Result<Receipt> {
+        let after = self.floors().highest(kind, key);
+        let request = &DeleteRequest { kind: kind.into(), key: key.into(), after };
+        let delete =
+            self.connection.call(Repeat::Never, |mut node| async move { node.delete(request.clone()).await });
+        let proto::Receipt { id, key, version, .. } = delete.await?;
+        let id = id.ok_or(Error::BadAnswer("receipt"))?;
+        self.floors().raise(kind, &key, &id.origin, version);
+        Ok(Receipt { id, key, version })
     }
 
     /// Opens a stream, for writing without waiting for each fsync. Read the [`Receipts`] while sending.

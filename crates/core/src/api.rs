@@ -6,6 +6,8 @@ use bytes::Bytes;
 use rille_claims::{Outcome, TaskView};
 use rille_types::{BootId, NodeId, Time, TypeId};
 
+use crate::store::tombstone::deleted_key;
+
 /// A version from a client counts only up to this, which leaves room above it for ever. Twice as much is refused.
 pub const MAX_VERSION: u64 = 1 << 55;
 
@@ -61,6 +63,17 @@ pub struct Record {
     pub expires: Option<Time>,
 }
 
+/// Says that a key has no value with a lower `(version, origin)`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Deletion {
+    /// Its identity.
+    pub id: RecordId,
+    /// The key.
+    pub key: String,
+    /// See [`Record::version`].
+    pub version: u64,
+}
+
 /// A version that a client has seen, below which it must never be answered.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Floor {
@@ -106,6 +119,8 @@ pub struct Read {
 pub struct Values {
     /// In order of key, then origin. Expired values are left out.
     pub records: Vec<Record>,
+    /// The deletions that decide this answer, for the client to keep floors of.
+    pub deletions: Vec<Deletion>,
     /// Where the next page starts, if there is one.
     pub next: Option<String>,
     /// Whether the node has been level with a peer, for this type, since it booted.
@@ -123,6 +138,20 @@ pub struct Mark {
     pub seq: u64,
     /// That record's version.
     pub version: u64,
+}
+
+impl Event {
+    pub(crate) fn new(place: RecordId, replaces: Vec<BootId>, record: Option<Record>) -> Self {
+        let deletion = record.as_ref().and_then(Deletion::of);
+        Self { place, replaces, record: record.filter(|_| deletion.is_none()), deletion }
+    }
+}
+
+impl Deletion {
+    /// What a stored record stands for, if it is a tombstone.
+    pub(crate) fn of(Record { id, key, version, .. }: &Record) -> Option<Self> {
+        deleted_key(key).map(|key| Self { id: *id, key: key.to_owned(), version: *version })
+    }
 }
 
 impl Token {
@@ -165,15 +194,17 @@ pub struct Subscribe {
     pub floors: Vec<Floor>,
 }
 
-/// One step of a subscription: a record, or a gap.
+/// One step of a subscription: a record, a deletion or a gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
     /// The stream, and the place in it that this event reaches.
     pub place: RecordId,
     /// Earlier boots of this stream, whose marks a token no longer needs.
     pub replaces: Vec<BootId>,
-    /// `None` is a gap: records of an `all` or `none` stream before `place` expired, were pruned or were lost.
+    /// `None` without a deletion is a gap: records of an `all` or `none` stream before `place` expired, were pruned or were lost.
     pub record: Option<Record>,
+    /// Comes without a record.
+    pub deletion: Option<Deletion>,
 }
 
 /// Names a call that is answered later.

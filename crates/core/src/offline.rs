@@ -10,8 +10,9 @@ use rille_types::{BootId, NodeId, Policy, Team, TypeId};
 
 use crate::schema::Schema;
 use crate::store::reader::{Reader, Step};
+use crate::store::record::is_obsolete;
 use crate::store::{Event, Store};
-use crate::{OpenError, Record, RecordId};
+use crate::{Deletion, OpenError, Record, RecordId};
 
 /// How far commit times are looked up in one go, which spares small records a read each.
 const TIMES_AHEAD_BYTES: u64 = 32 << 10;
@@ -26,6 +27,13 @@ pub enum Archived {
         /// The Unix time at which this node had saved all of it.
         saved_ms: u64,
     },
+    /// A key of a `latest` type was deleted.
+    Deletion {
+        /// The key, and by whom.
+        deletion: Deletion,
+        /// The Unix time at which this node had saved that.
+        saved_ms: u64,
+    },
     /// Records of an `all` or `none` stream, up to this place, have not arrived, were pruned or are damaged.
     Gap(RecordId),
 }
@@ -35,7 +43,16 @@ impl Archived {
     pub fn id(&self) -> RecordId {
         match self {
             Self::Record { record, .. } => record.id,
+            Self::Deletion { deletion, .. } => deletion.id,
             Self::Gap(place) => *place,
+        }
+    }
+
+    /// A gap has no time.
+    pub fn saved_ms(&self) -> Option<u64> {
+        match self {
+            Self::Record { saved_ms, .. } | Self::Deletion { saved_ms, .. } => Some(*saved_ms),
+            Self::Gap(_) => None,
         }
     }
 }
@@ -98,11 +115,7 @@ impl Archive {
     }
 
     fn queue(&mut self, step: Archived, cursor: Cursor) {
-        let saved_ms = match step {
-            Archived::Record { saved_ms, .. } => saved_ms,
-            Archived::Gap(_) => 0,
-        };
-        self.heads.insert((saved_ms, cursor.no), (step, cursor));
+        self.heads.insert((step.saved_ms().unwrap_or(0), cursor.no), (step, cursor));
     }
 
     /// Gives up the run's missing bytes, in memory only, so that the reader goes on to what lies behind them.
@@ -132,11 +145,14 @@ impl Archive {
         loop {
             let start = cursor.offset;
             match cursor.reader.next(&mut self.store, no, start) {
-                Step::Record { content, end } if content.is_obsolete() => cursor.offset = end,
+                Step::Record { content, end } if is_obsolete(&content.key) => cursor.offset = end,
                 Step::Record { content, end } => {
                     cursor.offset = end;
                     let saved_ms = self.saved_ms(cursor, start..end)?;
                     return Ok(Some(match content.into_record(self.store[no].id_at(end)) {
+                        Some(record) if let Some(deletion) = Deletion::of(&record) => {
+                            Archived::Deletion { deletion, saved_ms }
+                        }
                         Some(record) => Archived::Record { record, saved_ms },
                         None => Archived::Gap(self.store[no].id_at(end)),
                     }));

@@ -113,6 +113,7 @@ class Client:
 
     write = _block(AsyncClient.write)
     write_batch = _block(AsyncClient.write_batch)
+    delete = _block(AsyncClient.delete)
     wait_replicated = _block(AsyncClient.wait_replicated)
     wait_received = _block(AsyncClient.wait_received)
     get = _block(AsyncClient.get)

@@ -10,7 +10,7 @@ from . import rille_pb2 as proto
 from ._connection import Connection
 from ._errors import Invalid
 from ._progress import Floors, token_from_bytes
-from ._records import Receipt, Value, Values, record_from
+from ._records import Receipt, Value, Values, id_from, record_from
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
@@ -49,6 +49,13 @@ class AsyncClient:
         return write.receipts(
             await self._connection.call("Write", write.request(), proto.WriteReply, once=True)
         )
+
+    async def delete(self, kind: str, key: str) -> Receipt:
+        """Deletes a key of a `latest` type that is not time-sensitive, whoever wrote it."""
+        request = proto.DeleteRequest(kind=kind, key=key, after=self._floors.highest(kind, key))
+        reply = await self._connection.call("Delete", request, proto.Receipt, once=True)
+        self._floors.lift(kind, key, reply.id.origin, reply.version)
+        return Receipt(id_from(reply.id), key, reply.version)
 
     async def wait_replicated(self, receipt: Receipt, *, timeout: float | None = None) -> bool:
         """Waits until another node has fsynced the record. Returns False if it expired first."""
@@ -216,18 +223,20 @@ class AsyncClient:
             ends = (page.next if page.HasField("next") else None, unchecked)
             start = min((end for end in ends if end is not None), default=None)
             records = [record for record in page.records if unchecked is None or record.key < unchecked]
-            self._lift_floors(records)
+            self._lift_floors(records, page.deletions)
             yield Values(list(map(record_from, records)), page.in_step)
 
     async def _read_key(self, kind: str, key: str, *, each_origin: bool) -> Values:
         floors = self._floors.of_key(kind, key)
         request = proto.GetRequest(kind=kind, key=key, each_origin=each_origin, floors=floors)
         values = await self._connection.call("Get", request, proto.Values)
-        self._lift_floors(values.records)
+        self._lift_floors(values.records, values.deletions)
         fresh = [record for record in map(record_from, values.records) if not record.is_expired()]
         return Values(fresh, values.in_step)
 
-    def _lift_floors(self, seen: Iterable[proto.Record]) -> None:
+    def _lift_floors(self, seen: Iterable[proto.Record], deletions: Iterable[proto.Deletion]) -> None:
+        for deletion in deletions:
+            self._floors.lift(deletion.id.kind, deletion.key, deletion.id.origin, deletion.version)
         for value in seen:
             if value.policy == proto.POLICY_LATEST:
                 self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)

@@ -53,11 +53,24 @@ class Gap(NamedTuple):
     place: RecordId
 
 
+class Deletion(Gap):
+    """A key of a `latest` type has no value below `version`, from any origin. `place` names who deleted it.
+
+    It is a `Gap`, so a program that knows only records and gaps does not take it for a value.
+    """
+
+    key: str
+    version: int
+
+    def __repr__(self) -> str:
+        return f"Deletion(place={self.place!r}, key={self.key!r}, version={self.version})"
+
+
 class Value(NamedTuple):
     """The winning value of one key."""
 
     record: Record | None
-    """None if the key has no value, or it has expired."""
+    """None if the key has no value, or it has expired or been deleted."""
     in_step: bool
     """Whether the node has been level with a peer, for this type, since it booted."""
 
@@ -80,6 +93,12 @@ def id_from(message: proto.RecordId) -> RecordId:
 def record_from(message: proto.Record) -> Record:
     expires = message.expires_us / 1e6 if message.HasField("expires_us") else None
     return new_tuple(Record, (id_from(message.id), message.key, message.version, message.payload, expires))
+
+
+def deletion_from(message: proto.Deletion) -> Deletion:
+    deletion = Deletion(id_from(message.id))
+    deletion.key, deletion.version = message.key, message.version
+    return deletion
 
 
 def bulk_record_from(place: RecordId, message: proto.Record) -> Record:

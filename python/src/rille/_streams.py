@@ -12,7 +12,7 @@ from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
 from ._errors import Invalid
 from ._progress import Floors, Token
-from ._records import Gap, Record, bulk_record_from, id_from, record_from
+from ._records import Gap, Record, bulk_record_from, deletion_from, id_from, record_from
 from ._tasks import Task, tasks_from
 from ._transport import Stream
 
@@ -146,7 +146,12 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
             version = message.version
             self._token.advance(place, event.replaces, version)
             if not event.HasField("record"):
-                return Gap(place)
+                if not event.HasField("deletion"):
+                    return Gap(place)
+                deletion = deletion_from(event.deletion)
+                if self._floors.lift(place.kind, deletion.key, place.origin, deletion.version):
+                    return deletion
+                continue
             if version == 0:
                 return bulk_record_from(place, message)
             record = record_from(message)

@@ -1,6 +1,7 @@
 //! What the commands that talk to a running node share.
 
 pub mod records;
+pub mod saving;
 pub mod status;
 pub mod tasks;
 pub mod text;

@@ -1,7 +1,7 @@
 //! How records are printed.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use rille_client::{Event, Record, RecordId, clock};
+use rille_client::{Deletion, Event, Record, RecordId, clock};
 use rille_types::BootId;
 use serde_json::{Value, json};
 
@@ -25,6 +25,14 @@ pub fn add_payload(object: &mut Value, payload: &[u8]) {
         Some(text) => object["text"] = text.into(),
         None => object["base64"] = BASE64_STANDARD.encode(payload).into(),
     }
+}
+
+/// Makes a JSON object that of a deletion. It is a gap too, for scripts that know only records and gaps.
+pub fn add_deletion(object: &mut Value, key: &str, version: u64) {
+    object["key"] = key.into();
+    object["version"] = version.into();
+    object["deleted"] = true.into();
+    object["gap"] = true.into();
 }
 
 /// The payload as text, if that is what it seems to be.
@@ -66,6 +74,9 @@ impl Printable for Event {
     fn text(&self) -> String {
         match self {
             Self::Record(record) => record.text(),
+            Self::Deletion(Deletion { id, key, .. }) => {
+                safe(format_args!("deleted: {} {key}, by {}", id.kind, id.origin))
+            }
             Self::Gap(RecordId { kind, origin, .. }) => {
                 safe(format_args!("gap: {kind} records of {origin} expired, were pruned or were lost"))
             }
@@ -75,6 +86,11 @@ impl Printable for Event {
     fn json(&self) -> Value {
         match self {
             Self::Record(record) => record.json(),
+            Self::Deletion(Deletion { id, key, version }) => {
+                let mut object = identity(id);
+                add_deletion(&mut object, key, *version);
+                object
+            }
             Self::Gap(place) => {
                 let mut object = identity(place);
                 object["gap"] = true.into();

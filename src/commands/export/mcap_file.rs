@@ -36,7 +36,7 @@ impl<'a, W: Write> McapFile<'a, W> {
     }
 
     pub fn add(&mut self, step: &Archived) -> McapResult<()> {
-        if let Archived::Record { saved_ms, .. } = step {
+        if let Some(saved_ms) = step.saved_ms() {
             self.time = saved_ms.saturating_mul(NANOSECONDS_IN_MS);
         }
         let (channel_id, sequence) = self.count(step.id())?;

@@ -130,11 +130,17 @@ impl Bulk {
         if origin == cx.store.me && cx.store.hold_stage().is_some() {
             return NodeSet::EMPTY;
         }
-        cx.store.stream(kind, origin).fold(cx.links.sharing(kind) & cx.store.teammates(), |nodes, no| {
-            let (run, view) =
-                (&cx.store[no], self.views.get(no as usize).filter(|_| cx.store[no].is_whole()));
-            let has_all = |node: &NodeId| view.is_some_and(|view| view.nodes[node.index()].prefix >= run.end);
-            nodes.iter().filter(has_all).collect()
+        if !cx.store.stream(kind, origin).all(|no| cx.store[no].is_whole()) {
+            return NodeSet::EMPTY;
+        }
+        let tombstones = cx.store.digests.tombstones().filter(|(no, _)| cx.store[*no].name.kind == kind);
+        let places = cx.store.stream(kind, origin).map(|no| (no, cx.store[no].end)).chain(tombstones);
+        places.fold(cx.links.sharing(kind) & cx.store.teammates(), |nodes, (no, end)| {
+            let view = self.views.get(no as usize);
+            nodes
+                .iter()
+                .filter(|node| view.is_some_and(|view| view.nodes[node.index()].prefix >= end))
+                .collect()
         })
     }
 

@@ -81,7 +81,7 @@ mod tests {
                 payload: vec![byte].into(),
                 expires: None,
             });
-            match pieces.join(&Event { place: id, replaces: Vec::new(), record }) {
+            match pieces.join(&Event::new(id, Vec::new(), record)) {
                 Mail::Message(message) => Some(Some(message.into())),
                 Mail::Missed => Some(None),
                 Mail::Unfinished => None,

@@ -10,7 +10,7 @@ use crate::store::Current;
 use crate::store::{PAGE_BYTES, PAGE_KEYS};
 use crate::subscription::{Subscription, cursors};
 use crate::{
-    CallId, Event, Floor, Giants, Keys, Notice, Read, Record, RecordId, Refusal, Start, Subscribe,
+    CallId, Deletion, Event, Floor, Giants, Keys, Notice, Read, Record, RecordId, Refusal, Start, Subscribe,
     SubscriptionId, Token, Values,
 };
 
@@ -76,7 +76,7 @@ impl Node {
                 None => records.push(record.clone()),
             }
         }
-        Values { records, next, in_step: self.counters.frames_received > 0 }
+        Values { records, deletions: Vec::new(), next, in_step: self.counters.frames_received > 0 }
     }
 
     fn read_table(
@@ -93,31 +93,37 @@ impl Node {
             )));
         }
         let (page, mut next) = self.store.page(read.kind, first, &wanted);
-        let rank = |value: &Current| (value.version, self.store[value.run].name.origin);
+        let rank = |value: &Current| self.store.rank(*value);
         let on_page =
             |key: &str| key >= first && wanted(key) && next.as_deref().is_none_or(|next| key < next);
         let is_local = self.schema[read.kind].policy == Policy::None;
         for floor in
             read.floors.iter().filter(|floor| floor.kind == read.kind && on_page(&floor.key) && !is_local)
         {
-            let values =
-                page.binary_search_by(|(key, _)| key.cmp(&floor.key)).map_or(&[][..], |index| &page[index].1);
-            let meets = |(version, origin)| {
-                (version, origin) >= (floor.version, floor.origin)
-                    && (!read.each_origin || origin == floor.origin)
-            };
-            if !values.iter().map(rank).any(meets) {
+            let found =
+                page.binary_search_by(|keyed| keyed.key.cmp(&floor.key)).ok().map(|index| &page[index]);
+            let reaches = |value: &Current| rank(value) >= (floor.version, floor.origin);
+            let meets =
+                |value: &Current| reaches(value) && (!read.each_origin || rank(value).1 == floor.origin);
+            if !found
+                .is_some_and(|keyed| keyed.values.iter().any(meets) || keyed.tombstone.iter().any(reaches))
+            {
                 return Err(Refusal::CatchingUp(format!(
                     "this client has seen a newer {name:?} value of key {:?} than this node has",
                     floor.key
                 )));
             }
         }
-        let mut values: Vec<Current> = Vec::new();
-        for (_, of_key) in page {
+        let (mut values, mut deletions) = (Vec::<Current>::new(), Vec::new());
+        for keyed in page {
+            if let Some(Current { run, end, version, .. }) =
+                keyed.tombstone.filter(|_| read.each_origin || keyed.values.is_empty())
+            {
+                deletions.push(Deletion { id: self.store[run].id_at(end), key: keyed.key, version });
+            }
             match read.each_origin {
-                true => values.extend(of_key),
-                false => values.extend(of_key.into_iter().max_by_key(rank)),
+                true => values.extend(keyed.values),
+                false => values.extend(keyed.values.into_iter().max_by_key(rank)),
             }
         }
         let (mut records, mut bytes) = (Vec::<Record>::with_capacity(values.len()), 0);
@@ -145,7 +151,7 @@ impl Node {
                 }
             }
         }
-        Ok(Values { records, next, in_step: self.bulk.level.is_level(read.kind) })
+        Ok(Values { records, deletions, next, in_step: self.bulk.level.is_level(read.kind) })
     }
 
     /// Starts catching up if a client has seen more of this node than its disk has. A floor changes no version.
@@ -180,15 +186,17 @@ impl Node {
         })
     }
 
-    /// The token without its places in this node's own `latest` streams, if it may be from before a disk fault. Its
-    /// subscriber may have skipped a value for a successor that the disk has lost, which makes that value current again.
+    /// The token without the places in `latest` streams that a disk fault has made unsafe. A node that is catching up may
+    /// give an old value, and then regain the new one at a place that the token has passed. And a value of this node's
+    /// may have been skipped for a successor that is now lost.
     fn rewound(&self, token: &Token) -> Token {
-        let (me, mut rewound) = (self.store.me, token.clone());
-        let is_stale =
-            |kind| self.schema.is_bulk_latest(kind) && !token.0.contains_key(&(kind, me, self.store.boot));
-        if self.bulk.level.was_behind() {
-            rewound.0.retain(|&(kind, origin, _), _| origin != me || !is_stale(kind));
-        }
+        let (level, me, mut rewound) = (&self.bulk.level, self.store.me, token.clone());
+        let is_unsafe = |kind, origin| {
+            let is_of_lost_past =
+                level.was_behind() && origin == me && !token.0.contains_key(&(kind, me, self.store.boot));
+            level.catching_up().contains(&kind) || self.schema.is_bulk_latest(kind) && is_of_lost_past
+        };
+        rewound.0.retain(|&(kind, origin, _), _| !is_unsafe(kind, origin));
         rewound
     }
 

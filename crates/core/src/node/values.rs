@@ -9,6 +9,7 @@ use rille_types::{NodeId, Team, Time};
 use super::{Node, OpenError};
 use crate::Floor;
 use crate::store::record::Content;
+use crate::store::tombstone::plain_key;
 use crate::store::{self, Stage};
 use crate::subscription::Subscription;
 use crate::wire::RunName;
@@ -90,7 +91,7 @@ impl Node {
             let may_go_back = |reader: &&mut Subscription| reader.may_have_had(&self.store, value);
             for reader in self.subscriptions.values_mut().filter(may_go_back) {
                 let version = value.version.saturating_sub(1);
-                reader.raise_floor(Floor { kind, key: key.clone(), origin, version });
+                reader.raise_floor(Floor { kind, key: plain_key(&key).to_owned(), origin, version });
             }
         }
         self.bulk.level.fall_behind(&mut self.store);

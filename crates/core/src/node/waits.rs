@@ -6,7 +6,7 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Policy, Time};
 
 use super::Node;
-use crate::store::{Current, Presence, Store};
+use crate::store::{Presence, Store};
 use crate::wire::RunName;
 use crate::{CallId, Notice, Receipt, RecordId, Refusal};
 
@@ -200,10 +200,15 @@ impl Node {
         let is_known = !self.bulk.level.awaits_past(kind) && store.hold_stage().is_none();
         let Some(is_kept) = store.is_kept(no, end).filter(|_| is_known) else { return Verdict::Unvouched };
         let written = store.locate(*id).unwrap_or((no, end));
-        let current = store.current(kind, key, origin).filter(|value| value.version >= *version);
-        let is_overtaken =
-            |value: &Current| (value.version > *version || !is_kept) && store.has_overtaken(*value, written);
-        let Some(value) = current.filter(|value| !is_overtaken(value)) else {
+        let tombstone = store.tombstone(kind, key).filter(|value| store.rank(*value) >= (*version, origin));
+        // The teammate that has deleted the value has a newer version. A named one may not have that yet.
+        if let Some(theirs) = tombstone.filter(|tombstone| store[tombstone.run].name.origin != origin) {
+            let has_moved = is_named && (theirs.run, theirs.end) != (no, end);
+            return if has_moved { Verdict::Moved(theirs.run, theirs.end) } else { Verdict::Replicated };
+        }
+        let current =
+            store.current(kind, key, origin).filter(|value| value.version >= *version).or(tombstone);
+        let Some(value) = current.filter(|value| !store.has_overtaken(*value, written)) else {
             let may_come = current.is_none() && !store.stream(kind, origin).all(|run| store[run].is_whole());
             return if may_come || store.versions.is_pending(kind, key) {
                 Verdict::Open

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rille_log::RunNo;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId};
 
@@ -11,6 +12,7 @@ use super::Node;
 use crate::bucket::Bucket;
 use crate::store::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
+use crate::store::tombstone::{deleted_key, tombstone_key};
 use crate::store::{MAX_CLOCK, Section, Store};
 use crate::tempo::Class;
 use crate::urgent;
@@ -163,15 +165,42 @@ impl Node {
 
     /// The same for records that may have been compressed already.
     pub fn write_batch(&mut self, now: Time, wall_ms: u64, batch: Batch) -> Result<CallId, Refusal> {
-        let records = batch.records();
+        batch.records().iter().try_for_each(|record| self.check_record(record))?;
+        self.admit(now, wall_ms, batch)
+    }
+
+    /// Deletes every origin's values of a key, up to the version `after` at least. Answered by [`Notice::Saved`].
+    pub fn delete(
+        &mut self,
+        now: Time,
+        wall_ms: u64,
+        kind: TypeId,
+        key: &str,
+        after: u64,
+    ) -> Result<CallId, Refusal> {
+        let write = Write { kind, key: key.to_owned(), payload: Bytes::new(), after };
+        self.check_record(&write)?;
+        if !self.schema.is_bulk_latest(kind) {
+            return Err(Refusal::Invalid(format!(
+                "keys of {:?} cannot be deleted: that takes a `latest` type that is not time-sensitive",
+                self.schema[kind].name
+            )));
+        }
+        self.admit(
+            now,
+            wall_ms,
+            Batch::new(&self.schema.team, vec![Write { key: tombstone_key(key), ..write }]),
+        )
+    }
+
+    fn admit(&mut self, now: Time, wall_ms: u64, batch: Batch) -> Result<CallId, Refusal> {
         if self.store.retired.contains(self.store.me) {
             return Err(Refusal::Retired);
         }
-        records.iter().try_for_each(|record| self.check_record(record))?;
-        self.check_room(records)?;
-        self.spend_budgets(now, records)?;
+        self.check_room(batch.records())?;
+        self.spend_budgets(now, batch.records())?;
         let call = self.next_call();
-        self.accept(now, wall_ms, Some(call), batch);
+        self.accept(now, wall_ms, call, batch);
         Ok(call)
     }
 
@@ -258,9 +287,9 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn accept(&mut self, now: Time, wall_ms: u64, call: Option<CallId>, batch: Batch) {
+    fn accept(&mut self, now: Time, wall_ms: u64, call: CallId, batch: Batch) {
         let born = now - batch.age;
-        let mut write = Accepted::new(call, born);
+        let mut write = Accepted::new(Some(call), born);
         write.receipts.reserve_exact(batch.records().len());
         write.encoded.reserve_exact(most_bytes(batch.records()));
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
@@ -291,7 +320,8 @@ impl Node {
                     Record { id, key: content.key.clone(), version, payload, expires },
                 ));
             }
-            write.receipts.push(Receipt { id, key: content.key, version });
+            let key = deleted_key(&content.key).map(str::to_owned).unwrap_or(content.key);
+            write.receipts.push(Receipt { id, key, version });
         }
         self.writer.queue.push_back(write);
         self.commits.within(now, Duration::ZERO);

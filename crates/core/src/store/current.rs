@@ -7,16 +7,25 @@ use rille_types::{NodeId, TypeId};
 use super::Store;
 use super::record::{Content, Decoded};
 use super::table::{self, Current};
+use super::tombstone::plain_key;
 
 /// The keys in one page of a scan, and the bytes after which it ends early.
 pub const PAGE_KEYS: usize = 1000;
 pub const PAGE_BYTES: u64 = 1 << 20;
 
-/// The values of some keys, and the key at which the next page starts.
-pub type Page = (Vec<(String, Vec<Current>)>, Option<String>);
+/// Some keys, and the one at which the next page starts.
+pub type Page = (Vec<Keyed>, Option<String>);
+
+/// What the table has of one key.
+pub struct Keyed {
+    pub key: String,
+    /// In the order of their origins.
+    pub values: Vec<Current>,
+    pub tombstone: Option<Current>,
+}
 
 impl Store {
-    /// Keys hold no zero byte, so this order is that of the keys.
+    /// Applications' keys hold no zero byte, so this order is theirs, and a tombstone lies among its key's values.
     pub(super) fn current_key(&self, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {
         [&[table::CURRENT][..], &self.type_prefix(kind), key.as_bytes(), &[0, origin.0]].concat()
     }
@@ -40,6 +49,7 @@ impl Store {
             Some(new) => table::save(&mut self.log, &entry, &new),
             None => self.log.delete(&entry),
         }
+        new.into_iter().for_each(|new| self.digests.note_place(key, new));
         self.digests.replace(kind, origin, key, [old, new].map(|value| value.map(|value| value.version)));
     }
 
@@ -54,20 +64,28 @@ impl Store {
         self.entries(kind, "").filter(move |(_, of, _)| *of == origin).map(|(key, _, value)| (key, value))
     }
 
-    /// Each origin's value of a key.
-    pub(super) fn values_of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = Current> {
-        self.entries(kind, key).take_while(move |(of, ..)| *of == key).map(|(.., value)| value)
+    /// Each origin's value of an application's key, and its tombstone, with their records' keys.
+    pub(super) fn entries_of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = (&str, Current)> {
+        self.entries(kind, key)
+            .take_while(move |(of, ..)| plain_key(of) == key)
+            .map(|(of, _, value)| (of, value))
     }
 
-    /// Every origin's value of the keys from `first` on, as long as they are `wanted`.
+    /// The keys from `first` on, as long as they are `wanted`.
     pub fn page(&self, kind: TypeId, first: &str, wanted: impl Fn(&str) -> bool) -> Page {
-        let (mut page, mut bytes) = (Vec::<(String, Vec<Current>)>::new(), 0);
-        for (key, _, current) in self.entries(kind, first).take_while(|(key, ..)| wanted(key)) {
-            let full = page.len() == PAGE_KEYS || bytes >= PAGE_BYTES;
-            match page.last_mut() {
-                Some((last, values)) if last == key => values.push(current),
-                _ if full => return (page, Some(key.to_owned())),
-                _ => page.push((key.to_owned(), vec![current])),
+        let (mut page, mut bytes) = (Vec::<Keyed>::new(), 0);
+        for (stored, _, current) in self.entries(kind, first).take_while(|(key, ..)| wanted(plain_key(key))) {
+            let key = plain_key(stored);
+            if page.last().is_none_or(|last| last.key != key) {
+                if page.len() == PAGE_KEYS || bytes >= PAGE_BYTES {
+                    return (page, Some(key.to_owned()));
+                }
+                page.push(Keyed { key: key.to_owned(), values: Vec::new(), tombstone: None });
+            }
+            let last = page.last_mut().expect("it has this key");
+            match stored == key {
+                true => last.values.push(current),
+                false => last.tombstone = Some(current),
             }
             bytes += current.end - current.start;
         }

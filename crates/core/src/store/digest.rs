@@ -2,24 +2,47 @@
 //!
 //! Invariant: a stream's digest is the wrapping sum of the [`fingerprint`]s of its entries in the table.
 
+use std::collections::BTreeMap;
+
+use rille_log::RunNo;
 use rille_types::{NodeId, TypeId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// For each type, the digest of each origin's values.
-pub struct Digests(Vec<Vec<u32>>);
+use super::table::Current;
+use super::tombstone::deleted_key;
+
+pub struct Digests {
+    /// For each type, the digest of each origin's values.
+    sums: Vec<Vec<u32>>,
+    /// For each run, the end of its last tombstone.
+    tombstones: BTreeMap<RunNo, u64>,
+}
 
 impl Digests {
     pub fn new(types: usize, team_size: usize) -> Self {
-        Self(vec![vec![0; team_size]; types])
+        Self { sums: vec![vec![0; team_size]; types], tombstones: BTreeMap::new() }
     }
 
     pub fn of(&self, kind: TypeId, origin: NodeId) -> u32 {
-        self.0[kind.index()][origin.index()]
+        self.sums[kind.index()][origin.index()]
+    }
+
+    /// The places that a node must have reached for its digests to be comparable, since a tombstone changes those of
+    /// every origin.
+    pub fn tombstones(&self) -> impl Iterator<Item = (RunNo, u64)> {
+        self.tombstones.iter().map(|(no, end)| (*no, *end))
+    }
+
+    pub(super) fn note_place(&mut self, key: &str, value: Current) {
+        if deleted_key(key).is_some() {
+            let end = self.tombstones.entry(value.run).or_default();
+            *end = value.end.max(*end);
+        }
     }
 
     /// Follows a change of a key's version.
     pub(super) fn replace(&mut self, kind: TypeId, origin: NodeId, key: &str, [old, new]: [Option<u64>; 2]) {
-        let (hash, digest) = (key_hash(key), &mut self.0[kind.index()][origin.index()]);
+        let (hash, digest) = (key_hash(key), &mut self.sums[kind.index()][origin.index()]);
         let [old, new] = [old, new].map(|version| version.map_or(0, |version| fingerprint(hash, version)));
         *digest = digest.wrapping_sub(old).wrapping_add(new);
     }

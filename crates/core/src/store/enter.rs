@@ -10,8 +10,9 @@ use rille_types::BootId;
 
 use super::Store;
 use super::reader::{Reader, Step};
-use super::record::Content;
+use super::record::{Content, is_obsolete};
 use super::table::Current;
+use super::tombstone::{deleted_key, plain_key};
 use crate::wire::{Ancestry, RunName};
 
 impl Store {
@@ -21,10 +22,12 @@ impl Store {
         while !self.is_deferred(no) {
             let start = self[no].applied;
             self[no].applied = match reader.next(self, no, start) {
-                Step::Record { content, end } if content.is_obsolete() => end,
+                Step::Record { content, end } if is_obsolete(&content.key) => end,
                 Step::Record { content, end } => {
-                    again.extend(
-                        self.enter(&content, Current { version: content.version, run: no, start, end }),
+                    self.enter(
+                        &content,
+                        Current { version: content.version, run: no, start, end },
+                        &mut again,
                     );
                     end
                 }
@@ -43,7 +46,7 @@ impl Store {
         again
     }
 
-    fn enter(&mut self, content: &Content, new: Current) -> Option<Content> {
+    fn enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
         let old = self.current(kind, key, origin);
         tracing::trace!(name = ?self[new.run].name, key, ?new, ?old, "value");
@@ -54,18 +57,34 @@ impl Store {
         } else if self.versions.hear(origin, new.version) && origin == self.me {
             self.fall_behind();
         }
+        let tombstone = self.tombstone(kind, plain_key(key));
+        if let Some(tombstone) = tombstone.filter(|tombstone| self.rank(*tombstone) > self.rank(new)) {
+            return self.give_way(key, new, tombstone, again);
+        }
         let order = old.map(|old| (old, self.compare(content, old)));
         if order.is_none_or(|(_, order)| order.is_none_or(Ordering::is_gt)) {
             self.set_current(kind, key, origin, old, Some(new));
         }
-        let (loser, winner) = match order? {
-            (old, Some(Ordering::Greater)) => (old, new),
-            (old, Some(Ordering::Less)) => (new, old),
-            _ => return None,
-        };
-        let again = self.weigh_own_loss(key, loser, winner);
+        match order {
+            Some((old, Some(Ordering::Greater))) => self.give_way(key, old, new, again),
+            Some((old, Some(Ordering::Less))) => return self.give_way(key, new, old, again),
+            _ => {}
+        }
+        if let Some(deleted) = deleted_key(key) {
+            let below =
+                self.entries_of_key(kind, deleted).filter(|(_, value)| self.rank(*value) < self.rank(new));
+            for (key, value) in below.map(|(key, value)| (key.to_owned(), value)).collect::<Vec<_>>() {
+                self.set_current(kind, &key, self[value.run].name.origin, Some(value), None);
+                self.give_way(&key, value, new, again);
+            }
+        } else if let Some(tombstone) = tombstone {
+            again.extend(self.weigh_own_loss(key, tombstone, new));
+        }
+    }
+
+    fn give_way(&mut self, key: &str, loser: Current, winner: Current, again: &mut Vec<Content>) {
+        again.extend(self.weigh_own_loss(key, loser, winner));
         self.supersede(loser, winner);
-        again
     }
 
     /// How a record ranks against a value of its key and origin. `None` if damage hides that.
@@ -85,7 +104,7 @@ impl Store {
     /// A write of this boot is surely the newer, and is returned to be written again. Any other is counted.
     fn weigh_own_loss(&mut self, key: &str, loser: Current, winner: Current) -> Option<Content> {
         let RunName { kind, origin, .. } = self[loser.run].name;
-        if origin != self.me
+        if (origin, self[winner.run].name.origin) != (self.me, self.me)
             || !self.schema.is_bulk(kind)
             || !self.has_overtaken(winner, (loser.run, loser.end))
             || self.versions.is_pending(kind, key)

@@ -16,6 +16,7 @@ use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use super::table::{self, Current};
+use super::tombstone::deleted_key;
 use super::versions::{Standing, moved_to_epoch};
 use super::{Event, MAX_CLOCK, Store};
 use crate::wire::RunName;
@@ -235,8 +236,11 @@ impl Store {
         let (mut ready, mut is_done) = (Vec::new(), !self.versions.has_pending_below(start));
         for kind in self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)) {
             for (key, value) in self.values_of(kind, self.me) {
-                if value.version < start && value.start >= self.held_from(value.run) && self.is_intact(value)
-                {
+                let is_held = value.version < start && value.start >= self.held_from(value.run);
+                // A copy of a tombstone could delete the later write.
+                let is_replaced =
+                    || deleted_key(key).is_some_and(|key| self.current(kind, key, self.me).is_some());
+                if is_held && self.is_intact(value) && !is_replaced() {
                     is_done = false;
                     if !self.versions.is_pending(kind, key) {
                         ready.push((value, moved_to_epoch(value.version, start)));

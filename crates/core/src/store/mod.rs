@@ -41,6 +41,7 @@ mod spans;
 mod staging;
 mod stale;
 mod table;
+pub mod tombstone;
 mod transit;
 mod unfinished;
 mod upgrade;

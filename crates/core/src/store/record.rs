@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES};
 
 use super::payload::Payload;
+use super::tombstone::plain_key;
 use crate::codec::{Put, Take, varint_len};
 use crate::wire::RunName;
 use crate::{Record, RecordId};
@@ -30,12 +31,12 @@ pub struct Content {
     pub payload: Payload,
 }
 
-impl Content {
-    /// Whether it is a note from node to node, as versions up to 0.3.0 wrote them to `latest` types.
-    pub fn is_obsolete(&self) -> bool {
-        self.key.starts_with('\0')
-    }
+/// Whether a key is that of a note from node to node, as versions up to 0.3.0 wrote them to `latest` types.
+pub fn is_obsolete(key: &str) -> bool {
+    plain_key(key).starts_with('\0')
+}
 
+impl Content {
     /// `None` only if an origin has checksummed bytes that do not inflate.
     pub fn into_record(self, id: RecordId) -> Option<Record> {
         Some(Record {

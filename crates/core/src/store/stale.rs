@@ -1,7 +1,7 @@
 //! When a superseded `latest` record becomes *void*, so that its room is freed and peers are told to skip it.
 //!
 //! That must not cost a replicated value. A relay voids a record at once, because it is a second disk for the
-//! successor. The origin does so if nobody has been sent the record, or everybody has it. Otherwise it waits until a
+//! successor. The successor's origin does so if nobody has been sent the record, or everybody has it. Otherwise it waits until a
 //! teammate has the successor, so that one absent node does not make it keep every version.
 
 use std::ops::Range;
@@ -13,7 +13,7 @@ use super::Store;
 use super::table::{self, Current};
 
 impl Store {
-    /// Notes that `loser` has given way to `winner`, another value of its key and origin.
+    /// Notes that `loser` has given way to `winner`, another value of its key and origin or a tombstone.
     pub(super) fn supersede(&mut self, loser: Current, winner: Current) {
         let run = &self[loser.run];
         if self.schema[run.name.kind].policy != Policy::Latest {
@@ -29,7 +29,7 @@ impl Store {
                 self.keep_stale(earlier, winner);
             }
         }
-        let is_own = self[loser.run].name.origin == self.me;
+        let is_own = self[winner.run].name.origin == self.me;
         if !is_own || is_unsent || self.acked_by_all(loser.run) >= loser.end {
             self.drop_superseded(loser.run, loser.start..loser.end);
         } else {

@@ -14,6 +14,7 @@ use rille_log::Log;
 use rille_types::{NodeId, NodeSet, TypeId};
 use serde::{Deserialize, Serialize};
 
+use super::tombstone::plain_key;
 use super::{Store, table};
 use crate::{Floor, MAX_VERSION};
 
@@ -92,9 +93,9 @@ impl Versions {
         start
     }
 
-    /// Whether a write of the key is on its way to the table.
+    /// Whether a write or a deletion of the key is on its way to the table.
     pub fn is_pending(&self, kind: TypeId, key: &str) -> bool {
-        self.pending[kind.index()].contains_key(key)
+        self.pending[kind.index()].contains_key(plain_key(key))
     }
 
     pub(super) fn has_pending_below(&self, version: u64) -> bool {
@@ -103,7 +104,7 @@ impl Versions {
 
     /// Notes that a write of this boot is in the table.
     pub(super) fn entered(&mut self, kind: TypeId, key: &str, version: u64) {
-        let pending = &mut self.pending[kind.index()];
+        let (pending, key) = (&mut self.pending[kind.index()], plain_key(key));
         if pending.get(key).is_some_and(|pending| *pending <= version) {
             pending.remove(key);
         }
@@ -123,8 +124,9 @@ pub fn moved_to_epoch(version: u64, start: u64) -> u64 {
 impl Store {
     /// The version of a new write, whose client has seen `after`. The caller must reserve its place next.
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
+        let key = plain_key(key);
         let pending = self.versions.pending[kind.index()].get(key).copied();
-        let known = self.values_of_key(kind, key).map(|value| value.version).chain(pending).max();
+        let known = self.entries_of_key(kind, key).map(|(_, value)| value.version).chain(pending).max();
         let now = self.versions.standing.epoch * EPOCH_SPAN + wall_ms.min(EPOCH_SPAN / 2);
         let version = now.max(known.unwrap_or(0).max(after.min(MAX_VERSION)) + 1);
         self.begin_write(kind, key, version);
@@ -142,7 +144,7 @@ impl Store {
 
     /// Notes a write that has its version. The caller must reserve its place next.
     pub fn begin_write(&mut self, kind: TypeId, key: &str, version: u64) {
-        self.versions.pending[kind.index()].insert(key.to_owned(), version);
+        self.versions.pending[kind.index()].insert(plain_key(key).to_owned(), version);
         self.versions.hear(self.me, version);
         let no = self.own_run(kind);
         self.hold_from(no, self[no].end);

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use rille_log::RunNo;
 
+use super::record::is_obsolete;
 use super::table::{self, Current};
 use super::{Event, Store};
 use crate::wire::RunName;
@@ -41,10 +42,11 @@ impl Store {
                     continue;
                 }
                 self.versions.hear(origin, value.version);
-                if key.starts_with('\0') || self.get(value.run).is_none() || self.is_void(value) {
+                if is_obsolete(key) || self.get(value.run).is_none() || self.is_void(value) {
                     dead.push(self.current_key(kind, key, origin));
                     continue;
                 }
+                self.digests.note_place(key, value);
                 self.digests.replace(kind, origin, key, [None, Some(value.version)]);
                 if !self.is_intact(value) {
                     damaged.push((key.to_owned(), value));

@@ -14,6 +14,7 @@ use self::posts::PostCursor;
 pub use self::runs::RunCursor;
 use crate::store::Current;
 use crate::store::Store;
+use crate::store::tombstone::plain_key;
 use crate::urgent::Board;
 use crate::{Event, Floor, Giants, Mark, Record, Token};
 
@@ -113,6 +114,7 @@ impl Subscription {
 }
 
 fn is_new(floors: &BTreeMap<(TypeId, NodeId), BTreeMap<String, u64>>, record: &Record) -> bool {
-    let floor = floors.get(&(record.id.kind, record.id.origin)).and_then(|keys| keys.get(&record.key));
+    let floor =
+        floors.get(&(record.id.kind, record.id.origin)).and_then(|keys| keys.get(plain_key(&record.key)));
     floor.is_none_or(|floor| record.version > *floor)
 }

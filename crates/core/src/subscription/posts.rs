@@ -85,14 +85,14 @@ impl PostCursor {
                 } else if mark.map_or_else(start, |Mark { seq, .. }| *seq) + 1 != id.seq {
                     // The other boot's mark stays until the record itself has been read.
                     let place = RecordId { seq: id.seq - 1, ..id };
-                    let gap = Event { place, replaces: Vec::new(), record: None };
+                    let gap = Event::new(place, Vec::new(), None);
                     self.marks.advance(&gap);
                     self.next = number;
                     return Some(gap);
                 }
             }
             let replaces = others(&self.marks.0, id).map(|(boot, _)| boot).collect();
-            let event = Event { place: id, replaces, record: Some(record.clone()) };
+            let event = Event::new(id, replaces, Some(record.clone()));
             self.marks.advance(&event);
             self.note_given(record);
             self.next = number + 1;

@@ -212,7 +212,7 @@ impl RunCursor {
             if !is_latest || record.as_ref().is_some_and(&is_new) {
                 let is_new_boot = self.marks.set(store, no, store[no].span_before(end), end);
                 let replaces = if is_new_boot { self.marks.drop_implied(store, no, end) } else { Vec::new() };
-                return Some(Event { place, replaces, record });
+                return Some(Event::new(place, replaces, record));
             }
         }
     }
@@ -250,7 +250,9 @@ impl RunCursor {
     /// Whether the `latest` record that ends at `end` is an application's current value, and is shown at this place.
     fn shows_value(&self, store: &mut Store, no: RunNo, end: u64, content: &Content) -> bool {
         let RunName { kind, origin, .. } = store[no].name;
-        let current = store.current(kind, &content.key, origin);
+        // A subscriber that was given the later value first would be left without it.
+        let current =
+            store.current(kind, &content.key, origin).filter(|_| !store.is_undone(kind, &content.key));
         // Of a value that was sent twice, the table lists the copy that came first, which differs between disks. So
         // the earlier place always counts. A later one counts if the token may have passed the first while it was void.
         current.is_some_and(|current| {

@@ -281,6 +281,42 @@ fn a_write_on_a_silent_backup_that_loses_after_a_restart_is_reported() {
 }
 
 #[test]
+fn a_write_that_loses_to_another_of_the_same_version_is_reported() {
+    let (mut team, backup) = met(3);
+    team.in_range[1] = false;
+    let old = team.write(0, LATEST, "key", b"z");
+    team.run(2);
+    team.in_range = vec![true, true, false];
+    team.replace_disk(0, backup);
+    let receipt = team.write(0, LATEST, "key", b"a");
+    assert_eq!(receipt.version, old.version);
+    team.run(2);
+    // The absent node makes the origin keep the loser.
+    team.in_range = vec![true, false, true];
+    team.restart(0);
+    team.run(5);
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    assert_ends_with(&mut team, "z");
+    assert!(team.notices[0].contains(&Notice::Expired(call)));
+}
+
+#[test]
+fn a_subscriber_without_floors_ends_with_the_newest_value_on_a_restored_backup() {
+    let (mut team, _) = met(2);
+    team.in_range[0] = false;
+    put(&mut team, 0, 0, "own");
+    let backup = team.disks[0].snapshot();
+    team.in_range[0] = true;
+    put(&mut team, 1, 0, "newest");
+    team.run(3);
+    let (_, token) = team.subscribe(0, LATEST, Start::Now);
+    strike(&mut team, Fault::Copied, &backup);
+    let (subscription, _) = team.subscribe(0, LATEST, Start::Token(token));
+    team.run(5);
+    assert_eq!(team.drain(0, subscription).pop().unwrap().record.unwrap().payload, "newest");
+}
+
+#[test]
 fn a_value_beats_an_earlier_one_of_its_own_disk_whatever_damage_takes() {
     for seed in 0..200 {
         let mut team = Script::new(2, None);

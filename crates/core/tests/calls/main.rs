@@ -6,6 +6,7 @@ mod boots;
 mod budget;
 mod claims;
 mod damage;
+mod deletion;
 mod deltas;
 mod disks;
 mod epochs;

@@ -212,11 +212,16 @@ impl Script {
         records: &[(&str, &[u8])],
     ) -> Result<Vec<Receipt>, Refusal> {
         let call = self.call_write(node, kind, records)?;
+        Ok(self.receipts(node, call))
+    }
+
+    /// Returns once a call's records are saved.
+    pub fn receipts(&mut self, node: usize, call: CallId) -> Vec<Receipt> {
         loop {
             self.step();
             let is_answer = |notice: &mut Notice| matches!(notice, Notice::Saved(saved, _) if *saved == call);
             if let Some(Notice::Saved(_, receipts)) = self.notices[node].extract_if(.., is_answer).next() {
-                return Ok(receipts);
+                return receipts;
             }
         }
     }
@@ -274,7 +279,7 @@ impl Script {
         let (team, disk) = (Arc::new(self.team.clone()), Arc::new(self.disks[node].snapshot()));
         let payload = |step: std::io::Result<_>| match step.unwrap() {
             Archived::Record { record, .. } => Some(record.payload.into()),
-            Archived::Gap(_) => None,
+            Archived::Gap(_) | Archived::Deletion { .. } => None,
         };
         Archive::open(team, NodeId(node as u8), disk, &[kind]).unwrap().map(payload).collect()
     }

@@ -138,6 +138,18 @@ impl node_server::Node for Calls {
         Ok(Response::new(Box::pin(self.writer.clone().stream(inbox_of(&requests))?)))
     }
 
+    async fn delete(&self, request: Request<proto::DeleteRequest>) -> Reply<proto::Receipt> {
+        let proto::DeleteRequest { kind, key, after } = request.into_inner();
+        let (kind, wall_ms) = (requests::kind(self.team(), &kind)?, self.shared.clock.wall_ms());
+        let (_, _, saved) = self.start(|node, now| node.delete(now, wall_ms, kind, &key, after))?;
+        match saved.await? {
+            Notice::Saved(_, mut receipts) if receipts.len() == 1 => {
+                Ok(replies::receipt(self.team(), receipts.remove(0)).into())
+            }
+            other => Err(replies::mismatch(other)),
+        }
+    }
+
     async fn wait_replicated(&self, request: Request<proto::Receipt>) -> Reply<proto::Replication> {
         let receipt = requests::receipt(self.team(), request.into_inner())?;
         self.wait(|node, now| node.wait_replicated(now, receipt)).await

@@ -2,7 +2,7 @@
 
 use rille_claims::{Outcome, TaskState, TaskView};
 use rille_client::proto::{self, outcome, task};
-use rille_core::{Event, Receipt, Record, RecordId, Refusal, Token, Values};
+use rille_core::{Deletion, Event, Receipt, Record, RecordId, Refusal, Token, Values};
 use rille_types::{NodeId, Policy, Team, TypeId};
 use tonic::{Code, Status};
 
@@ -52,7 +52,7 @@ fn record_id(team: &Team, RecordId { kind, origin, boot, seq }: RecordId) -> pro
     proto::RecordId { kind: type_name(team, kind), origin: node_name(team, origin), boot: boot.to_u64(), seq }
 }
 
-fn receipt(team: &Team, Receipt { id, key, version }: Receipt) -> proto::Receipt {
+pub fn receipt(team: &Team, Receipt { id, key, version }: Receipt) -> proto::Receipt {
     proto::Receipt { id: Some(record_id(team, id)), key, version, policy: policy(team, id.kind) }
 }
 
@@ -114,8 +114,17 @@ fn record(shared: &Shared, Record { id, key, version, payload, expires }: Record
     }
 }
 
-pub fn values(shared: &Shared, Values { records, next, in_step }: Values) -> proto::Values {
-    proto::Values { records: records.into_iter().map(|each| record(shared, each)).collect(), next, in_step }
+fn deletion(team: &Team, Deletion { id, key, version }: Deletion) -> proto::Deletion {
+    proto::Deletion { id: Some(record_id(team, id)), key, version }
+}
+
+pub fn values(shared: &Shared, Values { records, deletions, next, in_step }: Values) -> proto::Values {
+    proto::Values {
+        records: records.into_iter().map(|each| record(shared, each)).collect(),
+        deletions: deletions.into_iter().map(|each| deletion(shared.team(), each)).collect(),
+        next,
+        in_step,
+    }
 }
 
 pub fn event(shared: &Shared, event: Event) -> proto::Event {
@@ -123,6 +132,7 @@ pub fn event(shared: &Shared, event: Event) -> proto::Event {
         place: Some(record_id(shared.team(), event.place)),
         replaces: event.replaces.into_iter().map(|boot| boot.to_u64()).collect(),
         record: event.record.map(|each| record(shared, each)),
+        deletion: event.deletion.map(|each| deletion(shared.team(), each)),
     }
 }
 

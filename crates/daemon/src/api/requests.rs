@@ -19,7 +19,7 @@ fn unknown<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a String>) 
     Status::invalid_argument(format!("unknown {what} {name:?}; the team file has: {}", known.join(", ")))
 }
 
-fn kind(team: &Team, name: &str) -> Result<TypeId> {
+pub fn kind(team: &Team, name: &str) -> Result<TypeId> {
     team.type_id(name).ok_or_else(|| unknown("type", name, team.types.iter().map(|def| &def.name)))
 }
 

@@ -29,6 +29,7 @@ impl Session<'_> {
         while let Some(event) = subscription.next().await.context("its subscription failed")? {
             recorder.observe(match event {
                 Event::Gap(place) => Observation::Gap { node, place: recorder.record_id(&place)? },
+                Event::Deletion(deletion) => bail!("it gave {deletion:?}, though nothing is deleted"),
                 Event::Record(record) => {
                     let is_latest = record.policy == Policy::Latest;
                     let record = recorder.record(record)?;

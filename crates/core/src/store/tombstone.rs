@@ -1,0 +1,42 @@
+//! Deleted keys of `latest` types.
+//!
+//! A *tombstone* is an empty value whose key is the deleted one and a zero byte, which no application can write. So it
+//! is saved, sent, held and repaired like any value, and a later write of the key does not replace it. It is kept for
+//! good, because a backup can bring back what it has deleted at any time.
+//!
+//! Invariant: the table has nothing of a key that ranks below the key's tombstone, by version and then origin.
+
+use rille_types::{NodeId, TypeId};
+
+use super::Store;
+use super::table::Current;
+
+pub fn tombstone_key(key: &str) -> String {
+    format!("{key}\0")
+}
+
+/// The key that a record's key deletes, if it is a tombstone's.
+pub fn deleted_key(key: &str) -> Option<&str> {
+    key.strip_suffix('\0')
+}
+
+/// The application's key, for a value's or a tombstone's.
+pub fn plain_key(key: &str) -> &str {
+    deleted_key(key).unwrap_or(key)
+}
+
+impl Store {
+    /// Orders the values and tombstones of one key.
+    pub fn rank(&self, value: Current) -> (u64, NodeId) {
+        (value.version, self[value.run].name.origin)
+    }
+
+    pub fn tombstone(&self, kind: TypeId, key: &str) -> Option<Current> {
+        self.entries_of_key(kind, key).find_map(|(key, value)| deleted_key(key).map(|_| value))
+    }
+
+    /// Whether a record's key is a tombstone's, and the key that it deleted has a value again.
+    pub fn is_undone(&self, kind: TypeId, key: &str) -> bool {
+        deleted_key(key).is_some_and(|key| self.entries_of_key(kind, key).any(|(other, _)| other == key))
+    }
+}

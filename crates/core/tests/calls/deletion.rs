@@ -1,0 +1,170 @@
+//! Deleting keys of `latest` types.
+
+use std::time::Duration;
+
+use rille_core::{Floor, Keys, Notice, Read, Receipt, Refusal, Start, Token};
+use rille_log::SimDisk;
+use rille_types::Policy;
+
+use crate::team::*;
+
+/// Returns once the deletion is saved.
+fn delete(team: &mut Script, node: usize, key: &str) -> Receipt {
+    let call = team.nodes[node].delete(team.now, team.wall_ms, LATEST, key, 0).unwrap();
+    team.receipts(node, call).remove(0)
+}
+
+/// Every origin's values on a node, each as its key and payload.
+fn values(team: &mut Script, node: usize) -> Vec<String> {
+    let keys = Keys::Prefix { prefix: String::new(), from: None };
+    let read = Read { kind: LATEST, keys, each_origin: true, floors: Vec::new() };
+    let records = team.nodes[node].read(team.now, &read).unwrap().records;
+    records.iter().map(|value| format!("{}={}", value.key, String::from_utf8_lossy(&value.payload))).collect()
+}
+
+#[track_caller]
+fn assert_all_have(team: &mut Script, expected: &[&str]) {
+    team.in_range.fill(true);
+    team.run(30);
+    (0..team.nodes.len()).for_each(|node| assert_eq!(values(team, node), expected, "node {node}"));
+}
+
+#[test]
+fn any_node_deletes_every_origins_value_and_subscribers_are_told() {
+    for key in ["key", ""] {
+        let mut team = Script::new(3, None);
+        for node in 0..2 {
+            team.write(node, LATEST, key, b"old");
+        }
+        team.write(0, LATEST, "key2", b"kept");
+        team.run(3);
+        let (subscription, _) = team.subscribe(0, LATEST, Start::Now);
+        let receipt = delete(&mut team, 2, key);
+        let call = team.nodes[2].wait_replicated(team.now, receipt.clone()).unwrap();
+        assert_all_have(&mut team, &["key2=kept"]);
+        assert!(team.notices[2].contains(&Notice::Replicated(call)));
+        let [event] = &team.drain(0, subscription)[..] else { panic!("not one event") };
+        let deletion = event.deletion.clone().filter(|_| event.record.is_none()).unwrap();
+        assert_eq!(Receipt { id: deletion.id, key: deletion.key, version: deletion.version }, receipt);
+        assert_eq!(receipt.key, key);
+        team.restart(1);
+        assert_eq!(team.get(1, LATEST, key), None);
+        assert_eq!(team.export(1, LATEST), [Some(b"kept".to_vec()), None]);
+    }
+}
+
+#[test]
+fn a_deletion_cancels_what_is_owed_of_its_key_and_ends_its_wait() {
+    for deleter in 0..2 {
+        let mut team = Script::new(3, None);
+        team.run(2);
+        team.in_range[0] = false;
+        let receipt = team.write(0, LATEST, "key", &[1; 10_000_000]);
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.wall_ms += 1000;
+        delete(&mut team, deleter, "key");
+        assert_all_have(&mut team, &[]);
+        assert!(team.nodes[2].counters().bulk_useful < 2_000_000, "deleted by {deleter}");
+        assert!(team.notices[0].contains(&Notice::Replicated(call)));
+        assert!(team.nodes[0].status(team.now).peers.iter().all(|peer| peer.owed_key == 0));
+    }
+}
+
+#[test]
+fn a_deleted_value_does_not_come_back_from_a_sleeper_or_a_backup_even_if_the_key_is_written_again() {
+    for expected in [&[][..], &["key=new"]] {
+        let mut team = Script::new(4, None);
+        team.write(0, LATEST, "key", b"old");
+        team.run(7);
+        let backup = team.disks[0].snapshot();
+        team.in_range[3] = false;
+        delete(&mut team, 1, "key");
+        if !expected.is_empty() {
+            team.write(1, LATEST, "key", b"new");
+        }
+        team.run(3);
+        team.replace_disk(0, backup);
+        team.replace_disk(2, SimDisk::new(9));
+        team.in_range = vec![true, false, true, true];
+        team.run(5);
+        assert_all_have(&mut team, expected);
+        // A subscriber that applies events in order must not end without a key that has a value.
+        let last = team.history(2, LATEST).pop().unwrap();
+        assert_eq!(last, expected.first().map(|_| b"new".to_vec()));
+    }
+}
+
+#[test]
+fn a_deletion_on_an_emptied_disk_beats_the_lost_past_and_loses_to_a_later_write() {
+    for expected in [&[][..], &["key=new"]] {
+        let mut team = Script::new(2, None);
+        team.wall_ms = 1_000_000;
+        team.write(0, LATEST, "key", b"old");
+        team.run(3);
+        (team.in_range[0], team.wall_ms) = (false, 1);
+        team.replace_disk(0, SimDisk::new(9));
+        delete(&mut team, 0, "key");
+        if !expected.is_empty() {
+            team.write(0, LATEST, "key", b"new");
+        }
+        team.restart(0);
+        assert_all_have(&mut team, expected);
+    }
+}
+
+#[test]
+fn a_deletion_meets_the_floors_of_what_it_deleted_and_is_a_floor_itself() {
+    let mut team = Script::new(2, None);
+    let written = team.write(0, LATEST, "key", b"old");
+    team.run(3);
+    team.in_range[0] = false;
+    let deleted = delete(&mut team, 1, "key");
+    for each_origin in [false, true] {
+        let read = |Receipt { id, key, version }: Receipt| {
+            let floors = vec![Floor { kind: LATEST, key: key.clone(), origin: id.origin, version }];
+            Read { kind: LATEST, keys: Keys::One(key), each_origin, floors }
+        };
+        let answer = team.nodes[1].read(team.now, &read(written.clone())).unwrap();
+        assert_eq!((answer.records.len(), answer.deletions[0].version), (0, deleted.version));
+        assert!(matches!(team.nodes[0].read(team.now, &read(deleted.clone())), Err(Refusal::CatchingUp(_))));
+    }
+}
+
+#[test]
+fn a_value_returns_if_its_deletion_is_lost_before_it_is_replicated() {
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "key", b"old");
+    team.run(3);
+    team.in_range[0] = false;
+    delete(&mut team, 1, "key");
+    team.replace_disk(1, SimDisk::new(9));
+    assert_all_have(&mut team, &["key=old"]);
+}
+
+#[test]
+fn a_key_that_is_deleted_again_and_again_keeps_one_deletion() {
+    let mut team = Script::new(3, None);
+    for round in 0..12 {
+        team.write(round % 3, LATEST, "key", b"value");
+        team.run(1);
+        delete(&mut team, round % 2, "key");
+        team.run(1);
+    }
+    assert_all_have(&mut team, &[]);
+    (0..3).for_each(|node| assert_eq!(team.events(node, LATEST, Start::Token(Token::default())), [None]));
+}
+
+#[test]
+fn only_keys_of_lasting_latest_types_can_be_deleted() {
+    let mut team = Script::new(2, None);
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    for (kind, key) in [(ALL, "key"), (NONE, "key"), (pose, "key"), (LATEST, "key\0")] {
+        assert!(matches!(team.nodes[0].delete(team.now, 1, kind, key, 0), Err(Refusal::Invalid(_))));
+    }
+    assert!(matches!(team.call_write(0, LATEST, &[("key\0", b"")]), Err(Refusal::Invalid(_))));
+    assert!(matches!(
+        team.nodes[0].delete(team.now, 1, LATEST, &"k".repeat(256), 0),
+        Err(Refusal::TooLarge(_))
+    ));
+    assert_eq!(delete(&mut team, 0, &"k".repeat(255)).key.len(), 255);
+}

@@ -1,0 +1,31 @@
+"""Deleting keys."""
+
+import pytest
+from conftest import LONG, Node
+
+import rille
+
+
+def test_a_deletion_leaves_reads_and_is_a_gap_that_names_its_key(alone: Node) -> None:
+    client = alone.client
+    tiles = client.subscribe("map.coarse")
+    client.write_batch(("map.coarse", key, b"tile") for key in "ab")
+    assert all(isinstance(tiles.next(LONG), rille.Record) for _ in "ab")
+    receipt = client.delete("map.coarse", "a")
+    event = tiles.next(LONG)
+    assert isinstance(event, rille.Deletion)
+    assert isinstance(event, rille.Gap)
+    assert (event.place, event.key, event.version) == receipt
+    assert client.get("map.coarse", "a").record is None
+    assert [record.key for record in client.scan("map.coarse", each_origin=True)] == ["b"]
+    assert client.write("map.coarse", "a", b"again").version > receipt.version
+    with pytest.raises(rille.Invalid, match="cannot be deleted"):
+        client.delete("finding", "a")
+
+
+def test_a_deletion_that_was_read_is_a_floor(alone: Node) -> None:
+    alone.client.delete("map.coarse", "a")
+    with rille.Client(alone.directory) as reader, rille.Client(alone.directory) as scanner:
+        reader.get("map.coarse", "a")
+        assert not list(scanner.scan("map.coarse"))
+        assert reader.save_floors() == scanner.save_floors() == alone.client.save_floors() != b""

@@ -1,0 +1,66 @@
+//! What the commands that save something share.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use rille_client::{Client, Receipt, Replication};
+use serde_json::Value;
+
+use super::{NO, Output, PENDING, Printable, Target, Timeout, records, text};
+
+#[derive(clap::Args)]
+#[command(mut_arg("timeout", |timeout| timeout.requires("wait")))]
+pub struct Saving {
+    /// Wait until another node has saved it too
+    #[arg(short, long, group = "wait")]
+    replicated: bool,
+    /// Wait until this teammate has saved it too
+    #[arg(long, value_name = "NODE", group = "wait")]
+    received_by: Option<String>,
+    #[command(flatten)]
+    timeout: Timeout,
+    #[command(flatten)]
+    pub target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Saving {
+    /// Waits for replication if that was asked for, and prints how far the record has come.
+    pub async fn report(&self, client: &Client, receipt: Receipt) -> Result<ExitCode> {
+        let (state, status) = if self.replicated || self.received_by.is_some() {
+            let wait = match &self.received_by {
+                Some(node) => self.timeout.wait(client.wait_received(&receipt, node)).await,
+                None => self.timeout.wait(client.wait_replicated(&receipt)).await,
+            };
+            match wait.context("the record is saved, but the wait for its replication failed")? {
+                Some(Replication::Replicated) => ("replicated", 0),
+                Some(Replication::Expired) => ("expired", NO),
+                None => ("saved", PENDING),
+            }
+        } else {
+            ("saved", 0)
+        };
+        self.output.print(&Written { receipt, state })?;
+        Ok(status.into())
+    }
+}
+
+struct Written {
+    receipt: Receipt,
+    state: &'static str,
+}
+
+impl Printable for Written {
+    fn text(&self) -> String {
+        text::safe(format_args!("{} {} {}", self.state, self.receipt.id.kind, self.receipt.key))
+    }
+
+    fn json(&self) -> Value {
+        let mut object = records::identity(&self.receipt.id);
+        object["key"] = self.receipt.key.as_str().into();
+        object["version"] = self.receipt.version.into();
+        object["state"] = self.state.into();
+        object
+    }
+}

@@ -1,0 +1,55 @@
+//! Deleting a key, through the library and the command line.
+
+use rille_client::{Error, Event, Replication, Start};
+use serde_json::Value;
+
+use crate::commands::text;
+use crate::team;
+
+#[tokio::test]
+async fn a_teammates_deletion_reaches_subscribers_and_is_a_floor() {
+    let (_team, [mut lander, mut rover, mut spare]) = team::running();
+    spare.kill();
+    let (reader, deleter) = (lander.client(), rover.client());
+    let mut tiles = reader.subscribe(["map.coarse"], Start::beginning()).await.unwrap();
+    let written = reader.write("map.coarse", "3/4", "tile").await.unwrap();
+    reader.wait_replicated(&written).await.unwrap();
+    assert!(matches!(tiles.next().await.unwrap(), Some(Event::Record(_))));
+    let receipt = deleter.delete("map.coarse", "3/4").await.unwrap();
+    assert_eq!(deleter.wait_replicated(&receipt).await.unwrap(), Replication::Replicated);
+    let Some(Event::Deletion(deletion)) = tiles.next().await.unwrap() else { panic!("no deletion") };
+    assert_eq!((deletion.id, deletion.key, deletion.version), (receipt.id, receipt.key, receipt.version));
+
+    let fresh = lander.client();
+    assert_eq!(fresh.get("map.coarse", "3/4").await.unwrap().record, None);
+    lander.kill();
+    rover.kill();
+    spare.start();
+    let elsewhere = spare.client();
+    elsewhere.restore_floors(&fresh.save_floors()).unwrap();
+    assert!(matches!(elsewhere.get("map.coarse", "3/4").await, Err(Error::CatchingUp(_))));
+    assert!(matches!(elsewhere.delete("pose", "").await, Err(Error::Invalid(_))));
+}
+
+#[test]
+fn a_deleted_key_leaves_get_and_scan_and_is_no_value_to_sub_and_export() {
+    let (_team, mut lander) = team::alone();
+    for key in ["gone", "kept"] {
+        text(&lander, &["put", "map.coarse", key, "tile"], 0);
+    }
+    assert_eq!(text(&lander, &["delete", "map.coarse", "gone"], 0), "saved map.coarse gone\n");
+    text(&lander, &["get", "map.coarse", "gone"], 3);
+    assert_eq!(text(&lander, &["scan", "map.coarse"], 0).lines().count(), 1);
+    assert!(
+        text(&lander, &["sub", "map.coarse", "--no-follow"], 0)
+            .ends_with("deleted: map.coarse gone, by lander\n")
+    );
+    let followed = text(&lander, &["sub", "map.coarse", "--no-follow", "--json"], 0);
+    lander.kill();
+    let exported = team::rille().arg("export").arg(&lander.path).output().unwrap().stdout;
+    for lines in [followed, String::from_utf8(exported).unwrap()] {
+        let last: Value = lines.lines().last().unwrap().parse().unwrap();
+        assert!(last["deleted"] == true && last["gap"] == true && last["key"] == "gone", "{last}");
+        assert!(last.get("bytes").is_none(), "{last}");
+    }
+}
