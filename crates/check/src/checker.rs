@@ -121,7 +121,9 @@ impl Checker {
             Observation::Read { node, called, kind, key, each_origin, records } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
             }
-            Observation::Holds { node, records } => {
+            Observation::Holds { node, mut records } => {
+                // A slot may have both a deletion and a later value, and the later entry counts.
+                records.sort_by_key(|record| record.version);
                 let versions = records.iter().filter_map(|record| {
                     Some((self.handed_over(at, node, record)?.write.slot as usize, record.version))
                 });
@@ -183,6 +185,7 @@ impl Checker {
             Ok(found) => {
                 let entry = self.admit(at, found);
                 if self.is_latest(call.kind) {
+                    self.latest.deletions.note(&self.facts, &entry, version);
                     self.latest.saved(&self.facts, &mut self.violations, at, &call, &entry);
                 } else {
                     self.order.saved(&self.facts, &mut self.violations, at, &entry);
@@ -236,6 +239,9 @@ impl Checker {
             }
             Ok(found) => {
                 let entry = self.admit(at, found);
+                if self.is_latest(kind) {
+                    self.latest.deletions.note(&self.facts, &entry, record.version);
+                }
                 p5_expiry::handed_over(&self.facts, &mut self.violations, at, node, &entry);
                 return Some(entry);
             }

@@ -269,6 +269,9 @@ pub struct Digest {
 }
 
 impl Digest {
+    /// Stands for the payload of a write that deletes its key. That of an empty value has another hash.
+    pub const DELETION: Self = Self { bytes: 0, hash: 0 };
+
     /// Digests `payload`.
     pub fn of(payload: &[u8]) -> Self {
         Self { bytes: payload.len() as u32, hash: xxhash_rust::xxh3::xxh3_64(payload) }

@@ -274,6 +274,7 @@ pub enum FaultWord {
     ChangeDiskFaults,
     SubscribeNow,
     LoseFloors,
+    Delete,
     ForeignToken,
     AbsurdFloor,
 }

@@ -254,6 +254,8 @@ pub enum Quirk {
     SubscribeNow,
     /// The application forgets the versions that it has seen.
     LoseFloors,
+    /// The application deletes a `latest` key that it has seen.
+    Delete,
     /// A client subscribes with a token that is not of this team.
     ForeignToken,
     /// A client presents versions that nobody wrote.

@@ -57,6 +57,7 @@ pub enum Path {
     WaitAcrossBoots,
     CursorRepeat,
     EventForLateSubscriber,
+    DeletionDelivered,
     FloorsLost,
     ForeignToken,
     AbsurdFloor,
@@ -170,6 +171,11 @@ pub fn record_id(id: rille_core::RecordId) -> rille_check::RecordId {
 pub fn record(record: rille_core::Record) -> rille_check::Record {
     let payload = Digest::of(&record.payload);
     rille_check::Record { id: record_id(record.id), key: record.key, version: record.version, payload }
+}
+
+/// To the checker, a deletion is a write with a payload that no other has.
+pub fn deletion(rille_core::Deletion { id, key, version }: rille_core::Deletion) -> rille_check::Record {
+    rille_check::Record { id: record_id(id), key, version, payload: Digest::DELETION }
 }
 
 pub fn frame_bytes(bytes: rille_core::FrameBytes) -> rille_check::FrameBytes {

@@ -32,7 +32,7 @@ fn the_disk_cases_are_small_and_many_of_their_faults_hit_disks() {
     let text: String = (1..=500).map(draw).collect();
     let count = |kind: &str| text.matches(&format!("kind = \"{kind}\"")).count();
     let of_disks = ["wipe", "new-log", "rollback", "restore", "copy-back", "damage"].map(count);
-    let of_clients = ["subscribe-now", "lose-floors", "foreign-token", "absurd-floor"].map(count);
+    let of_clients = ["subscribe-now", "lose-floors", "foreign-token", "absurd-floor", "delete"].map(count);
     assert!(of_disks.iter().chain(&of_clients).all(|&times| times > 20));
     let others = text.matches("[[fault]]").count() - of_clients.iter().sum::<usize>();
     assert!(3 * of_disks.iter().sum::<usize>() > others);

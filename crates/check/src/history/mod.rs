@@ -108,6 +108,11 @@ impl History {
         NodeSet::all(self.lives.len()).iter().filter_map(numbers).map(|&slot| slot as usize)
     }
 
+    /// Whether a write of a `latest` type deletes its key.
+    pub fn is_deletion(&self, Entry { write, .. }: &Entry) -> bool {
+        write.bytes == 0 && write.content == content(&self.slots[write.slot as usize].key, Digest::DELETION)
+    }
+
     /// The writes of a slot, in no promised order.
     pub fn writes_of(&self, slot: usize) -> impl Iterator<Item = Entry> {
         let Slot { origin, kind, .. } = self.slots[slot];

@@ -5,6 +5,7 @@ pub mod p1_batches;
 pub mod p1_saved;
 pub mod p2_replicated;
 pub mod p3_order;
+pub mod p4_deletions;
 pub mod p4_holdings;
 pub mod p4_latest;
 pub mod p5_expiry;

@@ -45,17 +45,35 @@ impl Holdings {
         })
     }
 
+    /// Each node and slot that has a version which was deleted, with that version.
+    fn undeleted<'a>(
+        &'a self,
+        facts: &'a Facts,
+        latest: &'a Latest,
+    ) -> impl Iterator<Item = (NodeId, usize, u64)> {
+        let held = self
+            .0
+            .iter()
+            .flat_map(|(node, versions)| versions.iter().map(|(slot, version)| (*node, *slot, *version)));
+        held.filter(|&(node, slot, version)| {
+            let Slot { origin, kind, .. } = facts.history.slots[slot];
+            facts.audience(origin, kind).contains(node) && latest.deletions.must_cover(facts, slot, version)
+        })
+    }
+
     pub fn agree(&self, facts: &Facts, latest: &Latest) -> bool {
-        self.behind(facts, latest).next().is_none()
+        self.behind(facts, latest).chain(self.undeleted(facts, latest)).next().is_none()
     }
 
     /// The time to settle is over.
     pub fn demand_all(&self, facts: &Facts, latest: &Latest, violations: &mut Violations, end: Time) {
-        for (node, slot, version) in self.behind(facts, latest) {
+        let behind = self.behind(facts, latest).map(|fault| (fault, "does not hold"));
+        let undeleted = self.undeleted(facts, latest).map(|fault| (fault, "holds the deleted"));
+        for ((node, slot, version), objection) in behind.chain(undeleted) {
             violations.add(Promise::P4, end, node, || {
                 let Slot { origin, kind, key } = &facts.history.slots[slot];
                 let (origin, name) = (facts.name(*origin), &facts.def(*kind).name);
-                format!("does not hold version {version} of {origin}'s {name} {key:?} in the end")
+                format!("{objection} version {version} of {origin}'s {name} {key:?} in the end")
             });
         }
     }

@@ -13,9 +13,10 @@ use std::time::Duration;
 use rille_types::{NodeId, Time, TypeId};
 use rustc_hash::FxHashMap;
 
+use super::p4_deletions::Deletions;
 use super::{blame, may_be_lost};
 use crate::facts::Facts;
-use crate::history::{Call, Entry};
+use crate::history::{Call, Entry, Slot};
 use crate::violation::{Violations, seconds};
 use crate::{LatestFigures, NodeChange, Phase, Promise};
 
@@ -74,6 +75,7 @@ struct Values {
 #[derive(Default)]
 pub struct Latest {
     slots: Vec<Values>,
+    pub deletions: Deletions,
     /// For each call without a receipt, what its writer had seen of each slot of the key.
     to_beat: FxHashMap<u64, Vec<(usize, Sight)>>,
     /// When each application last lost its floors.
@@ -227,11 +229,16 @@ impl Latest {
                 continue;
             };
             let loses = |(entry, version): &(Entry, u64)| (*version, entry.origin) < (before.version, origin);
-            let goes_back = match values.iter().find(|(entry, _)| entry.origin == origin) {
+            let is_deletion = |(entry, _): &(Entry, u64)| facts.history.is_deletion(entry);
+            let of_origin = values.iter().filter(|(entry, _)| entry.origin == origin);
+            let goes_back = match of_origin.max_by_key(|(_, version)| *version) {
+                _ if values.iter().any(|value| is_deletion(value) && !loses(value)) => false,
                 Some((entry, version)) => Sight::of(at, entry, *version).goes_back(facts, slot, &before),
                 None => lasting && (each_origin || values.iter().all(loses)),
             };
-            if goes_back {
+            let comes_back = self.deletions.is_deletion(facts, slot, before.version)
+                && values.iter().any(|value| !is_deletion(value) && loses(value));
+            if goes_back || comes_back {
                 violations.add(Promise::P4, at, node, || {
                     let (name, writer) = (&facts.def(kind).name, facts.name(origin));
                     format!("read an older value of {writer}'s {name} {key:?}, or none, {}", before.after())
@@ -258,13 +265,29 @@ impl Latest {
         written.into_iter().chain(held).max_by_key(|sight| sight.version)
     }
 
+    /// The same, unless it may have been deleted.
+    fn living_top(&self, facts: &Facts, slot: usize) -> Option<Sight> {
+        self.top(facts, slot).filter(|top| !self.deletions.may_cover(facts, slot, top.version))
+    }
+
     pub fn top_version(&self, facts: &Facts, slot: usize) -> Option<u64> {
-        self.top(facts, slot).map(|top| top.version)
+        self.living_top(facts, slot).map(|top| top.version)
+    }
+
+    /// Whether a version of a slot is a deletion that a later write has undone. Subscribers need only that write.
+    fn is_undone(&self, facts: &Facts, slot: usize, version: u64) -> bool {
+        let Slot { origin, kind, key } = &facts.history.slots[slot];
+        self.deletions.is_deletion(facts, slot, version)
+            && facts.history.slots_of(*kind, key).any(|other| {
+                let highest = self.slots[other].seen.iter().map(|seen| seen.highest).max().unwrap_or(0);
+                (highest, facts.history.slots[other].origin) > (version, *origin)
+            })
     }
 
     /// The value that every subscription must have given, for each node whose has not.
     fn owed<'a>(&'a self, facts: &'a Facts, slot: usize) -> impl Iterator<Item = (NodeId, Entry)> + 'a {
-        let top = self.top(facts, slot).map(|top| (top.version, top.entry(facts, slot)));
+        let top = self.living_top(facts, slot).filter(|top| !self.is_undone(facts, slot, top.version));
+        let top = top.map(|top| (top.version, top.entry(facts, slot)));
         let top = top.filter(|&(version, _)| Some(version) > self.slots[slot].history);
         top.into_iter().flat_map(move |(version, entry)| {
             let lacks = move |node: &NodeId| {
@@ -278,7 +301,7 @@ impl Latest {
 
     /// The value on top of `slot`, if it beats a surviving write that came after it, and that write.
     fn wrong_winner(&self, facts: &Facts, slot: usize) -> Option<(Entry, Entry)> {
-        let (values, top) = (&self.slots[slot], self.top(facts, slot)?);
+        let (values, top) = (&self.slots[slot], self.living_top(facts, slot)?);
         let winner = top.entry(facts, slot);
         let is_last = values.last.is_some_and(|last| last.is_same_write(&top));
         let own = (!is_last).then(|| survivors(facts, slot).find(|later| top.precedes(facts, slot, later)));

@@ -6,6 +6,7 @@ mod needless;
 mod p1_saved;
 mod p2_replicated;
 mod p3_order;
+mod p4_deletions;
 mod p4_latest;
 mod p5_expiry;
 mod p6_deadline;

@@ -349,6 +349,7 @@ impl FaultTable {
             Restore => FaultKind::Rollback(to, Notice::Announced),
             CopyBack => FaultKind::Rollback(to, Notice::CopiedFiles),
             SubscribeNow => FaultKind::Trouble(Trouble::Client(Quirk::SubscribeNow)),
+            Delete => FaultKind::Trouble(Trouble::Client(Quirk::Delete)),
             LoseFloors => FaultKind::Trouble(Trouble::Client(Quirk::LoseFloors)),
             ForeignToken => FaultKind::Trouble(Trouble::Client(Quirk::ForeignToken)),
             AbsurdFloor => FaultKind::Trouble(Trouble::Client(Quirk::AbsurdFloor)),

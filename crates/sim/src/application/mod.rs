@@ -6,7 +6,7 @@ mod memory;
 mod stranger;
 mod subscriber;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 use std::time::Duration;
 
@@ -14,9 +14,9 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, Observation, Outcome, Phase, Request};
-use rille_core::{CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Write};
+use rille_core::{CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Values, Write};
 use rille_scenario::{PlannedClaim, PlannedWrite, Quirk, Scenario, TaskKeeper};
-use rille_types::{NodeId, NodeSet, Policy, Team, Time};
+use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeId};
 
 use self::joiner::Joiner;
 use self::memory::Memory;
@@ -75,6 +75,8 @@ pub struct Application {
     batch_every: Option<Duration>,
     /// The bulk records for the next batches.
     gathered: Vec<PlannedWrite>,
+    /// The keys that it has deleted. The checker could not tell two deletions of one apart.
+    deleted: BTreeSet<(TypeId, String)>,
     /// What it is to do at the next chance.
     pub quirks: Vec<Quirk>,
     /// A planted bug.
@@ -113,6 +115,7 @@ impl Application {
             may_be_over_rate: scenario.team.type_ids().map(|kind| scenario.may_be_over_rate(kind)).collect(),
             batch_every: scenario.nodes[me.index()].batch_every,
             gathered: Vec::new(),
+            deleted: BTreeSet::new(),
             quirks: Vec::new(),
             withholds_floors: false,
             joiner: Joiner::default(),
@@ -222,6 +225,7 @@ impl Application {
                 Quirk::SubscribeNow => self.joiner.join(cx),
                 Quirk::ForeignToken => self.stranger.present_token(&self.memory, &mut self.rng, cx),
                 Quirk::AbsurdFloor => self.stranger.present_floors(&self.memory, &mut self.rng, cx),
+                Quirk::Delete => self.delete(cx),
                 Quirk::LoseFloors => {
                     self.memory.lose_floors();
                     cx.recorder.count(Path::FloorsLost);
@@ -314,11 +318,39 @@ impl Application {
         if calls.len() > 1 {
             cx.observe(Observation::Batch(calls.clone()));
         }
-        let refusal = match cx.node.write(cx.local, cx.wall_ms, writes) {
+        let outcome = cx.node.write(cx.local, cx.wall_ms, writes);
+        self.follow_write(batch[0].kind, calls, outcome, cx);
+    }
+
+    fn delete(&mut self, cx: &mut Context) {
+        let Some(kind) = lasting_latest(cx.team).choose(&mut self.rng) else { return };
+        let key = self.memory.draw_key(kind, &mut self.rng).map(str::to_owned);
+        let Some(key) = key.filter(|key| self.deleted.insert((kind, key.clone()))) else { return };
+        let (call, node, payload) = (cx.recorder.new_call(), cx.me, Digest::DELETION);
+        cx.observe(Observation::WriteCalled {
+            call,
+            node,
+            kind,
+            key: key.clone(),
+            payload,
+            phase: Phase::Run,
+        });
+        let outcome = cx.node.delete(cx.local, cx.wall_ms, kind, &key, self.memory.highest(kind, &key));
+        self.follow_write(kind, vec![call], outcome, cx);
+    }
+
+    fn follow_write(
+        &mut self,
+        kind: TypeId,
+        calls: Vec<u64>,
+        outcome: Result<CallId, Refusal>,
+        cx: &mut Context,
+    ) {
+        let refusal = match outcome {
             Ok(id) => return drop(self.open_writes.insert(id, calls)),
             Err(refusal) => refusal,
         };
-        let kind = batch[0].kind.index();
+        let kind = kind.index();
         let fair = match refusal {
             Refusal::TooLarge(_) if self.limited[kind] => Some(Path::WriteRefusedForSize),
             Refusal::OverRate(_) if self.may_be_over_rate[kind] => Some(Path::WriteRefusedForRate),
@@ -375,7 +407,7 @@ impl Application {
     }
 
     fn read(&mut self, cx: &mut Context) {
-        let has_values = |kind: &rille_types::TypeId| cx.team.types[kind.index()].policy != Policy::All;
+        let has_values = |kind: &TypeId| cx.team.types[kind.index()].policy != Policy::All;
         let Some(kind) = cx.team.type_ids().filter(has_values).choose(&mut self.rng) else { return };
         let Some(key) = self.memory.draw_key(kind, &mut self.rng).map(str::to_owned) else { return };
         let (each_origin, floors) = (self.rng.random(), self.memory.read_floors(kind, &key));
@@ -386,7 +418,10 @@ impl Application {
                 for record in &values.records {
                     self.memory.see(record.id, &record.key, record.version, false);
                 }
-                let records = values.records.into_iter().map(recorder::record).collect();
+                for deletion in &values.deletions {
+                    self.memory.see(deletion.id, &deletion.key, deletion.version, false);
+                }
+                let records = observed(values).collect();
                 cx.observe(Observation::Read {
                     node: cx.me,
                     called: cx.now,
@@ -434,18 +469,26 @@ impl Application {
     }
 }
 
+fn lasting_latest(team: &Team) -> impl Iterator<Item = TypeId> {
+    let kinds = team.type_ids().zip(&team.types);
+    kinds.filter(|(_, def)| def.policy == Policy::Latest && def.limits.is_none()).map(|(kind, _)| kind)
+}
+
+fn observed(Values { records, deletions, .. }: Values) -> impl Iterator<Item = rille_check::Record> {
+    records.into_iter().map(recorder::record).chain(deletions.into_iter().map(recorder::deletion))
+}
+
 /// Every origin's lasting `latest` values on `node`, as far as it answers.
 pub fn holdings(node: &mut Node, team: &Team, local: Time) -> Vec<rille_check::Record> {
     let mut records = Vec::new();
-    let kinds = team.type_ids().zip(&team.types);
-    for (kind, _) in kinds.filter(|(_, def)| def.policy == Policy::Latest && def.limits.is_none()) {
+    for kind in lasting_latest(team) {
         let mut page = Some(None);
         while let Some(from) = page.take() {
             let keys = Keys::Prefix { prefix: String::new(), from };
             if let Ok(values) = node.read(local, &Read { kind, keys, each_origin: true, floors: Vec::new() })
             {
-                records.extend(values.records.into_iter().map(recorder::record));
-                page = values.next.map(Some);
+                page = values.next.clone().map(Some);
+                records.extend(observed(values));
             }
         }
     }

@@ -194,6 +194,11 @@ impl Cursor {
 
 fn handle(event: Event, memory: &mut Memory, cx: &mut Context) {
     let definition = &cx.team.types[event.place.kind.index()];
+    if let Some(deletion) = event.deletion {
+        memory.see(deletion.id, &deletion.key, deletion.version, true);
+        cx.recorder.count(Path::DeletionDelivered);
+        return cx.observe(Observation::Delivered { node: cx.me, record: recorder::deletion(deletion) });
+    }
     let Some(record) = event.record else {
         let urgent = definition.limits.is_some();
         cx.recorder.count(if urgent { Path::GapInUrgentStream } else { Path::GapInBulkStream });

@@ -15,6 +15,13 @@ impl Draw {
         }
     }
 
+    fn deletions(&mut self) {
+        for _ in 0..if self.chance(0.4) { self.rng.random_range(1..=30) } else { 0 } {
+            let (at, node) = (self.uniform(0.0..=self.duration), self.rng.random_range(0..self.size));
+            self.lasting_fault(at, node, "delete", 0.0);
+        }
+    }
+
     pub fn clients(&mut self) {
         for node in self.batchers.clone() {
             for _ in 0..self.rng.random_range(0..=3) {
@@ -29,6 +36,7 @@ impl Draw {
                 self.fault(at, node, kind);
             }
         }
+        self.deletions();
         if self.focus == Focus::Everything && self.theme == Theme::Mixed && self.chance(0.08) {
             self.overload();
         }
