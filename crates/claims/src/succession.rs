@@ -83,6 +83,10 @@ impl Claims {
         let mut asked = None;
         for mut call in std::mem::take(&mut self.calls.changes) {
             match self.roster.changed(self.retired, &call.change) {
+                // Adding is never undone, and no barrier may pass until this answer has let the newcomers start.
+                Ok(next) if !call.change.add.is_empty() && !self.roster.differs_from(&next) => {
+                    self.calls.answer(call.call, Outcome::Done)
+                }
                 _ if !self.barriers.has_passed(call.barrier) => self.calls.changes.push(call),
                 Err(cause) => self.calls.answer(call.call, Outcome::Impossible(cause)),
                 Ok(next) if !self.roster.differs_from(&next) => self.calls.answer(call.call, Outcome::Done),

@@ -130,6 +130,17 @@ fn a_newcomer_learns_the_grants_and_votes() {
 }
 
 #[test]
+fn a_repeated_call_is_done_although_the_team_cannot_recover_without_its_newcomer() {
+    let (world, founders) = (&mut World::settled(2, 1, None), group([A, B]));
+    assert_eq!(call_within(world, founders, A, add(&["c"])), Some(Outcome::Done));
+    founders.iter().for_each(|node| world.boot(node));
+    assert_eq!(call_within(world, founders, A, add(&["c"])), Some(Outcome::Done));
+    assert_eq!(call_within(world, founders, B, claim()), None);
+    world.settle_all(false);
+    assert_eq!(world.answers[B.index()], Some(Outcome::Granted { fence: 1 }));
+}
+
+#[test]
 fn a_change_waits_until_enough_nodes_are_running_for_the_new_team_to_work() {
     let world = &mut World::settled(3, 1, None);
     assert_eq!(call_within(world, group([A, B]), A, add(&["d"])), None);

@@ -65,11 +65,13 @@ impl Node {
                 "Claims cannot be granted: so many of the {voters} voters have been retired at once that the rest are \
                  no majority. If a retired node still runs, bring it into range until the majority has shrunk."
             ),
-            Some(Obstacle::NoRecovery) => {
-                "Claims cannot be granted: too few nodes are left for this one to vote again after its restart. Lower \
-                 `disk_faults` in every team file."
-                    .into()
-            }
+            Some(Obstacle::NoRecovery) => format!(
+                "Claims cannot be granted: too few nodes are left for this one to vote again after its restart. {}",
+                match machine.roster().disk_faults {
+                    None => "Lower `disk_faults` in every team file.",
+                    Some(_) => "Lowering `disk_faults` takes a majority too, since a change of the team has set it.",
+                }
+            ),
             Some(Obstacle::Silence(_)) | None => {
                 let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
                 let team = &self.schema.team;
