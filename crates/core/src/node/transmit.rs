@@ -27,8 +27,8 @@ impl Node {
         let mut draft = self.scheduler.draft(now, &self.links, grant, traffic);
         // Without broadcast, a frame for a node that may have left asks it what it has.
         let asks = grant.to.is_some_and(|node| self.links.heard.contains(node))
-            && grant.is_doubtful
-            && grant.reason != Reason::Probe;
+            && matches!(grant.reason, Reason::LastCall | Reason::Repeat)
+            && (grant.is_doubtful || self.urgent.due(now, &self.links, grant.audience).repeat <= now);
         let has_more_urgent = self.fill_pressing(now, grant, asks, &mut draft);
 
         // All the rest is limited, or the links' return would bring a storm that makes warnings late.
@@ -85,10 +85,20 @@ impl Node {
             return false;
         }
         let (bulk, mut cx) = self.bulk(now);
+        let takes_bulk = offers.is_some();
         let mut offers = offers.unwrap_or_else(|| bulk.offers(&cx, listeners, true));
         bulk.fill_control(&mut cx, grant.outlet, listeners, draft);
         let room = draft.room() as f32;
-        let value = bulk.fill(&mut cx, &mut offers, listeners, latency, draft);
+        let (mut value, mut has_grown) = (0.0, true);
+        while has_grown {
+            let before = draft.room();
+            value += bulk.fill(&mut cx, &mut offers, listeners, latency, draft);
+            // A survey finds only the first few offers, so there may be more.
+            has_grown = takes_bulk && (REPORT_BYTES..before).contains(&draft.room());
+            if has_grown {
+                offers = bulk.offers(&cx, listeners, false);
+            }
+        }
         if draft.bytes.bulk > REPORT_BYTES as u64 {
             // A frame that is not full is worth less for its air, but not by all of the room that it leaves.
             self.scheduler.note_value(value / room.min(draft.bytes.bulk as f32 * 1.5), &self.links);

@@ -21,14 +21,14 @@ pub struct Election {
 
 impl Election {
     /// Among nodes that all hear each other.
-    pub fn among(nodes: NodeSet, bids: &[Bid], grid: &Grid, tuning: &Tuning) -> Self {
+    pub fn among(nodes: NodeSet, bids: &[Bid], grid: &Grid, frames: f64, tuning: &Tuning) -> Self {
         let circle = |node| if nodes.contains(node) { nodes } else { NodeSet::of(node) };
         let circles: Vec<_> = NodeSet::all(bids.len()).iter().map(circle).collect();
-        Self::new(circles.clone(), circles, bids, grid, tuning)
+        Self::new(circles.clone(), circles, bids, grid, frames, tuning)
     }
 
     /// With each node's entry, if it has one.
-    pub fn from_table(entries: &[Option<Entry>], grid: &Grid, tuning: &Tuning) -> Self {
+    pub fn from_table(entries: &[Option<Entry>], grid: &Grid, frames: f64, tuning: &Tuning) -> Self {
         let all = NodeSet::all(entries.len());
         let hears = |node: NodeId| entries[node.index()].map_or(NodeSet::EMPTY, |entry| entry.hears & all);
         let heard_by = |node| all.iter().filter(|other| hears(*other).contains(node)).collect();
@@ -38,11 +38,19 @@ impl Election {
         let rivals = circles.iter().map(two_hops).collect();
         let bids: Vec<_> =
             entries.iter().map(|entry| entry.map(|entry| entry.bid).unwrap_or_default()).collect();
-        Self::new(circles, rivals, &bids, grid, tuning)
+        Self::new(circles, rivals, &bids, grid, frames, tuning)
     }
 
-    fn new(circles: Vec<NodeSet>, rivals: Vec<NodeSet>, bids: &[Bid], grid: &Grid, tuning: &Tuning) -> Self {
-        let due = |node: NodeId| share::share(node, rivals[node.index()], bids, tuning) * grid.cells as f64;
+    fn new(
+        circles: Vec<NodeSet>,
+        rivals: Vec<NodeSet>,
+        bids: &[Bid],
+        grid: &Grid,
+        frames: f64,
+        tuning: &Tuning,
+    ) -> Self {
+        let due =
+            |node: NodeId| share::share(node, rivals[node.index()], bids, frames, tuning) * grid.cells as f64;
         Self { dues: NodeSet::all(bids.len()).iter().map(due).collect(), circles, rivals }
     }
 

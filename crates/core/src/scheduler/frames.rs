@@ -58,9 +58,12 @@ impl Scheduler {
     pub fn sent(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic, sent: &Sent) {
         let (air, own_air) =
             (self.airtime(sent.frame.len()), self.airtime(sent.frame.len() - sent.optional_bytes));
-        let (pace, outlet) = (self.pace(traffic), &mut self.outlets[grant.outlet]);
+        let (pace, queue) = (self.pace(traffic), self.queue(now));
+        let outlet = &mut self.outlets[grant.outlet];
         let tries = if grant.is_doubtful { self.probes.pay(now, links, outlet, air, traffic) } else { 1 };
-        self.drained_at = self.drained_at.max(now) + air * tries;
+        self.drained_at = self.drained_at.max(now)
+            + air
+            + (air + queue.min(self.tempo.full_frame).mul_f64(self.tuning.contention)) * (tries - 1);
         outlet.sent(now, sent.frame, pace);
         (outlet.own_air, outlet.is_asked) = (own_air, outlet.is_asked || sent.asks);
         if sent.is_bulk {
@@ -74,6 +77,7 @@ impl Scheduler {
 
     /// Notes a frame of a boot that has no session. It may be a replay.
     pub fn hear_stranger(&mut self, now: Time, heard: &Heard) {
+        self.probes.refund(heard.from);
         if let Some((_, lead)) = self.clock_in(heard) {
             self.slots.hear_foreign(now, lead);
         }
@@ -83,6 +87,7 @@ impl Scheduler {
     pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Duration) {
         let Heard { from, bytes, items, .. } = *heard;
         self.hear_congestion(now, heard, wait);
+        self.probes.refund(from);
         let (air, has_bulk) = (self.airtime(bytes), items.iter().any(|item| matches!(item, Item::Mix(_))));
         if let Some(outlet) = self.outlets.iter_mut().find(|outlet| outlet.to == Some(from)) {
             // A probe that is answered has left the radio, and was not sent again and again.

@@ -69,6 +69,7 @@ pub struct Scheduler {
     /// Whether this node or one that it knows of has bulk to send.
     is_busy: bool,
     is_alone: bool,
+    serial_until: Time,
     /// When the radio will have sent this node's frames, if it has the channel to itself.
     drained_at: Time,
     /// When the home slot was last used.
@@ -100,6 +101,7 @@ impl Scheduler {
             pressed_until: Time::ZERO,
             is_busy: false,
             is_alone: true,
+            serial_until: Time::ZERO,
             drained_at: now,
             home_at: Time::ZERO,
             has_bid: false,
@@ -136,6 +138,9 @@ impl Scheduler {
     fn advance(&mut self, now: Time, links: &Links) {
         // Without broadcast a record's frames are too many for a home slot, and the radio retransmits them itself.
         if self.broadcast {
+            if self.delay.queue(now) > self.queue_target() * self.tuning.serial_at {
+                self.serial_until = now + Duration::from_secs_f64(self.tuning.serial_for);
+            }
             self.slots.advance(now, links, self.slowdown.step(now), self.delay.jitter());
         }
         let latency = self.latency().as_secs_f64();
@@ -158,7 +163,7 @@ impl Scheduler {
         let starved = self.pacer.advance(
             now,
             &Conditions {
-                share: share::share(self.me, known, &bids, &self.tuning),
+                share: share::share(self.me, known, &bids, self.slots.frames_committed(), &self.tuning),
                 known: known.len(),
                 team_size: self.teammates.len() + 1,
                 has_slots: self.broadcast,
@@ -187,9 +192,9 @@ impl Scheduler {
 
     fn bid(&self, now: Time, links: &Links) -> Bid {
         let bytes = self.outlets.iter().map(|outlet| outlet.backlog).fold(0, u64::saturating_add);
-        let backlog = bytes.div_ceil(self.tempo.frame_bytes as u64).min(Bid::MOST_BACKLOG.into()) as u8;
+        let backlog = share::backlog(bytes.div_ceil(self.tempo.frame_bytes as u64));
         match now < self.pressed_until {
-            true => Bid { worth: Bid::PRESSED, backlog: backlog.max(1) },
+            true => Bid { worth: Bid::PRESSED, backlog: Bid::MOST_BACKLOG },
             false => Bid { worth: self.worth.of(now, links, &self.tuning), backlog },
         }
     }
@@ -235,6 +240,11 @@ impl Scheduler {
             + self.slots.clock.latency().unwrap_or_default() * 2
             + self.tempo.full_frame
             + ms(1)
+    }
+
+    /// The time from one of this node's home slots to its next.
+    pub fn round(&self) -> Duration {
+        self.slots.round()
     }
 
     /// How long frames wait in the radios.

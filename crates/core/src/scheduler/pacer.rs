@@ -56,6 +56,8 @@ pub struct Pacer {
     plain_share: f64,
     updated: Time,
     paused_until: Time,
+    /// When the queue was last near its target.
+    queued_at: Time,
     /// Until when the load counts as holding back this node's bulk, and that of any node in hearing.
     limited_until: Time,
     any_limited_until: Time,
@@ -73,6 +75,7 @@ impl Pacer {
             plain_share: 0.0,
             updated: now,
             paused_until: now,
+            queued_at: Time::ZERO,
             limited_until: now,
             any_limited_until: now,
         }
@@ -104,10 +107,14 @@ impl Pacer {
         let known = around.known as f64 / around.team_size as f64;
         let (most, change) =
             ((ceiling / known).log2().min(MOST_LOAD), -excess * learnt * self.tuning.load_gain * LOG2_E);
+        if excess > -0.5 {
+            self.queued_at = now;
+        }
         if excess > 0.0 {
             self.load = (self.load.min(most) + change).max(LEAST_LOAD);
         } else if now < self.any_limited_until && self.load < most {
-            self.load += change;
+            // The longer there has been no queue, the further off the limit is.
+            self.load += change * (now - self.queued_at).as_secs_f64().clamp(1.0, self.tuning.boost);
         }
         let total = (self.load.exp2() * known * (1.0 - self.tuning.damping * excess).max(0.0)).min(ceiling);
 

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use rille_types::{DEADLINE, Time};
+use rille_types::{DEADLINE, MAX_NODES, NodeId, Time};
 
 use super::outlet::Outlet;
 use super::{Demand, Reason, Traffic, Tuning};
@@ -17,16 +17,23 @@ use crate::link::Links;
 /// A guess at how often the radio sends a frame in vain. One that makes fewer only leaves air unused.
 const VAIN_TRIES: u32 = 4;
 
+/// A record is tried often enough to fail this seldom.
+const FAILURE: f64 = 1e-6;
+/// No answer could come sooner, in seconds.
+const LEAST_GAP: f64 = 0.01;
+
 pub struct Probes {
     team_size: usize,
     tuning: Tuning,
     /// When the probes so far are paid for: those that a record waits for, and the others.
     paid_at: [Time; 2],
+    /// For each node, which of those its last probe was paid from, and what an answer would give back.
+    deposits: [(usize, Duration); MAX_NODES],
 }
 
 impl Probes {
     pub fn new(team_size: usize, tuning: Tuning) -> Self {
-        Self { team_size, tuning, paid_at: [Time::ZERO; 2] }
+        Self { team_size, tuning, paid_at: [Time::ZERO; 2], deposits: Default::default() }
     }
 
     /// Whether the outlet has one addressee, which may be out of range.
@@ -41,6 +48,12 @@ impl Probes {
     /// Whether more bulk may go to the outlet before its addressee is heard again.
     pub fn has_window(&self, outlet: &Outlet) -> bool {
         outlet.to.is_none() || outlet.unanswered.as_secs_f64() < self.tuning.window
+    }
+
+    /// Until when the radio is busy with the outlet's bulk, if its addressee has left. A window that is not answered may
+    /// mean that, so all bulk waits.
+    pub fn stalled_until(&self, outlet: &Outlet) -> Time {
+        if self.has_window(outlet) { Time::ZERO } else { outlet.last_bulk + outlet.unanswered * VAIN_TRIES }
     }
 
     /// Whether the outlet's addressee needs a frame to keep its window open.
@@ -64,22 +77,26 @@ impl Probes {
             // It has just called, so the answer is hardly in vain.
             return (outlet.after(outlet.own_air * 3), Reason::Repeat);
         }
-        let gap = Duration::from_secs_f64(self.tuning.probe_gap);
+        let is_racing = is_racing(now, traffic);
         let is_near = last_heard.is_some_and(|at| now < at + DEADLINE);
         // Links tend to return together.
         let is_hinted = outlet.last_sent.is_some_and(|sent| sent < links.met_at);
-        let (due, is_racing) =
-            (outlet.about(if is_near || is_hinted { gap / 4 } else { gap }), is_racing(now, traffic));
-        let paid_at = self.paid_at[usize::from(!is_racing)];
-        match is_racing {
-            true if is_near && needed < Time::NEVER => {
-                (due.max(needed).max(paid_at).min(outlet.about(gap).max(paid_at)), Reason::Repeat)
+        let usual = self.tuning.probe_gap;
+        let gap = match is_racing {
+            // As many tries as the losses call for, and more while they cost next to nothing.
+            true => {
+                let absent = (self.team_size - 1 - links.neighbours.len()).max(1) * traffic.origins;
+                let cost = (outlet.own_air * VAIN_TRIES * absent as u32).as_secs_f64();
+                (usual * 2.0 / tries(links, outlet)).min(cost / self.tuning.spare_share)
             }
-            true if !is_near => (due.max(paid_at), Reason::Probe),
-            true => (outlet.about(gap).max(paid_at), Reason::Probe),
-            false if is_near || is_hinted => (due.max(paid_at), Reason::Probe),
-            false => (outlet.about(gap * 2).max(paid_at), Reason::Probe),
-        }
+            false => usual * 2.0,
+        };
+        let is_chased = is_near && needed <= now + DEADLINE;
+        let gap = if is_chased || is_hinted || is_near && !is_racing { gap.min(usual / 4.0) } else { gap };
+        let due = outlet
+            .about(Duration::from_secs_f64(gap.max(LEAST_GAP)))
+            .max(self.paid_at[usize::from(!is_racing)]);
+        (due, if is_chased { Reason::Repeat } else { Reason::Probe })
     }
 
     /// Pays for a frame to a doubtful outlet. Returns how many tries to allow for.
@@ -101,9 +118,26 @@ impl Probes {
         };
         let paid_at = &mut self.paid_at[usize::from(!is_racing)];
         let saved = Duration::from_secs_f64(self.tuning.probe_burst / share);
-        *paid_at = (*paid_at).max(now - saved) + (air * VAIN_TRIES * sharers as u32).div_f64(share);
+        let price = (air * sharers as u32).div_f64(share);
+        *paid_at = (*paid_at).max(now - saved) + price * VAIN_TRIES;
+        if let Some(node) = outlet.to {
+            self.deposits[node.index()] =
+                (usize::from(!is_racing), price * (VAIN_TRIES - self.tuning.x as u32));
+        }
         VAIN_TRIES
     }
+
+    /// Notes that a node has been heard, so that its last probe was not in vain.
+    pub fn refund(&mut self, node: NodeId) {
+        let (purse, deposit) = std::mem::take(&mut self.deposits[node.index()]);
+        self.paid_at[purse] = self.paid_at[purse] - deposit;
+    }
+}
+
+/// How many frames for the outlet it takes for one to arrive. The radio retransmits each, so two are enough as a rule.
+pub fn tries(links: &Links, outlet: &Outlet) -> f64 {
+    let risk = outlet.audience.iter().map(|node| links.losses.risk(node)).fold(FAILURE.sqrt(), f64::max);
+    FAILURE.ln() / risk.ln()
 }
 
 /// Whether this node has written a record that can still arrive in time.

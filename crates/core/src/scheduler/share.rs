@@ -1,6 +1,6 @@
 //! What a node bids for its bulk, and what share of the air each bid earns.
 
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 
 use super::Tuning;
 use crate::link::Links;
@@ -9,6 +9,11 @@ use crate::wire::Bid;
 /// A bid's worth rises by this much each time that the value of a byte doubles, and is this for a value of one.
 const WORTH_PER_DOUBLING: f64 = 12.0;
 const WORTH_OF_ONE: f64 = 128.0;
+
+/// The frames that each step of a bid's backlog stands for, and from how many on it is the last, which has no limit.
+const BACKLOG_FRAMES: [f64; Bid::MOST_BACKLOG as usize] =
+    [0., 1., 2., 3., 4., 5., 6., 8., 10., 13., 16., 20., 25., 32., 40.];
+const ENDLESS_FRAMES: u64 = 50;
 
 /// What this node's bulk has lately been worth.
 #[derive(Default)]
@@ -34,24 +39,45 @@ impl Worth {
     }
 }
 
+/// The step of a bid's backlog that stands for `frames`.
+pub fn backlog(frames: u64) -> u8 {
+    BACKLOG_FRAMES.partition_point(|step| *step <= frames as f64) as u8 - 1
+        + u8::from(frames >= ENDLESS_FRAMES)
+}
+
 /// The share of the air that the bid of `node` earns among those of `nodes`, which include it.
-pub fn share(node: NodeId, nodes: NodeSet, bids: &[Bid], tuning: &Tuning) -> f64 {
+///
+/// Shares follow worth, but none is more than its backlog fills of the `frames` that pass until bids are next counted.
+/// A relay that sends as fast as it is fed would otherwise hold slots that it has nothing for.
+pub fn share(node: NodeId, nodes: NodeSet, bids: &[Bid], frames: f64, tuning: &Tuning) -> f64 {
     if bids[node.index()].backlog == 0 {
         return 0.0;
     }
-    let around = || nodes.iter().map(|node| bids[node.index()]).filter(|bid| bid.backlog > 0);
-    let best = around().map(|bid| bid.worth).filter(|worth| *worth != Bid::PRESSED).max().unwrap_or(0);
-    weight(bids[node.index()], best, tuning) / around().map(|bid| weight(bid, best, tuning)).sum::<f64>()
+    let mut open: NodeSet = nodes.iter().filter(|node| bids[node.index()].backlog > 0).collect();
+    let worths = open.iter().map(|node| bids[node.index()].worth);
+    let (best, mut weights) =
+        (worths.filter(|worth| *worth != Bid::PRESSED).max().unwrap_or(0), [0.0; MAX_NODES]);
+    open.iter().for_each(|node| weights[node.index()] = weight(bids[node.index()].worth, best, tuning));
+    let most = |node: NodeId| {
+        BACKLOG_FRAMES.get(usize::from(bids[node.index()].backlog)).map_or(1.0, |backlog| backlog / frames)
+    };
+    let mut air = 1.0;
+    loop {
+        let unit = air / open.iter().map(|node| weights[node.index()]).sum::<f64>();
+        let filled: NodeSet = open.iter().filter(|node| most(*node) < weights[node.index()] * unit).collect();
+        if filled.is_empty() || filled.contains(node) {
+            return most(node).min(weights[node.index()] * unit);
+        }
+        air -= filled.iter().map(most).sum::<f64>();
+        open -= filled;
+    }
 }
 
-/// The air that a bid earns for each unit that the `best` one would with a full backlog.
-fn weight(bid: Bid, best: u8, tuning: &Tuning) -> f64 {
-    match bid {
-        Bid { worth: Bid::PRESSED, .. } => tuning.pressed_weight,
-        Bid { worth, backlog } => {
-            let doublings = (f64::from(worth) - f64::from(best)) / WORTH_PER_DOUBLING;
-            let fullness = (f64::from(backlog) / tuning.full_backlog).min(1.0);
-            (doublings * tuning.preference).exp2().clamp(tuning.rarest.recip(), 1.0) * fullness * fullness
-        }
+/// The air that a `worth` earns for each unit that the `best` one does.
+fn weight(worth: u8, best: u8, tuning: &Tuning) -> f64 {
+    let doublings = (f64::from(worth) - f64::from(best)) / WORTH_PER_DOUBLING;
+    match worth {
+        Bid::PRESSED => tuning.pressed_weight,
+        _ => (doublings * tuning.preference).exp2().clamp(tuning.rarest.recip(), 1.0),
     }
 }

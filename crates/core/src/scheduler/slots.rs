@@ -132,7 +132,7 @@ impl Slots {
         let is_present = |node: &NodeId| !links.session(*node).is_overdue(now - self.round() * 2);
         let present = links.neighbours.iter().filter(is_present).collect::<NodeSet>() | NodeSet::of(self.me);
         let bids: Vec<_> = self.team.iter().map(|node| self.peers[node.index()].bid).collect();
-        let election = Election::among(present, &bids, &self.grid, &self.tuning);
+        let election = Election::among(present, &bids, &self.grid, self.frames_committed(), &self.tuning);
         let round = Round { number: self.round, me: self.me, grid: &self.grid, election: &election };
         let usual =
             |node: NodeId| if present.contains(node) { self.peers[node.index()].usual_air as i64 } else { 0 };
@@ -146,7 +146,7 @@ impl Slots {
             let hears = if node == self.me { links.heard } else { links.session(node).hears };
             entries[node.index()].get_or_insert(Entry { round: self.round, bid: Bid::default(), hears });
         }
-        let election = Election::from_table(&entries, &self.grid, &self.tuning);
+        let election = Election::from_table(&entries, &self.grid, self.frames_committed(), &self.tuning);
         for node in self.team.iter() {
             if election.rivals(self.me).contains(node) || entries[node.index()].is_none() {
                 self.peers[node.index()].near_at = now;
@@ -186,6 +186,11 @@ impl Slots {
 
     fn has_spoken(&self, node: NodeId, home: i64) -> bool {
         self.peers[node.index()].spoke_at >= home - micros(self.tuning.guard)
+    }
+
+    /// The full frames that the channel carries until a change of a bid takes effect.
+    pub fn frames_committed(&self) -> f64 {
+        self.round().div_duration_f64(self.tempo.full_frame) * self.tuning.bid_rounds / self.slowdown()
     }
 
     /// How many times longer than declared the grid takes bytes to be.

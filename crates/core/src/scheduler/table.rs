@@ -76,7 +76,7 @@ impl Table {
             entry.round < last.round + self.tuning.refresh_rounds as i64
                 && entry.hears == last.hears
                 && entry.bid.worth.abs_diff(last.bid.worth) <= SAME_WORTH
-                && entry.bid.backlog.abs_diff(last.bid.backlog) * 4 <= last.bid.backlog
+                && entry.bid.backlog.abs_diff(last.bid.backlog) * 8 <= last.bid.backlog
         };
         if !self.newest(me, entry.round).is_some_and(says_the_same) {
             self.learn(me, entry);

@@ -8,18 +8,19 @@ use std::time::Duration;
 use rille_types::Time;
 
 use super::outlet::Outlet;
-use super::{Demand, Grant, Reason, Scheduler, Traffic};
+use super::{Demand, Grant, Reason, Scheduler, Traffic, probes};
 use crate::link::Links;
 use crate::tempo::ms;
 
 /// This many frames of a large new record may wait in the radio.
 const OVERFLOW_FRAMES: u32 = 2;
+/// Where a try fails this often, nothing is held for the home slot.
+const POOR_RISK: f64 = 0.3;
 /// About the size of a frame that has one retransmission.
 const SHORT_BYTES: usize = 150;
 /// A frame that leaves anyway takes bulk if that is due within this share of a full frame's airtime.
 const EARLY: f64 = 0.3;
-/// Without broadcast, a value is tried often enough to fail this seldom, within this time.
-const FAILURE: f64 = 1e-6;
+/// Without broadcast, a value's tries are spread over this many seconds.
 const TRY_TIME: f64 = 0.45;
 
 /// When to send next, and why. The order is that in which frames leave.
@@ -118,7 +119,13 @@ impl Scheduler {
         let is_there = |node| !links.session(node).is_overdue(now - self.latency());
         let is_open =
             (outlet.audience & links.neighbours).iter().any(is_there) && self.probes.has_window(outlet);
-        if is_open { self.pacer.ready_at(debt * self.tempo.full_frame.as_secs_f64()) } else { Time::NEVER }
+        let stalled =
+            self.outlets.iter().map(|outlet| self.probes.stalled_until(outlet)).fold(Time::ZERO, Time::max);
+        if is_open {
+            self.pacer.ready_at(debt * self.tempo.full_frame.as_secs_f64()).max(stalled)
+        } else {
+            Time::NEVER
+        }
     }
 
     /// What a frame leaves of a slot that is not guarded, so that the queue drains.
@@ -165,11 +172,15 @@ impl Asking<'_> {
             Time::NEVER => due,
             _ => slots.next_fit(due.max(now).max(scheduler.drained_at), air, may_borrow),
         };
-        let held_until = self.home_from(now) - Duration::from_secs_f64(tuning.hold);
+        // On a poor link there is no time to wait.
+        let patience = (2.0 - links.losses.radio_risk() / POOR_RISK * 2.0).clamp(0.0, 1.0);
+        let held_until = self.home_from(now) - Duration::from_secs_f64(tuning.hold * patience);
         let least_air = scheduler.airtime(tempo.frame_bytes).mul_f64(tuning.least_cut);
         let pressing = self.pressing().map(|(due, reason)| match reason {
             Reason::Record | Reason::Repeat if due >= held_until => (Time::NEVER, reason),
-            _ if reason == Reason::LastCall || !slots.has_hidden_rivals() => (due, reason),
+            _ if reason == Reason::LastCall || !slots.has_hidden_rivals() || now < scheduler.serial_until => {
+                (due, reason)
+            }
             Reason::Overflow => (fit(due, least_air, false), reason),
             _ => (fit(due, scheduler.airtime(SHORT_BYTES), true), reason),
         });
@@ -185,10 +196,9 @@ impl Asking<'_> {
     /// The next frame for the one addressee, which is known to be in range.
     fn addressed(&self) -> (Time, Reason) {
         let Self { scheduler, now, links, outlet, demand, traffic } = *self;
-        // The radio retransmits each frame, so a few within the deadline are enough. More come while they are cheap.
-        let risk = outlet.audience.iter().map(|node| links.losses.risk(node)).fold(FAILURE.sqrt(), f64::max);
+        // Frames come as often as the losses call for, and more often while they are cheap.
         let round = outlet.own_air.as_secs_f64() * (traffic.origins * scheduler.outlets.len()) as f64;
-        let gap = (round / scheduler.tuning.value_share).min(TRY_TIME * risk.ln() / FAILURE.ln());
+        let gap = (round / scheduler.tuning.value_share).min(TRY_TIME / probes::tries(links, outlet));
         let (spaced, backed_off) = (outlet.about(Duration::from_secs_f64(gap)), self.backed_off());
         let report = match scheduler.probes.owes_acknowledgement(outlet) {
             true => now,

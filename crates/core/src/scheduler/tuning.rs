@@ -60,8 +60,8 @@ tuning! {
     /// Each node passes an entry on this many times.
     tellings = 2,
 
-    /// A backlog of this many frames asks for a node's whole share. A smaller one asks for the square of its part.
-    full_backlog = 8,
+    /// A bid is good for the air that its backlog fills in this many rounds, which is about how long it stands.
+    bid_rounds = 3.5,
     /// A node's share follows this power of what its bulk is worth.
     preference = 2.4,
     /// The poorest offer gets one frame for this many of the best. Only sending shows a node what its offer is worth.
@@ -116,5 +116,21 @@ tuning! {
     /// The airtime that the team may spend on probes at once.
     probe_burst = 0.15,
     /// The airtime of bulk that may be sent to a node since it was last heard.
-    window = 0.04,
+    window = 0.028,
+    /// x
+    spare_share = 0.04,
+    /// x
+    contention = 0.5,
+    /// x
+    boost = 5,
+    /// x
+    serial_at = 0.7,
+    /// x
+    serial_for = 10,
+    /// x
+    x = 1,
+    /// x
+    y = 1,
+    /// x
+    z = 1,
 }

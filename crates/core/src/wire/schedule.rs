@@ -37,7 +37,7 @@ pub struct Clock {
 pub struct Bid {
     /// What a byte of its bulk is worth, on a logarithmic scale, or [`Bid::PRESSED`].
     pub worth: u8,
-    /// The frames that it has waiting, up to [`Bid::MOST_BACKLOG`].
+    /// What it has waiting, in steps up to [`Bid::MOST_BACKLOG`].
     pub backlog: u8,
 }
 
