@@ -89,6 +89,12 @@ impl ScenarioFile {
             (format!("node.{founders}"), "half of the nodes or more join later", "let fewer nodes join")
         } else if let Some(load) = self.loads.iter().position(|load| load.history > 0 && !later.is_empty()) {
             (format!("load.{load}.history"), "a team that grows can have no `history`", "remove the line")
+        } else if let Some(kind) = self.types.iter().position(|kind| kind.to.iter().flatten().any(joins)) {
+            (
+                format!("type.{kind}.to"),
+                "the founders' team file cannot name a node that joins",
+                "leave it out",
+            )
         } else {
             let nodes = later.iter().map(|node| rille_types::NodeTable::named(&node.name)).collect();
             return Ok(NewcomerFile { nodes });

@@ -498,7 +498,7 @@ pub fn holdings(node: &mut Node, team: &Team, local: Time) -> Vec<rille_check::R
 /// The recipient for which one in four waits for a bulk record is. It follows from the receipt, so restarts keep it.
 fn named_node(Receipt { id, .. }: &Receipt, lasting: NodeSet, cx: &Context) -> Option<NodeId> {
     let def = &cx.team.types[id.kind.index()];
-    let nodes = (def.to.unwrap_or(lasting) & lasting) - NodeSet::of(cx.me);
+    let nodes = (def.to.unwrap_or(cx.team.everyone()) & lasting) - NodeSet::of(cx.me);
     nodes.iter().nth(id.seq as usize % (4 * nodes.len()).max(1)).filter(|_| def.limits.is_none())
 }
 

@@ -130,9 +130,9 @@ impl Draw {
         }
     }
 
-    /// Whether any table so far has this key.
-    pub fn has_set(&self, key: &str) -> bool {
-        self.tables.contains(&format!("\n{key} = "))
+    /// The values that the tables so far give to `key`.
+    pub fn values_of(&self, key: &str) -> impl Iterator<Item = &str> {
+        self.tables.lines().filter_map(move |line| line.strip_prefix(key)?.strip_prefix(" = "))
     }
 
     /// Draws from a second sequence, which leaves the rest of a seed's case as it is without those draws.

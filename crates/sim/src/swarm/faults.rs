@@ -158,12 +158,12 @@ impl Draw {
         }
         let spares = |size: usize, faults: usize| (size / 2).checked_sub(faults);
         // A newcomer is owed only what has not been pruned, which the checks cannot tell from a loss.
+        let (last, faults) = (self.size - 1, self.disk_faults);
         let may_grow = self.size > 2
             && self.theme != Theme::Budget
             && !self.is_spaced
-            && !self.has_set("history")
-            && !self.has_set("to");
-        let (last, faults) = (self.size - 1, self.disk_faults);
+            && self.values_of("history").next().is_none()
+            && !self.values_of("to").any(|nodes| nodes.contains(&name(last)));
         let grows = may_grow
             && spares(last, faults) >= Some(self.retired.len())
             && !self.retired.contains(&last)
