@@ -11,6 +11,7 @@ use rille_types::{BootId, NodeSet, Time};
 use super::holes::PATIENCE;
 use super::{Bulk, Context};
 use crate::RecordId;
+use crate::store::Store;
 use crate::wire::{Boots, Draft, Item};
 
 /// How long a node carries a query for others: the longest that teammates are meant to be apart.
@@ -81,6 +82,13 @@ impl Bulk {
         {
             (query.untold, *repeated_at) = (teammates, cx.now);
         }
+    }
+
+    /// The teammates whose answers this node's queries have long been waiting for.
+    pub fn awaited_by_queries(&self, store: &Store, now: Time) -> NodeSet {
+        let own = store.queries().filter_map(|key| self.queries.known.get(&key));
+        let overdue = own.filter(|query| query.heard_at + PATIENCE * 2 < now);
+        overdue.fold(NodeSet::EMPTY, |nodes, query| nodes | (store.teammates() - query.signed))
     }
 
     /// Has the open queries told to nodes that have come into range.

@@ -46,7 +46,7 @@ impl ClaimsHost {
         let machine = Claims::new(config, store.section(Section::Claims), now);
         let (kind, (_, token)) = (store.schema.claims, cursors::load(store, cursors::CLAIMS));
         cursors::save(store, cursors::CLAIMS, &[kind], &token);
-        let inbox = RunCursor::new(store, vec![kind], &token);
+        let inbox = RunCursor::new(store, vec![kind], &token).with_local_token();
         Self { machine, inbox, pieces: Pieces::default(), token, watch: Watch::default() }
     }
 

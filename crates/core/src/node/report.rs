@@ -144,6 +144,18 @@ impl Node {
         })
     }
 
+    fn query_problem(&self, now: Time) -> Option<String> {
+        let awaited = self.bulk.awaited_by_queries(&self.store, now);
+        let names: Vec<_> = awaited.iter().map(|node| &*self.schema.team.nodes[node.index()]).collect();
+        (!names.is_empty()).then(|| {
+            format!(
+                "A client has presented a token or a receipt from a lost disk or another team. Its call waits for \
+                 word from {}.",
+                names.join(", ")
+            )
+        })
+    }
+
     fn own_problems(&self, now: Time) -> impl Iterator<Item = String> {
         let (counters, radio) = (&self.counters, self.schema.team.radio);
         let silent = now - self.links.born > SILENCE
@@ -173,6 +185,7 @@ impl Node {
                  wait here until it meets another. If none can come, run `rille resume`."
                     .into()
             }),
+            self.query_problem(now),
             self.claims_problem(now),
             self.store.retired.contains(self.store.me).then(|| "The team has retired this node.".into()),
         ];

@@ -16,10 +16,6 @@ impl Store {
             return self.extend(name, ancestry).unwrap_or_else(|| self.add_run(name, ancestry));
         };
         if span.start == 0 && ancestry.is_better_than(self[no].ancestry) {
-            if self[no].ancestry == Ancestry::Lost {
-                self[no].was_lost = true;
-                self.log.put(&table::key(table::RELINKED, &no.to_be_bytes()), &[]);
-            }
             self.link(no, ancestry);
             self.save_run(no);
             // Whatever waited for the ancestry, here or further down the chain, looks again after the commit.
@@ -139,12 +135,6 @@ impl Store {
     /// The runs before `no` in its stream, nearest first, with how much of each precedes it.
     pub fn ancestors(&self, no: RunNo) -> impl Iterator<Item = (RunNo, u64)> {
         std::iter::successors(self[no].parent, |(parent, _)| self[*parent].parent)
-    }
-
-    /// Those of them that a subscriber reads before it. One may have read a run while its link was lost.
-    pub fn read_before(&self, no: RunNo) -> impl Iterator<Item = (RunNo, u64)> {
-        let parent = |no: RunNo| self[no].parent.filter(|_| !self[no].was_lost);
-        std::iter::successors(parent(no), move |(run, _)| parent(*run))
     }
 
     /// Whether a place, a run and an offset, comes no later than another on one chain.

@@ -120,7 +120,6 @@ impl Store {
             let name = RunName { kind, origin: stored.origin, boot: stored.boot };
             let mut run = Run::new(name, stored.ancestry, self.schema.team.nodes.len());
             (run.later_boots, run.pruned) = (later_boots, stored.pruned);
-            run.was_lost = self.log.get(&table::key(table::RELINKED, &no.to_be_bytes())).is_some();
             run.applied = if damaged { 0 } else { stored.applied };
             run.acked =
                 table::load(&self.log, &table::key(table::ACKED, &no.to_be_bytes())).unwrap_or(run.acked);

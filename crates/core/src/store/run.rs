@@ -17,8 +17,6 @@ pub struct Run {
     pub(super) later_boots: Vec<(BootId, u64)>,
     /// The run in which its ancestry lies, and how much of it precedes this one.
     pub parent: Option<(RunNo, u64)>,
-    /// Whether its link was lost here, and has come back.
-    pub(super) was_lost: bool,
     /// The runs that follow some of it.
     pub children: Vec<RunNo>,
     /// The run is at least this long.
@@ -57,7 +55,6 @@ impl Run {
             ancestry,
             parent: None,
             later_boots: Vec::new(),
-            was_lost: false,
             children: Vec::new(),
             end: 0,
             reached: 0,

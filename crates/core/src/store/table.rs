@@ -38,8 +38,6 @@ pub const BOOTS: u8 = b'p';
 pub const WRITTEN: u8 = b'n';
 /// Type number, origin and boot: a query about a place that a client has presented.
 pub const QUERY: u8 = b'q';
-/// Run number: present if its link was lost and has come back.
-pub const RELINKED: u8 = b'K';
 /// Run number: how long an own run was last heard to be, beyond what this disk had of it.
 pub const HEARD_END: u8 = b'E';
 /// Run number: what each node has acknowledged.

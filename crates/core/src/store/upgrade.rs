@@ -14,7 +14,7 @@ const SPARE: u8 = b'X';
 /// How many spares of a value are followed. Damage can make their list a ring.
 const MOST_SPARES: usize = 8;
 /// The entries by which format 1 guessed the order of a node's boots.
-const RETIRED_TAGS: [u8; 8] = [b'D', b'd', b'J', b'O', b'Q', b'W', b'w', SPARE];
+const RETIRED_TAGS: [u8; 9] = [b'D', b'd', b'J', b'K', b'O', b'Q', b'W', b'w', SPARE];
 
 impl Store {
     /// Runs once the runs are loaded, and before the values are.

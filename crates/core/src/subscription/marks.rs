@@ -2,8 +2,9 @@
 //!
 //! A mark implies that all before it on its chain was read, so earlier marks can go. But a node that came back with an
 //! old disk would deliver those boots again, if no teammate could tell it the chain. So a mark goes only once the chain
-//! from a later mark back to it is *widely known*: on more disks than may be lost at once.
+//! from a later mark back to it is *widely known*: on more disks than may be lost at once, or on all.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -22,7 +23,11 @@ type Key = (TypeId, NodeId, RunNo, u64);
 
 /// The marks of a token whose boots are known here, each with its position.
 #[derive(Default)]
-pub struct Marks(BTreeMap<Key, u64>);
+pub struct Marks {
+    positions: BTreeMap<Key, u64>,
+    /// Whether the token never leaves this disk, which therefore always knows its boots.
+    pub is_local: bool,
+}
 
 fn key(run: &Run, no: RunNo, start: u64) -> Key {
     (run.name.kind, run.name.origin, no, start)
@@ -35,19 +40,19 @@ fn before(run: &Run, no: RunNo, end: u64) -> RangeInclusive<Key> {
 
 impl Marks {
     pub fn has(&self, store: &Store, no: RunNo, span: Span) -> bool {
-        self.0.contains_key(&key(&store[no], no, span.start))
+        self.positions.contains_key(&key(&store[no], no, span.start))
     }
 
     /// Moves a boot's mark on. Returns whether it is new to that span.
     pub fn set(&mut self, store: &Store, no: RunNo, span: Span, position: u64) -> bool {
         let earlier = store.ancestors(no).map(|(run, len)| (run, store[run].span_before(len)));
         for (run, part) in earlier.take_while(|(_, part)| span.offset > 0 && part.name == span.name) {
-            self.0.remove(&key(&store[run], run, part.start));
+            self.positions.remove(&key(&store[run], run, part.start));
         }
-        let before = self.0.len();
-        let mark = self.0.entry(key(&store[no], no, span.start)).or_default();
+        let before = self.positions.len();
+        let mark = self.positions.entry(key(&store[no], no, span.start)).or_default();
         *mark = position.max(*mark);
-        self.0.len() > before
+        self.positions.len() > before
     }
 
     /// Drops the marks that those up to `end` of a run make needless. Returns their boots.
@@ -56,24 +61,26 @@ impl Marks {
             (if store[no].children.is_empty() { usize::MAX } else { REPLAY_REACH }, Vec::new());
         let stream = key(&store[no], 0, 0)..=key(&store[no], RunNo::MAX, u64::MAX);
         let (mut is_anchored, mut newer_boots) = (false, 0);
-        for (no, end) in std::iter::once((no, end)).chain(store.read_before(no)).take(reach) {
-            if self.0.range(stream.clone()).nth(1).is_none() {
+        for (no, end) in std::iter::once((no, end)).chain(store.ancestors(no)).take(reach) {
+            if self.positions.range(stream.clone()).nth(1).is_none() {
                 break;
             }
-            let (run, known) = (&store[no], widely_known(store, no, newer_boots).min(end));
+            let (run, known) =
+                (&store[no], if self.is_local { end } else { widely_known(store, no, newer_boots).min(end) });
             newer_boots += run.span_count();
             is_anchored &= known > 0;
             if known == 0 {
                 continue;
             }
-            let last = self.0.range(before(run, no, known)).next_back().map(|(&(.., start), _)| start);
+            let last =
+                self.positions.range(before(run, no, known)).next_back().map(|(&(.., start), _)| start);
             let Some(limit) = (if is_anchored { Some(end) } else { last }) else { continue };
             is_anchored = true;
             if limit > 0 {
                 // A mark beyond where the chain leaves its boot says more than the chain does.
                 let is_implied =
                     |&(.., start): &Key, position: &mut u64| *position <= run.span_at(start).end.min(limit);
-                let implied = self.0.extract_if(before(run, no, limit), is_implied);
+                let implied = self.positions.extract_if(before(run, no, limit), is_implied);
                 dropped.extend(implied.map(|((.., start), _)| run.span_at(start).name.boot));
             }
         }
@@ -92,8 +99,7 @@ pub fn widely_known(store: &Store, no: RunNo, newer_boots: usize) -> u64 {
         });
     }
     // Whoever has acknowledged a byte knows the boots before it. This node is one more holder.
-    let teammates = team.disk_faults.max(2).min(team.nodes.len() - 1);
     let mut acked: Vec<_> = store.teammates().iter().map(|node| run.acked[node.index()]).collect();
-    acked.sort_unstable();
-    acked.len().checked_sub(teammates).and_then(|index| acked.get(index).copied()).unwrap_or(0)
+    acked.sort_unstable_by_key(|acked| Reverse(*acked));
+    acked.into_iter().take(team.disk_faults.max(2)).min().unwrap_or(u64::MAX)
 }

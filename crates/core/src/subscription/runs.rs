@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - A byte is read only after all that precedes it on its chain. So a mark in a token implies that all before it was read.
+//!   A chain whose link is lost starts with a gap, which stands for all that a backup may bring back before it.
 //! - A token only moves this cursor. A mark that this disk does not know stays pending, and takes effect when teammates
 //!   bring its boot, before any of that is read.
 //! - While a pending mark may imply that some of a stream was read, only the boots with marks of their own go on.
@@ -60,13 +61,19 @@ impl RunCursor {
         cursor
     }
 
+    /// For a token that is saved only on this disk, and so needs no marks in case the disk is lost.
+    pub fn with_local_token(mut self) -> Self {
+        self.marks.is_local = true;
+        self
+    }
+
     /// The marks of a subscriber that has read all that it can. What waits here behind a hole is still to come.
     pub fn token_of_all(store: &mut Store, kinds: &[TypeId]) -> Token {
         let is_started = |no: RunNo| store[no].rooted && store[no].durable() > 0 && !store.is_carried(no);
         let is_implied = |no: RunNo| {
             let implies = |&child: &RunNo| {
                 is_started(child)
-                    && store.read_before(child).next() == Some((no, store[no].end))
+                    && store[child].parent == Some((no, store[no].end))
                     && widely_known(store, child, 0) > 0
             };
             store[no].children.iter().any(implies) && widely_known(store, no, 0) > 0
@@ -104,7 +111,7 @@ impl RunCursor {
             let position = span.position(mark.seq);
             self.marks.set(store, no, span, position);
             self.resume_at(store, no, position.min(span.end).min(store[no].end));
-            let mut earlier = store.read_before(no);
+            let mut earlier = store.ancestors(no);
             while traced.insert(no)
                 && let Some((parent, len)) = earlier.next()
             {
@@ -265,7 +272,7 @@ impl RunCursor {
     }
 
     fn may_start(&self, store: &mut Store, no: RunNo) -> bool {
-        let Some((parent, len)) = store.read_before(no).next() else {
+        let Some((parent, len)) = store[no].parent else {
             return store[no].ancestry != Ancestry::Unknown;
         };
         match self.passed.get(&parent) {
@@ -283,15 +290,14 @@ impl RunCursor {
         }
     }
 
-    /// Panics if a run has been read before its parent, or beyond its end.
+    /// Panics if a run has been read beyond its end, or without knowing what precedes it.
     pub fn check_invariants(&self, store: &Store) {
         for (&no, &passed) in &self.passed {
             let run = &store[no];
             assert!(passed <= run.end, "a subscriber has read beyond the end of {:?}", run.name);
-            let has_started = |(parent, _)| self.passed.contains_key(&parent);
             let is_pending = self.pending.contains_key(&(run.name.kind, run.name.origin));
-            let is_in_order = store.read_before(no).next().is_none_or(has_started) || is_pending;
-            assert!(is_in_order, "a subscriber has read {:?} before its parent", run.name);
+            let is_placed = run.ancestry != Ancestry::Unknown || is_pending;
+            assert!(is_placed, "a subscriber has started {:?}, which may follow anything", run.name);
         }
     }
 }
