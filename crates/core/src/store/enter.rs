@@ -77,7 +77,8 @@ impl Store {
                 self.set_current(kind, &key, self[value.run].name.origin, Some(value), None);
                 self.give_way(&key, value, new, again);
             }
-        } else if let Some(tombstone) = tombstone {
+        } else if let Some(tombstone) = tombstone.filter(|_| old.is_none()) {
+            // The key is back. If a value from a lost past has done that, the deletion has lost.
             again.extend(self.weigh_own_loss(key, tombstone, new));
         }
     }
