@@ -90,7 +90,7 @@ pub struct Application {
     open_writes: BTreeMap<CallId, Vec<u64>>,
     open_claims: BTreeMap<CallId, (u64, Request)>,
     open_waits: BTreeMap<CallId, Receipt>,
-    /// The nodes that are never retired, for which it may wait by name.
+    /// The nodes that are in the team throughout, for which it may wait by name.
     lasting: NodeSet,
     /// Waits that a boot took with it, to ask of the next.
     cut_waits: Vec<Receipt>,
@@ -126,7 +126,7 @@ impl Application {
             open_writes: BTreeMap::new(),
             open_claims: BTreeMap::new(),
             open_waits: BTreeMap::new(),
-            lasting: scenario.team.everyone() - scenario.retired(),
+            lasting: NodeSet::all(scenario.nodes.len() - scenario.team.newcomers) - scenario.retired(),
             cut_waits: Vec::new(),
             next_read: Time::ZERO,
             awake: true,
