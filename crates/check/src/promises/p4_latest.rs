@@ -104,13 +104,17 @@ impl Latest {
         self.floors_lost.insert(node, at);
     }
 
-    /// Whether `node` must still keep its application from falling below `sight`: by its floors, or its intact disk.
-    fn binds(&self, facts: &Facts, node: NodeId, sight: &Sight) -> bool {
-        facts.history.life(node) == 0 || self.floors_lost.get(&node).is_none_or(|&lost| lost < sight.at)
+    /// Whether `node` must at `now` still keep its application from falling below `sight`: by its floors, or by its
+    /// intact disk. No disk holds a value that has expired.
+    fn binds(&self, facts: &Facts, now: Time, (node, slot): (NodeId, usize), sight: &Sight) -> bool {
+        let is_alive =
+            || facts.expiry(facts.history.slots[slot].kind).is_none_or(|life| now <= sight.called + life);
+        self.floors_lost.get(&node).is_none_or(|&lost| lost < sight.at)
+            || facts.history.life(node) == 0 && is_alive()
     }
 
-    fn floor(&self, facts: &Facts, node: NodeId, slot: usize) -> Option<Sight> {
-        self.slots[slot].seen[node.index()].floor.filter(|floor| self.binds(facts, node, floor))
+    fn floor(&self, facts: &Facts, now: Time, node: NodeId, slot: usize) -> Option<Sight> {
+        self.slots[slot].seen[node.index()].floor.filter(|floor| self.binds(facts, now, (node, slot), floor))
     }
 
     pub fn called(&mut self, facts: &Facts, call: &Call) {
@@ -123,13 +127,8 @@ impl Latest {
             seen: vec![Seen::default(); facts.team_size()],
         });
         let of_key = facts.history.slots_of(call.kind, &slots[call.write.slot as usize].key);
-        // No node holds a value that has expired, so only a client that remembers it can ask to beat it.
-        let is_gone = |sight: &Sight| {
-            self.floors_lost.get(&call.origin).is_some_and(|&lost| lost >= sight.at)
-                && facts.expiry(call.kind).is_some_and(|expiry| sight.called + expiry < call.write.called)
-        };
-        let seen = of_key.filter_map(|slot| Some((slot, self.floor(facts, call.origin, slot)?)));
-        let seen = seen.filter(|(_, sight)| !is_gone(sight)).collect();
+        let floor = |slot| Some((slot, self.floor(facts, call.write.called, call.origin, slot)?));
+        let seen = of_key.filter_map(floor).collect();
         self.to_beat.insert(call.number, seen);
     }
 
@@ -181,7 +180,8 @@ impl Latest {
     }
 
     fn met(&mut self, facts: &Facts, node: NodeId, slot: usize, sight: Sight) {
-        let is_higher = self.floor(facts, node, slot).is_none_or(|floor| floor.version < sight.version);
+        let is_higher =
+            self.floor(facts, sight.at, node, slot).is_none_or(|floor| floor.version < sight.version);
         let seen = &mut self.slots[slot].seen[node.index()];
         seen.highest = seen.highest.max(sight.version);
         if is_higher {
@@ -202,8 +202,9 @@ impl Latest {
         seen.highest_delivered = seen.highest_delivered.max(Some(version));
         let delivered = seen.delivered.replace(sight);
         // A subscription may lag behind reads and receipts, but not put an older write above them.
-        let floor = self.floor(facts, node, slot).filter(|floor| floor.version <= version);
-        let mut seen = delivered.filter(|before| self.binds(facts, node, before)).into_iter().chain(floor);
+        let floor = self.floor(facts, at, node, slot).filter(|floor| floor.version <= version);
+        let mut seen =
+            delivered.filter(|before| self.binds(facts, at, (node, slot), before)).into_iter().chain(floor);
         if let Some(before) = seen.find(|before| sight.goes_back(facts, slot, before)) {
             violations.add(Promise::P4, at, node, || {
                 format!("got {} as version {version} {}", facts.describe(entry), before.after())
@@ -225,7 +226,7 @@ impl Latest {
         let lasting = facts.expiry(kind).is_none();
         for slot in facts.history.slots_of(kind, key) {
             let origin = facts.history.slots[slot].origin;
-            let Some(before) = self.floor(facts, node, slot).filter(|floor| floor.at <= called) else {
+            let Some(before) = self.floor(facts, at, node, slot).filter(|floor| floor.at <= called) else {
                 continue;
             };
             let loses = |(entry, version): &(Entry, u64)| (*version, entry.origin) < (before.version, origin);
