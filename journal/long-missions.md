@@ -1,5 +1,7 @@
 # What grows on a long mission
 
+`boots.md` has since replaced a run for each boot, and with it the runs at rest and the refill that this entry describes.
+
 ## The problem
 
 `hot-values.md` tells of a fault that no scenario showed, because none lasts long enough. So the core was read for every

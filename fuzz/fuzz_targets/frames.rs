@@ -28,21 +28,23 @@ struct Label {
     origin: u8,
     ancestry: u8,
     kind: u8,
-    is_proxy: bool,
+    /// The ancestry's third bit: a run of copies, or a boot that continues its parent's run.
+    is_variant: bool,
     /// Its own and its parent's. The two nodes' boots are small numbers too.
     boots: [u8; 2],
-    /// The parent's length, and the depth with the bit for a link that was lost.
-    link: [u8; 2],
+    parent_len: u8,
+    /// Where the boot starts in the sender's run.
+    shift: u8,
 }
 
 impl Label {
     fn bytes(self) -> Vec<u8> {
         const AFTER: u8 = 2;
-        let (ancestry, kind) = (self.ancestry % 4, (self.kind % 8) | u8::from(self.is_proxy) << 7);
+        let (ancestry, kind) = (self.ancestry % 4, (self.kind % 8) | u8::from(self.is_variant) << 7);
         let [boot, parent] = self.boots.map(|boot| BootId::from_u64(u64::from(boot % 8)).0);
         let head = [(self.alias % 16) << 1 | 1, ancestry << 5 | (self.origin % 4), kind];
-        let link = [&parent[..], &self.link.map(|varint| varint % 128)].concat();
-        [&head[..], &boot, if ancestry == AFTER { &link } else { &[] }].concat()
+        let link = [&parent[..], &[self.parent_len % 128]].concat();
+        [&head[..], &boot, if ancestry == AFTER { &link } else { &[] }, &[self.shift % 128]].concat()
     }
 }
 
