@@ -19,6 +19,9 @@ use crate::recorder::{Path, PathCounts};
 use crate::setup::{SetupError, prepare};
 use crate::trace;
 
+/// All simulated nodes share the codec's cache, and with this much room most tiles are decoded only once.
+const CACHE_BYTES: usize = 256 << 20;
+
 /// How often to look whether the team has settled.
 const SETTLE_STEP: Duration = Duration::from_millis(100);
 /// The same for what its nodes hold, which takes longer.
@@ -75,6 +78,7 @@ pub struct Simulation {
 impl Simulation {
     /// The team at time 0, with its history and backlog in place.
     pub fn new(scenario: &Scenario) -> Result<Self, SetupError> {
+        rille_codec::set_cache_bytes(CACHE_BYTES);
         let mut judge = Judge::new(scenario);
         let nodes = scenario.node_ids().zip(prepare(scenario, &mut judge)?);
         let crew = Crew::new(nodes.map(|(me, prepared)| Machine::new(scenario, me, prepared)));

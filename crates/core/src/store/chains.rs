@@ -30,7 +30,7 @@ struct Rule {
     percent: usize,
 }
 
-const LATEST: Rule = Rule { deltas: 1, percent: 50 };
+const LATEST: Rule = Rule { deltas: 7, percent: 200 };
 const ALL: Rule = Rule { deltas: rille_codec::MOST_DELTAS, percent: 1000 };
 
 #[derive(Default)]
@@ -72,9 +72,8 @@ impl Store {
             true => place.start < self[no].sent.min(self.held_from(no)),
             false => self[no].settled.contains(&(place.end - 1)),
         };
-        let depth = if is_latest { 0 } else { places.iter().rposition(is_fit)? };
-        let whole_bytes = places[0].end - places[0].start;
-        if !is_fit(&places[depth]) || depth >= rule.deltas || self[no].end + ahead + whole_bytes > last_end {
+        let (depth, whole_bytes) = (places.iter().rposition(is_fit)?, places[0].end - places[0].start);
+        if depth >= rule.deltas || self[no].end + ahead + whole_bytes > last_end {
             return None;
         }
         // Reading it now finds any damage, which must not take a write that is saved later.
