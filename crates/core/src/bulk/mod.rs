@@ -321,7 +321,7 @@ impl Bulk {
 
     /// When news for the outlet is worth a frame, and when news of claims is.
     pub fn due(&self, outlet: usize) -> (Time, Time) {
-        match self.lineage.has_news(self.teller.audience(outlet)) {
+        match self.lineage.has_news(self.teller.audience(outlet) & self.neighbours) {
             // Every item about the run waits for it, claim messages too.
             true => (Time::ZERO, Time::ZERO),
             false => self.teller.due(outlet),
