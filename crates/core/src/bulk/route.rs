@@ -6,61 +6,91 @@
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
-use super::Context;
+use super::{Bulk, Context};
 
-/// What the carriers towards one node count for together. A hop short of the last is worth less than that one, or bytes
-/// would pile up on the way.
+/// What the carriers towards one node count for together, while they hold nothing. A hop short of the last gives nothing yet.
 const CARRY_WORTH: f32 = 0.5;
+/// That halves when one of them has this many seconds of the radio's rate to pass on, or bytes would pile up on the way.
+const BACKLOG_SECONDS: f32 = 0.8;
 /// What a node counts for that keeps a `latest` value without being owed it, or that may never meet one who is.
 const SPARE_WORTH: f32 = 0.1;
 
-#[derive(Default)]
 pub struct Routes {
     /// The nodes that are sent all that they lack, and those of them that count in full.
     takers: NodeSet,
     owed: NodeSet,
-    /// For each node out of range that lacks some of the run, the neighbours of which one should have each byte.
-    ways: Vec<NodeSet>,
+    ways: Vec<Way>,
+    /// How much more each listener counts for because the recipients are few.
+    scale: f32,
 }
 
-impl Routes {
-    /// `known`: the neighbours that have said what they hold of the run.
-    pub fn new(cx: &Context, no: RunNo, known: NodeSet) -> Self {
+/// Towards one node out of range that lacks some of the run.
+struct Way {
+    /// The neighbours of which one should have each byte.
+    nodes: NodeSet,
+    /// What each of them counts for.
+    worth: f32,
+}
+
+impl Bulk {
+    pub(super) fn routes(&self, cx: &Context, no: RunNo) -> Routes {
         let (store, everyone) = (&*cx.store, cx.store.schema.team.everyone());
-        if store.schema[store[no].name.kind].to.is_none() {
-            return Self { takers: everyone, owed: everyone, ways: Vec::new() };
-        }
-        let owed = store.owed_to(no);
-        let mut routes =
-            Self { takers: if store.has_carriers(no) { owed } else { everyone }, owed, ways: Vec::new() };
+        let mut routes = Routes { takers: everyone, owed: everyone, ways: Vec::new(), scale: 1.0 };
+        let Some(to) = store.schema[store[no].name.kind].to else { return routes };
+        // By its listeners alone a type for few would lose to every type for all. The full ratio would undo priorities.
+        routes.scale = ((everyone.len() - 1) as f32 / to.len() as f32).sqrt().max(1.0);
+        routes.owed = store.owed_to(no);
+        routes.takers = if store.has_carriers(no) { routes.owed } else { everyone };
+        let carriers = (cx.sharing(no) & self.views[no as usize].known) - store.retired;
         let lacks = |node: &NodeId| store[no].acked[node.index()] < store[no].top();
-        for node in (owed & store.teammates()).iter().filter(lacks) {
-            match cx.links.nearer_to(cx.now, node) {
-                Some(nearer) => routes.ways.push((nearer & known) - store.retired),
+        for target in (routes.owed & store.teammates()).iter().filter(lacks) {
+            match cx.links.nearer_to(cx.now, target).map(|nearer| nearer & carriers) {
                 None => routes.takers = everyone,
+                Some(nodes) if nodes.is_empty() => {}
+                Some(nodes) => {
+                    let backlog =
+                        nodes.iter().map(|node| self.backlog(cx, no, node, target)).fold(0, u64::max);
+                    let seconds = backlog as f32 * 8.0 / store.schema.team.radio.rate_bps as f32;
+                    let worth = CARRY_WORTH / (1.0 + seconds / BACKLOG_SECONDS) / nodes.len() as f32;
+                    routes.ways.push(Way { nodes, worth });
+                }
             }
         }
-        routes.ways.retain(|way| !way.is_empty());
         routes
     }
 
+    /// The bytes of a run's type that `carrier` has yet to pass on to `target`.
+    fn backlog(&self, cx: &Context, no: RunNo, carrier: NodeId, target: NodeId) -> u64 {
+        let waiting = cx.store.runs_of(cx.store[no].name.kind).map(|(no, run)| {
+            self.views[no as usize].nodes[carrier.index()]
+                .prefix
+                .min(run.end)
+                .saturating_sub(run.acked[target.index()])
+        });
+        waiting.sum()
+    }
+}
+
+impl Routes {
     /// The nodes that may be sent anything.
     pub fn listeners(&self) -> NodeSet {
-        self.ways.iter().fold(self.takers, |nodes, way| nodes | *way)
+        self.ways.iter().fold(self.takers, |nodes, way| nodes | way.nodes)
     }
 
     /// Those who should be sent some bytes, of the nodes that are `lacking` them and have no copy on its way.
     pub fn want(&self, lacking: NodeSet) -> NodeSet {
-        let open = self.ways.iter().filter(|way| lacking.covers(**way));
-        open.fold(lacking & self.takers, |want, way| want | *way)
+        let open = self.ways.iter().filter(|way| lacking.covers(way.nodes));
+        open.fold(lacking & self.takers, |want, way| want | way.nodes)
     }
 
     /// For how many ordinary listeners `node` counts.
     pub fn worth(&self, node: NodeId) -> f32 {
-        if self.owed.contains(node) {
-            return 1.0;
-        }
-        let ways = self.ways.iter().filter(|way| way.contains(node));
-        ways.map(|way| CARRY_WORTH / way.len() as f32).sum::<f32>().max(SPARE_WORTH)
+        let carried: f32 = self.ways.iter().filter(|way| way.nodes.contains(node)).map(|way| way.worth).sum();
+        self.scale
+            * match () {
+                () if self.owed.contains(node) => 1.0,
+                () if self.takers.contains(node) => carried.max(SPARE_WORTH),
+                () => carried,
+            }
     }
 }

@@ -101,7 +101,7 @@ impl Bulk {
         offers.bytes.clear();
         offers.voids.clear();
         let (run, view, class) = (&cx.store[no], &self.views[no as usize], cx.class(no));
-        let routes = Routes::new(cx, no, cx.sharing(no) & view.known);
+        let routes = self.routes(cx, no);
         let audience = lacking & listeners & routes.listeners();
         let summary_delay = self.summary_delay(cx, no);
         let flight_time = self.tempo.flight_time(summary_delay);
@@ -300,8 +300,9 @@ impl Surveyor<'_> {
         }
         let mut gains = [0; MAX_NODES];
         for node in want.iter() {
+            // An offer that is worth nothing would never be sent.
             gains[node.index()] =
-                (duties.share(node) * self.gain(node, range.start) * Offer::FULL_GAIN) as u16;
+                ((duties.share(node) * self.gain(node, range.start) * Offer::FULL_GAIN) as u16).max(1);
         }
         let is_lost = span.flying.covers(want);
         let leads = duties.theirs != want && !(is_lost && self.awaits(span.flown + self.gather_time));
