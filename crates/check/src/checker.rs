@@ -1,5 +1,7 @@
 //! Hands each observation to the promises and figures that it bears on.
 
+use std::collections::BTreeMap;
+
 use rille_types::{NodeId, Policy, Time, TypeId};
 
 use crate::facts::Facts;
@@ -17,6 +19,7 @@ use crate::report::Timeline;
 use crate::violation::Violations;
 use crate::{
     LatestFigures, NodeChange, Observation, Phase, Promise, Record, RecordId, Report, Request, Setup,
+    TypeBytes,
 };
 
 /// Watches one team's run.
@@ -35,6 +38,7 @@ pub struct Checker {
     shares: Shares,
     air: Air,
     usage: Usage,
+    bytes: BTreeMap<String, TypeBytes>,
 }
 
 impl Checker {
@@ -54,6 +58,7 @@ impl Checker {
             shares: Shares::new(&facts),
             air: Air::default(),
             usage: Usage::default(),
+            bytes: BTreeMap::new(),
             facts,
         }
     }
@@ -153,6 +158,9 @@ impl Checker {
             Observation::Counters(node, counters) => {
                 self.air.counters(&self.facts, at, &counters);
                 self.usage.add_device_bytes(self.facts.name(node), counters.device_bytes);
+            }
+            Observation::Coded(kind, bytes) => {
+                self.bytes.entry(self.facts.def(kind).name.clone()).or_default().add(bytes)
             }
             Observation::Process(_, process) => self.usage.add_process(&process),
             Observation::Failure(node, evidence) => {
@@ -360,15 +368,23 @@ impl Checker {
                 self.object_to_call(Promise::Service, end, call, "it was never answered");
             }
         }
-        let Self { facts, mut violations, deadline, claims, shares, air, usage, .. } = self;
+        let Self { facts, mut violations, deadline, claims, shares, air, usage, bytes, .. } = self;
         claims.judge_refusals(&facts, &mut violations);
         needless::slow_claims(&facts, &mut violations, &claims.calls, end);
         let urgent = deadline.finish(&facts, &mut violations, end);
         violations.listed.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let (team, types) = shares.finish(&facts, end, violations.counts.values().sum());
         let claims = figures::count_claims(&facts, &claims.calls, end);
-        let tally =
-            Tally { teams: vec![team], types, urgent, latest, claims, air: air.finish(&facts, end), usage };
+        let tally = Tally {
+            teams: vec![team],
+            types,
+            urgent,
+            latest,
+            claims,
+            air: air.finish(&facts, end),
+            usage,
+            bytes,
+        };
         let timeline = Timeline::new(&facts);
         Report::new(facts.setup.name, violations.listed, violations.counts, tally, Some(timeline))
     }

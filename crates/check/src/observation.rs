@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::TypeBytes;
 use rille_claims::{Outcome, Request};
 use rille_scenario::{Access, FaultKind, Scenario, Trouble};
 use rille_types::{BootId, NodeId, NodeSet, Team, Time, TypeId};
@@ -241,6 +242,8 @@ pub enum Observation {
     QueueDrop,
     /// A node's counters, which are added to those given before: give each boot's once, or differences.
     Counters(NodeId, Counters),
+    /// What a node has counted of a type, which is added up in the same way.
+    Coded(TypeId, TypeBytes),
     /// What a node's real processes used over the whole run.
     Process(NodeId, Process),
     /// The driver saw something wrong that no other observation shows, such as a node that failed to start.

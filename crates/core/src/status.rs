@@ -34,6 +34,17 @@ pub struct Status {
     pub problems: Vec<String>,
     /// Totals since this boot.
     pub counters: Counters,
+    /// For each type of the team file.
+    pub type_bytes: Vec<TypeBytes>,
+}
+
+/// What coding has made of the records that this boot wrote to one type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TypeBytes {
+    /// Their payloads.
+    pub written: u64,
+    /// One copy of each as it is sent, with its key and checksums. A time-sensitive record counts once it has left.
+    pub sent: u64,
 }
 
 /// The link to one teammate, and what it is owed.

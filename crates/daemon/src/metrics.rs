@@ -11,7 +11,7 @@ use hyper::service::service_fn;
 use hyper::{Response, StatusCode, http};
 use hyper_util::rt::TokioIo;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
-use rille_core::{Counters, Link, PeerStatus, Status};
+use rille_core::{Counters, Link, PeerStatus, Status, TypeBytes};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
@@ -62,6 +62,7 @@ fn render(identity: &Identity, status: &Status) -> Result<String> {
     page.node(status)?;
     page.peers(&status.peers)?;
     page.totals(&status.counters)?;
+    page.types(&status.type_bytes)?;
     TextEncoder::new().encode_to_string(&page.registry.gather())
 }
 
@@ -166,6 +167,18 @@ impl Page<'_> {
                 ("undecodable", totals.bulk_undecodable),
             ],
         )
+    }
+
+    fn types(&self, types: &[TypeBytes]) -> Result<()> {
+        let written =
+            self.counter("type_written_bytes_total", "Payloads that this node has written", &["type"])?;
+        let sent =
+            self.counter("type_sent_bytes_total", "One copy of each of them as it is sent", &["type"])?;
+        for (def, bytes) in self.identity.team.types.iter().zip(types) {
+            written.with_label_values(&[&def.name]).inc_by(bytes.written);
+            sent.with_label_values(&[&def.name]).inc_by(bytes.sent);
+        }
+        Ok(())
     }
 
     fn split_counter(&self, (name, help, label): (&str, &str, &str), parts: &[(&str, u64)]) -> Result<()> {

@@ -199,8 +199,11 @@ impl<'a> Member<'a> {
     /// Gives the checker the node's counters, if it can answer.
     async fn count(&mut self) {
         if self.process.is_some() && !self.paused {
-            let counters = self.meter.read_counters(&self.dir).await;
+            let (counters, coded) = self.meter.read_counters(&self.dir).await;
             self.recorder.observe(Observation::Counters(self.node, counters));
+            for (kind, bytes) in (0..).zip(coded) {
+                self.recorder.observe(Observation::Coded(rille_types::TypeId(kind), bytes));
+            }
         }
     }
 

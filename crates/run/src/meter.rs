@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use rille_check::{Counters, FrameBytes, Process};
+use rille_check::{Counters, FrameBytes, Process, TypeBytes};
 use rille_client::{Client, proto};
 use rille_types::NodeDir;
 
@@ -18,6 +18,7 @@ pub(crate) struct Meter {
     pub used: Process,
     /// This boot's counters when they were last read.
     counted: proto::Counters,
+    coded: Vec<TypeBytes>,
 }
 
 impl Meter {
@@ -25,15 +26,20 @@ impl Meter {
         self.used.max_start = self.used.max_start.max(after);
     }
 
-    /// What the node has counted since the last reading.
-    pub async fn read_counters(&mut self, dir: &NodeDir) -> Counters {
+    /// What the node has counted since the last reading, in all and for each type.
+    pub async fn read_counters(&mut self, dir: &NodeDir) -> (Counters, Vec<TypeBytes>) {
         let status = tokio::time::timeout(PATIENCE, Client::new(dir.socket()).status()).await;
-        let Some(now) = status.ok().and_then(|status| status.ok()?.counters) else {
-            return Counters::default();
+        let Ok(Ok(proto::Status { counters: Some(now), types, .. })) = status else {
+            return Default::default();
         };
+        self.coded.resize(types.len(), TypeBytes::default());
+        let totals =
+            types.iter().map(|kind| TypeBytes { written: kind.written_bytes, sent: kind.sent_bytes });
+        let coded =
+            self.coded.iter_mut().zip(totals).map(|(before, totals)| before.rise_to(totals)).collect();
         let before = std::mem::replace(&mut self.counted, now);
         let rise = |count: fn(&proto::Counters) -> u64| count(&now).saturating_sub(count(&before));
-        Counters {
+        let counters = Counters {
             sent: FrameBytes {
                 header: rise(|counters| counters.sent_header),
                 control: rise(|counters| counters.sent_control),
@@ -44,7 +50,8 @@ impl Meter {
             bulk_duplicate: rise(|counters| counters.bulk_duplicate),
             bulk_undecodable: rise(|counters| counters.bulk_undecodable),
             device_bytes: 0,
-        }
+        };
+        (counters, coded)
     }
 
     /// Adds up a boot whose process is about to be killed. Returns the bytes that it wrote to the device.
@@ -55,7 +62,7 @@ impl Meter {
         self.used.cpu +=
             Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second().try_into()?;
         self.used.running += process.launched.elapsed();
-        self.counted = proto::Counters::default();
+        (self.counted, self.coded) = Default::default();
         // A kernel may be built without I/O accounting.
         Ok(facts.io().map_or(0, |io| io.write_bytes))
     }

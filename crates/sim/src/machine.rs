@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
-use rille_check::{NodeChange, Observation};
+use rille_check::{NodeChange, Observation, TypeBytes};
 use rille_claims::TaskView;
 use rille_core::{Config, Counters, Node, Status, Tuning};
 use rille_log::Commit;
@@ -45,6 +45,7 @@ struct Process {
     idle_wakes: (u64, u32),
     /// Its totals when they were last recorded.
     counted: Counters,
+    coded: Vec<TypeBytes>,
 }
 
 pub struct Machine {
@@ -259,8 +260,9 @@ impl Machine {
             may_be_full: self.storage.may_be_full(now),
             recorder: &mut self.recorder,
         });
-        let counted = Counters::default();
-        self.process = Some(Process { node, commit: None, socket: Vec::new(), idle_wakes: (0, 0), counted });
+        let (counted, coded) = (Counters::default(), vec![TypeBytes::default(); node.type_bytes().len()]);
+        self.process =
+            Some(Process { node, commit: None, socket: Vec::new(), idle_wakes: (0, 0), counted, coded });
     }
 
     /// Records what the node has counted since the last time.
@@ -268,6 +270,10 @@ impl Machine {
         let Some(process) = &mut self.process else { return };
         let totals = [std::mem::replace(&mut process.counted, process.node.counters()), process.counted];
         self.recorder.counters(now, self.me, totals, self.storage.take_written_bytes());
+        for ((kind, before), totals) in (0..).zip(&mut process.coded).zip(process.node.type_bytes()) {
+            let rise = before.rise_to(TypeBytes { written: totals.written, sent: totals.sent });
+            self.recorder.observe(now, Observation::Coded(rille_types::TypeId(kind), rise));
+        }
     }
 
     /// Shows the checker all `latest` values that the node holds.

@@ -97,7 +97,9 @@ impl Printable for Status {
         let Counters { frames_sent, frames_received, frames_rejected, frames_replayed, .. } = counters;
         let types = self.types.iter().map(|kind| {
             let expiry = kind.expiry_us.map_or("-".into(), micros);
-            [safe(&kind.name), policy(kind).into(), urgency(kind).into(), kind.priority.to_string(), expiry]
+            let (priority, written, sent) =
+                (kind.priority.to_string(), size(kind.written_bytes), size(kind.sent_bytes));
+            [safe(&kind.name), policy(kind).into(), urgency(kind).into(), priority, expiry, written, sent]
         });
         let mut lines = vec![
             headline(self),
@@ -118,7 +120,7 @@ impl Printable for Status {
         }
         lines.extend(concerns(self));
         let peers = table(PEER_HEADINGS, self.peers.iter().map(peer_row));
-        let types = table(["TYPE", "POLICY", "URGENCY", "PRIORITY", "EXPIRY"], types);
+        let types = table(["TYPE", "POLICY", "URGENCY", "PRIORITY", "EXPIRY", "WRITTEN", "AS SENT"], types);
         [lines.join("\n"), peers, types].join("\n\n")
     }
 
@@ -152,6 +154,8 @@ impl Printable for Status {
                 "expiry_ms": kind.expiry_us.map(millis),
                 "max_bytes": kind.max_bytes,
                 "max_rate": kind.max_rate,
+                "written_bytes": kind.written_bytes,
+                "sent_bytes": kind.sent_bytes,
             })
         });
         json!({

@@ -16,7 +16,7 @@ pub use delays::Delays;
 use serde::{Deserialize, Serialize};
 pub use shares::{Shares, TypeTally};
 
-use crate::{LatestFigures, Process, TeamFigures};
+use crate::{LatestFigures, Process, TeamFigures, TypeBytes};
 
 /// The sums over one team or many.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Tally {
     pub claims: ClaimTally,
     pub air: AirTally,
     pub usage: Usage,
+    #[serde(default)]
+    pub bytes: BTreeMap<String, TypeBytes>,
 }
 
 impl Tally {
@@ -42,6 +44,9 @@ impl Tally {
         self.claims.merge(&other.claims);
         self.air.merge(&other.air);
         self.usage.merge(other.usage);
+        for (name, bytes) in other.bytes {
+            self.bytes.entry(name).or_default().add(bytes);
+        }
     }
 }
 

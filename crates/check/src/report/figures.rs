@@ -80,6 +80,30 @@ impl TypeFigures {
     }
 }
 
+/// What coding has made of one type's records, as the nodes count it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TypeBytes {
+    /// Their payloads.
+    pub written: u64,
+    /// One copy of each as it is sent.
+    pub sent: u64,
+}
+
+impl TypeBytes {
+    pub(crate) fn add(&mut self, more: Self) {
+        *self = Self { written: self.written + more.written, sent: self.sent + more.sent };
+    }
+
+    /// Replaces these totals. Returns by how much they have risen.
+    pub fn rise_to(&mut self, totals: Self) -> Self {
+        let before = std::mem::replace(self, totals);
+        Self {
+            written: totals.written.saturating_sub(before.written),
+            sent: totals.sent.saturating_sub(before.sent),
+        }
+    }
+}
+
 /// Time-sensitive records, once for each node that was the writer's neighbour for the next 500 ms.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UrgentFigures {

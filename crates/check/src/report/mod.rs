@@ -52,6 +52,9 @@ pub struct Report {
     pub goodput_bps: f64,
     /// The shared key and mission-critical types, by name.
     pub types: BTreeMap<String, TypeFigures>,
+    /// Every type's bytes, by name.
+    #[serde(default)]
+    pub bytes: BTreeMap<String, TypeBytes>,
     /// Time-sensitive records.
     pub urgent: UrgentFigures,
     /// `latest` values after disk faults.
@@ -117,6 +120,7 @@ impl Report {
             worst_pair_share: of_teams(|team| team.worst_pair_share).fold(1.0, f64::min),
             goodput_bps: ratio(given as f64 * 8.0, tally.air.usable_s, 0.0).round(),
             types: tally.types.iter().map(|(name, tally)| (name.clone(), TypeFigures::of(tally))).collect(),
+            bytes: tally.bytes.clone(),
             urgent: UrgentFigures::of(&tally.urgent),
             latest: tally.latest,
             claims: ClaimFigures::of(&tally.claims),

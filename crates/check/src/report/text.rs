@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Percentiles, Report, TypeFigures};
+use super::{Percentiles, Report, TypeBytes, TypeFigures};
 
 /// Of each promise, so that a flood of one kind does not hide another. The JSON form has more.
 const VIOLATIONS_SHOWN: usize = 6;
@@ -13,13 +13,24 @@ impl Display for Report {
         for (label, value) in self.summary() {
             writeln!(f, "{label:<17}{value}")?;
         }
-        let width = self.types.keys().map(|name| name.chars().count() + 2).fold(17, usize::max);
+        let width = self
+            .types
+            .keys()
+            .chain(self.bytes.keys())
+            .map(|name| name.chars().count() + 2)
+            .fold(17, usize::max);
         if self.owed_types().next().is_some() {
             writeln!(f, "\n{:<width$}{:>9}{:>11}   delay", "type", "delivered", "owed")?;
         }
         for (name, figures) in self.owed_types() {
             let (share, owed) = (figures.delivered_share, bytes(figures.owed_bytes));
             writeln!(f, "{name:<width$}{share:>9.3}{owed:>11}   {}", figures.delay_ms)?;
+        }
+        if self.sent_types().next().is_some() {
+            writeln!(f, "\n{:<width$}{:>9}{:>11}", "type", "written", "as sent")?;
+        }
+        for (name, of_type) in self.sent_types() {
+            writeln!(f, "{name:<width$}{:>9}{:>11}", bytes(of_type.written), bytes(of_type.sent))?;
         }
         let account = self.air.account.parts().map(|(name, share)| format!("{name} {}", percent(share)));
         writeln!(f, "\n{:<17}{}", "usable airtime", account[..5].join(", "))?;
@@ -54,6 +65,11 @@ impl Report {
     /// The types that had something to deliver.
     pub(super) fn owed_types(&self) -> impl Iterator<Item = (&String, &TypeFigures)> {
         self.types.iter().filter(|(_, figures)| figures.delay_ms.count > 0)
+    }
+
+    /// The types of which something was sent.
+    pub(super) fn sent_types(&self) -> impl Iterator<Item = (&String, &TypeBytes)> {
+        self.bytes.iter().filter(|(_, bytes)| bytes.sent > 0)
     }
 
     /// Whether the promises held.

@@ -7,7 +7,7 @@ use rille_types::{NodeId, Radio, Time};
 use super::Node;
 use crate::subscription::cursors;
 use crate::tempo::Class;
-use crate::{Counters, Link, PeerStatus, Status};
+use crate::{Counters, Link, PeerStatus, Status, TypeBytes};
 
 /// How long after a boot silence is worth a word.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -31,6 +31,7 @@ impl Node {
             channel_share: self.scheduler.share(),
             queue_delay: self.scheduler.queue(now),
             counters: self.counters(),
+            type_bytes: self.type_bytes(),
         }
     }
 
@@ -42,6 +43,13 @@ impl Node {
             values_overtaken: self.store.values_overtaken,
             ..self.counters
         }
+    }
+
+    /// [`Status::type_bytes`] alone.
+    pub fn type_bytes(&self) -> Vec<TypeBytes> {
+        let bytes =
+            self.writer.type_bytes.iter().zip(&self.urgent.first_bytes).take(self.schema.team.types.len());
+        bytes.map(|(bytes, urgent)| TypeBytes { sent: bytes.sent + urgent, ..*bytes }).collect()
     }
 
     /// The link to each other node. Unlike [`status`](Self::status), this takes no longer as the log grows.

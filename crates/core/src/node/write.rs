@@ -16,7 +16,7 @@ use crate::store::tombstone::{deleted_key, tombstone_key};
 use crate::store::{MAX_CLOCK, Section, Store};
 use crate::tempo::Class;
 use crate::urgent;
-use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, Write};
+use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
 
 /// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.
 const BRISK_COMMIT_BYTES: usize = 1 << 20;
@@ -32,6 +32,8 @@ pub struct Writer {
     budgets: Vec<Option<Bucket>>,
     /// For each time-sensitive type that numbers its records, the last number.
     counts: Vec<u64>,
+    /// For each type, without what time-sensitive records take on the air.
+    pub type_bytes: Vec<TypeBytes>,
     /// The largest write that was refused for lack of room since the last pruning.
     pub refused_bytes: u64,
 }
@@ -118,6 +120,7 @@ impl Writer {
             queue: VecDeque::new(),
             budgets: store.schema.types.iter().map(budgets).collect(),
             counts: store.schema.ids().map(count).collect(),
+            type_bytes: vec![TypeBytes::default(); store.schema.types.len()],
             refused_bytes: 0,
         }
     }
@@ -303,11 +306,16 @@ impl Node {
             } else {
                 0
             };
+            let (bytes, before) = (&mut self.writer.type_bytes[kind.index()], write.encoded.len());
+            bytes.written += payload.len() as u64;
             let urgent_payload = is_urgent.then(|| payload.clone());
             let (stored, coded) = packed.unzip();
             let content =
                 Content { key, version, payload: stored.unwrap_or_else(|| Payload::plain(payload)) };
             let mut id = write.add(store, kind, &content, coded);
+            if self.schema.is_bulk(kind) {
+                bytes.sent += (write.encoded.len() - before) as u64;
+            }
             if let Some(payload) = urgent_payload {
                 if def.policy != Policy::Latest {
                     self.writer.counts[kind.index()] += 1;

@@ -82,6 +82,8 @@ pub struct Urgent {
     /// For each node, when it last came into range or said that it hears this one.
     mutual_at: Vec<Time>,
     pub repeat_count: u64,
+    /// For each type, the bytes of the first copy of each own part.
+    pub first_bytes: Vec<u64>,
     /// Records that are posted once the commit that is being staged is durable.
     staged: Vec<Record>,
 }
@@ -112,6 +114,7 @@ impl Urgent {
             thinning: BTreeMap::new(),
             mutual_at: vec![now; size],
             repeat_count: 0,
+            first_bytes: vec![0; store.schema.types.len()],
             staged: Vec::new(),
             schema,
             tempo,

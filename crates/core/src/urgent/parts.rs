@@ -49,6 +49,9 @@ impl Urgent {
             bytes,
         };
         let fits = draft.push_sparing(&Item::Part(part), spare);
+        if fits && feed.origin == self.me && held.sent.iter().all(|at| *at == Time::ZERO) {
+            self.first_bytes[feed.kind.index()] += bytes.len() as u64;
+        }
         if let Some(record) = held.record.as_ref().filter(|_| fits) {
             feed.bases.note_sent(
                 links,

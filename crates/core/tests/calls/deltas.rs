@@ -1,10 +1,12 @@
 //! Deltas save air, and never outlive their bases.
 
+use std::time::Duration;
+
 use rand::{Rng, SeedableRng};
 use rille_content::{Content, Source};
 use rille_core::{Batch, Keys, Notice, Start, Token, Write};
 use rille_log::SimDisk;
-use rille_types::TypeId;
+use rille_types::{Policy, TypeId};
 
 use crate::team::*;
 
@@ -226,4 +228,19 @@ fn a_page_of_a_scan_has_many_tiles_and_is_cut_by_their_size_as_written() {
         .unwrap();
     let page = team.read(0, LATEST, Keys::Prefix { prefix: String::new(), from: None });
     assert_eq!((page.records.len(), page.next.is_some()), (64, true));
+}
+
+#[test]
+fn status_has_each_types_bytes_as_written_and_as_sent() {
+    let (versions, mut team) = (versions(4), coding_team(2, None));
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    team.run(2);
+    let before = bulk_sent(&team);
+    write_slowly(&mut team, ALL, &versions);
+    write_slowly(&mut team, NONE, &versions[..1]);
+    write_slowly(&mut team, pose, &[noise(100)]);
+    let bytes = team.nodes[0].status(team.now).type_bytes;
+    assert_eq!([ALL, LATEST, NONE, pose].map(|kind| bytes[kind.index()].written), [4 << 14, 0, 1 << 14, 100]);
+    assert_eq!([ALL, NONE].map(|kind| bytes[kind.index()].sent as usize), [bulk_sent(&team) - before, 0]);
+    assert!((100..120).contains(&bytes[pose.index()].sent));
 }

@@ -87,6 +87,14 @@ impl Report {
                     td { (figures.delay_ms.to_string()) }
                 } }
             }
+            table {
+                tr { th { "type" } th { "written" } th { "as sent" } }
+                @for (name, of_type) in self.sent_types() { tr {
+                    td { (name) }
+                    td { (bytes(of_type.written)) }
+                    td { (bytes(of_type.sent)) }
+                } }
+            }
             footer {
                 "The emulated radio has no collisions and sends broadcast at the full rate, which flatters broadcast. "
                 "It has no spatial reuse, which is harsh on long chains."
