@@ -42,6 +42,12 @@ impl Layout {
 }
 
 impl Links {
+    /// The teammates that this boot has never heard.
+    pub fn unmet(&self) -> NodeSet {
+        let teammates = self.schema.team.everyone() - NodeSet::of(self.me);
+        teammates.iter().filter(|node| self.last_heard(*node).is_none()).collect()
+    }
+
     /// The teammates that are in range now and then, as far as this boot can tell.
     pub fn usual(&self, now: Time) -> NodeSet {
         let teammates = self.schema.team.everyone() - NodeSet::of(self.me);
@@ -50,9 +56,7 @@ impl Links {
             .filter(|node| now < self.last_heard(*node).unwrap_or(self.born) + USUAL_ABSENCE)
             .collect()
     }
-}
 
-impl Links {
     /// Whether a neighbour hears a node of which no frame has come here lately. A team that is still exchanging
     /// greetings has none.
     pub fn has_hidden(&self, now: Time) -> bool {

@@ -27,8 +27,9 @@ impl Node {
         let mut draft = self.scheduler.draft(now, &self.links, grant, traffic);
         // Without broadcast, a frame for a node that may have left asks it what it has.
         let asks = grant.to.is_some_and(|node| self.links.heard.contains(node))
-            && matches!(grant.reason, Reason::LastCall | Reason::Repeat)
-            && (grant.is_doubtful || self.urgent.due(now, &self.links, grant.audience).repeat <= now);
+            && (grant.is_doubtful
+                || matches!(grant.reason, Reason::LastCall | Reason::Repeat)
+                    && self.urgent.due(now, &self.links, grant.audience).repeat <= now);
         let has_more_urgent = self.fill_pressing(now, grant, asks, &mut draft);
 
         // All the rest is limited, or the links' return would bring a storm that makes warnings late.

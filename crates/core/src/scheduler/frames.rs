@@ -59,11 +59,13 @@ impl Scheduler {
         let (air, own_air) =
             (self.airtime(sent.frame.len()), self.airtime(sent.frame.len() - sent.optional_bytes));
         let (pace, queue) = (self.pace(traffic), self.queue(now));
+        let crowding = queue.as_secs_f64() / self.queue_target();
         let outlet = &mut self.outlets[grant.outlet];
-        let tries = if grant.is_doubtful { self.probes.pay(now, links, outlet, air, traffic) } else { 1 };
-        self.drained_at = self.drained_at.max(now)
-            + air
-            + (air + queue.min(self.tempo.full_frame).mul_f64(self.tuning.contention)) * (tries - 1);
+        // Each further try also waits for the other nodes' frames.
+        let tries =
+            if grant.is_doubtful { self.probes.pay(now, links, outlet, air, crowding, traffic) } else { 1 };
+        self.drained_at =
+            self.drained_at.max(now) + air + (air + queue.min(self.tempo.full_frame)) * (tries - 1);
         outlet.sent(now, sent.frame, pace);
         (outlet.own_air, outlet.is_asked) = (own_air, outlet.is_asked || sent.asks);
         if sent.is_bulk {

@@ -48,6 +48,8 @@ use crate::wire::Bid;
 
 /// P6's limit does not follow the frames' length, so the queue's target counts in frames within these seconds.
 const QUEUE_UNIT: [f64; 2] = [0.012, 0.014];
+/// A queue of this share of its target does not arise between guarded slots on a radio with collisions.
+const SERIAL_QUEUE: f64 = 0.7;
 /// Bulk stays back this long after a backlog of warnings has left, while its losses are denied and repeated.
 const WAY_MARGIN: Duration = ms(80);
 
@@ -69,6 +71,7 @@ pub struct Scheduler {
     /// Whether this node or one that it knows of has bulk to send.
     is_busy: bool,
     is_alone: bool,
+    /// Until when the radio is taken to queue frames that overlap, and not to let them collide.
     serial_until: Time,
     /// When the radio will have sent this node's frames, if it has the channel to itself.
     drained_at: Time,
@@ -138,7 +141,7 @@ impl Scheduler {
     fn advance(&mut self, now: Time, links: &Links) {
         // Without broadcast a record's frames are too many for a home slot, and the radio retransmits them itself.
         if self.broadcast {
-            if self.delay.queue(now) > self.queue_target() * self.tuning.serial_at {
+            if self.delay.queue(now) > self.queue_target() * SERIAL_QUEUE {
                 self.serial_until = now + Duration::from_secs_f64(self.tuning.serial_for);
             }
             self.slots.advance(now, links, self.slowdown.step(now), self.delay.jitter());

@@ -16,6 +16,8 @@ use crate::link::Links;
 
 /// A guess at how often the radio sends a frame in vain. One that makes fewer only leaves air unused.
 const VAIN_TRIES: u32 = 4;
+/// The tries that an answered probe still pays for: its own, and the answer.
+const ANSWERED_TRIES: u32 = 2;
 
 /// A record is tried often enough to fail this seldom.
 const FAILURE: f64 = 1e-6;
@@ -96,33 +98,37 @@ impl Probes {
         let due = outlet
             .about(Duration::from_secs_f64(gap.max(LEAST_GAP)))
             .max(self.paid_at[usize::from(!is_racing)]);
-        (due, if is_chased { Reason::Repeat } else { Reason::Probe })
+        (due, Reason::Probe)
     }
 
-    /// Pays for a frame to a doubtful outlet. Returns how many tries to allow for.
+    /// Pays for a frame to a doubtful outlet, and the more the higher the `crowding`, which is the queue over its target.
+    /// Returns how many tries to allow for.
     pub fn pay(
         &mut self,
         now: Time,
         links: &Links,
         outlet: &Outlet,
         air: Duration,
+        crowding: f64,
         traffic: &Traffic,
     ) -> u32 {
         if outlet.to.and_then(|node| links.last_heard(node)) > outlet.last_sent {
             return 1;
         }
         let is_racing = is_racing(now, traffic);
+        // A node that has never been met may be an origin too.
         let (share, sharers) = match is_racing {
-            true => (self.tuning.probe_share, traffic.origins),
+            true => {
+                (self.tuning.probe_share, (traffic.origins + links.unmet().len() / 2).min(self.team_size))
+            }
             false => (self.tuning.idle_probe_share, self.team_size),
         };
         let paid_at = &mut self.paid_at[usize::from(!is_racing)];
         let saved = Duration::from_secs_f64(self.tuning.probe_burst / share);
-        let price = (air * sharers as u32).div_f64(share);
+        let price = (air * sharers as u32).mul_f64((1.0 + crowding) / share);
         *paid_at = (*paid_at).max(now - saved) + price * VAIN_TRIES;
         if let Some(node) = outlet.to {
-            self.deposits[node.index()] =
-                (usize::from(!is_racing), price * (VAIN_TRIES - self.tuning.x as u32));
+            self.deposits[node.index()] = (usize::from(!is_racing), price * (VAIN_TRIES - ANSWERED_TRIES));
         }
         VAIN_TRIES
     }

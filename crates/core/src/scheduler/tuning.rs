@@ -51,6 +51,8 @@ tuning! {
 
     /// Hidden nodes must be seen for this long before slots are guarded. Links that change show some briefly.
     hidden_after = 1,
+    /// A radio that queues frames does not let them collide. Retransmissions leave their slots for this long after one.
+    serial_for = 10,
     /// A home slot is kept free for this long after its owner was last within two hops.
     memory = 20,
     /// The rounds after which a node's entry in the table counts. It must have travelled two hops by then.
@@ -85,6 +87,8 @@ tuning! {
     mean_frames = 6,
     /// The load grows by this share a second while there is no queue.
     load_gain = 0.3,
+    /// That grows with each second without a queue, up to this many times.
+    boost = 5,
     /// The rate falls at once by this share for each target's worth of excess wait.
     damping = 0.25,
     /// Bulk pauses for half of what the queue exceeds this many targets by.
@@ -116,21 +120,7 @@ tuning! {
     /// The airtime that the team may spend on probes at once.
     probe_burst = 0.15,
     /// The airtime of bulk that may be sent to a node since it was last heard.
-    window = 0.028,
-    /// x
+    window = 0.018,
+    /// The share for probes beyond those that the known losses call for.
     spare_share = 0.04,
-    /// x
-    contention = 0.5,
-    /// x
-    boost = 5,
-    /// x
-    serial_at = 0.7,
-    /// x
-    serial_for = 10,
-    /// x
-    x = 1,
-    /// x
-    y = 1,
-    /// x
-    z = 1,
 }
