@@ -22,6 +22,7 @@ impl Store {
         for no in std::mem::take(&mut self.unsaved_acks) {
             let acked = table::encode(&self[no].acked);
             self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &acked);
+            self.repeat_run(no);
             if self.is_current(no) {
                 let prefix = self.acked_by_any(no).min(self.loss(no).forfeit.unwrap_or(u64::MAX));
                 // A bare prefix says nothing of an earlier boot's records.
@@ -43,6 +44,12 @@ impl Store {
         let entry = self.log.get(&table::key(table::REPLICATED, &no.to_be_bytes()));
         let (end, start) = entry.map(table::decode_extended).unwrap_or_default();
         start..end
+    }
+
+    /// The highest position in a run that teammates have acknowledged or given up.
+    pub(super) fn furthest_said(&self, no: RunNo) -> u64 {
+        let (acked, loss) = (self[no].acked.iter().copied().filter(|acked| *acked < u64::MAX), self.loss(no));
+        acked.chain(loss.edges()).chain(loss.forfeit).max().unwrap_or(0)
     }
 
     /// The prefix of a run that every keeper has acknowledged.

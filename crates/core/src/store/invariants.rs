@@ -9,6 +9,7 @@ impl Store {
         for (no, run) in self.runs() {
             let name = run.name;
             assert!(run.top().max(run.last_span().start) <= run.end, "{name:?} goes beyond its end");
+            assert!(self.furthest_said(no) <= run.end, "{name:?} is acknowledged or lost beyond its end");
             assert!(
                 run.pruned.max(run.durable()) <= run.prefix(),
                 "{name:?} needs bytes that are pruned or settled"

@@ -56,6 +56,7 @@ impl Store {
         let loss = known.map_or(news.clone(), |known| known.join(news));
         if known != Some(&loss) {
             table::save(&mut self.log, &key(no), &loss);
+            self.repeat_run(no);
             self.remember_loss(no, loss);
         }
     }

@@ -73,6 +73,10 @@ impl Store {
             unsaved_acks: BTreeSet::new(),
             events: BTreeSet::new(),
         };
+        if damaged {
+            // An own run may have been longer than it looks, so no boot is to continue it.
+            table::delete_tagged(&mut store.log, table::WRITTEN);
+        }
         store.load_runs(damaged);
         // Format 1 has no holds, and may have left the writes of a node that was catching up below its lost past.
         let is_behind = blank || damaged || restored || stored_format == Some(1) && store.is_behind();
@@ -131,6 +135,8 @@ impl Store {
             (run.settled, run.done) = (done.clone(), done);
             run.end = run.top().max(stored.applied).max(run.last_span().start);
             self.load_loss(no);
+            // Otherwise a next boot could start below what teammates have said, which would then count for its bytes.
+            self[no].end = self[no].end.max(self.furthest_said(no));
             // A crash may have come between the two commits that write a page.
             self.touch_last_page(no);
             match self[no].span(0).offset {

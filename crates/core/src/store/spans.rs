@@ -5,8 +5,8 @@
 //!
 //! Invariants:
 //! - A run's spans lie end to end, and each starts and ends between two records.
-//! - Spans are only added at a run's end, so a position up to [`Run::end`] never changes its meaning. No position
-//!   beyond that end is kept anywhere.
+//! - Spans are only added at a run's end, so a position up to [`Run::end`] never changes its meaning. Nothing is
+//!   acknowledged or given up beyond that end, across restarts too.
 
 use bytes::Bytes;
 use rille_log::RunNo;

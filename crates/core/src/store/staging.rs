@@ -59,11 +59,16 @@ impl Store {
                 let (key, written) = (self.type_key(table::WRITTEN, kind), (no, self[no].reached));
                 table::save(&mut self.log, &key, &written);
             }
-            self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));
+            self.repeat_run(no);
         }
         self.save_pages();
         self.pledges.begin_commit();
         std::mem::take(&mut self.staged)
+    }
+
+    /// Has the next commit say again what a run is, and how many boots it has.
+    pub(super) fn repeat_run(&mut self, no: RunNo) {
+        self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));
     }
 
     /// The most pressing class that waits for a commit.

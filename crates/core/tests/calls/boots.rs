@@ -121,3 +121,23 @@ fn each_pruned_boot_has_a_gap_of_its_own() {
     team.prune(1);
     assert_eq!(team.history(1, ALL), [None, None, None]);
 }
+
+#[test]
+fn an_acknowledgement_of_bytes_that_damage_has_taken_does_not_count_for_the_next_boots() {
+    let mut team = Script::new(2, None);
+    team.write(0, ALL, "", b"first");
+    team.write(0, ALL, "", &[0xa5; 100]);
+    // Long enough for the acknowledgement to be saved.
+    team.run(45);
+    team.in_range[1] = false;
+    team.damage_first(0, &[0xa5; 100]);
+    team.restart(0);
+    let receipt = team.write(0, ALL, "", b"next");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(5);
+    assert_eq!(team.notices[0], []);
+    team.in_range[1] = true;
+    team.run(10);
+    assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+    assert_eq!(team.history(0, ALL), [Some(b"first".into()), Some(vec![0xa5; 100]), Some(b"next".into())]);
+}
