@@ -2,7 +2,7 @@
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
-use super::fields::{tag, tagged, take_node, take_nodes, take_offset};
+use super::fields::{MOST_OFFSET, tag, tagged, take_node, take_nodes, take_offset};
 use super::label::{Ancestry, RunName};
 use crate::codec::{Put, Take};
 
@@ -56,7 +56,7 @@ impl Boots {
         } else if is_list {
             let count = input.byte()?;
             let row = |_| {
-                let word = input.varint().filter(|word| word >> 3 < super::fields::MOST_OFFSET)?;
+                let word = input.varint().filter(|word| word >> 3 < MOST_OFFSET)?;
                 Ancestry::of_form(word as u8 & 7, || Some((input.boot()?, word >> 3)))
             };
             Self::List { name, ancestries: (0..count).map(row).collect::<Option<_>>()? }
@@ -81,7 +81,7 @@ mod tests {
     fn each_item_is_read_as_it_was_written_and_a_list_keeps_to_its_size() {
         let (boot, len) = (BootId::from_u64(7), (1 << 46) - 1);
         let name = RunName { kind: TypeId(100), origin: NodeId(31), boot };
-        let ancestries = vec![Ancestry::Continues { boot, len }, Ancestry::After { boot, len }];
+        let ancestries = [Ancestry::Continues { boot, len }, Ancestry::After { boot, len }];
         let list = |last| Boots::List { name, ancestries: [&ancestries[..], &[last]].concat() };
         let lists =
             [Ancestry::Unknown, Ancestry::First, Ancestry::Lost, Ancestry::Proxy, ancestries[0]].map(list);
