@@ -68,7 +68,11 @@ impl Change {
         let dirs: Vec<_> = self.add.iter().map(|node| NodeDir::new(self.into.join(&node.name))).collect();
         // A change cannot be undone, so what can fail afterwards is tried first.
         if !dirs.is_empty() {
-            Identity::read(&source).context("a new node's directory is made from this node's")?;
+            ensure!(
+                source.name_file().exists(),
+                "a new node's directory is made from this node's, so give that with --node, and not a socket elsewhere"
+            );
+            Identity::read(&source)?;
         }
         for dir in &dirs {
             let path = dir.path().display();
