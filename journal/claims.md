@@ -57,7 +57,7 @@ heals. Counting the wait in barriers has neither fault. The 400 ms pause is a gu
   Two searches were stopped unfinished after 15 minutes, with no violation so far: three nodes with two faults at
   depth 8, and five with a proposal in flight at depth 4. The tests keep depths that finish.
 
-## Left open
+## Since then
 
-Retirement does not shrink the recovery quorum. Doing that safely means choosing every task again without the retired
-node's vote. Until then, small teams must lower `disk_faults` after retiring a node.
+Retirement at first left the majority and the recovery quorum as they were. [Rosters](rosters.md) replaced that, and the
+witnesses by which a retirement was done. That entry also covers taking tasks away, and copies of a node.
