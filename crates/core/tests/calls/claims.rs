@@ -76,3 +76,28 @@ fn a_node_works_with_a_newcomer_once_it_has_been_opened_again() {
         assert_eq!(problems(&team, node), "");
     }
 }
+
+#[test]
+fn a_newcomer_gets_the_claims_from_snapshots_and_all_that_was_written_since_it_was_added() {
+    let mut team = Script::new(3, BUDGET);
+    team.write(0, ALL, "", b"pruned");
+    assert_eq!(answer(&mut team, 1, Request::Claim("pit".into())), Some(Outcome::Granted { fence: 1 }));
+    (0..3).for_each(|node| team.prune(node));
+    let add = vec![Newcomer { name: "n3".into(), address: None }];
+    assert_eq!(answer(&mut team, 0, Request::Change(Change { add, disk_faults: None })), Some(Outcome::Done));
+    team.add_node(SimDisk::new(9));
+    team.in_range[3] = false;
+    (0..3).for_each(|node| team.restart(node));
+    team.write(0, ALL, "", b"owed");
+    team.run(5);
+    (0..3).for_each(|node| team.prune(node));
+
+    team.in_range[3] = true;
+    team.run(40);
+    assert_eq!(team.history(3, ALL), [None, Some(b"owed".into())]);
+    assert_eq!(
+        answer(&mut team, 3, Request::Claim("pit".into())),
+        Some(Outcome::Refused { holder: NodeId(1) })
+    );
+    assert!(team.nodes[3].status(team.now).voting);
+}

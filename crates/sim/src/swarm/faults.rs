@@ -3,7 +3,7 @@
 use rand::Rng;
 
 use super::Focus;
-use super::draw::{Draw, Theme, list, name, time};
+use super::draw::{Draw, list, name, time};
 
 const KINDS: [&str; 12] = [
     "kill",
@@ -157,10 +157,8 @@ impl Draw {
             self.fault(at, node, "revoke");
         }
         let spares = |size: usize, faults: usize| (size / 2).checked_sub(faults);
-        // A newcomer is owed only what has not been pruned, which the checks cannot tell from a loss.
         let (last, faults) = (self.size - 1, self.disk_faults);
         let may_grow = self.size > 2
-            && self.theme != Theme::Budget
             && !self.is_spaced
             && self.values_of("history").next().is_none()
             && !self.values_of("to").any(|nodes| nodes.contains(&name(last)));
