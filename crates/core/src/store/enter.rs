@@ -48,7 +48,12 @@ impl Store {
 
     fn enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
-        let old = self.current(kind, key, origin);
+        // One search of the table finds both.
+        let (mut old, mut tombstone) = (None, None);
+        for (other, value) in self.entries_of_key(kind, plain_key(key)) {
+            old = old.or((other == key && self[value.run].name.origin == origin).then_some(value));
+            tombstone = tombstone.or(deleted_key(other).map(|_| value));
+        }
         tracing::trace!(name = ?self[new.run].name, key, ?new, ?old, "value");
         if !self.schema.is_bulk(kind) {
             self.raise_clock(new.version);
@@ -57,7 +62,6 @@ impl Store {
         } else if self.versions.hear(origin, new.version) && origin == self.me {
             self.fall_behind();
         }
-        let tombstone = self.tombstone(kind, plain_key(key));
         if let Some(tombstone) = tombstone.filter(|tombstone| self.rank(*tombstone) > self.rank(new)) {
             return self.give_way(key, new, tombstone, again);
         }

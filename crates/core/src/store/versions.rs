@@ -8,10 +8,9 @@
 //! - A write's version is above every version of its key that is in the table or on its way there.
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
-use std::collections::BTreeMap;
-
 use rille_log::Log;
 use rille_types::{NodeId, NodeSet, TypeId};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::tombstone::plain_key;
@@ -46,7 +45,7 @@ pub struct Versions {
     /// For each origin, the highest version heard from it.
     tops: Vec<u64>,
     /// For each type and key, the highest version that this node has written and not yet entered in the table.
-    pending: Vec<BTreeMap<String, u64>>,
+    pending: Vec<FxHashMap<String, u64>>,
     /// The highest own version that a client has shown, and that this disk had not given out.
     shown: u64,
 }
@@ -56,7 +55,7 @@ impl Versions {
         let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
         let mut tops = vec![0; team_size];
         tops[me.index()] = own_top;
-        Self { standing, tops, pending: vec![BTreeMap::new(); types], shown: 0 }
+        Self { standing, tops, pending: vec![FxHashMap::default(); types], shown: 0 }
     }
 
     pub fn save(&self, log: &mut Log, me: NodeId) {
@@ -99,7 +98,7 @@ impl Versions {
     }
 
     pub(super) fn has_pending_below(&self, version: u64) -> bool {
-        self.pending.iter().flat_map(BTreeMap::values).any(|pending| *pending < version)
+        self.pending.iter().flat_map(FxHashMap::values).any(|pending| *pending < version)
     }
 
     /// Notes that a write of this boot is in the table.
