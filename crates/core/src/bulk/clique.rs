@@ -12,8 +12,6 @@ use super::offer::Offer;
 const MAX_LANES: usize = 8;
 /// The first offers that are tried. Eight did no better.
 const MAX_SEEDS: usize = 3;
-/// What it is worth to leave a listener able to take a further lane. It only breaks near ties.
-const ROOM_WORTH: f32 = 0.25;
 
 /// An offer in a mix, and the listeners that can recover it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -63,10 +61,9 @@ fn grow(offers: &[Offer], seed: usize, candidates: &mut Vec<usize>) -> (f32, Vec
     let (mut value, mut have_all) = (first.worth(first.want), first.have);
     candidates.clear();
     candidates.extend((0..offers.len()).filter(|index| !offers[*index].range.is_empty()));
-    let wanting = offers.iter().fold(NodeSet::EMPTY, |nodes, offer| nodes | offer.want);
     while lanes.len() < MAX_LANES {
         let served = lanes.iter().fold(NodeSet::EMPTY, |nodes, lane| nodes | lane.served);
-        let mut best = (0.0, 0.0, None);
+        let mut best = (0.0, None);
         candidates.retain(|&index| {
             let offer = &offers[index];
             let (won, spoils) = (offer.want & have_all, !offer.have.covers(served));
@@ -76,14 +73,12 @@ fn grow(offers: &[Offer], seed: usize, candidates: &mut Vec<usize>) -> (f32, Vec
             }
             let lost = |lane: &Lane| offers[lane.offer].worth(lane.served - offer.have);
             let gain = offer.worth(won) - if spoils { lanes.iter().map(lost).sum() } else { 0.0 };
-            // Of equal offers, the one that most others have leaves room for more lanes.
-            let promise = gain + ROOM_WORTH * (have_all & offer.have & wanting).len() as f32;
-            if gain > 0.0 && promise > best.0 {
-                best = (promise, gain, Some(index));
+            if gain > best.0 {
+                best = (gain, Some(index));
             }
             true
         });
-        let (_, gain, Some(index)) = best else { break };
+        let (gain, Some(index)) = best else { break };
         let offer = &offers[index];
         lanes.iter_mut().for_each(|lane| lane.served &= offer.have);
         lanes.push(Lane { offer: index, served: offer.want & have_all });

@@ -16,8 +16,7 @@ use super::{Context, View};
 
 /// Long enough that few frames cross into the next stripe.
 const STRIPE_BYTES: u64 = 24 << 10;
-/// What bytes are worth that a node out of range may be sending too, and bytes that are another node's duty.
-const UNSURE_SHARE: f32 = 0.9;
+/// What bytes are worth that are another node's duty. They still take a free lane of a mix.
 const THEIR_SHARE: f32 = 0.3;
 /// An owner that is heard trying is given this many times the usual patience.
 const VAIN_PATIENCE: u32 = 12;
@@ -42,11 +41,7 @@ pub struct Duties {
 impl Duties {
     /// How much of its worth to `listener` a stripe keeps, given that somebody else may send it too.
     pub fn share(self, listener: NodeId) -> f32 {
-        match listener {
-            _ if self.mine.contains(listener) => 1.0,
-            _ if (self.theirs | self.fed).contains(listener) => THEIR_SHARE,
-            _ => UNSURE_SHARE,
-        }
+        if (self.theirs | self.fed).contains(listener) { THEIR_SHARE } else { 1.0 }
     }
 }
 
@@ -86,7 +81,7 @@ impl<'a> Lottery<'a> {
         let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.links);
         let pruned = self.pruners.iter().filter(|node| self.view.nodes[node.index()].pruned > offset);
         let holders = (holders & links.heard) - pruned.collect() - self.cx.store.retired;
-        // Turns go to those who reach the most, so only nodes that are placed alike draw lots.
+        // The air goes to those who reach the most, so only nodes that are placed alike draw lots.
         let winners = (winners | links.layout.better_placed) - links.layout.worse_placed;
         let mut duties = Duties::default();
         for node in want.iter() {

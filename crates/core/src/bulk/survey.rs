@@ -20,12 +20,10 @@ use crate::tempo::Class;
 
 /// The search for a listener ends with this many bytes that this node should send it.
 const ENOUGH_BYTES: u64 = 1000;
-/// With few listeners each needs more, or the offers would not add up to a reason to ask for turns.
+/// With few listeners each needs more, or the offers would not add up to a reason to ask for air.
 const ENOUGH_ALONE: u64 = 12_000;
 /// It also ends after looking at one place for each of this many of those bytes.
 const STEP_BYTES: u64 = 160;
-/// What each offer counts for beside its bytes, or a survey would fill up with slivers.
-const OFFER_BYTES: u64 = 200;
 /// An offer shorter than this takes in the start of the next stripe, so that it fills a frame.
 const SHORT_BYTES: u64 = 1500;
 
@@ -78,7 +76,6 @@ struct Surveyor<'a> {
     audience: NodeSet,
     /// Those that are short of room.
     limited: NodeSet,
-    usual: NodeSet,
     /// The listeners for which the search goes on.
     open: NodeSet,
     /// The bytes after which the search for a listener ends.
@@ -126,7 +123,6 @@ impl Bulk {
             lacking,
             audience,
             limited: lacking.iter().filter(|node| view.nodes[node.index()].limit.is_some()).collect(),
-            usual: cx.links.usual(cx.now),
             open: audience,
             enough: ENOUGH_BYTES
                 .max(ENOUGH_ALONE / (cx.links.neighbours.len() * audience.len()).max(1) as u64),
@@ -136,7 +132,6 @@ impl Bulk {
         };
         let reached = surveyor.walk(top);
         surveyor.survey.offers.unsurveyed = if surveyor.was_busy() { top.saturating_sub(reached) } else { 0 };
-        surveyor.offer_newest(reached, top);
         self.views[no as usize].survey = surveyor.survey;
     }
 }
@@ -184,20 +179,6 @@ impl Surveyor<'_> {
     /// Counts an offer that is worth air of its own to `nodes`.
     fn count_lead(&mut self, nodes: NodeSet) {
         (nodes & self.open).iter().for_each(|node| self.searches[node.index()].leads += 1);
-    }
-
-    /// Offers the run's last span too, unless earlier bytes serve the same listeners. It is what most of them lack,
-    /// however many holes they have before it.
-    fn offer_newest(&mut self, reached: u64, top: u64) {
-        let Some(held) = self.cx.store.held(self.no).last().filter(|_| reached < top) else { return };
-        let end = held.end.min(top);
-        let span = self.view.spread.at(end.saturating_sub(1));
-        let (start, want) = (span.start.max(held.start), self.want(span));
-        let is_matched = self.survey.offers.bytes.iter().any(|offer| offer.leads && offer.want.covers(want));
-        if reached <= start && start < end && !want.is_empty() && !is_matched {
-            let duties = self.draw(span, want, start);
-            self.push(span, want, start..end, duties);
-        }
     }
 
     /// The listeners that should be sent a span, and have room for it.
@@ -263,7 +244,7 @@ impl Surveyor<'_> {
     /// Offers `range`, if a listener is short of such offers. Its first stripe ends at `stripe_end`.
     fn offer_bytes(&mut self, span: &Span, want: NodeSet, range: Range<u64>, stripe_end: u64) {
         let duties = self.draw(span, want, range.start);
-        let bytes = stripe_end - range.start + OFFER_BYTES;
+        let bytes = stripe_end - range.start;
         let mut is_needed = !((want & self.open) - duties.theirs - self.survey.served).is_empty();
         for node in (want & self.open).iter() {
             let search = &mut self.searches[node.index()];
@@ -286,7 +267,7 @@ impl Surveyor<'_> {
         worth::nearness(listener, offset)
             * release
             * fairness
-            * worth::reach(self.cx, node, self.usual)
+            * worth::reach(self.cx, node)
             * self.routes.worth(node)
     }
 

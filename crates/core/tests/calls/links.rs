@@ -1,5 +1,6 @@
 //! Links between the boots of a stream, which the team has lost and a backup brings back.
 
+use rand::{Rng, SeedableRng};
 use std::sync::Arc;
 
 use rille_core::{Start, SubscriptionId, Token};
@@ -97,4 +98,19 @@ fn a_teammates_backup_brings_back_the_values_before_a_lost_link() {
     for key in ["first", "second"] {
         assert_eq!([0, 1].map(|node| team.get(node, LATEST, key)), [0, 1].map(|_| Some(key.into())));
     }
+}
+
+#[test]
+fn nodes_that_lack_a_type_do_not_hold_up_its_repairs() {
+    let mut team = Script::new(8, None);
+    team.team.types[ALL.index()].name = "other".into();
+    (2..8).for_each(|node| team.replace_disk(node, rille_log::SimDisk::new(9)));
+    team.run(5);
+    team.write(0, ALL, "", &vec![1; 2_000_000]);
+    let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+    for _ in 0..5000 {
+        team.in_range[1] = rng.random_bool(0.9);
+        team.step();
+    }
+    assert_eq!(team.history(1, ALL).len(), 1);
 }
