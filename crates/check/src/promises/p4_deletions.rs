@@ -43,12 +43,16 @@ impl Deletions {
 
     /// The same, by a deletion that no lost disk excuses.
     pub fn must_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {
-        self.of(facts, slot).any(|(rank, entry)| {
-            rank > (version, facts.history.slots[slot].origin)
-                && !may_be_lost(
-                    facts,
-                    &facts.history.write_of(entry.write.slot as usize, entry.run, entry.write.seq),
-                )
-        })
+        let origin = facts.history.slots[slot].origin;
+        self.of(facts, slot).any(|(rank, entry)| rank > (version, origin) && survives(facts, entry))
     }
+}
+
+/// "Replicated" stands for a write or a newer version. A value in place of a deletion deletes nothing.
+fn survives(facts: &Facts, Entry { write, run, .. }: &Entry) -> bool {
+    let slot = write.slot as usize;
+    let mut deletion = facts.history.write_of(slot, *run, write.seq);
+    deletion.write.replicated &=
+        facts.history.writes_of(slot).all(|other| other.write.called <= write.called);
+    !may_be_lost(facts, &deletion)
 }
