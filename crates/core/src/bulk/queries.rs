@@ -23,7 +23,7 @@ const MOST_OWN: usize = 64;
 pub struct Queries {
     /// By place, and by the boot in which the asker began to ask.
     known: BTreeMap<(RecordId, BootId), Query>,
-    /// When an open query was last repeated, in case a telling was lost.
+    /// When open queries were last repeated, in case a telling was lost.
     repeated_at: Time,
 }
 
@@ -76,11 +76,14 @@ impl Bulk {
         if known.len() >= MOST_OWN * teammates.len() {
             known.retain(|_, query| !query.signed.covers(teammates));
         }
-        let open = known.values_mut().filter(|query| !query.signed.covers(teammates));
-        if *repeated_at + PATIENCE <= cx.now
-            && let Some(query) = open.min_by_key(|query| query.told_at)
-        {
-            (query.untold, *repeated_at) = (teammates, cx.now);
+        if *repeated_at + PATIENCE <= cx.now {
+            *repeated_at = cx.now;
+            known
+                .values_mut()
+                .for_each(|query| query.untold |= (teammates & cx.links.neighbours) - query.signed);
+            // A neighbour that has signed may have more signatures by now.
+            let open = known.values_mut().filter(|query| !query.signed.covers(teammates));
+            open.min_by_key(|query| query.told_at).into_iter().for_each(|query| query.untold = teammates);
         }
     }
 
