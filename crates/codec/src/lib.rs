@@ -35,8 +35,11 @@ pub const TAGS: u8 = 16;
 
 /// The most deltas in a chain, which bounds the time that decoding takes.
 pub const MOST_DELTAS: usize = 15;
-/// For a larger payload, the better coder is found on this much of its middle.
+/// For a larger payload, the better coder is found on its busiest piece of this size.
 const TRIAL_BYTES: usize = 64 << 10;
+/// If deflate shrinks a huge payload this much, the grid coder would take longer than the bytes that it could save.
+const HUGE_BYTES: usize = 4 << 20;
+const AMPLE_RATIO: usize = 100;
 
 /// Why coded bytes could not be decoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,7 +62,8 @@ pub fn encode(bytes: &[u8]) -> Option<Vec<u8>> {
     };
     let trial = grid::busiest(bytes, TRIAL_BYTES);
     let deflated = deflate::encode(trial);
-    let coded = match as_grid(trial) {
+    let is_ample = bytes.len() > HUGE_BYTES && deflated.len() * AMPLE_RATIO < trial.len();
+    let coded = match (!is_ample).then(|| as_grid(trial)).flatten() {
         grid if trial.len() == bytes.len() => {
             grid.filter(|grid| grid.len() < deflated.len()).unwrap_or(deflated)
         }

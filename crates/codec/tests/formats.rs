@@ -19,7 +19,7 @@ fn every_fixture_decodes_to_its_payload() {
         assert_eq!(path.extension().unwrap().to_str(), Some(&*format!("{:08x}", crc32fast::hash(&payload))));
         count += 1;
     }
-    assert_eq!(count, 14);
+    assert_eq!(count, 15);
 }
 
 #[test]
@@ -52,8 +52,11 @@ fn write_fixtures() {
     terrain("i16", |tile| heights(tile, |height| ((height * 3e3) as i16).to_le_bytes()));
     terrain("i32", |tile| heights(tile, |height| ((height * 1e6) as i32).to_le_bytes()));
     terrain("f32-across-zero", |tile| heights(tile, f32::to_le_bytes));
-    terrain("f64", |tile| heights(tile, |height| (f64::from(height) / 3.0 + 9.0).to_le_bytes()));
+    terrain("f64", |tile| heights(tile, |height| (f64::from(height) + 9.0).sqrt().to_le_bytes()));
     write("framed", Content::Height, 9800, |tile| [&b"a header"[..], &tile[..9660], b"!"].concat());
+    terrain("channels", |tile| {
+        heights(tile, |height| [(height * 99.0) as i8 as u8, 50, (height * 60.0 + 170.0) as u8])
+    });
     write("bands", Content::ThreeState, 140_000, |tile| tile);
     write("deflated", Content::Odometry, 0, |pose| [&include_bytes!("../Cargo.toml")[..], &pose].concat());
 }

@@ -58,6 +58,17 @@ fn the_shape_is_found_behind_a_header_and_without_a_square() {
 }
 
 #[test]
+fn numbers_that_take_turns_cost_what_they_would_apart() {
+    let layers = [0, 1, 2].map(|seed| two_versions(Content::Terrain, 16 << 10, seed));
+    let woven = [0, 1].map(|version| {
+        let cell = |at: usize| layers.iter().flat_map(move |layer| &layer[version][4 * at..][..4]);
+        (0..4096).flat_map(cell).copied().collect::<Vec<_>>()
+    });
+    let apart: usize = layers.iter().map(|[old, new]| sizes(old, new).0).sum();
+    assert!(sizes(&woven[0], &woven[1]).0 < apart + 50);
+}
+
+#[test]
 fn a_grid_of_several_bands_comes_back() {
     for content in [Content::Occupancy, Content::Terrain] {
         let mut source = Source::new(content, 700_000, 1);

@@ -29,7 +29,10 @@ pub fn encode(head: &[u8], bytes: &[u8], base: Option<&[u8]>) -> Option<Vec<u8>>
         let mut encoder = Encoder::after(head.to_vec());
         code(&mut encoder, shape, &mut bytes.to_vec(), base).map(|()| encoder.finish())
     };
-    Shape::guess(bytes, base.is_some()).into_iter().filter_map(attempt).min_by_key(Vec::len)
+    let shapes = Shape::guess(bytes, base.is_some());
+    // The guess rests on a part of the cells, and the rest may have too many values to be labels.
+    let measured = || attempt(Shape { is_measured: true, ..*shapes.first()? });
+    shapes.iter().copied().filter_map(attempt).min_by_key(Vec::len).or_else(measured)
 }
 
 /// `base` has `len` bytes.
@@ -41,27 +44,35 @@ pub fn decode(stream: &[u8], len: usize, base: Option<&[u8]>) -> Option<Vec<u8>>
 
 /// Encodes `bytes`, or decodes into them.
 pub fn code<C: Channel>(channel: &mut C, shape: Shape, bytes: &mut [u8], base: Option<&[u8]>) -> Option<()> {
-    let Shape { number, tail, row, is_measured } = shape.code(channel, bytes.len());
-    let (end, row_bytes) = (bytes.len() - tail, row * number.bytes);
-    let (start, band_bytes) = (end % row_bytes, BAND_CELLS / row * row_bytes);
-    let bands = (start..end).step_by(band_bytes).map(|first| first..end.min(first + band_bytes));
+    let shape = shape.code(channel, bytes.len());
+    let (end, row_cells) = (bytes.len() - shape.tail, shape.row * shape.channels);
+    let row_bytes = row_cells * shape.number.bytes;
+    let (start, band_bytes) = (end % row_bytes, BAND_CELLS / row_cells * row_bytes);
+    let bands = (start..end).step_by(band_bytes).map(|first| (shape, first..end.min(first + band_bytes)));
     let loose = [0..start, end..bytes.len()].into_iter().filter(|part| !part.is_empty());
-    let parts = loose.map(|part| (Number::BYTE, part.len(), false, part));
-    for (number, row, is_measured, part) in parts.chain(bands.map(|part| (number, row, is_measured, part))) {
-        let base = base.map(|base| number.read(&base[part.clone()]));
-        let mut band = Band { number, row, cells: number.read(&bytes[part.clone()]), base };
+    for (shape, part) in loose.map(|part| (Shape { row: part.len(), ..Shape::ANY }, part)).chain(bands) {
+        code_band(channel, shape, &mut bytes[part.clone()], base.map(|base| &base[part]))?;
+    }
+    Some(())
+}
+
+fn code_band<C: Channel>(channel: &mut C, shape: Shape, bytes: &mut [u8], base: Option<&[u8]>) -> Option<()> {
+    let Shape { number, channels, row, is_measured, .. } = shape;
+    for first in 0..channels {
+        let read = |bytes: &[u8]| number.read(&bytes[first * number.bytes..], channels);
+        let mut band = Band { number, row, cells: read(bytes), base: base.map(read) };
         match is_measured {
             true => measures::code(channel, &mut band),
             false => labels::code(channel, &mut band)?,
         }
         if !C::KNOWS {
-            number.write(&band.cells, &mut bytes[part]);
+            number.write(&band.cells, &mut bytes[first * number.bytes..], channels);
         }
     }
     Some(())
 }
 
-/// Whole rows of ordinals.
+/// Whole rows of one channel's ordinals.
 struct Band {
     number: Number,
     row: usize,

@@ -59,32 +59,38 @@ impl Number {
         }
     }
 
-    /// The ordinals of whole cells.
-    pub fn read(self, bytes: &[u8]) -> Vec<i64> {
-        fn cells<const N: usize>(number: Number, bytes: &[u8]) -> Vec<i64> {
+    /// The ordinals of the first cell, and of every `step`th after it.
+    pub fn read(self, bytes: &[u8], step: usize) -> Vec<i64> {
+        fn cells<const N: usize>(number: Number, bytes: &[u8], step: usize) -> Vec<i64> {
             let widen = |cell: &[u8; N]| std::array::from_fn(|place| cell.get(place).copied().unwrap_or(0));
-            bytes.as_chunks().0.iter().map(|cell| number.ordinal(u64::from_le_bytes(widen(cell)))).collect()
+            bytes
+                .as_chunks()
+                .0
+                .iter()
+                .step_by(step)
+                .map(|cell| number.ordinal(u64::from_le_bytes(widen(cell))))
+                .collect()
         }
         match self.bytes {
-            1 => cells::<1>(self, bytes),
-            2 => cells::<2>(self, bytes),
-            4 => cells::<4>(self, bytes),
-            _ => cells::<8>(self, bytes),
+            1 => cells::<1>(self, bytes, step),
+            2 => cells::<2>(self, bytes, step),
+            4 => cells::<4>(self, bytes, step),
+            _ => cells::<8>(self, bytes, step),
         }
     }
 
     /// The inverse of [`read`](Self::read).
-    pub fn write(self, ordinals: &[i64], bytes: &mut [u8]) {
-        fn cells<const N: usize>(number: Number, ordinals: &[i64], bytes: &mut [u8]) {
-            for (cell, ordinal) in bytes.as_chunks_mut::<N>().0.iter_mut().zip(ordinals) {
+    pub fn write(self, ordinals: &[i64], bytes: &mut [u8], step: usize) {
+        fn cells<const N: usize>(number: Number, ordinals: &[i64], bytes: &mut [u8], step: usize) {
+            for (cell, ordinal) in bytes.as_chunks_mut::<N>().0.iter_mut().step_by(step).zip(ordinals) {
                 cell.copy_from_slice(&number.ordinal(*ordinal as u64).to_le_bytes()[..N]);
             }
         }
         match self.bytes {
-            1 => cells::<1>(self, ordinals, bytes),
-            2 => cells::<2>(self, ordinals, bytes),
-            4 => cells::<4>(self, ordinals, bytes),
-            _ => cells::<8>(self, ordinals, bytes),
+            1 => cells::<1>(self, ordinals, bytes, step),
+            2 => cells::<2>(self, ordinals, bytes, step),
+            4 => cells::<4>(self, ordinals, bytes, step),
+            _ => cells::<8>(self, ordinals, bytes, step),
         }
     }
 
@@ -181,8 +187,8 @@ mod tests {
             let alike = scale.first_at(level)..scale.first_at(level + 1);
             assert!(alike.contains(&ordinal.into()), "{number:?} {ordinal:#x} {}", scale.exponent);
             let mut bytes = vec![0; number.bytes];
-            number.write(&[ordinal], &mut bytes);
-            assert_eq!(number.read(&bytes), [ordinal]);
+            number.write(&[ordinal], &mut bytes, 1);
+            assert_eq!(number.read(&bytes, 1), [ordinal]);
         }
     }
 }

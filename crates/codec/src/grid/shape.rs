@@ -6,6 +6,7 @@ use super::number::{Kind, Number};
 use super::range::{CERTAIN, Channel};
 
 pub const LONGEST_ROW: usize = 1 << 14;
+const MOST_CHANNELS: usize = 8;
 /// How many blocks of how many bytes show the size of a cell.
 const BLOCKS: usize = 24;
 const BLOCK_BYTES: usize = 64;
@@ -17,12 +18,14 @@ const EDGES: usize = 48;
 pub struct Shape {
     pub number: Number,
     pub tail: usize,
+    /// How many numbers take turns, as the colours of a pixel or the coordinates of a point do. Each is a grid.
+    pub channels: usize,
     pub row: usize,
     pub is_measured: bool,
 }
 
 impl Shape {
-    pub const ANY: Self = Self { number: Number::BYTE, tail: 0, row: 1, is_measured: false };
+    pub const ANY: Self = Self { number: Number::BYTE, tail: 0, channels: 1, row: 1, is_measured: false };
 
     /// Whatever the stream says, the shape fits a payload of `len` bytes.
     pub fn code(self, channel: &mut impl Channel, len: usize) -> Self {
@@ -34,14 +37,22 @@ impl Shape {
         let number = Number::ALL[index];
         let is_measured = channel.bit(self.is_measured, if index == 0 { CERTAIN / 16 } else { CERTAIN / 2 });
         let side = (len / number.bytes).isqrt();
-        let (tail, row) = match channel.bit((self.tail, self.row) == (0, side), CERTAIN * 7 / 8) {
-            true => (0, side),
-            false => {
-                let tail = channel.uniform(self.tail as u64, (number.bytes - 1).min(len) as u64);
-                (tail as usize, channel.number(self.row as u64).min(LONGEST_ROW as u64) as usize)
-            }
+        let is_square = (self.tail, self.channels, self.row) == (0, 1, side);
+        let (tail, channels, row) = match channel.bit(is_square, CERTAIN * 7 / 8) {
+            true => (0, 0, side as u64),
+            false => (
+                channel.uniform(self.tail as u64, (number.bytes - 1).min(len) as u64) as usize,
+                channel.number(self.channels as u64 - 1).min(MOST_CHANNELS as u64 - 1) as usize,
+                channel.number(self.row as u64),
+            ),
         };
-        Self { number, tail, row: row.max(1), is_measured }
+        Self {
+            number,
+            tail,
+            channels: channels + 1,
+            row: row.clamp(1, LONGEST_ROW as u64) as usize,
+            is_measured,
+        }
     }
 
     /// The one or two shapes that are worth a try. There is none if the bytes do not look like a grid.
@@ -50,8 +61,9 @@ impl Shape {
         let grid = &bytes[(bytes.len() - tail) % cell..bytes.len() - tail];
         let sample = busiest(grid, super::BAND_CELLS * cell);
         let number = number(sample, cell);
-        let cells = number.read(sample);
-        let (row, recurs) = row(&cells, grid.len() / cell);
+        let channels = channels(&number.read(sample, 1));
+        let cells = number.read(sample, channels);
+        let (row, recurs) = row(&cells, grid.len() / cell / channels);
 
         let blank = measures::blank_of([&cells[..]]);
         let (mut edges, mut known_pairs, mut steps, mut small_steps) = (0, 0, 0, 0);
@@ -62,7 +74,7 @@ impl Shape {
             steps += usize::from(is_edge && is_known);
             small_steps += usize::from(is_edge && is_known && pair[0].abs_diff(pair[1]) <= 2);
         }
-        if !recurs && !has_base && cell == 1 && edges * 4 > cells.len() * 3 {
+        if !recurs && !has_base && cell * channels == 1 && edges * 4 > cells.len() * 3 {
             return Vec::new();
         }
         let values = labels::distinct(&cells).map_or(MOST_LABELS + 1, |values| values.len());
@@ -73,7 +85,7 @@ impl Shape {
         let may_be_measured =
             !may_be_labels || values > 4 && (is_rough || is_gentle) || values * 2 > MOST_LABELS;
         let modes = [(false, may_be_labels), (true, may_be_measured)].into_iter().filter(|(_, may)| *may);
-        modes.map(|(is_measured, _)| Self { number, tail, row, is_measured }).collect()
+        modes.map(|(is_measured, _)| Self { number, tail, channels, row, is_measured }).collect()
     }
 }
 
@@ -90,7 +102,7 @@ pub fn busiest(bytes: &[u8], len: usize) -> &[u8] {
 /// The cut into cells that leaves the least news in each.
 fn cell_and_tail(bytes: &[u8]) -> (usize, usize) {
     let busy: Vec<_> = bytes.rchunks_exact(BLOCK_BYTES).filter(|block| !is_flat(block)).collect();
-    let news = |&(cell, tail): &(usize, usize)| {
+    let news = |&(cell, tail, distance): &(usize, usize, usize)| {
         let (mut bits, mut seen, mut values) = (0, [None; 256], 1u32);
         for block in busy.iter().step_by(busy.len() / BLOCKS + 1) {
             let ending_at = |end: usize| {
@@ -98,7 +110,7 @@ fn cell_and_tail(bytes: &[u8]) -> (usize, usize) {
             };
             for end in (16 - tail + cell..=BLOCK_BYTES - tail).step_by(cell) {
                 let value = ending_at(end);
-                let Some(step) = value.abs_diff(ending_at(end - cell)).checked_ilog2() else { continue };
+                let Some(step) = value.abs_diff(ending_at(end - distance)).checked_ilog2() else { continue };
                 let is_new = seen[labels::slot(value as i64)].replace(value) != Some(value);
                 values += u32::from(is_new);
                 bits += 3 + if is_new { step } else { step.min(values.ilog2()) };
@@ -109,7 +121,9 @@ fn cell_and_tail(bytes: &[u8]) -> (usize, usize) {
         bits * (12 + cell.ilog2() + 2 * u32::from(!is_square) + u32::from(tail > 0))
     };
     let cuts = [(1, 0), (2, 0), (4, 0), (8, 0), (2, 1), (4, 1), (4, 2), (4, 3), (8, 4)];
-    cuts.into_iter().min_by_key(news).expect("there are cuts")
+    // Three colours would pass for cells of two bytes.
+    let cuts = cuts.into_iter().map(|(cell, tail)| (cell, tail, cell)).chain([(1, 0, 3)]);
+    cuts.min_by_key(news).map_or((1, 0), |(cell, tail, _)| (cell, tail))
 }
 
 fn number(bytes: &[u8], cell: usize) -> Number {
@@ -127,6 +141,17 @@ fn number(bytes: &[u8], cell: usize) -> Number {
         pairs.map(|(left, right)| u64::from((left ^ flip).abs_diff(right ^ flip))).sum()
     };
     of(if jumps(0x80) < jumps(0) { Kind::Signed } else { Kind::Unsigned })
+}
+
+/// The distance at which cells are clearly more alike than next to each other, or else 1.
+fn channels(cells: &[i64]) -> usize {
+    let places = (MOST_CHANNELS..cells.len()).step_by((cells.len() / 256) | 1);
+    let news = |&distance: &usize| {
+        let step =
+            |at: usize| cells[at].abs_diff(cells[at - distance]).checked_ilog2().map_or(0, |bits| bits + 3);
+        (places.clone().map(step).sum::<u32>() + 100) * if distance == 1 { 64 } else { 76 + distance as u32 }
+    };
+    (1..=MOST_CHANNELS).min_by_key(news).expect("there are distances")
 }
 
 /// The distance at which the edges between `cells` recur best, and whether they clearly do. The grid has `count`.
