@@ -6,9 +6,10 @@ use serde_json::{Value, json};
 
 use super::client::{Output, Printable, Target};
 
-/// Have a node with an empty or old disk send its `latest` writes, without waiting for a teammate whose disk is sound
+/// Have a node with an empty or old disk go on, without waiting for a teammate whose disk is sound
 ///
-/// Older values that only absent teammates have may then beat those writes.
+/// It then sends its `latest` writes and answers reads. Those reads may be out of date, and older values that only absent
+/// teammates have may beat those writes.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

@@ -47,8 +47,8 @@ impl Client {
         self.connection.call(Repeat::Safe, |mut node| async move { node.get_status(Empty {}).await }).await
     }
 
-    /// Has a node with an empty or old disk send its `latest` writes, although no teammate with a sound disk has
-    /// answered it. Returns whether it was waiting for one.
+    /// Has a node with an empty or old disk send its `latest` writes and answer reads, although no teammate with a sound
+    /// disk has answered it. Returns whether it was waiting for one.
     pub async fn resume(&self) -> Result<bool> {
         let resume =
             self.connection.call(Repeat::Safe, |mut node| async move { node.resume(Empty {}).await });

@@ -178,7 +178,7 @@ class AsyncClient:
         return await self._connection.call("GetStatus", proto.Empty(), proto.Status)
 
     async def resume(self) -> bool:
-        """Has a node with an empty or old disk send its `latest` writes without a sound teammate's answer.
+        """Has a node with an empty or old disk send `latest` writes and answer reads, with no sound teammate.
 
         Returns whether it was waiting for one.
         """

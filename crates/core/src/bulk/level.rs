@@ -95,6 +95,12 @@ impl Level {
         }
     }
 
+    /// Lets reads go on, also of types that are not level. Returns whether they were being refused.
+    pub fn stop_catching_up(&mut self, store: &mut Store) -> bool {
+        store.set_behind(false);
+        std::mem::take(&mut self.behind)
+    }
+
     /// Notes that `from`, which has a run up to `end`, has had this node skip values in it.
     pub(super) fn note_skipped(&mut self, no: RunNo, end: u64, from: NodeId) {
         let skipped = self.skipped.entry(no).or_insert((end, from));
@@ -180,9 +186,8 @@ impl Bulk {
         }
         let is_skipped = |kind: &TypeId| level.skipped.keys().any(|no| cx.store[*no].name.kind == *kind);
         level.open.retain(|kind| !level.answers[kind.index()].are_enough || is_skipped(kind));
-        if level.open.is_empty() && std::mem::take(&mut level.behind) {
+        if level.open.is_empty() && level.stop_catching_up(cx.store) {
             tracing::info!("caught up");
-            cx.store.set_behind(false);
         }
     }
 }

@@ -30,10 +30,10 @@ impl Node {
         Ok(log.finish_commit(outcome)?)
     }
 
-    /// Sends the `latest` writes that wait for a teammate which is not behind, without one. Returns whether the node
-    /// was waiting for that.
+    /// Sends `latest` writes and answers reads, without waiting any longer for a teammate that is not behind. Returns
+    /// whether the node was waiting for one.
     pub fn resume(&mut self, now: Time) -> bool {
-        let was_waiting = self.store.release_hold();
+        let was_waiting = self.store.release_hold() | self.bulk.level.stop_catching_up(&mut self.store);
         self.follow_store(now);
         was_waiting
     }

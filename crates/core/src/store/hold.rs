@@ -255,6 +255,19 @@ impl Store {
         ready
     }
 
+    /// Panics if this boot has sent held bytes.
+    pub(super) fn check_hold(&self) {
+        let held = self.hold.iter().flat_map(|hold| &hold.from);
+        for (&no, &from) in held.filter(|(no, _)| self.get(**no).is_some() && self.is_current(**no)) {
+            let run = &self[no];
+            assert!(
+                run.sent <= from.max(run.last_span().start),
+                "held bytes of {:?} have been sent",
+                run.name
+            );
+        }
+    }
+
     pub(super) fn begin_hold_commit(&mut self) {
         if let Some(hold) = self.hold.as_mut().filter(|hold| hold.stage == Stage::Ending) {
             hold.stage = Stage::Committing;

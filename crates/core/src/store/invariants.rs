@@ -6,6 +6,7 @@ use crate::wire::Ancestry;
 impl Store {
     /// Panics if an invariant is broken.
     pub fn check_invariants(&self) {
+        self.check_hold();
         for (no, run) in self.runs() {
             let name = run.name;
             assert!(run.top().max(run.last_span().start) <= run.end, "{name:?} goes beyond its end");

@@ -189,12 +189,28 @@ fn nodes_that_are_all_behind_wait_for_a_sound_one_or_for_the_operator() {
     assert!(!team.nodes[2].resume(team.now) && team.nodes[0].resume(team.now));
     team.run(3);
     assert_eq!(team.history(1, LATEST), records(["new"]));
+    assert_eq!([0, 1].map(|node| team.get(node, LATEST, "key").unwrap()), [b"new"; 2]);
     // Two empty disks of three cannot vote without the third.
     for node in 0..2 {
         assert!(
             matches!(&team.nodes[node].problems(team.now)[..], [problem] if problem.starts_with("Claims"))
         );
     }
+}
+
+#[test]
+fn a_backup_that_is_resumed_alone_answers_reads_and_says_that_it_is_not_in_step() {
+    let (mut team, _) = met(2);
+    put(&mut team, 0, 0, "value");
+    team.in_range[0] = false;
+    let backup = team.disks[0].snapshot();
+    strike(&mut team, Fault::Copied, &backup);
+    assert!(team.nodes[0].read(team.now, &read_key(LATEST, Vec::new())).is_err());
+    assert!(team.nodes[0].resume(team.now));
+    team.run(1);
+    team.restart(0);
+    let values = team.read(0, LATEST, Keys::One("key".into()));
+    assert!(values.records[0].payload == "value" && !values.in_step);
 }
 
 #[test]
@@ -369,8 +385,7 @@ fn a_write_after_the_highest_version_affects_no_other_key_and_no_emptied_disk() 
 
 #[test]
 fn a_node_is_catching_up_until_it_has_the_successor_of_a_value_that_it_was_told_to_skip() {
-    for (fault, delay) in KNOWN_FAULTS.into_iter().flat_map(|fault| [0, 100, 250].map(|delay| (fault, delay)))
-    {
+    for (fault, delay) in KNOWN_FAULTS.into_iter().flat_map(|fault| [100, 250].map(|delay| (fault, delay))) {
         let mut team = Script::new(3, None);
         put(&mut team, 1, 0, "stale");
         team.run(7);
@@ -380,7 +395,11 @@ fn a_node_is_catching_up_until_it_has_the_successor_of_a_value_that_it_was_told_
         team.run(5);
         strike(&mut team, fault, &backup);
         (0..delay).for_each(|_| team.step());
+        // Its question is open by now. The others replace the value while it is away.
+        team.in_range[0] = false;
         team.write(1, LATEST, "key", &[2; 4_000_000]);
+        team.run(5);
+        team.in_range[0] = true;
         let (mut was_catching_up, read) = (false, read_key(LATEST, Vec::new()));
         let answer = (0..20_000).find_map(|_| {
             team.step();
