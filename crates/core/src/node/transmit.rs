@@ -6,7 +6,7 @@ use rille_types::Time;
 
 use super::{Node, Transmit};
 use crate::bulk::Offers;
-use crate::scheduler::{Grant, Reason, Sent, Traffic};
+use crate::scheduler::{Grant, Reason, Reports, Sent, Traffic};
 use crate::tempo::Class;
 use crate::wire::{Draft, Envelope, Item, TICK_MICROS};
 
@@ -34,10 +34,15 @@ impl Node {
 
         // All the rest is limited, or the links' return would bring a storm that makes warnings late.
         let essential = draft.bytes.total() as usize;
-        let room =
-            grant.bytes.saturating_sub(essential).max(if grant.takes_reports { REPORT_BYTES } else { 0 });
+        let room = grant.bytes.saturating_sub(essential);
         let is_full = offers.is_some();
-        draft.limit_room(if is_full { room } else { room.min(REPORT_BYTES) });
+        draft.limit_room(match grant.reports {
+            Reports::Always if is_full => room.max(REPORT_BYTES),
+            _ if is_full => room,
+            Reports::None => 0,
+            Reports::InSlot => room.min(REPORT_BYTES),
+            Reports::Always => REPORT_BYTES,
+        });
         self.links.fill_types(grant.audience, &mut draft);
         let has_more_reports = (!grant.is_doubtful).then(|| self.fill_bulk(now, grant, offers, &mut draft));
         self.outbox.note_frame(grant.outlet, has_more_urgent, has_more_reports);

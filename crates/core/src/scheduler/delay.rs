@@ -22,6 +22,8 @@ pub struct Delay {
     tuning: Tuning,
     /// For each node, the wait of its last frame.
     last_waits: [f64; MAX_NODES],
+    /// The longest wait that two frames in a row of one sender have had, since this node last reported.
+    standing: f64,
     heard_at: Time,
     /// The mean wait of the last few frames, and of many.
     wait: f64,
@@ -41,6 +43,7 @@ impl Delay {
         Self {
             tuning,
             last_waits,
+            standing: 0.0,
             heard_at: now,
             wait: 0.0,
             usual_wait: 0.0,
@@ -60,6 +63,7 @@ impl Delay {
 
         // One frame that is held up on its way shows no queue.
         let before = std::mem::replace(&mut self.last_waits[from.index()], wait);
+        self.standing = self.standing.max(wait.min(before));
         let wait = wait.min(before.max(self.wait) * 2.0 + 0.025);
         let gain = self.tuning.mean_frames.recip().max(elapsed / QUEUE_MEMORY).min(1.0);
         self.wait += (wait - self.wait) * gain;
@@ -71,6 +75,13 @@ impl Delay {
     /// The queue that this node sees.
     pub fn seen(&self) -> f64 {
         (self.wait - self.jitter.max(self.floor)).max(0.0)
+    }
+
+    /// What to tell the neighbours. One sender's queue may be far longer than the mean, and it cannot see its own.
+    pub fn report(&mut self) -> f64 {
+        self.seen().max(
+            (std::mem::take(&mut self.standing) - self.jitter.max(self.floor * 2.0)) * self.tuning.standing,
+        )
     }
 
     /// The queue that this node or its neighbours see.

@@ -64,12 +64,22 @@ pub struct Grant {
     pub is_guarded: bool,
     /// Whether it is the frame of the home slot.
     pub is_home: bool,
-    /// Whether it has air for summaries and claim messages, whatever its slot holds.
-    pub takes_reports: bool,
+    /// What it may carry of summaries and claim messages, if it has no bulk.
+    pub reports: Reports,
     /// Whether bulk may fill it.
     pub takes_bulk: bool,
     /// Whether its one addressee may be out of range.
     pub is_doubtful: bool,
+}
+
+/// The room for summaries and claim messages in a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reports {
+    None,
+    /// What its slot has left.
+    InSlot,
+    /// A little, however short its slot is.
+    Always,
 }
 
 /// A frame that has left.

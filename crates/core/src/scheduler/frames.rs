@@ -24,7 +24,7 @@ impl Scheduler {
             load: self.pacer.wire_load(),
             is_limited: self.pacer.is_limited(now),
             slowness: self.slowdown.own_step(),
-            queue: (self.delay.seen() * 1000.0) as u8,
+            queue: (self.delay.report() * 1000.0) as u8,
         });
         let (count, pace) = (self.outlets[grant.outlet].count, self.pace(traffic));
         let mut draft =
@@ -61,11 +61,13 @@ impl Scheduler {
         let (pace, queue) = (self.pace(traffic), self.queue(now));
         let crowding = queue.as_secs_f64() / self.queue_target();
         let outlet = &mut self.outlets[grant.outlet];
-        // Each further try also waits for the other nodes' frames.
         let tries =
             if grant.is_doubtful { self.probes.pay(now, links, outlet, air, crowding, traffic) } else { 1 };
-        self.drained_at =
-            self.drained_at.max(now) + air + (air + queue.min(self.tempo.full_frame)) * (tries - 1);
+        // The radio serves the nodes in turn, so each try may wait for another node's frame.
+        let wait = queue.min(self.tempo.full_frame * 2);
+        let waits = if grant.to.is_some() { tries - 1 } else { u32::from(!grant.is_home && !sent.is_bulk) };
+        self.drained_at = self.drained_at.max(now) + air * tries;
+        self.served_at = self.served_at.max(now) + air * tries + wait * waits;
         outlet.sent(now, sent.frame, pace);
         (outlet.own_air, outlet.is_asked) = (own_air, outlet.is_asked || sent.asks);
         if sent.is_bulk {
@@ -95,6 +97,7 @@ impl Scheduler {
             // A probe that is answered has left the radio, and was not sent again and again.
             if std::mem::take(&mut outlet.is_asked) || !links.neighbours.contains(from) {
                 self.drained_at = self.drained_at.min(now + outlet.own_air);
+                self.served_at = self.served_at.min(now + outlet.own_air);
             }
             outlet.unanswered = Duration::ZERO;
             outlet.unacknowledged += if has_bulk { air } else { Duration::ZERO };
@@ -131,7 +134,8 @@ impl Scheduler {
         self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
         let queued = wait - bytes_time * (self.slots.slowdown() - 1.0);
         self.delay.hear(arrived, from, queued.max(0.0), bytes_time, reported);
-        self.pacer.pause(now, (self.delay.queue(now) - self.queue_target() * self.tuning.pause_at) / 2.0);
+        let excess = self.delay.queue(now).max(reported) - self.queue_target() * self.tuning.pause_at;
+        self.pacer.pause(now, excess * self.tuning.pause_gain);
         self.slots.note_bid(from, congestion.map(|congestion| congestion.bid).unwrap_or_default());
         if let Some(Congestion { load, is_limited, slowness, .. }) = congestion {
             self.pacer.hear_load(now, load, is_limited);

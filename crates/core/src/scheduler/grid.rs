@@ -40,7 +40,7 @@ impl Grid {
         let (home, round) = (slot(home_bytes).max(LEAST_HOME), (tuning.round * 1e6) as i64);
         // The owner of a cell's last home slot can fill the cell with full frames.
         let frames = (LEAST_CELL / slot(tempo.frame_bytes)).max(1);
-        let plain_cell = slot(tempo.frame_bytes) * frames;
+        let plain_cell = slot(tempo.frame_bytes) + air(tempo.frame_bytes).as_micros() as i64 * (frames - 1);
         let shape = |homes_a_cell: usize| {
             let cell = plain_cell + home * (homes_a_cell as i64 - 1);
             let cells = ((round + cell / 2) / cell).max(nodes.div_ceil(homes_a_cell) as i64);

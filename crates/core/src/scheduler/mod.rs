@@ -33,7 +33,7 @@ use std::time::Duration;
 use rille_types::{MAX_NODES, NodeId, NodeSet, Team, Time};
 
 use self::delay::Delay;
-pub use self::demand::{Demand, Grant, Heard, Reason, Sent, Traffic};
+pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic};
 use self::outlet::Outlet;
 use self::pacer::{Conditions, Pacer};
 use self::probes::Probes;
@@ -75,6 +75,8 @@ pub struct Scheduler {
     serial_until: Time,
     /// When the radio will have sent this node's frames, if it has the channel to itself.
     drained_at: Time,
+    /// The same if each of its frames outside the slots waits for one of another node's.
+    served_at: Time,
     /// When the home slot was last used.
     home_at: Time,
     /// Whether the others know that this node has bulk to send.
@@ -106,6 +108,7 @@ impl Scheduler {
             is_alone: true,
             serial_until: Time::ZERO,
             drained_at: now,
+            served_at: now,
             home_at: Time::ZERO,
             has_bid: false,
             lag_told: (Time::ZERO, me),

@@ -150,6 +150,10 @@ impl Pacer {
         }
     }
 
+    pub fn paused_until(&self) -> Time {
+        self.paused_until
+    }
+
     pub fn is_limited(&self, now: Time) -> bool {
         now < self.limited_until
     }

@@ -71,13 +71,14 @@ impl Probes {
         outlet: &Outlet,
         demand: &Demand,
         traffic: &Traffic,
+        queue: Duration,
     ) -> (Time, Reason) {
         let last_heard = outlet.to.and_then(|node| links.last_heard(node));
         let needed =
             demand.overflow.min(demand.record).min(demand.last_call).min(demand.repeat).min(demand.value);
         if last_heard > outlet.last_sent {
             // It has just called, so the answer is hardly in vain.
-            return (outlet.after(outlet.own_air * 3), Reason::Repeat);
+            return (outlet.after((outlet.own_air * 3).max(queue)), Reason::Repeat);
         }
         let is_racing = is_racing(now, traffic);
         let is_near = last_heard.is_some_and(|at| now < at + DEADLINE);
@@ -96,7 +97,7 @@ impl Probes {
         let is_chased = is_near && needed <= now + DEADLINE;
         let gap = if is_chased || is_hinted || is_near && !is_racing { gap.min(usual / 4.0) } else { gap };
         let due = outlet
-            .about(Duration::from_secs_f64(gap.max(LEAST_GAP)))
+            .about(Duration::from_secs_f64(gap.max(LEAST_GAP)).max(queue))
             .max(self.paid_at[usize::from(!is_racing)]);
         (due, Reason::Probe)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rille_types::Time;
 
 use super::outlet::Outlet;
-use super::{Demand, Grant, Reason, Scheduler, Traffic, probes};
+use super::{Demand, Grant, Reason, Reports, Scheduler, Traffic, probes};
 use crate::link::Links;
 use crate::tempo::ms;
 
@@ -16,6 +16,8 @@ use crate::tempo::ms;
 const OVERFLOW_FRAMES: u32 = 2;
 /// Where a try fails this often, nothing is held for the home slot.
 const POOR_RISK: f64 = 0.3;
+/// A frame that is cut shorter than this is mostly headers.
+const LEAST_CUT_BYTES: usize = 400;
 /// About the size of a frame that has one retransmission.
 const SHORT_BYTES: usize = 150;
 /// A frame that leaves anyway takes bulk if that is due within this share of a full frame's airtime.
@@ -63,8 +65,8 @@ impl Scheduler {
             if self.broadcast {
                 timer(asking.at_home(), true).min(timer(asking.in_slots(), false))
             } else if self.probes.is_doubtful(now, links, outlet, self.latency()) {
-                let (at, reason) = self.probes.next(now, links, outlet, demand, traffic);
-                timer((at.max(self.drained_at), reason), false)
+                let (at, reason) = self.probes.next(now, links, outlet, demand, traffic, self.queue(now) * 2);
+                timer((at.max(self.served_at), reason), false)
             } else {
                 timer(asking.addressed(), false)
             }
@@ -84,10 +86,17 @@ impl Scheduler {
             }
             false => self.tempo.frame_bytes,
         };
+        let bytes = if reason == Reason::Bulk && !is_home { bytes.max(self.least_bytes()) } else { bytes };
         let may_ride = match is_guarded {
             // A node that is not known to hear this one may be hearing others during the body.
             true => !is_home || !links.is_greeting(now) && demand.last_call > now,
             false => bytes > self.tempo.frame_bytes / 4,
+        };
+        let reports = match self.broadcast {
+            true if is_home && !is_guarded && self.delay.queue(now) < self.queue_target() => Reports::Always,
+            // Each teammate needs its own, and a meeting's would make records late.
+            false if now < self.pacer.paused_until() => Reports::None,
+            _ => Reports::InSlot,
         };
         Grant {
             outlet: timer.outlet,
@@ -97,8 +106,7 @@ impl Scheduler {
             bytes,
             is_guarded,
             is_home,
-            takes_reports: !self.broadcast
-                || is_home && !is_guarded && self.delay.queue(now) < self.queue_target(),
+            reports,
             takes_bulk: reason == Reason::Bulk || may_ride && self.bulk_at(now, links, outlet, EARLY) <= now,
             is_doubtful: self.probes.is_doubtful(now, links, outlet, self.latency()),
         }
@@ -126,6 +134,12 @@ impl Scheduler {
         } else {
             Time::NEVER
         }
+    }
+
+    /// The size below which a frame of bulk is not cut.
+    fn least_bytes(&self) -> usize {
+        let share = (self.tempo.frame_bytes as f64 * self.tuning.least_cut) as usize;
+        share.max(LEAST_CUT_BYTES).min(self.tempo.frame_bytes)
     }
 
     /// What a frame leaves of a slot that is not guarded, so that the queue drains.
@@ -175,7 +189,9 @@ impl Asking<'_> {
         // On a poor link there is no time to wait.
         let patience = (2.0 - links.losses.radio_risk() / POOR_RISK * 2.0).clamp(0.0, 1.0);
         let held_until = self.home_from(now) - Duration::from_secs_f64(tuning.hold * patience);
-        let least_air = scheduler.airtime(tempo.frame_bytes).mul_f64(tuning.least_cut);
+        let least_air = scheduler.airtime(scheduler.least_bytes());
+        // Where slots may overlap, a frame that cannot be cut leaves if half of it fits.
+        let least_air = if slots.is_guarded() { least_air } else { least_air.min(tempo.full_frame / 2) };
         let pressing = self.pressing().map(|(due, reason)| match reason {
             Reason::Record | Reason::Repeat if due >= held_until => (Time::NEVER, reason),
             _ if reason == Reason::LastCall || !slots.has_hidden_rivals() || now < scheduler.serial_until => {
@@ -202,7 +218,11 @@ impl Asking<'_> {
         let (spaced, backed_off) = (outlet.about(Duration::from_secs_f64(gap)), self.backed_off());
         let report = match scheduler.probes.owes_acknowledgement(outlet) {
             true => now,
-            false => demand.report.max(outlet.after(scheduler.tempo.claims_gap)).max(backed_off),
+            false => demand
+                .report
+                .max(outlet.after(scheduler.tempo.claims_gap))
+                .max(backed_off)
+                .max(scheduler.pacer.paused_until()),
         };
         let others = [
             (demand.value.max(spaced), Reason::Value),
@@ -221,7 +241,7 @@ impl Asking<'_> {
         let Self { scheduler, now, outlet, demand, traffic, .. } = *self;
         // The radio sends one frame of each node at a time, so a second would only wait behind the first.
         let gap = (scheduler.queue(now) * 3 / 2).max(outlet.own_air * (traffic.origins as u32 / 2).max(2));
-        let served = outlet.after(gap).max(scheduler.drained_at);
+        let served = outlet.after(gap).max(scheduler.served_at);
         let shared = outlet.after(Duration::from_secs_f64(if scheduler.is_busy {
             scheduler.tuning.hold
         } else {
@@ -246,7 +266,7 @@ impl Asking<'_> {
         let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(scheduler.tuning.repeat_share);
         let blind =
             scheduler.latency().mul_f64(scheduler.tuning.latency_share).min(scheduler.slots.round() / 2);
-        outlet.after((scheduler.queue(now).min(everybody) * 3).max(fair).max(blind)).max(scheduler.drained_at)
+        outlet.after((scheduler.queue(now).min(everybody) * 3).max(fair).max(blind)).max(scheduler.served_at)
     }
 
     /// When the outlet's silence must end.

@@ -91,8 +91,12 @@ tuning! {
     boost = 5,
     /// The rate falls at once by this share for each target's worth of excess wait.
     damping = 0.25,
-    /// Bulk pauses for half of what the queue exceeds this many targets by.
+    /// One sender's standing queue is reported as this share of it.
+    standing = 0.4,
+    /// Bulk pauses when the queue exceeds this many targets.
     pause_at = 2.5,
+    /// It does so for this multiple of the excess.
+    pause_gain = 1.5,
     /// Each frame moves a listener's load by this share towards its sender's.
     consensus = 0.05,
     /// A node's rate doubles in this time, and the latency, at the most.
