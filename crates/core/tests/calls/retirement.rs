@@ -1,5 +1,7 @@
 //! Retiring a node, which may turn out to be running.
 
+use std::time::Duration;
+
 use rille_claims::{Outcome, Request};
 use rille_core::{Keys, Notice, Read, Receipt};
 use rille_log::SimDisk;
@@ -14,6 +16,14 @@ fn retiring() -> (Script, Receipt) {
     retire_in(Script::new(3, None))
 }
 
+/// Steps until something has happened, or for two seconds.
+fn step_until(team: &mut Script, has_happened: impl Fn(&Script) -> bool) {
+    let limit = team.now + Duration::from_secs(2);
+    while team.now < limit && !has_happened(team) {
+        team.step();
+    }
+}
+
 fn retire_in(mut team: Script) -> (Script, Receipt) {
     team.run(2);
     let receipt = team.write(RETIRED, ALL, "", &[1; 1_000_000]);
@@ -21,13 +31,20 @@ fn retire_in(mut team: Script) -> (Script, Receipt) {
         // Here each teammate misses other bytes, so they may have no hole in common. A new boot is told where the run
         // ends, which makes one of all that has not come.
         team.restart(0);
-        team.run(1);
+        // The record is far from whole by then.
+        step_until(&mut team, |team| team.nodes[0].counters().bulk_useful > 0);
     }
     for in_range in [true, false, true, false] {
         team.in_range[RETIRED] = in_range;
-        (0..5).for_each(|_| team.step());
+        // Some more of the record leaves, in a slot that may be a round away.
+        let sent = |team: &Script| team.nodes[RETIRED].counters().sent.bulk;
+        let enough = sent(&team) + 10_000;
+        step_until(&mut team, |team| sent(team) >= enough);
     }
     team.nodes[0].claim(team.now, Request::Retire(NodeId(RETIRED as u8))).unwrap();
+    for node in &team.nodes[..RETIRED] {
+        assert!(node.counters().bulk_useful < 1_000_000, "a teammate has all of the record");
+    }
     (team, receipt)
 }
 
@@ -113,7 +130,7 @@ fn a_retired_node_is_not_told_that_a_record_after_a_gap_is_replicated() {
         team.run(40);
         let call = early.unwrap_or_else(|| wait(&mut team));
         team.run(5);
-        assert!(team.history(0, ALL).ends_with(&[None, Some(b"late".into())]));
+        assert!(team.history(0, ALL).ends_with(&[None, Some(b"late".into())]), "case {case}");
         assert_eq!(team.notices[RETIRED], [Notice::Retired(call)], "case {case}");
     }
 }
