@@ -57,3 +57,8 @@ compressible 16 MiB write now takes 0.7 s instead of 0.2 s.
 
 That work turned up a bug. A scan's page was cut at 1 MiB of *stored* bytes, so occupancy tiles at 20 to 1 would have
 made a reply larger than any message may be. Pages are now cut by their inflated size too.
+
+## Replaced
+
+The [grid coder](grid-coder.md) has replaced differenced planes, which are now only read, and this benchmark. Deflate 6 stays
+for what is no grid. The glance, `Batch` and `Giants` stay too, but no write is coded on the node's thread any more.

@@ -1,0 +1,69 @@
+# Deltas
+
+## The problem
+
+A tile's next version changes a few cells in a hundred, and takes a third to a fifth of the bytes as a delta. But every
+part of the store assumed that a record stands alone: superseded values are voided at once, each node prunes by itself,
+damage takes single records, and holds and repair copy records to other places.
+
+## Making it safe
+
+Guarding each of those places would have been one more rule for each. Three invariants do it instead.
+
+1. **A delta never leaves the store alone.** The reader joins it with its bases into one payload. Subscriptions, reads,
+   export, ranks and copies therefore needed no change, and a copy needs no coding on the node's thread. If a base is a
+   hole the delta waits, and if it is gone the delta is a gap. The worst that any fault can do is lose a record.
+2. **A `latest` base is pinned** in the one function that voids superseded records. A base is always on the chain of the
+   key's record before, so a relay that misses versions still pins it.
+3. **An `all` base says how long it is needed.** A node cannot know which deltas are still to come, so the origin marks
+   the base with an aligned window, and pruning stops at it until the window has passed. Unmarked records are pruned as before.
+
+Coding happens on another thread, where a second write of the key can pass it. Coding again would need a queue and a retry.
+The write is stored with its chain instead, which is always right and seldom happens.
+
+Reasoned and rejected:
+
+| option | why not |
+| --- | --- |
+| Build only on records that a teammate has acknowledged | A base could never be lost alone. But the radio is down 60% of the time, and `all` records would then have no recent base. Instead a wait checks the chain, and a write reads its base from the disk, which finds damage first. |
+| Keep a fixed distance behind the pruned end | Costs every type the room, and a new disk gets deltas whose bases were just pruned. |
+| Store whole values, and send deltas | Mixing needs the same bytes on every node. |
+
+A delta takes its key from its base, and stores its version as a difference. That saves about 9 of its 22 bytes of framing,
+where a three-state delta has 26 bytes of its own.
+
+My first windows began with the byte at which a base starts. A base that crossed the edge was then of no use, and up to three
+whole versions in a row were sent there. A window now starts where its base ends.
+
+## Which base, for `latest` types
+
+The study chose (f), the last *whole* version that was sent, with (e), the last version that was sent, as runner-up. I built both.
+(f) is c7da5be, "Send a key's next version as a delta on an earlier one". 5f39221 replaces it. In the names, the first number is the
+most deltas, and the second their bytes against a whole version's.
+
+Bulk bytes on real nodes with spare air, for recorded tiles:
+
+| | 0.3.0 | whole only | (f) 1, 0.5× | (e) 15, 1× | **(e) 7, 2×** | (e) 7, 3× |
+| --- | --- | --- | --- | --- | --- | --- |
+| Percent | 560,530 | 370,148 | 216,108 | 177,018 | 159,516 | 158,299 |
+| With a sleeper | 583,185 | 383,425 | 233,804 | 199,486 | 185,892 | 185,884 |
+| Three states | 228,345 | 112,839 | 64,090 | 53,639 | 49,118 | 48,644 |
+| Heights `u16` | 902,553 | 482,677 | 220,450 | 143,089 | 147,822 | 144,981 |
+
+In the simulator: six rovers and two landers for 18 minutes, a radio that is up 40% of the time, each rover off for 2 minutes
+in 9, and 20 generated tiles in use by each, with skew 0.9. Means of two seeds. No run had a violation.
+
+| | whole only | (f) | (e) 15, 1× | **(e) 7, 2×** | (e) 7, 3× |
+| --- | --- | --- | --- | --- | --- |
+| Heights, 1 Mbps: MB on the air | 10.68 | 7.17 | 6.98 | 6.97 | 6.96 |
+| Heights, 150 kbps: `picture_share` | 0.418 | 0.512 | 0.528 | 0.537 | 0.532 |
+| The same: median delay, s | 83 | 49 | 44 | 44 | 43 |
+| Heights, 75 kbps: `picture_share` | 0.226 | 0.262 | 0.270 | 0.280 | 0.285 |
+| Occupancy, 1 Mbps: MB on the air | 3.97 | 3.54 | 3.56 | 3.55 | 3.58 |
+| Occupancy, 50 kbps: `picture_share` | 0.428 | 0.447 | 0.456 | 0.465 | 0.472 |
+
+I expected (f) to win on a full link, as in the study's model, because a sleeper must be sent a whole chain. It did not. A chain
+grows only by versions that were sent, so a full link keeps it short by itself, and bytes that cross once serve all who are awake.
+What (f) does gain is a read of at most two records. Seven deltas bound that, and 3× gains nothing sure over 2×.
+
+With outages the gain is smaller than in the replay, since cancelling already skips most versions and each delta spans several.
