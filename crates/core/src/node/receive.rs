@@ -7,6 +7,7 @@ use crate::bulk::Context;
 use crate::link::Arrival;
 use crate::scheduler::Heard;
 use crate::tempo::Class;
+use crate::urgent::Channel;
 use crate::wire::{self, Envelope, Feedback, Item, Preamble};
 
 /// Who made an authentic frame.
@@ -103,7 +104,13 @@ impl Node {
                 _ => self.take_item(now, envelope, item),
             }
         }
-        self.urgent.take_feedback(&self.links, envelope, items, self.scheduler.latency());
+        let scheduler = &self.scheduler;
+        let channel = Channel {
+            round: scheduler.round(),
+            latency: scheduler.latency(),
+            capacity: scheduler.capacity(),
+        };
+        self.urgent.take_feedback(&self.links, envelope, items, channel);
         if self.links.set_full(from, full) {
             self.bulk.meet_again(from);
         }

@@ -9,6 +9,8 @@ use crate::subscription::cursors;
 use crate::tempo::Class;
 use crate::{Counters, Link, PeerStatus, Status, TypeBytes};
 
+/// A channel that has less than this share of its declared rate is worth a word.
+const SLOW_CAPACITY: f64 = 0.6;
 /// How long after a boot silence is worth a word.
 const SILENCE: Duration = Duration::from_secs(5);
 
@@ -168,7 +170,16 @@ impl Node {
         let (counters, radio) = (&self.counters, self.schema.team.radio);
         let silent = now - self.links.born > SILENCE
             && self.store.teammates().iter().all(|node| self.links.last_heard(node).is_none());
+        let capacity = self.scheduler.capacity();
         let problems = [
+            (capacity < SLOW_CAPACITY && !self.links.neighbours.is_empty()).then(|| {
+                format!(
+                    "The channel carries about {:.0} kbit/s, and `rate_bps` says {} kbit/s. Records may be late. Look \
+                     for interference or other traffic, or lower `rate_bps` on every node.",
+                    radio.rate_bps as f64 * capacity / 1000.0,
+                    radio.rate_bps / 1000
+                )
+            }),
             (silent && counters.frames_rejected > 0).then(|| {
                 format!("{} frames have come, but none was made with this node's key and wire format. Compare the key files, and `rille --version`.", counters.frames_rejected)
             }),

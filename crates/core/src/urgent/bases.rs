@@ -14,7 +14,8 @@ use super::coding;
 use crate::link::Links;
 use crate::wire::Coding;
 
-/// Sending a base costs about this many times its size, with its confirmations and the copies that are lost.
+const ANSWER_BYTES: usize = 5;
+/// A base and its confirmations cost about this many times their size, with the copies that are lost.
 const OFFER_COST: usize = 2;
 /// A new base soon ages too, so it saves less than the record before would have.
 const RENEWAL_COST: usize = 4;
@@ -29,6 +30,8 @@ pub struct Bases {
     in_use: u64,
     /// The bytes that the newest base would have saved since it was last sent.
     forgone: usize,
+    /// How many listeners the last record had.
+    listeners: usize,
     /// At the origin: the record before, and the bytes that deltas on such records would have saved.
     previous: Bytes,
     aged: usize,
@@ -60,7 +63,7 @@ impl Bases {
             &newest.record,
             size,
         ));
-        if self.aged >= newest.size * RENEWAL_COST {
+        if self.aged >= (newest.size + ANSWER_BYTES * self.listeners) * RENEWAL_COST {
             self.add(seq, record.clone());
             (self.aged, self.forgone) = (0, usize::MAX);
         }
@@ -115,7 +118,7 @@ impl Bases {
         size: usize,
         used: Option<u64>,
     ) {
-        self.in_use = used.unwrap_or(self.in_use);
+        (self.in_use, self.listeners) = (used.unwrap_or(self.in_use), listeners.len());
         match self.bases.last().filter(|newest| !newest.is_confirmed(links, listeners)) {
             Some(newest) => self.forgone = self.forgone.saturating_add(saving(record, &newest.record, size)),
             None if listeners.is_empty() => self.forgone = 0,
@@ -125,7 +128,10 @@ impl Bases {
 
     /// The newest base as it is sent, with its part, if that is worth its air.
     pub fn offer(&self) -> Option<(u64, Vec<u8>)> {
-        let base = self.bases.last().filter(|base| self.forgone >= base.size * OFFER_COST)?;
+        let base = self
+            .bases
+            .last()
+            .filter(|base| self.forgone >= (base.size + ANSWER_BYTES * self.listeners) * OFFER_COST)?;
         Some((base.seq, coding::delta(&base.record, &[])?))
     }
 

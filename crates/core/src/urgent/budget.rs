@@ -1,4 +1,4 @@
-//! Rations the air for parts that may not be needed, or that P6 does not cover.
+//! Limits the air for parts that may not be needed, or that P6 does not cover.
 
 use std::time::Duration;
 
@@ -8,158 +8,135 @@ use super::send::Reason;
 use crate::bucket::Bucket;
 use crate::tempo::{Tempo, ms};
 
-/// Each new part earns this multiple of its airtime for guesses, so that a busy origin can afford its share of them.
-const GUESSES_EARNED: f64 = 4.0;
-/// An origin shares the air for guesses as if there were at least this many.
-const LEAST_SHARERS: usize = 4;
-/// A node that hears nothing cannot tell a jammed channel from a free one. The price of its guesses grows with each
-/// such time of silence, up to this multiple.
-const SILENCE: Duration = ms(20);
-const SILENT_PRICE: f64 = 4.0;
-
-/// The share of the air that the whole team may spend on other origins' parts and on old values, and the seconds of
-/// air that it may spend at once.
+/// The whole team's shares of the air: for retransmissions in frames of their own, for help that may not be needed, for
+/// all that is relayed, and for the late parts of streams.
+const FRAME_SHARE: f64 = 0.1;
+const HELP_SHARE: f64 = 0.03;
 const SPARE_SHARE: f64 = 0.3;
-const SPARE_BURST: f64 = 0.08;
-/// Help for a neighbour that is falling behind may draw on that share this far ahead.
-const HELP_CREDIT: Duration = ms(200);
-/// While frames take longer than this, nothing is spare.
-const JAMMED: Duration = ms(130);
-/// While parts have taken more than this share of the air over this time, origins need all of it themselves.
-const HEAVY_LOAD: f64 = 0.15;
-const LOAD_TIME: Duration = ms(100);
-
-/// The share of the air for the whole team's late parts of streams.
 const LATE_SHARE: f64 = 0.4;
-
-/// Bulk pauses for records in danger for about this share of the time at most, and for this many seconds at once. Where
-/// nearly every record is in danger, as behind a slow disk, it would otherwise never move.
+/// Bulk pauses for about this share of the time at most. Where nearly every record is about to be late, as behind a
+/// slow disk, it would otherwise never move.
 const PAUSE_SHARE: f64 = 0.25;
-const PAUSE_BURST: f64 = 0.5;
-/// A backlog pauses bulk for as long as it takes, but no more than this must be made up for afterwards.
-const PAUSE_DEBT: Duration = ms(2000);
-/// While frames take longer than this, repeats that ignore the back-off would only keep the channel jammed.
-const HASTE_LATENCY: Duration = ms(160);
+/// A share may be saved up for this many seconds. Relays get only this much air at once, since a meeting needs the rest.
+const BURST: f64 = 2.0;
+const SPARE_BURST: f64 = 0.08;
+/// What is known to be needed may draw on its share this far ahead.
+const CREDIT: Duration = ms(2000);
 
+/// What the scheduler knows of the channel.
+#[derive(Clone, Copy)]
+pub struct Channel {
+    /// The time between a node's home slots.
+    pub round: Duration,
+    /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
+    pub latency: Duration,
+    /// Its real rate, as a share of the declared one.
+    pub capacity: f64,
+}
+
+/// Each bucket holds the whole team's seconds of air. A node pays as if all the others sent as much.
 pub struct Budget {
     tempo: Tempo,
     broadcast: bool,
-    /// The whole team's airtime for guesses. Each origin pays as if all sent as much.
-    guesses: Bucket,
-    /// The same over a moment, so that a link that fails does not have every origin fill the channel.
-    spurts: Bucket,
+    team_size: f64,
+    /// For retransmissions in frames of their own.
+    frames: Bucket,
+    /// For other origins' parts, and for old values.
     spare: Bucket,
+    help: Bucket,
     late: Bucket,
     /// The time for which bulk makes way, and when the last pause ends.
     pauses: Bucket,
     paused_until: Time,
-    /// Until then spare parts make way.
-    quiet_until: Time,
-    heard_at: Time,
-    /// The share of the air that parts had lately taken, when the last was sent or heard.
-    load: (f64, Time),
-    /// The time within which a frame will nearly always have reached its listeners.
-    pub latency: Duration,
+    jammed_until: Time,
+    pub channel: Channel,
+    least_latency: Duration,
 }
 
 impl Budget {
     pub fn new(team: &Team, tempo: &Tempo, now: Time) -> Self {
-        let size = team.nodes.len() as f64;
         Self {
             tempo: tempo.clone(),
             broadcast: team.radio.broadcast,
-            guesses: Bucket::new(0.4, 1.0, now),
-            spurts: Bucket::new(1.6, 0.05, now),
-            spare: Bucket::new(SPARE_SHARE / size, SPARE_BURST / size, now),
+            team_size: team.nodes.len() as f64,
+            frames: Bucket::new(FRAME_SHARE, FRAME_SHARE * BURST, now),
+            spare: Bucket::new(SPARE_SHARE, SPARE_BURST, now),
+            help: Bucket::new(HELP_SHARE, HELP_SHARE * BURST, now),
             late: Bucket::new(LATE_SHARE, 0.0, now),
-            pauses: Bucket::new(PAUSE_SHARE, PAUSE_BURST, now),
+            pauses: Bucket::new(PAUSE_SHARE, PAUSE_SHARE * BURST, now),
             paused_until: Time::ZERO,
-            quiet_until: Time::ZERO,
-            heard_at: now,
-            load: (0.0, now),
-            latency: Duration::ZERO,
+            jammed_until: Time::ZERO,
+            least_latency: Duration::MAX,
+            channel: Channel { round: tempo.brisk_beacon, latency: tempo.full_frame, capacity: 1.0 },
         }
     }
 
-    /// Notes that a frame was heard.
-    pub fn hear(&mut self, now: Time, latency: Duration) {
-        (self.heard_at, self.latency) = (now, latency);
-        if latency > JAMMED {
-            self.quiet_until = self.quiet_until.max(now + latency);
+    /// Follows the channel. While frames queue for over a round, nothing is spare.
+    pub fn follow(&mut self, now: Time, channel: Channel) {
+        // The least latency creeps up, since the steady delay is learnt only over time.
+        self.least_latency = channel.latency.min(self.least_latency.saturating_add(ms(1) / 4));
+        if channel.latency > self.least_latency + channel.round {
+            self.jammed_until = now + channel.round;
         }
-    }
-
-    /// Notes a part that was sent or heard.
-    pub fn note_part(&mut self, now: Time, bytes: usize) {
-        let (load, since) = self.load;
-        let kept = (-(now - since).div_duration_f64(LOAD_TIME)).exp();
-        self.load = (load * kept + self.tempo.bytes_time(bytes).div_duration_f64(LOAD_TIME), now);
-    }
-
-    /// From when the load is not heavy.
-    pub fn light_at(&self) -> Time {
-        let (load, since) = self.load;
-        since + LOAD_TIME.mul_f64((load / HEAVY_LOAD).max(1.0).ln())
+        self.channel = channel;
     }
 
     /// Notes that bulk and spare parts make way.
     pub fn pause(&mut self, now: Time, until: Time) {
-        if self.pauses.solvent_at() < now + PAUSE_DEBT {
+        if self.pauses.solvent_at() < now + CREDIT {
             self.pauses.spend(now, (until - self.paused_until.max(now)).as_secs_f64());
         }
-        (self.paused_until, self.quiet_until) = (self.paused_until.max(until), self.quiet_until.max(until));
+        self.paused_until = self.paused_until.max(until);
     }
 
-    /// Whether bulk may be told to make way for a record in danger.
+    /// Whether bulk may be told to make way for a record that is about to be late.
     pub fn may_pause(&self, now: Time) -> bool {
         self.pauses.solvent_at() <= now
-    }
-
-    /// Whether repeats may ignore the back-off.
-    pub fn allows_haste(&self) -> bool {
-        self.latency < HASTE_LATENCY
     }
 
     /// From when there is air for parts that are sent for this reason.
     pub fn open_at(&self, reason: Reason) -> Time {
         match reason {
-            Reason::Fresh | Reason::Repeat | Reason::Backlog | Reason::Rescue => Time::ZERO,
-            Reason::Guess => self.guesses.solvent_at().max(self.spurts.solvent_at()),
+            Reason::Fresh | Reason::Repeat | Reason::Backlog => Time::ZERO,
+            Reason::Guess => self.frame_at(true),
             Reason::Late => self.late.solvent_at(),
-            Reason::Help => (self.spare.solvent_at() - HELP_CREDIT).max(self.light_at()),
-            Reason::Spare => self.spare.solvent_at().max(self.light_at()).max(self.quiet_until),
+            Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
+            Reason::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
         }
     }
 
-    /// The same for a guess that is very probably needed, which no earlier waste may hold up.
-    pub fn spurt_at(&self) -> Time {
-        self.spurts.solvent_at()
+    /// From when there is air to help a neighbour that has missed so many of the origin's tries.
+    pub fn help_at(&self, misses: u32) -> Time {
+        match misses {
+            ..=1 => self.help.solvent_at(),
+            2 => self.help.solvent_at() - CREDIT,
+            _ => Time::ZERO,
+        }
     }
 
-    /// Pays for a part of `bytes`, as one of `origins`. `is_first`: whether it is the first in its frame.
-    pub fn pay(&mut self, now: Time, reason: Reason, bytes: usize, is_first: bool, origins: usize) {
-        self.note_part(now, bytes);
-        // Parts that share a frame do not each pay for its overhead.
-        let (airtime, marginal) =
-            (self.tempo.airtime(bytes).as_secs_f64(), self.tempo.bytes_time(bytes).as_secs_f64());
-        let sharers = origins.max(LEAST_SHARERS) as f64;
+    /// From when there is air for a retransmission's own frame. One that `is_needed` for certain may run up a debt.
+    pub fn frame_at(&self, is_needed: bool) -> Time {
+        self.frames.solvent_at() - if is_needed { CREDIT } else { Duration::ZERO }
+    }
+
+    /// Pays for a part of `bytes`, as one of `origins`. `opens_frame`: whether the frame leaves for it.
+    pub fn pay(&mut self, now: Time, reason: Reason, bytes: usize, opens_frame: bool, origins: usize) {
+        let air =
+            if opens_frame { self.tempo.airtime(bytes) } else { self.tempo.bytes_time(bytes) }.as_secs_f64();
         match reason {
-            Reason::Fresh => _ = self.guesses.spend(now, -GUESSES_EARNED * airtime * sharers),
-            // Without broadcast it is the search that rations them.
-            Reason::Guess if !self.broadcast => {}
-            Reason::Guess => {
-                self.guesses.spend(now, marginal.midpoint(airtime) * sharers);
-                let price = (now - self.heard_at).div_duration_f64(SILENCE).clamp(1.0, SILENT_PRICE);
-                self.spurts.spend(now, if is_first { airtime } else { marginal } * sharers * price);
+            // Without broadcast the scheduler limits frames that may be in vain.
+            Reason::Repeat | Reason::Guess if opens_frame && self.broadcast && self.frame_at(true) <= now => {
+                self.frames.spend(now, air * origins as f64)
             }
-            Reason::Late => {
-                _ = self.late.spend(now, if is_first { airtime } else { marginal } * origins as f64)
+            Reason::Late => self.late.spend(now, air * origins as f64),
+            Reason::Help => {
+                if self.help_at(2) <= now {
+                    self.help.spend(now, air * self.team_size);
+                }
+                self.spare.spend(now, air * self.team_size)
             }
-            Reason::Help | Reason::Spare => {
-                let share_of_frame = bytes as f64 / self.tempo.frame_bytes as f64;
-                self.spare.spend(now, share_of_frame * self.tempo.full_frame.as_secs_f64());
-            }
-            Reason::Repeat | Reason::Backlog | Reason::Rescue => {}
-        }
+            Reason::Spare => self.spare.spend(now, air * self.team_size),
+            Reason::Fresh | Reason::Repeat | Reason::Guess | Reason::Backlog => true,
+        };
     }
 }

@@ -102,6 +102,23 @@ impl Urgent {
         (if own.is_latest { record.key == *key } else { record.id.seq == id.seq }).then_some(part.seq)
     }
 
+    /// The first part of the record to ask about. A busy key's newest version may never have left when a frame is made.
+    fn asked_about(&self, now: Time, receipt: &Receipt) -> Option<u64> {
+        let newest = self.stand_in(now, receipt)?;
+        let own = &self.feeds[self.find_feed(receipt.id.kind, self.me, receipt.id.boot).ok()?];
+        let line = own.parts[own.position(newest)].line;
+        let has_left =
+            |part: &&Held| part.line == line && part.index + 1 == part.count && part.aired < Time::NEVER;
+        let first = own
+            .parts
+            .iter()
+            .rev()
+            .take_while(|part| part.seq >= line)
+            .find(has_left)
+            .map(|part| part.seq - part.index)?;
+        (assemble(own, first)?.id.seq >= receipt.id.seq).then_some(first)
+    }
+
     /// Ends the waits whose records have expired.
     pub fn expire_waits(&mut self, now: Time, mut notify: impl FnMut(Notice)) {
         let mut waits = std::mem::take(&mut self.confirmations.waits);
@@ -144,7 +161,7 @@ impl Urgent {
         let (mut waits, mut asked) = (std::mem::take(&mut self.confirmations.waits), BTreeSet::new());
         for wait in waits.values_mut() {
             let receipt = &wait.receipt;
-            let (kind, Some(seq)) = (receipt.id.kind, self.stand_in(now, receipt)) else { continue };
+            let (kind, Some(seq)) = (receipt.id.kind, self.asked_about(now, receipt)) else { continue };
             if asked.insert((kind, seq)) && !draft.push(&Item::Save { kind, seq }) {
                 break;
             }

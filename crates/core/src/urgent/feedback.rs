@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use rille_types::{MAX_NODES, NodeId, NodeSet, Time, TypeId};
 
-use super::Urgent;
 use super::feed::Feed;
 use super::lateness::Sign;
+use super::{Channel, Urgent};
 use crate::link::Links;
 use crate::tempo::ms;
 use crate::wire::{Draft, Envelope, Feedback, Frontier, Holding, Item, TICK_MICROS};
@@ -61,10 +61,12 @@ impl Questions {
 }
 
 impl Urgent {
-    /// Takes the feedback among a frame's items. `latency`: the time in which a frame reaches its listeners.
-    pub fn take_feedback(&mut self, links: &Links, envelope: Envelope, items: &[Item], latency: Duration) {
+    /// Takes the feedback among a frame's items.
+    pub fn take_feedback(&mut self, links: &Links, envelope: Envelope, items: &[Item], channel: Channel) {
         let (from, session) = (envelope.sender, links.session(envelope.sender));
-        self.budget.hear(session.heard_at, latency);
+        self.budget.follow(session.heard_at, channel);
+        self.load.capacity = channel.capacity;
+        let latency = channel.latency;
         if links.neighbours.contains(from) || links.met_at == session.heard_at {
             self.mutual_at[from.index()] = session.heard_at;
         }

@@ -41,6 +41,8 @@ pub struct Load {
     /// How many frames it takes to try every neighbour once, and to reach them all.
     copies: f64,
     tries: f64,
+    /// The channel's real rate, as a share of the declared one.
+    pub capacity: f64,
     /// The share for a flow's optional versions at the start. It is safe for every node to take it at once.
     first_share: f64,
 }
@@ -92,6 +94,7 @@ impl Load {
             flows: BTreeMap::new(),
             copies: 1.0,
             tries: 1.0,
+            capacity: 1.0,
             first_share: MOST_SHARE / 2.0 / schema.team.nodes.len() as f64,
         }
     }
@@ -100,7 +103,7 @@ impl Load {
     pub fn air(&self, kind: TypeId, key: &str, payload_bytes: usize) -> Duration {
         let kept = 1.0 - self.flows.get(&kind).map_or(0.0, |flow| flow.saved);
         let bytes = (key.len() + payload_bytes) as f64 * kept + RECORD_HEADER_BYTES as f64;
-        self.tempo.full_frame.mul_f64(bytes / self.tempo.frame_bytes as f64)
+        self.tempo.full_frame.mul_f64(bytes / self.tempo.frame_bytes as f64 / self.capacity)
     }
 
     /// Notes the share of its size that a record has kept when coded alone. Deltas do not count, since a node that

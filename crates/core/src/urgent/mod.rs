@@ -3,7 +3,7 @@
 //!
 //! `load` admits a write if the team's `reports` leave air for it, and `thinning` may skip versions of a busy key.
 //! `coding` and `bases` make a record smaller. It is cut into *parts*, which a [`Feed`] numbers and holds. `send` puts them in frames, once for everybody
-//! and then as `repeat`, `relay` and `rescue` ask, going by the listeners' `feedback` and within the `budget`.
+//! and then as `repeat` and `relay` ask, going by the listeners' `feedback` and within the `budget`.
 //! `receive` joins them again and puts the records on the [`Board`], which applications read.
 
 mod bases;
@@ -23,7 +23,6 @@ mod receive;
 mod relay;
 mod repeat;
 mod reports;
-mod rescue;
 mod send;
 mod thinning;
 mod versions;
@@ -36,6 +35,7 @@ use rille_types::{BootId, DEADLINE, NodeId, NodeSet, Time, TypeId, UrgentLimits}
 
 pub use self::board::Board;
 use self::budget::Budget;
+pub use self::budget::Channel;
 use self::confirm::Confirmations;
 use self::feed::Feed;
 use self::feedback::Questions;
@@ -57,8 +57,6 @@ use crate::{Record, RecordId};
 const LAST_CALL: Duration = ms(485);
 /// A `latest` type that lives longer than this has the version of each value fsynced before it is shown.
 const BRIEF: Duration = Duration::from_secs(10);
-/// With this many neighbours in common, one of them sees what a listener lacks, and an origin need hardly guess.
-const CROWD: usize = 20;
 
 pub struct Urgent {
     schema: Arc<Schema>,

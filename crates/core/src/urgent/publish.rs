@@ -15,6 +15,8 @@ use crate::{Record, RecordId, Refusal, Write};
 
 /// The room that a frame keeps for its preamble and acknowledgements beside one part.
 const FRAME_RESERVE_BYTES: usize = 24;
+/// Several frames of this size fit a cell.
+const SMALL_FRAME_BYTES: usize = 1000;
 
 impl Urgent {
     /// Counts the time-sensitive ones among `records` against the air that they may take, or refuses all.
@@ -66,10 +68,17 @@ impl Urgent {
         }
     }
 
-    /// The most bytes of a record in one part.
+    /// The most bytes of a record that stays whole. A part must fit the body of a cell, which is shorter than a frame.
     fn part_bytes(&self) -> usize {
         let room = self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES;
-        (if room > 1000 { room / 2 } else { room }) - Part::OVERHEAD
+        (if room > SMALL_FRAME_BYTES { room * 7 / 10 } else { room }) - Part::OVERHEAD
+    }
+
+    /// The size of the parts of a record. Those of a larger one are half a frame, so that two still fill one.
+    fn cut_bytes(&self, record_bytes: usize) -> usize {
+        let room = self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES;
+        let is_halved = room > SMALL_FRAME_BYTES && record_bytes > self.part_bytes();
+        if is_halved { room / 2 - Part::OVERHEAD } else { self.part_bytes() }
     }
 
     /// A plain record, if it may be sent as a delta. A listener must be able to hold it as one part without deflate.
@@ -84,7 +93,7 @@ impl Urgent {
         let (coding, bytes) =
             if self.schema[kind].compress { coding::alone(&plain) } else { (Coding::Plain, plain.clone()) };
         self.load.note_coded(kind, bytes.len() as f64 / plain.len() as f64);
-        let (size, for_deltas) = (self.part_bytes(), self.for_deltas(kind, &plain));
+        let (size, for_deltas) = (self.cut_bytes(bytes.len()), self.for_deltas(kind, &plain));
         let index = self.open_feed(kind, self.me, self.boot);
         let own = &mut self.feeds[index];
         if own.top() == 0 {

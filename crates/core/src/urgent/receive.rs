@@ -24,7 +24,6 @@ impl Urgent {
         envelope: Envelope,
         part: &Part,
     ) -> bool {
-        self.budget.note_part(now, part.bytes.len());
         let session = links.session(envelope.sender);
         let (origin, boot) =
             part.relayed.map_or((envelope.sender, envelope.boot), |relayed| (relayed.origin, relayed.boot));

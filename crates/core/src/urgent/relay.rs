@@ -1,31 +1,43 @@
 //! Says when a node passes on another origin's part. Such parts only ride in frames that leave anyway.
+//!
+//! - A neighbour of the origin is *helped* once it has said that it lacks a record, and may not speak again in time
+//!   (P6). The helpers' tries cross other links than the origin's, and so fail independently.
+//! - A node beyond the origin's range gets every record of a stream, and a version of a busy key now and then.
+//! - Those with the best links to the listener go first. More join as its time runs out.
 
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::budget::Channel;
 use super::feed::{Feed, Held};
 use super::send::{Pick, Reason};
-use super::{CROWD, Urgent};
-use crate::link::{Links, Session};
+use super::{LAST_CALL, Urgent};
+use crate::link::Links;
 use crate::tempo::ms;
 
-/// Those out of the origin's range get one version of a busy key in this time.
-const VERSION_GAP: Duration = ms(380);
-/// A neighbour of the origin is helped once it still lacks a value this long after, when it has missed a second chance.
-const VALUE_HELP_AFTER: Duration = ms(130);
-/// In a crowd somebody has always missed two, and help comes at once, so it waits for a third.
-const CROWD_HELP_AFTER: Duration = ms(230);
-/// No later version stands in for a record of a stream.
-const STREAM_HELP_AFTER: Duration = ms(60);
-/// Helpers leave this gap after any copy that they hear, so that few of them answer the same need.
-const HELP_GAP: Duration = ms(25);
-/// Of the nodes that could pass a part on, this many do. Their frames cross, so more would only repeat each other.
-const MOST_RELAYS: usize = 4;
-/// Of each feed, this many parts are offered to one neighbour at a time.
-const WINDOW: usize = 48;
+/// A link that delivers less is left alone where there is a better one.
+pub const GOOD_DELIVERY: f64 = 0.5;
+/// Help starts this many rounds before the helpers must have their turns. With one, the longest delays were 20 ms longer.
+const HELP_ROUNDS: f64 = 1.7;
+/// One more helper joins after each such time, up to this many.
+const HELP_STEP: Duration = ms(40);
+const MOST_HELPERS: f64 = 6.0;
+/// Helpers leave this share of the time that is left after any copy that they hear.
+const HELP_GAP: f64 = 0.15;
 /// The origin sends a backlog itself, so helpers offer only its first parts.
 const HELP_WINDOW: usize = 3;
+/// Those out of the origin's range get one version of a busy key in this time, from one of this many relays.
+const RELAYED_VERSION_GAP: Duration = ms(380);
+const MOST_RELAYS: usize = 2;
+/// Of each feed, this many parts are offered to one neighbour at a time.
+const WINDOW: usize = 48;
+
+/// Those of `nodes` that have a good link to `listener`.
+pub fn helpers(links: &Links, nodes: NodeSet, listener: NodeId) -> NodeSet {
+    let heard = nodes & links.session(listener).hears;
+    heard.iter().filter(|node| links.delivery(*node, listener) >= GOOD_DELIVERY).collect()
+}
 
 impl Urgent {
     pub(super) fn pick_relays(
@@ -35,65 +47,95 @@ impl Urgent {
         audience: NodeSet,
         pick: &mut impl FnMut(Pick),
     ) {
-        let has_air = self.budget.open_at(Reason::Help) <= now;
-        for (feed_index, feed) in self.active_feeds().filter(|(_, feed)| feed.origin != self.me) {
+        for (index, feed) in self.active_feeds().filter(|(_, feed)| feed.origin != self.me) {
             let listeners = (audience & links.neighbours) - NodeSet::of(feed.origin);
             for node in listeners.iter().filter(|node| feed.acks[node.index()].frontier < feed.top()) {
                 let session = links.session(node);
                 if !session.kinds.shares(feed.kind) {
                     continue;
                 }
-                if let Some(rescue) = self.pick_rescue(now, feed_index, node, session) {
-                    pick(rescue);
-                }
                 // A node that has just come into range may not have heard the origin yet.
-                let direct =
-                    session.hears.contains(feed.origin) || now < session.since + self.tempo.brisk_beacon;
-                if !has_air || direct && !self.needs_help(now, feed, node, session) {
-                    continue;
-                }
-                let wanted = feed.lacking(node).filter(|(_, part)| part.is_live(now));
-                let most = if direct && !feed.is_latest { HELP_WINDOW } else { WINDOW };
-                for (index, part) in wanted.chain(feed.closing(now, node).filter(|_| !direct)).take(most) {
-                    if self.relays_ahead(feed, part.seq, session.hears & links.neighbours) >= MOST_RELAYS {
-                        continue;
-                    }
-                    let sent = part.sent[node.index()];
-                    let at = match () {
-                        () if direct => sent + HELP_GAP,
-                        () if !feed.is_denied(part, node) => continue,
-                        () if feed.is_latest && sent == Time::ZERO => feed.sent[node.index()] + VERSION_GAP,
-                        () => sent,
-                    };
-                    let is_help = direct && (!feed.is_latest || part.is_young(now));
-                    let reason = if is_help { Reason::Help } else { Reason::Spare };
-                    pick(Pick::new(reason, feed_index, index, at));
+                if !session.hears.contains(feed.origin)
+                    && now >= session.since + self.tempo.brisk_beacon.max(self.tempo.greeting_gap)
+                {
+                    self.pick_far(now, links, index, node, pick);
+                } else if self.schema.team.radio.broadcast {
+                    self.pick_help(now, links, index, node, pick);
                 }
             }
         }
     }
 
-    /// How many of `candidates` have a part, and come before this node in an order that changes with the part.
-    fn relays_ahead(&self, feed: &Feed, seq: u64, candidates: NodeSet) -> usize {
-        let place = |node: NodeId| (u64::from(node.0) + seq) % feed.acks.len() as u64;
-        let is_ahead =
-            |node: &NodeId| feed.acks[node.index()].frontier > seq && place(*node) < place(self.me);
-        candidates.iter().filter(is_ahead).count()
+    /// For a node that hears the origin. Only with broadcast can others see what it lacks.
+    fn pick_help(&self, now: Time, links: &Links, index: usize, node: NodeId, pick: &mut impl FnMut(Pick)) {
+        let (feed, session, Channel { round, latency, .. }) =
+            (&self.feeds[index], links.session(node), self.budget.channel);
+        // The doubt is mostly the slack of a clock's bound, so the latest possible birth is the likeliest.
+        let last_call = |part: &Held| part.born_at() + part.doubt + LAST_CALL - latency;
+        let is_young = |part: &&Held| now < last_call(part) + latency / 2;
+        // A record of a stream that has arrived still waits for those before it.
+        let oldest = match feed.is_latest {
+            true => feed.lacking(node).map(|(_, part)| part).rev().take_while(is_young).last(),
+            false => feed
+                .parts
+                .range(feed.position(feed.acks[node.index()].frontier)..)
+                .rev()
+                .take_while(is_young)
+                .last(),
+        };
+        let covers = feed.acks[node.index()].covers;
+        let Some(oldest) = oldest.filter(|oldest| oldest.arrived < covers + latency / 2) else { return };
+        // It speaks once more in each round, and then the helpers must have their turns.
+        let crowd = (session.hears.len() as f64 / MOST_HELPERS).max(1.0);
+        let mut lead = round.mul_f64(HELP_ROUNDS + crowd.recip());
+        let is_faint = links.delivery(feed.origin, node) < GOOD_DELIVERY;
+        if !feed.is_latest || is_faint {
+            lead += round;
+        }
+        if session.heard_at + lead < last_call(oldest) {
+            return;
+        }
+        let urgency = (now + lead - last_call(oldest)).min(covers + latency - oldest.arrived);
+        let most = (1.0 + urgency.div_duration_f64(HELP_STEP)).floor() * crowd;
+        let most = most.min(MOST_HELPERS);
+        if self.rank(links, feed, oldest.seq, node) as f64 >= most {
+            return;
+        }
+        // The more of the origin's tries have failed, the fewer are left.
+        let misses = if is_faint {
+            u32::MAX
+        } else {
+            1 + (covers + latency / 2 - oldest.arrived).div_duration_f64(round) as u32
+        };
+        let open_at = self.budget.help_at(misses);
+        let serves =
+            |(_, part): &(usize, &Held)| part.is_live(now) && (!feed.is_latest || part.line == oldest.line);
+        // The origin sends a backlog itself.
+        for (part, held) in feed.lacking(node).filter(serves).take(HELP_WINDOW) {
+            let gap = (last_call(oldest) - now).mul_f64(HELP_GAP);
+            pick(Pick::new(Reason::Help, index, part, open_at.max(held.sent[node.index()] + gap)));
+        }
     }
 
-    /// Whether a neighbour of the feed's origin is falling behind. Only with broadcast can others see that.
-    fn needs_help(&self, now: Time, feed: &Feed, node: NodeId, session: &Session) -> bool {
-        if !self.schema.team.radio.broadcast {
-            return false;
+    /// For a node beyond the origin's range.
+    fn pick_far(&self, now: Time, links: &Links, index: usize, node: NodeId, pick: &mut impl FnMut(Pick)) {
+        let feed = &self.feeds[index];
+        let wanted = feed.lacking(node).filter(|(_, part)| part.is_live(now)).chain(feed.closing(now, node));
+        for (part, held) in wanted.take(WINDOW).filter(|(_, held)| feed.is_denied(held, node)) {
+            let is_new_version = feed.is_latest && held.sent[node.index()] == Time::ZERO;
+            let at = if is_new_version { feed.sent[node.index()] + RELAYED_VERSION_GAP } else { now };
+            if at <= now && self.rank(links, feed, held.seq, node) < MOST_RELAYS {
+                pick(Pick::new(Reason::Spare, index, part, at));
+            }
         }
-        let is_young = |part: &&Held| part.is_young(now);
-        if feed.is_latest {
-            let patience = if session.hears.len() > CROWD { CROWD_HELP_AFTER } else { VALUE_HELP_AFTER };
-            let mut lacking = feed.lacking(node).map(|(_, part)| part).rev().take_while(is_young);
-            return lacking.any(|part| session.spoke_at >= part.arrived + patience);
-        }
-        // A record of a stream that has arrived still waits for those before it.
-        let waiting = feed.parts.range(feed.position(feed.acks[node.index()].frontier)..);
-        waiting.rev().take_while(is_young).any(|part| session.spoke_at >= part.arrived + STREAM_HELP_AFTER)
+    }
+
+    /// How many neighbours that have a part come before this node in passing it on to `listener`. Those with good links
+    /// come first, in an order that changes with the part.
+    fn rank(&self, links: &Links, feed: &Feed, seq: u64, listener: NodeId) -> usize {
+        let others = (links.neighbours & links.session(listener).hears) - NodeSet::of(feed.origin);
+        let good = helpers(links, others | NodeSet::of(self.me), listener);
+        let place = |node: NodeId| (!good.contains(node), (u64::from(node.0) + seq) % feed.acks.len() as u64);
+        others.iter().filter(|node| !feed.is_needed(seq, *node) && place(*node) < place(self.me)).count()
     }
 }

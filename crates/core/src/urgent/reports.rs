@@ -124,7 +124,7 @@ impl Reports {
 
     /// Adds this node's report, if it is due.
     pub fn fill_own(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
-        self.fill_one(now, links, self.me, audience & links.heard, draft);
+        self.fill_one(now, links, self.me, audience & links.neighbours, draft);
     }
 
     /// Adds one teammate's report that is due, so that a meeting brings no burst.
@@ -149,10 +149,13 @@ impl Reports {
             (self.least_news(), if node == self.me { self.period } else { self.relay_period });
         let Some(entry) = &mut self.entries[node.index()] else { return false };
         let is_due = |listener: NodeId| {
-            let met_at = if entry.news.0 > least_news { links.session(listener).since } else { Time::ZERO };
-            let (told, news_at) = (entry.told[listener.index()], entry.news.1.max(met_at));
-            let is_news = now < news_at + NEWS_TIME || told < news_at;
-            told == Time::ZERO || now >= told + if is_news { NEWS_GAP } else { period }
+            let (told, met_at) = (entry.told[listener.index()], links.session(listener).since);
+            let news_at = entry.news.1.max(if entry.news.0 > least_news { met_at } else { Time::ZERO });
+            match now < news_at + NEWS_TIME || told < news_at {
+                true => now >= told + NEWS_GAP,
+                // A meeting has greetings enough, and it takes a while to learn who hears whom.
+                false => now >= met_at + LEAST_PERIOD / 2 && (told == Time::ZERO || now >= told + period),
+            }
         };
         if !listeners.iter().any(is_due) {
             return false;
@@ -175,9 +178,9 @@ impl Reports {
         (entry.made_at, entry.demands) = (made_at, demands);
     }
 
-    /// If every node's demand is off by this much, the team's is off by a quarter of what it may take.
+    /// If eight nodes' demands are off by this much, the team's is off by a quarter of what it may take.
     fn least_news(&self) -> f64 {
-        MOST_SHARE / 4.0 / self.entries.len() as f64
+        MOST_SHARE / 4.0 / self.entries.len().min(8) as f64
     }
 
     fn is_present(&self, now: Time, entry: &Entry) -> bool {

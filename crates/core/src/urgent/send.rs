@@ -1,6 +1,6 @@
 //! Chooses the time-sensitive parts for a frame, and says when they need one (P6).
 //!
-//! A part goes once to everybody. For those who miss it there are `repeat`, `relay` and `rescue`.
+//! A part goes once to everybody. For those who miss it there are `repeat` and `relay`.
 
 use rille_types::{NodeSet, Time};
 
@@ -11,6 +11,8 @@ use crate::wire::{Draft, Feedback, Item, Part};
 
 /// The room that parts leave for a question, and for saying that the acknowledgements did not fit.
 const ASK_BYTES: usize = 7;
+/// The room that they leave for a question or an answer about replication, which must follow them.
+const CONFIRMATION_BYTES: usize = 12;
 /// About what a part takes beside its bytes.
 const PART_HEADER_BYTES: usize = 10;
 /// The room that they leave for acknowledgements.
@@ -26,12 +28,10 @@ pub enum Reason {
     Backlog,
     /// A neighbour has not said whether it arrived.
     Guess,
-    /// It is another origin's, and a neighbour of both is about to get it late.
-    Rescue,
-    /// As a backlog, but no record that can still arrive in time waits for it.
-    Late,
     /// It is another origin's, and a neighbour of both is falling behind.
     Help,
+    /// As a backlog, but no record that can still arrive in time waits for it.
+    Late,
     /// P6 does not cover it: it is relayed, or an old value.
     Spare,
 }
@@ -100,10 +100,11 @@ impl Urgent {
         let is_asked = self.questions.is_open(audience);
         let mut due =
             Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked, bytes: 0 };
+        due.bytes = self.confirmation_bytes(now, links, audience);
         let mut counted = Vec::new();
         self.pick_own(now, links, audience, &mut |pick| {
             let feed = &self.feeds[pick.feed];
-            if pick.worth_at <= now
+            if (pick.worth_at <= now || pick.reason == Reason::Repeat && pick.at <= now)
                 && !counted.contains(&(pick.feed, pick.part))
                 && due.bytes < self.tempo.frame_bytes
             {
@@ -118,8 +119,15 @@ impl Urgent {
                 _ if pick.is_hasty => due.hasty = due.hasty.min(pick.worth_at),
                 _ => due.repeat = due.repeat.min(pick.worth_at),
             }
+            if self.schema.team.radio.broadcast && matches!(pick.reason, Reason::Repeat | Reason::Guess) {
+                due.soon = due.soon.min(pick.at);
+            }
         });
         due
+    }
+
+    fn confirmation_bytes(&self, now: Time, links: &Links, audience: NodeSet) -> usize {
+        if self.confirmations_due(audience & links.neighbours) <= now { CONFIRMATION_BYTES } else { 0 }
     }
 
     /// Whether this node has written a record that can still arrive in time.
@@ -215,20 +223,25 @@ impl Urgent {
                 draft,
             );
         }
+        let confirmation_bytes = self.confirmation_bytes(now, links, audience);
         let needs_way = self.budget.may_pause(now) && picks.iter().any(|pick| pick.needs_way);
         let (mut sent, mut asked, mut left) =
             (Vec::new(), if insists { audience } else { NodeSet::EMPTY }, None);
         for Pick { reason, feed, part, worth_at, asks, .. } in picks {
             let pressed = worth_at <= now;
-            if let Some(holdings) = holdings.take_if(|_| reason >= Reason::Help && !sent.is_empty()) {
+            if let Some(holdings) = holdings.take_if(|_| reason == Reason::Spare && !sent.is_empty()) {
                 self.fill_feedback(audience, holdings, ASK_BYTES, draft);
             }
-            if reason >= Reason::Help && self.budget.open_at(reason) > now {
-                break;
+            if matches!(reason, Reason::Help | Reason::Spare) && self.budget.open_at(reason) > now {
+                continue;
             }
             if !sent.contains(&(feed, part)) {
-                let spare =
-                    ASK_BYTES + if holdings.is_some() && !sent.is_empty() { FEEDBACK_BYTES } else { 0 };
+                let spare = ASK_BYTES
+                    + if sent.is_empty() {
+                        0
+                    } else {
+                        confirmation_bytes + if holdings.is_some() { FEEDBACK_BYTES } else { 0 }
+                    };
                 let room = draft.room();
                 if !self.push_part(now, links, audience, (feed, part), spare, draft) {
                     let is_left = reason == Reason::Fresh || pressed && reason != Reason::Guess;
@@ -236,7 +249,7 @@ impl Urgent {
                     continue;
                 }
                 sent.push((feed, part));
-                self.budget.pay(now, reason, room - draft.room(), sent.len() == 1, self.origins());
+                self.budget.pay(now, reason, room - draft.room(), pressed && sent.len() == 1, self.origins());
                 self.repeat_count += u64::from(matches!(reason, Reason::Repeat | Reason::Guess));
                 let feed = &mut self.feeds[feed];
                 feed.note_sent(feed.parts[part].seq, reach, now);
@@ -253,6 +266,7 @@ impl Urgent {
                 asked |= asks;
             }
         }
+        self.fill_confirmations(now, links, audience, draft);
         if let Some(holdings) = holdings {
             self.fill_feedback(audience, holdings, ASK_BYTES, draft);
         }
@@ -263,10 +277,11 @@ impl Urgent {
         if left != Some(Reason::Repeat) {
             self.questions.ask(now, asked, left == Some(Reason::Backlog), draft);
         }
-        self.fill_confirmations(now, links, audience, draft);
         self.fill_bases(links, audience, draft);
         self.lateness.fill(audience, draft);
-        self.reports.fill_relayed(now, links, audience, draft);
+        if self.budget.open_at(Reason::Spare) <= now {
+            self.reports.fill_relayed(now, links, audience, draft);
+        }
         Filled { has_more: left.is_some(), needs_way }
     }
 }
