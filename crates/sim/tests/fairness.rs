@@ -44,5 +44,20 @@ fn faint_links_beside_a_chain_cost_it_nothing() {
         play(&scenario("abcdef", &body)).delivered_share
     };
     let (faint, none) = (delivered(0.85), delivered(1.0));
-    assert!(faint >= 0.95 * none, "{faint} against {none}");
+    assert!(faint >= none, "{faint} against {none}");
+}
+
+#[test]
+fn faint_links_are_used_where_there_is_no_other() {
+    let report = play(&scenario(
+        "abcd",
+        r#"duration = "90s"
+        check_deadline = false
+        load = [{ type = "tile", nodes = ["a"], backlog = 10, bytes = 30000 }]
+        [[topology]]
+        at = "0s"
+        groups = [["a", "b"], ["b", "c", "d"]]
+        loss = [{ between = ["b", "c"], loss = 0.8 }, { between = ["b", "d"], loss = 0.8 }]"#,
+    ));
+    assert_eq!(report.delivered_share, 1.0, "{report}");
 }

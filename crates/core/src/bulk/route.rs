@@ -1,7 +1,8 @@
 //! Finds the neighbours that bring a run nearer to the nodes that are owed it.
 //!
 //! A node that is owed bytes and is out of range gets them through any one neighbour that is nearer to it. If no way to
-//! it is known, any neighbour may be the one that drives there, so all of them carry the bytes.
+//! it is known, any neighbour may be the one that drives there, so all of them carry the bytes. A listener on a faint
+//! link is left to a nearer neighbour in the same way, and only keeps what it overhears.
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
@@ -35,17 +36,23 @@ struct Way {
 impl Bulk {
     pub(super) fn routes(&self, cx: &Context, no: RunNo) -> Routes {
         let (store, everyone) = (&*cx.store, cx.store.schema.team.everyone());
-        let mut routes = Routes { takers: everyone, owed: everyone, ways: Vec::new(), scale: 1.0 };
+        let carriers = (cx.sharing(no) & self.views[no as usize].known) - store.retired;
+        let has_way =
+            |node: &NodeId| cx.links.nearer_to(cx.now, *node).is_some_and(|way| !(way & carriers).is_empty());
+        let faint = cx.links.neighbours - cx.links.earshot(store.me);
+        let direct = everyone - faint.iter().filter(has_way).collect();
+        let mut routes = Routes { takers: direct, owed: everyone, ways: Vec::new(), scale: 1.0 };
         let Some(to) = store.schema[store[no].name.kind].to else { return routes };
         // By its listeners alone a type for few would lose to every type for all. The full ratio would undo priorities.
         routes.scale = ((everyone.len() - 1) as f32 / to.len() as f32).sqrt().max(1.0);
         routes.owed = store.owed_to(no);
-        routes.takers = if store.has_carriers(no) { routes.owed } else { everyone };
-        let carriers = (cx.sharing(no) & self.views[no as usize].known) - store.retired;
+        if store.has_carriers(no) {
+            routes.takers &= routes.owed;
+        }
         let lacks = |node: &NodeId| store[no].acked[node.index()] < store[no].top();
         for target in (routes.owed & store.teammates()).iter().filter(lacks) {
             match cx.links.nearer_to(cx.now, target).map(|nearer| nearer & carriers) {
-                None => routes.takers = everyone,
+                None => routes.takers = direct,
                 Some(nodes) if nodes.is_empty() => {}
                 Some(nodes) => {
                     let backlog =

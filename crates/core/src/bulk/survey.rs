@@ -267,7 +267,7 @@ impl Surveyor<'_> {
         worth::nearness(listener, offset)
             * release
             * fairness
-            * worth::reach(self.cx, node)
+            * self.cx.links.delivery(self.cx.store.me, node) as f32
             * self.routes.worth(node)
     }
 

@@ -1,8 +1,6 @@
-//! What a byte is worth, by its place and its listener. `journal/` has the runs behind the constants.
+//! What a byte is worth, by its place. `journal/` has the runs behind the constants.
 
-use rille_types::NodeId;
-
-use super::{Context, NodeView};
+use super::NodeView;
 
 /// Bytes this far beyond a listener's first hole are halfway between full worth and [`FAR_WORTH`].
 const NEAR_BYTES: f32 = 400_000.0;
@@ -28,14 +26,6 @@ pub fn nearness(listener: &NodeView, offset: u64) -> f32 {
 /// Without this, a few holes that fit into no good mix hold up a stream for minutes.
 pub fn release(hole: u64, held: u64) -> f32 {
     (1.0 + held as f32 / (hole.max(LEAST_HOLE_BYTES) as f32 * RELEASE_RATIO)).min(MOST_RELEASE)
-}
-
-/// What a listener counts for: the share of frames that reach it.
-pub fn reach(cx: &Context, listener: NodeId) -> f32 {
-    let (links, me) = (cx.links, cx.store.me);
-    // Few of its summaries arrive over a faint link, so it has much of what it seems to lack.
-    let back = if links.well_heard(me).contains(listener) { 1.0 } else { links.delivery(listener, me) };
-    (links.delivery(me, listener) * back) as f32
 }
 
 /// What a byte counts for in the bid for air: the geometric mean of its worth and its number of listeners.

@@ -1,4 +1,4 @@
-//! How many hops away each teammate is, by distance vector. Only a team with recipients needs that.
+//! How many hops away each teammate is, by distance vector. A faint link counts for the tries that it takes.
 //!
 //! A link counts until it has been silent for a while, so that the ways outlast an outage. Distances to a node that has
 //! gone count up to [`FAR`], which takes about 20 s at 1 Mbps.
@@ -9,8 +9,6 @@ use super::Links;
 
 /// No way is known.
 pub const FAR: u8 = 15;
-/// A faint link takes at least as many frames as this many good hops.
-const FAINT_HOPS: u8 = 3;
 
 impl Links {
     /// The neighbours that are nearer to `target` than this node is, if a way to it is known.
@@ -19,15 +17,18 @@ impl Links {
             return Some(NodeSet::EMPTY);
         }
         let others = self.neighbours - NodeSet::of(target);
+        let well_linked = others & self.earshot(self.me);
         // These deliver at once, even if this node's own link to it has only just gone.
         let is_beside =
             |node: &NodeId| self.well_heard(*node).contains(target) && self.hops_from(*node, target) == 1;
-        let beside: NodeSet = others.iter().filter(is_beside).collect();
+        let beside: NodeSet = well_linked.iter().filter(is_beside).collect();
         if !beside.is_empty() {
             return Some(beside);
         }
+        // A faint link is taken only on a shortest way, or two listeners could each be left to the other.
         let hops = self.hops_to(now, target);
-        (hops < FAR).then(|| others.iter().filter(|node| self.hops_from(*node, target) < hops).collect())
+        let is_nearer = |node: &NodeId| self.link_hops(*node) + self.hops_from(*node, target) <= hops;
+        (hops < FAR).then(|| others.iter().filter(is_nearer).collect())
     }
 
     pub(super) fn hops_to(&self, now: Time, target: NodeId) -> u8 {
@@ -45,6 +46,6 @@ impl Links {
     }
 
     fn link_hops(&self, node: NodeId) -> u8 {
-        if self.well_heard(node).contains(self.me) { 1 } else { FAINT_HOPS }
+        if self.well_heard(node).contains(self.me) { 1 } else { self.peer(node).reports.tries(self.me) }
     }
 }

@@ -18,7 +18,7 @@ const FAINT: f64 = 0.5;
 /// What is known of the reports that have gone each way between this node and one teammate.
 #[derive(Default)]
 pub struct Reports {
-    /// From its last: four bits for how well it hears each node, and in a team with recipients four for its distance.
+    /// From its last: four bits for how well it hears each node, and four for its distance.
     shares: Vec<u8>,
     hops: Vec<u8>,
     /// The nodes that it hears faintly, by that report.
@@ -29,6 +29,12 @@ pub struct Reports {
 impl Reports {
     pub fn hops(&self, target: NodeId) -> Option<u8> {
         unpack(&self.hops, target)
+    }
+
+    /// How many frames of `sender` it takes to give this teammate as much as one frame on its best link.
+    pub fn tries(&self, sender: NodeId) -> u8 {
+        let best = self.shares.iter().map(|byte| (byte & 15).max(byte >> 4)).fold(1, u8::max);
+        best.div_ceil(unpack(&self.shares, sender).unwrap_or(0).max(1))
     }
 }
 
@@ -105,8 +111,7 @@ impl Links {
         let shares = pack(team, |node| {
             (self.delivery(node, self.me) * STEPS).round().max(self.heard.contains(node).into()) as u8
         });
-        let has_recipients = self.schema.types.iter().any(|def| def.to.is_some());
-        let hops = if has_recipients { pack(team, |node| self.hops_to(now, node)) } else { Vec::new() };
+        let hops = pack(team, |node| self.hops_to(now, node));
         if draft.push(&Item::Hearing { shares: &shares, hops: &hops }) {
             audience.iter().for_each(|node| self.peers[node.index()].reports.next_at = now + self.report_gap);
         }

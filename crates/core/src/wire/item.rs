@@ -182,7 +182,7 @@ impl<'a> Item<'a> {
                     .for_each(|number| out.put_varint(*number));
             }
             Self::Hearing { shares, hops } => {
-                out.push(tagged(tag::HEARSAY, &[false, true, !hops.is_empty()]));
+                out.push(tagged(tag::HEARSAY, &[false, true]));
                 out.put_sized(shares);
                 out.extend(*hops);
             }
@@ -267,7 +267,7 @@ impl<'a> Item<'a> {
             }
             tag::HEARSAY if flags[1] => {
                 let shares = input.sized()?;
-                Self::Hearing { shares, hops: input.bytes(if flags[2] { shares.len() } else { 0 })? }
+                Self::Hearing { shares, hops: input.bytes(shares.len())? }
             }
             tag::HEARSAY if flags[0] => Self::Transit {
                 proposer: take_node(input)?,
