@@ -274,7 +274,9 @@ impl Bulk {
         // Bytes of this boot's own run do not exist for others until they are durable.
         let (prefix, end) = if cx.store.is_current(no) {
             ranges.retain(|range| range.end <= run.sent);
-            (run.durable(), run.durable().max(run.sent))
+            // Damage may take bytes that were never sent, and the writer must then not seem to have everything.
+            let hole_end = if prefix < cx.store.known_end(no) { run.durable() + 1 } else { 0 };
+            (run.durable(), run.durable().max(run.sent).max(hole_end))
         } else {
             (prefix, run.end)
         };

@@ -81,7 +81,7 @@ impl Store {
         let Some(void) = self.log.voids(no).overlapping(0..end).next_back().cloned() else {
             return Some(true);
         };
-        if void.end >= end || void.end < self[no].pruned {
+        if void.end >= end || void.end < self[no].dropped() {
             return Some(void.end < end);
         }
         match Reader::default().skim(self, no, void.end) {

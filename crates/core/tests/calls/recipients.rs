@@ -75,3 +75,17 @@ fn a_wait_that_no_teammate_can_answer_ends() {
     team.run(1);
     assert_eq!(team.notices[2], [Notice::Expired(call)]);
 }
+
+#[test]
+fn carriers_help_to_give_up_damaged_bytes_that_were_never_sent() {
+    let mut team = addressed(None);
+    team.run(2);
+    for payload in [b"the first record", b"the other record"] {
+        team.write(2, ALL, "", payload);
+    }
+    team.run(5);
+    team.damage_first(2, b"the first record");
+    assert_eq!(team.history(2, ALL), []);
+    team.run(30);
+    assert_eq!(team.history(2, ALL), [None, Some(b"the other record".to_vec())]);
+}
