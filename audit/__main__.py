@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import gc
+import multiprocessing
 import shutil
 import signal
 import subprocess
@@ -11,8 +12,8 @@ import tempfile
 import traceback
 from pathlib import Path
 
-from . import beacons, load, report, team
-from .conductor import Conductor, Settings, retire
+from . import beacons, load, mesh, people, report, team
+from .conductor import Conductor, Settings
 from .load.application import Application
 from .machine import DISK_ACTIONS, WATCH_SECONDS, Machine
 from .record import Recorder, now
@@ -21,6 +22,7 @@ _MIB = 1 << 20
 _SAME_HOST_CLOCK_ERROR = 0.002
 _STALL_SECONDS = 90
 """A healed team that gets no closer to the end for this long has hung. It is no speed target."""
+_BEACON_PORT, _MESH_PORT = 7456, 7457
 
 
 def parse() -> argparse.Namespace:
@@ -29,24 +31,31 @@ def parse() -> argparse.Namespace:
     run = commands.add_parser(
         "run", help="start a team, load it, inject faults, heal it and check the record"
     )
-    run.add_argument("--seconds", type=float, default=45, help="how long the faults last")
+    run.add_argument("--laps", type=int, default=1, choices=range(1, 4), help="how often each fault comes")
     run.add_argument(
-        "--nodes", type=int, default=team.MIN_NODES, choices=range(team.MIN_NODES, 33), metavar="N"
+        "--nodes", type=int, default=team.MIN_NODES, choices=range(team.MIN_NODES, 30), metavar="N"
     )
     run.add_argument("--seed", type=int, default=1, help="draws the faults")
-    run.add_argument("--unicast", action="store_true", help="a radio without broadcast; raise --rate for it")
     run.add_argument("--dir", type=Path, help="keep the files here; otherwise only a failed run keeps them")
-    init = commands.add_parser("init", help="make a unicast team for separate machines")
+    init = commands.add_parser("init", help="make a team for separate machines")
     init.add_argument("dir", type=Path)
     init.add_argument("addresses", nargs="+", help="each node's IPv4 address")
     record = commands.add_parser("record", help="load one node and record its answers, until killed")
-    record.add_argument("--until", type=float, required=True, help="the Unix time at which the load ends")
     record.add_argument(
         "--start", type=Path, metavar="BINARY", help="inspect the disk and start the node too"
     )
     record.add_argument("--disk", choices=DISK_ACTIONS, default="keep", help="what --start does to the disk")
-    record.add_argument("--beacon-port", type=int, help="watch the links to the other hosts on this UDP port")
-    retiring = commands.add_parser("retire", help="retire a node, and record that")
+    record.add_argument(
+        "--hosts",
+        nargs="+",
+        default=[],
+        metavar="ADDRESS",
+        help="of rover-0, rover-1 and so on, newcomers too",
+    )
+    retire = commands.add_parser("retire", help="retire a node, and record that")
+    add = commands.add_parser("add", help="add a node, make its directory beside this one, and record that")
+    forge = commands.add_parser("forge", help="present foreign tokens and floors, and record that")
+    note = commands.add_parser("note", help="record a fault of this host that begins now")
     check = commands.add_parser("check", help="check a finished record")
     check.add_argument(
         "paths", type=Path, nargs="+", help="files of the record, or directories that hold them"
@@ -54,18 +63,21 @@ def parse() -> argparse.Namespace:
     check.add_argument(
         "--clock-error", type=float, default=_SAME_HOST_CLOCK_ERROR, help="between hosts, seconds"
     )
-    for each in (record, retiring):
+    for each in (record, retire, add, forge, note):
         each.add_argument("dir", type=Path, help="the directory of this host's node")
         each.add_argument("file", type=Path, help="the .jsonl file to add to, which must outlast the faults")
-    retiring.add_argument("dead", help="the node to retire")
-    for each in (run, init):
+    retire.add_argument("dead", help="the node to retire")
+    add.add_argument("newcomer", metavar="NAME[=ADDRESS]")
+    note.add_argument("fault", choices=["clock step", "slow disk", "full disk"])
+    note.add_argument("--seconds", type=float, default=0, help="how long the disk's trouble lasts")
+    for each in (run, init, add):
         each.add_argument("--binary", type=Path, default=Path("target/release/rille"))
-        each.add_argument("--rate", type=int, default=8_000_000, help="the radio's bits a second")
-        each.add_argument(
-            "--budget", type=int, default=8, help="each disk's MiB; the largest record is an eighth"
-        )
+    for each in (run, init):
+        each.add_argument("--unicast", action="store_true", help="a radio without broadcast")
+        each.add_argument("--rate", type=int, default=1_000_000, help="the radio's bits a second")
+        each.add_argument("--budget", type=int, default=6, help="each disk's MiB")
     for each in (run, record):
-        each.add_argument("--bytes-a-second", type=int, default=50_000, help="of map data, from each node")
+        each.add_argument("--bytes-a-second", type=int, default=2000, help="of images, from each node")
     for each in (run, check):
         each.add_argument("--deadline", action="store_true", help="check P6 and waits too, on idle machines")
     return parser.parse_args()
@@ -78,7 +90,7 @@ async def run(arguments: argparse.Namespace) -> int:
             arguments.binary.absolute(),
             directory,
             arguments.nodes,
-            arguments.seconds,
+            arguments.laps,
             arguments.seed,
             arguments.rate,
             not arguments.unicast,
@@ -115,21 +127,40 @@ async def run(arguments: argparse.Namespace) -> int:
 async def record(arguments: argparse.Namespace) -> None:
     members = team.Team.of(arguments.dir)
     recorder = Recorder(arguments.file, members.me)
-    parts = []
+    hosts = {team.name(index): address for index, address in enumerate(arguments.hosts)}
+    peers = {name: address for name, address in hosts.items() if name != members.me}
+    parts = [beacons.exchange(peers, recorder, _BEACON_PORT)] if peers else []
     # A full collection of the imported modules would stall the subscriber that P6 is timed by.
     gc.freeze()
     try:
+        if peers and members.broadcast:
+            radio = (list(peers.values()), _MESH_PORT, members.rate)
+            multiprocessing.get_context("fork").Process(target=mesh.serve, args=radio, daemon=True).start()
         if arguments.start:
-            machine = Machine(arguments.start.absolute(), arguments.dir, recorder, [])
+            machine = Machine(arguments.start.absolute(), arguments.dir, recorder)
             await machine.start(arguments.disk)
-            parts.append(machine.watch(arguments.until))
-        if arguments.beacon_port:
-            parts.append(beacons.exchange(members, recorder, arguments.beacon_port))
-        application = Application(arguments.dir, recorder, arguments.until, arguments.bytes_a_second)
-        await asyncio.gather(load.play(application), *parts)
+            parts.append(machine.watch())
+        await asyncio.gather(
+            load.play(Application(arguments.dir, recorder, arguments.bytes_a_second)), *parts
+        )
     except Exception:
         recorder.note("crash", why=f"the application failed: {traceback.format_exc()}")
         raise
+
+
+async def intervene(arguments: argparse.Namespace) -> None:
+    recorder = Recorder(arguments.file, team.Team.of(arguments.dir).me)
+    match arguments.command:
+        case "retire":
+            await people.retire(arguments.dir, recorder, arguments.dead)
+        case "add":
+            await people.add(arguments.binary, arguments.dir, recorder, arguments.newcomer)
+        case "forge":
+            await people.present_forgeries(arguments.dir, recorder)
+        case "note" if arguments.fault == "clock step":
+            recorder.note("clock")
+        case "note":
+            recorder.note("outage", fault=arguments.fault, since=now(), t=now() + arguments.seconds)
 
 
 def main() -> int:
@@ -139,19 +170,20 @@ def main() -> int:
             return asyncio.run(run(arguments))
         case "init":
             members = [f'address = "{address}"' for address in arguments.addresses]
-            transport = '[transport]\nkind = "unicast"'
+            transport = (
+                '[transport]\nkind = "unicast"' if arguments.unicast else team.emulated(_MESH_PORT, True)
+            )
             team.create(
                 arguments.binary, arguments.dir, members, transport, arguments.rate, arguments.budget * _MIB
             )
         case "record":
             asyncio.run(record(arguments))
-        case "retire":
-            recorder = Recorder(arguments.file, team.Team.of(arguments.dir).me)
-            asyncio.run(retire(arguments.dir, recorder, arguments.dead))
         case "check":
             history, findings = report.judge(arguments.paths, arguments.clock_error, arguments.deadline)
             report.show(history, findings)
             return int(bool(findings))
+        case _:
+            asyncio.run(intervene(arguments))
     return 0
 
 

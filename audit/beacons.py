@@ -3,17 +3,15 @@
 import asyncio
 
 from .record import Recorder, now
-from .team import Team
 
 _PERIOD = 0.05
 _SILENCE = 0.4
 
 
 class _Listener(asyncio.DatagramProtocol):
-    def __init__(self, team: Team, recorder: Recorder) -> None:
+    def __init__(self, peers: list[str], recorder: Recorder) -> None:
         self._recorder = recorder
-        self._heard = dict.fromkeys(team.nodes, now())
-        del self._heard[team.me]
+        self._heard = dict.fromkeys(peers, now())
 
     def datagram_received(self, data: bytes, _: object) -> None:
         if (peer := data.decode(errors="replace")) in self._heard:
@@ -30,15 +28,14 @@ class _Listener(asyncio.DatagramProtocol):
             self._recorder.note("silence", sender=peer, since=self._heard[peer])
 
 
-async def exchange(team: Team, recorder: Recorder, port: int) -> None:
+async def exchange(peers: dict[str, str], recorder: Recorder, port: int) -> None:
     """Sends a datagram to each teammate's host twenty times a second, and notes the silences."""
     transport, listener = await asyncio.get_running_loop().create_datagram_endpoint(
-        lambda: _Listener(team, recorder), local_addr=("0.0.0.0", port)
+        lambda: _Listener(list(peers), recorder), local_addr=("0.0.0.0", port)
     )
     while True:
         for _ in range(10):
-            for peer, address in team.addresses.items():
-                if peer != team.me:
-                    transport.sendto(team.me.encode(), (address.partition(":")[0], port))
+            for address in peers.values():
+                transport.sendto(recorder.node.encode(), (address, port))
             await asyncio.sleep(_PERIOD)
         listener.note_long_silences()

@@ -1,4 +1,8 @@
-"""The audit on one machine: starts a team with its load, injects faults, and heals it."""
+"""The audit on one machine: starts a team with its load, injects faults in rounds, and heals it.
+
+Each round has one fault of a disk or change of the team, and two lesser faults at about the same time. The
+team is then left alone until all its nodes hear each other and vote, as the promises about disks require.
+"""
 
 import asyncio
 import contextlib
@@ -8,18 +12,22 @@ import random
 import signal
 import subprocess
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable
 from dataclasses import dataclass
 from pathlib import Path
 
 import rille
 
-from . import radio, team
-from .history import REFILL_SECONDS
-from .machine import Machine
-from .record import Recorder, now
+from . import people, radio, team
+from .conditions import CONNECTED_SECONDS
+from .load import writes
+from .machine import PATIENCE, Machine
+from .record import END_OF_LOAD, Recorder, now
 
 _CLOCK_OFFSETS = ["0s", "1h", "-1h", "19d", "-19d", "-20000d"]
+_KNOWN_DISK_FAULTS = ["wipe", "damage", "copied-restore", "announced-restore"]
+_STOPS = ["kill", "kill both", "kill application", "terminate", "kill in a batch", "blackout"]
+_LESSER_FAULTS = [*_STOPS, "pause", "pause application", "cut", "one way", "hold", "wake alone", "forgery"]
 
 
 @dataclass(frozen=True)
@@ -27,7 +35,7 @@ class Settings:
     binary: Path
     directory: Path
     nodes: int
-    seconds: float
+    laps: int
     seed: int
     rate: int
     broadcast: bool
@@ -35,33 +43,18 @@ class Settings:
     bytes_a_second: int
 
 
-async def retire(directory: Path, recorder: Recorder, dead: str) -> None:
-    async with rille.AsyncClient(directory, patience=math.inf) as client:
-        call = recorder.call("retire", dead=dead)
-        await client.retire(dead)
-        recorder.note("answer", call=call)
-
-
 class _Rover:
     """A node and its application."""
 
-    def __init__(self, settings: Settings, index: int, until: float) -> None:
+    def __init__(self, settings: Settings, index: int) -> None:
         self.index = index
-        self.name = f"rover-{index}"
-        records, directory = settings.directory / "records", settings.directory / "team" / self.name
+        self.name = team.name(index)
+        records, self.directory = settings.directory / "records", settings.directory / "team" / self.name
         self.recorder = Recorder(records / f"{self.name}-faults.jsonl", self.name)
-        clock = f"--clock-offset={_CLOCK_OFFSETS[index % len(_CLOCK_OFFSETS)]}"
-        self.machine = Machine(settings.binary, directory, self.recorder, [clock])
+        self.machine = Machine(settings.binary, self.directory, self.recorder)
         self.busy = asyncio.Lock()
-        self._command = [
-            sys.executable,
-            "-m",
-            "audit",
-            "record",
-            str(directory),
-            str(records / f"{self.name}.jsonl"),
-        ]
-        self._command += [f"--until={until}", f"--bytes-a-second={settings.bytes_a_second}"]
+        self._command = [sys.executable, "-m", "audit", "record", str(self.directory)]
+        self._command += [str(records / f"{self.name}.jsonl"), f"--bytes-a-second={settings.bytes_a_second}"]
         self.application: subprocess.Popen[bytes] | None = None
 
     def start_application(self) -> None:
@@ -79,26 +72,53 @@ class _Rover:
             yield
             self.recorder.note("outage", fault=fault, since=since)
 
+    async def is_with(self, teammates: list["_Rover"]) -> bool:
+        """Whether it votes, and its links to them are up."""
+        async with rille.AsyncClient(self.directory, patience=math.inf) as client:
+            status = await client.status()
+        up = {peer.node for peer in status.peers if peer.link == peer.LINK_UP}
+        return status.voting and all(other is self or other.name in up for other in teammates)
+
 
 class Conductor:
     def __init__(self, settings: Settings) -> None:
+        self._settings = settings
         self._random = random.Random(settings.seed)
-        self._radio = radio.Radio(settings.nodes, settings.rate, settings.broadcast)
+        self._radio = radio.Radio(settings.nodes + settings.laps, settings.rate)
+        self._links = asyncio.Lock()
         members, directory = [""] * settings.nodes, settings.directory / "team"
-        team.create(
-            settings.binary, directory, members, self._radio.transport, settings.rate, settings.budget
-        )
-        self._seconds = settings.seconds
-        self._until = now() + settings.seconds
-        self._rovers = [_Rover(settings, index, self._until) for index in range(settings.nodes)]
+        transport = team.emulated(self._radio.port, settings.broadcast)
+        team.create(settings.binary, directory, members, transport, settings.rate, settings.budget)
+        self._rovers = [_Rover(settings, index) for index in range(settings.nodes)]
+        self._living = list(self._rovers)
+        self._are_clocks_right = True
 
     async def play(self) -> None:
         """Returns once every fault has been undone. The team runs on until `stop`."""
-        await asyncio.gather(*(rover.machine.start() for rover in self._rovers))
         for rover in self._rovers:
+            await rover.machine.start()
             rover.start_application()
-        await asyncio.sleep(3)
-        await asyncio.gather(self._harass(), self._lose_disks(), self._lose_a_rover())
+        events = [*_KNOWN_DISK_FAULTS, "join", "death"]
+        rounds = [
+            each for _ in range(self._settings.laps) for each in self._random.sample(events, len(events))
+        ]
+        lesser = itertools.cycle(self._random.sample(_LESSER_FAULTS, len(_LESSER_FAULTS)))
+        try:
+            await self._settle()
+            await asyncio.gather(*(self._kill(rover, "blackout", "back-up") for rover in self._living))
+            await asyncio.sleep(4)
+            # The promises cover a restore that nobody knows of only as the first fault, with right clocks.
+            await self._play_event("silent-restore")
+            for event in [*rounds, "two disks"]:
+                await self._settle()
+                self._are_clocks_right = False
+                faults = [self._play_event(event), *map(self._play_fault, itertools.islice(lesser, 2))]
+                async with asyncio.timeout(PATIENCE), asyncio.TaskGroup() as group:
+                    for fault in faults:
+                        group.create_task(self._soon(fault))
+        except TimeoutError:
+            self._rovers[0].recorder.note("crash", why="the team did not get over a round of faults")
+        (self._settings.directory / "records" / END_OF_LOAD).touch()
 
     def watch(self) -> None:
         for rover in self._rovers:
@@ -113,96 +133,132 @@ class Conductor:
     async def _wait(self, least: float, most: float) -> None:
         await asyncio.sleep(self._random.uniform(least, most))
 
-    async def _harass(self) -> None:
-        """Plays every fault once in any order, and then more until the time is up."""
-        faults = ["kill", "kill both", "kill application", "terminate", "pause", "pause application"]
-        faults += ["cut", "one way", "hold", "blackout"]
-        while now() < self._until:
-            for index, fault in enumerate(self._random.sample(faults, len(faults))):
-                if now() > self._until + index:
-                    return
-                await self._play_fault(fault)
-                await self._wait(0.5, 3)
+    async def _soon(self, fault: Awaitable[None]) -> None:
+        await self._wait(0, 2)
+        await fault
+
+    async def _settle(self) -> None:
+        since = now()
+        async with asyncio.timeout(PATIENCE):
+            # The applications note their nodes' links only once a second.
+            while now() < since + CONNECTED_SECONDS + 2:
+                if not all([await rover.is_with(self._living) for rover in self._living]):
+                    since = now()
+                await asyncio.sleep(0.25)
+
+    async def _play_event(self, event: str) -> None:
+        founders = [rover for rover in self._living if rover.index < self._settings.nodes]
+        victim, other = self._random.sample(founders, 2)
+        if event == "join":
+            await self._add_a_rover(other)
+        elif event == "death":
+            doomed = self._random.choice([rover for rover in founders if rover.name not in team.RECIPIENTS])
+            await self._lose_a_rover(doomed, self._living[0])
+        elif event == "two disks":
+            faults = self._random.sample(_KNOWN_DISK_FAULTS, 2)
+            await asyncio.gather(
+                self._kill(victim, "kill", faults[0]), self._kill(other, "kill both", faults[1])
+            )
+        else:
+            # Out of range, the disk has writes of its own to lose, and the node must do without teammates.
+            async with self._split(self._random.choice(["cut", "one way"]), [victim]):
+                await self._wait(0, 1.5)
+                await self._kill(victim, self._random.choice(["kill", "kill both"]), event)
+                await self._wait(0, 2)
 
     async def _play_fault(self, fault: str) -> None:
-        free = [rover for rover in self._rovers if not rover.busy.locked()]
+        victims = self._random.sample(self._living, self._random.randint(1, 2))
         if fault in ("cut", "one way", "hold"):
-            await self._split(fault)
-        elif fault == "blackout":
-            await asyncio.gather(*(self._kill(rover, fault) for rover in free))
-        elif free:
-            victims = self._random.sample(free, min(len(free), self._random.randint(1, 2)))
+            async with self._split(fault, self._random.sample(self._living, self._random.randint(1, 3))):
+                await self._wait(1, 2.5 * team.EXPIRY)
+        elif fault == "wake alone":
+            async with self._split("cut", victims[:1]):
+                await self._kill(victims[0], fault)
+                await self._wait(1, 2)
+        elif fault == "forgery":
+            await people.present_forgeries(victims[0].directory, victims[0].recorder)
+        else:
             action = self._pause if fault.startswith("pause") else self._kill
-            await asyncio.gather(*(action(rover, fault) for rover in victims))
+            await asyncio.gather(
+                *(action(each, fault) for each in (self._living if fault == "blackout" else victims))
+            )
 
-    async def _kill(self, rover: _Rover, fault: str, disk: str = "keep", seconds: float = 2) -> None:
+    async def _kill(self, rover: _Rover, fault: str, disk: str = "keep") -> None:
         node, application = fault != "kill application", fault in ("kill both", "kill application")
         async with rover.outage(fault):
             if fault == "terminate":
                 await rover.machine.terminate()
+            elif fault == "kill in a batch":
+                await self._kill_in_a_batch(rover)
             elif node:
                 rover.machine.kill()
             if application:
                 rover.kill_application()
-            await self._wait(0, seconds)
+            await self._wait(0, 1.5)
             if node:
+                if not self._are_clocks_right:
+                    rover.machine.step_clock(self._random.choice(_CLOCK_OFFSETS))
                 await rover.machine.start(disk)
             if application:
                 rover.start_application()
+
+    async def _kill_in_a_batch(self, rover: _Rover) -> None:
+        async with rille.AsyncClient(rover.directory, patience=PATIENCE) as client:
+            await client.status()
+            calls = [
+                asyncio.create_task(writes.write(client, rover.recorder, writes.large_batch()))
+                for _ in range(2)
+            ]
+            await self._wait(0.005, 0.05)
+            rover.machine.kill()
+            for call in calls:
+                call.cancel()
+            await asyncio.wait(calls)
 
     async def _pause(self, rover: _Rover, fault: str) -> None:
         async with rover.outage(fault):
             assert rover.application
             send = rover.machine.signal if fault == "pause" else rover.application.send_signal
             send(signal.SIGSTOP)
-            await self._wait(0.5, 2 * team.EXPIRY)
-            send(signal.SIGCONT)
+            try:
+                await self._wait(0.5, 2 * team.EXPIRY)
+            finally:
+                send(signal.SIGCONT)
 
-    async def _split(self, fault: str) -> None:
-        side = self._random.sample(self._rovers, self._random.randint(1, len(self._rovers) // 2))
-        links = list(itertools.product([rover for rover in self._rovers if rover not in side], side))
+    @contextlib.asynccontextmanager
+    async def _split(self, fault: str, side: list[_Rover]) -> AsyncIterator[None]:
+        """One way, the side hears nobody else. A newcomer's links are cut before it has started."""
+        others = set(range(self._settings.nodes + self._settings.laps)) - {rover.index for rover in side}
+        links = list(itertools.product(others, [rover.index for rover in side]))
         if fault != "one way":
             links += [(listener, sender) for sender, listener in links]
-        since = now()
-        for sender, listener in links:
-            self._radio.set_link(sender.index, listener.index, radio.HELD if fault == "hold" else radio.DOWN)
-        await self._wait(1, 3 * team.EXPIRY)
-        for sender, listener in links:
-            listener.recorder.note("silence", sender=sender.name, since=since)
-            self._radio.set_link(sender.index, listener.index, radio.UP)
+        async with self._links:
+            since = now()
+            for link in links:
+                self._radio.set_link(*link, radio.HELD if fault == "hold" else radio.DOWN)
+            try:
+                yield
+            finally:
+                for sender, listener in links:
+                    if listener < len(self._rovers):
+                        self._rovers[listener].recorder.note("silence", sender=team.name(sender), since=since)
+                    self._radio.set_link(sender, listener, radio.UP)
         side[0].recorder.note("fault", fault=fault)
 
-    async def _lose_disks(self) -> None:
-        """Loses up to `disk_faults` disks at once, and no more until those nodes have recovered."""
-        for count in itertools.cycle(range(1, team.DISK_FAULTS + 1)):
-            victims = self._random.sample(self._rovers[:-1], count)
-            for disk in ["back-up", *self._random.sample(["roll-back", "wipe", "damage"], 3)]:
-                await self._wait(2, 6)
-                fault = self._random.choice(["kill", "kill both"])
-                await asyncio.gather(*(self._kill(rover, fault, disk) for rover in victims))
-                if not all([await self._recovers(rover) for rover in victims]):
-                    return
-            if now() + 2 * REFILL_SECONDS > self._until:
-                return
-            await asyncio.sleep(REFILL_SECONDS)
+    async def _add_a_rover(self, host: _Rover) -> None:
+        name = team.name(len(self._rovers))
+        await people.add(self._settings.binary, host.directory, host.recorder, name)
+        rover = _Rover(self._settings, len(self._rovers))
+        self._rovers.append(rover)
+        await rover.machine.start("join")
+        rover.start_application()
+        self._living.append(rover)
 
-    async def _recovers(self, rover: _Rover) -> bool:
-        async with rille.AsyncClient(rover.machine.directory, patience=math.inf) as client:
-            while not (await client.status()).voting:
-                if now() > self._until + self._seconds:
-                    return False
-                await asyncio.sleep(0.2)
-        return True
-
-    async def _lose_a_rover(self) -> None:
+    async def _lose_a_rover(self, doomed: _Rover, host: _Rover) -> None:
         """Its teammates keep what it is owed until it is retired. Then it turns out to be alive."""
-        await asyncio.sleep(0.6 * self._seconds)
-        doomed, operator = self._rovers[-1], self._rovers[0]
+        self._living.remove(doomed)
         async with doomed.outage("death"):
             doomed.machine.kill()
-            await asyncio.sleep(0.15 * self._seconds)
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(
-                    retire(operator.machine.directory, operator.recorder, doomed.name), 300
-                )
+            await self._wait(2, 5)
+            await people.retire(host.directory, host.recorder, doomed.name)
             await doomed.machine.start()

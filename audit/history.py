@@ -36,8 +36,17 @@ class Write:
     id: list[object] | None = None
     version: int = 0
     replicated: float | None = None
+    saw: list["Write"] = field(default_factory=list)
+    """The values of its key that its client had been shown."""
+    received: dict[str, float] = field(default_factory=dict)
+    """When each wait for a named node succeeded."""
     handed_to: dict[str, float] = field(default_factory=dict)
     """When each node last handed it over."""
+    first_handed_to: dict[str, float] = field(default_factory=dict)
+
+    @property
+    def boot(self) -> tuple[object, ...]:
+        return tuple((self.id or [])[1:3])
 
     def __str__(self) -> str:
         return f"{self.name} ({self.kind} {self.key!r} of {self.origin} at {self.called:.3f}, id {self.id})"
@@ -67,7 +76,9 @@ class History:
                 calls[event["call"]] = event
         if not self.all["start"]:
             raise ValueError("the record shows no application")
-        self.nodes: list[str] = self.all["start"][0]["team"]
+        self.founders: list[str] = self.all["start"][0]["team"]
+        self.additions = {call["newcomer"]: call for call in reversed(self.all["add"])}
+        self.nodes = self.founders + sorted(self.additions)
         self.last_source = {event["node"]: event["source"] for event in self.all["start"]}
         unrefused = [call for call in self.all["retire"] if "error" not in call.get("answer", {})]
         self.retirements = {call["dead"]: call for call in reversed(unrefused)}
@@ -86,13 +97,63 @@ class History:
                     write.saved, (write.id, write.version) = answered(call), receipts[index]
         for call in self.all["wait"]:
             if call.get("answer", {}).get("replicated"):
-                self.writes[call["name"]].replicated = answered(call)
+                write = self.writes[call["name"]]
+                write.replicated = answered(call)
+                if call.get("peer"):
+                    write.received[call["peer"]] = answered(call)
         for delivery in self.all["delivery"]:
-            if delivery["name"] in self.writes:
-                self.writes[delivery["name"]].handed_to[delivery["node"]] = delivery["t"]
+            if handed := self.writes.get(delivery["name"]):
+                handed.handed_to[delivery["node"]] = delivery["t"]
+                handed.first_handed_to.setdefault(delivery["node"], delivery["t"])
 
     def lost_disk(self, node: str, since: float = 0.0, until: float = math.inf) -> bool:
+        """A newcomer's first start counts too."""
         return any(event["node"] == node and since <= event["t"] <= until for event in self.all["disk"])
+
+    def may_be_behind(self, node: str, t: float) -> bool:
+        """Whether the node has had cause to catch up."""
+        forgeries = (event for event in self.all["forgery"] if event["node"] == node)
+        return self.lost_disk(node, until=t) or any(event["t"] <= t for event in forgeries)
+
+    def members(self, t: float) -> list[str]:
+        """The nodes that may have been in the team by then, retired or not."""
+        return [node for node in self.nodes if node not in self.additions or self.additions[node]["t"] < t]
+
+    @cached_property
+    def reopenings(self) -> list[tuple[str, float, float]]:
+        """A node, and a time in which it may open its log again: for a newcomer, or after a failed commit."""
+        spans = [
+            (each["node"], each["since"], each["t"])
+            for each in self.all["outage"]
+            if each["fault"] == "full disk"
+        ]
+        for newcomer, call in self.additions.items():
+            knowing = [status for status in self.all["status"] if newcomer in status["owed"]]
+            knew = {status["node"]: status["t"] for status in reversed(knowing)}
+            spans += [(node, call["t"], knew.get(node, math.inf)) for node in self.members(call["t"])]
+        return spans
+
+    def may_have_reopened(self, node: str, since: float, until: float) -> bool:
+        return any(each == node and start < until and since < end for each, start, end in self.reopenings)
+
+    @cached_property
+    def _deletes(self) -> defaultdict[str, list[Event]]:
+        calls = defaultdict(list)
+        for call in self.all["delete"]:
+            if call.get("answer", {}).get("error", "OutcomeUnknown") == "OutcomeUnknown":
+                calls[call["key"]].append(call)
+        return calls
+
+    def may_be_deleted(self, kind: str, key: str, version: int, t: float) -> bool:
+        """A deletion's version is unknown without a receipt, and can rise on a node that is behind."""
+        return kind == team.NOTE and any(
+            call["t"] < t + self.clock_error
+            and (
+                call.get("answer", {}).get("version", math.inf) >= version
+                or self.may_be_behind(call["node"], call["t"] + REFILL_SECONDS)
+            )
+            for call in self._deletes[key]
+        )
 
     def is_retired(self, node: str, t: float) -> bool:
         """Whether a retirement that succeeded had been asked for by then. It acts before its answer."""
@@ -102,16 +163,15 @@ class History:
     def streams(self) -> list[list[Write]]:
         """The saved writes of each type and origin in order, cut wherever the origin lost its disk."""
         streams: defaultdict[object, list[Write]] = defaultdict(list)
-        disks: dict[object, int] = {}
-        for write in self.writes.values():
-            if write.id and write.saved:
-                boot = (write.origin, write.id[2])
-                if boot not in disks:
-                    faults = self.all["disk"]
-                    disks[boot] = sum(
-                        each["node"] == write.origin and each["t"] < write.saved for each in faults
-                    )
-                streams[write.kind, write.origin, disks[boot]].append(write)
+        saved = [write for write in self.writes.values() if write.id and write.saved]
+        began = {
+            write.boot: write.saved or 0.0 for write in sorted(saved, key=lambda each: -(each.saved or 0.0))
+        }
+        for write in sorted(saved, key=lambda each: (began[each.boot], each.id)):
+            faults = (each for each in self.all["disk"] if each["node"] == write.origin)
+            streams[write.kind, write.origin, sum(each["t"] < began[write.boot] for each in faults)].append(
+                write
+            )
         return list(streams.values())
 
     @cached_property
@@ -129,7 +189,7 @@ class History:
     @cached_property
     def _losses(self) -> list[tuple[str, float]]:
         """When each disk was lost to the team. A retired node's is lost when the node was last heard of."""
-        losses = [(event["node"], event["t"]) for event in self.all["disk"]]
+        losses = [(event["node"], event["t"]) for event in self.all["disk"] if event["action"] != "join"]
         for dead, call in self.retirements.items():
             alive = [
                 each["t"] for each in self.all["status"] if each["node"] == dead and each["t"] < call["t"]
@@ -156,7 +216,7 @@ class History:
         return any(
             node == write.origin != other
             and write.called < max(t, other_t)
-            and abs(t - other_t) < REFILL_SECONDS
+            and (abs(t - other_t) < REFILL_SECONDS or (other in write.handed_to and write.called < other_t))
             for node, t in self._losses
             for other, other_t in self._losses
         )

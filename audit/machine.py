@@ -3,43 +3,18 @@
 import asyncio
 import base64
 import json
-import os
-import random
-import shutil
 import signal
 import subprocess
-import tempfile
 from pathlib import Path
 
-import rille
+from .disk import FAULTS, Disk
+from .record import Event, Recorder, is_loading, name_of
 
-from . import team
-from .record import Event, Recorder, describe, name_of, now
-
-DISK_ACTIONS = ("keep", "back-up", "roll-back", "wipe", "damage")
+DISK_ACTIONS = ("keep", "back-up", "join", *FAULTS)
 PATIENCE = 120.0
 WATCH_SECONDS = 2
 _DAMAGED = 3
 """The exit status of `rille check` and `rille export` on a damaged log."""
-_BLOCK_BYTES = 4096
-
-
-def _copy_durably(source: str, target: str) -> None:
-    """A power cut must not tear what the audit itself has put on the disk."""
-    with open(shutil.copy(source, target), "rb") as file:
-        os.fsync(file.fileno())
-
-
-def _damage(log: Path) -> None:
-    """Ruins a block of some segment, at a place that is not just room set aside."""
-    segments = {segment: len(segment.read_bytes().rstrip(b"\0")) for segment in log.glob("*.log")}
-    [segment] = random.choices(list(segments), list(segments.values()))
-    start = random.randrange(0, segments[segment], _BLOCK_BYTES)
-    with segment.open("r+b") as file:
-        file.seek(start)
-        file.write(os.urandom(min(_BLOCK_BYTES, segments[segment] - start)))
-        file.flush()
-        os.fsync(file.fileno())
 
 
 def _name_of_export(record: Event) -> str:
@@ -47,42 +22,52 @@ def _name_of_export(record: Event) -> str:
     return name_of(record["type"], record["origin"], record["key"], payload)
 
 
-async def _read_alone(client: rille.AsyncClient) -> str:
-    try:
-        return "in step" if (await client.get("latest.key", "any")).in_step else "not in step"
-    except rille.CatchingUp:
-        return "catching up"
-
-
 class Machine:
-    def __init__(self, binary: Path, directory: Path, recorder: Recorder, options: list[str]) -> None:
+    def __init__(self, binary: Path, directory: Path, recorder: Recorder) -> None:
         self.directory = directory
         self._binary = binary
-        self._options = options
         self._recorder = recorder
+        self._options: list[str] = []
         self._process: subprocess.Popen[bytes] | None = None
 
-    async def start(self, disk: str = "keep") -> None:
-        """Notes what the last boot left on the disk, does `disk` to it, and starts the node."""
-        log, backup = self.directory / "log", self.directory / "backup"
-        if log.exists():
-            await self._inspect()
-        else:
-            disk = "wipe"
-        if disk == "back-up":
-            shutil.rmtree(backup, ignore_errors=True)
-            shutil.copytree(log, backup, copy_function=_copy_durably)
-        elif disk == "damage":
-            self._recorder.note("disk", action=disk)
-            _damage(log)
-        elif disk != "keep":
-            self._recorder.note("disk", action=disk)
-            shutil.rmtree(log, ignore_errors=True)
-            if disk == "roll-back":
-                shutil.copytree(backup, log, copy_function=_copy_durably)
+    def step_clock(self, offset: str) -> None:
+        """Sets the node's wall clock off from its next start."""
+        self._options = [f"--clock-offset={offset}"]
+        self._recorder.note("clock", offset=offset)
+
+    async def start(self, action: str = "keep") -> None:
+        """Notes what the last boot left on the disk, does `action` to it, and starts the node."""
+        await asyncio.to_thread(self._prepare, action)
+        self._recorder.note("boot")
         with self._recorder.path.with_suffix(".log").open("ab") as output:
             command = [str(self._binary), "node", str(self.directory), *self._options]
             self._process = subprocess.Popen(command, stdout=output, stderr=output)
+
+    def _prepare(self, action: str) -> None:
+        disk = Disk(self.directory)
+        if action == "join" or not disk.log.exists():
+            self._recorder.note("disk", action="join" if action == "join" else "wipe")
+            return
+        self._inspect()
+        if action == "copied-restore" and not disk.has_birth_times():
+            action = "announced-restore"
+        if action in FAULTS:
+            self._recorder.note("disk", action=action)
+        match action:
+            case "back-up":
+                self._recorder.note("back-up")
+                disk.back_up()
+            case "wipe":
+                disk.wipe()
+            case "damage":
+                disk.damage()
+            case "copied-restore":
+                disk.restore_copies()
+            case "silent-restore":
+                disk.restore_image()
+            case "announced-restore":
+                disk.restore_image()
+                self._examine("restored")
 
     def signal(self, number: signal.Signals) -> None:
         if self._process:
@@ -112,35 +97,15 @@ class Machine:
             self._recorder.note("crash", why=f"the node exited with {self._process.returncode}")
             self._process = None
 
-    async def _inspect(self) -> None:
-        """Reads a copy of the disk through a node without a radio, so no peer can make up for a loss."""
-        with tempfile.TemporaryDirectory() as scratch:
-            copy = Path(scratch)
-            shutil.copytree(self.directory / "log", copy / "log")
-            for name in ("team.key", "node.name"):
-                shutil.copy(self.directory / name, copy)
-            (copy / "team.toml").write_text(
-                team.without_transport((self.directory / "team.toml").read_text())
-            )
-            self._examine("check", copy)
-            # A restart expires time-sensitive records, so only an export shows them.
-            lines = self._examine("export", copy, *(f"--type={kind}" for kind in team.URGENT)).splitlines()
-            urgent = [_name_of_export(record) for record in map(json.loads, lines) if "gap" not in record]
-            process = subprocess.Popen([self._binary, "node", copy], stderr=subprocess.DEVNULL)
-            try:
-                async with rille.AsyncClient(copy, patience=PATIENCE) as client:
-                    events = await client.subscribe(team.BULK, follow=False)
-                    held = [
-                        describe(event)["name"] async for event in events if isinstance(event, rille.Record)
-                    ]
-                    read = await _read_alone(client)
-            finally:
-                process.kill()
-                process.wait()
-        self._recorder.note("inspection", held=urgent + held, read=read)
+    def _inspect(self) -> None:
+        """Reads the disk before any peer can make up for a loss."""
+        self._examine("check")
+        lines = map(json.loads, self._examine("export").splitlines())
+        held = [_name_of_export(line) for line in lines if "text" in line or "base64" in line]
+        self._recorder.note("inspection", held=held)
 
-    def _examine(self, command: str, *arguments: Path | str) -> bytes:
-        result = subprocess.run([self._binary, command, *arguments], capture_output=True)
+    def _examine(self, command: str) -> bytes:
+        result = subprocess.run([self._binary, command, self.directory], capture_output=True)
         if result.returncode != 0:
             why = f"rille {command} says: {(result.stderr or result.stdout).decode()}"
             self._recorder.note("damaged" if result.returncode == _DAMAGED else "crash", why=why)
@@ -153,10 +118,10 @@ class Machine:
             counters = json.loads(result.stdout)["counters"]
             self._recorder.note("traffic", sent=counters["sent_bulk"] + counters["sent_urgent"])
 
-    async def watch(self, until: float) -> None:
+    async def watch(self) -> None:
         """Notes an exit at any time, and the traffic once the load has ended."""
         while True:
             await asyncio.sleep(WATCH_SECONDS)
             self.note_any_exit()
-            if now() > until:
+            if not is_loading(self._recorder.path.parent):
                 await asyncio.to_thread(self.note_traffic)

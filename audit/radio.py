@@ -11,28 +11,30 @@ from itertools import count
 UP, DOWN, HELD = range(3)
 """A held link keeps its frames, and delivers them when it is up again."""
 
-_HEADER_BYTES = 11
+HEADER_BYTES = 11
 _IP_AND_UDP_BYTES = 28
 _EVERYONE = 255
 _QUEUE_FRAMES = 64
 _HELD_FRAMES = 500
-_LOSS = 0.05
+LOSS = 0.05
 _DUPLICATION = 0.01
+
+
+def airtime(frame: bytes, rate: int) -> float:
+    return 8 * (len(frame) + _IP_AND_UDP_BYTES) / rate
 
 
 class Radio:
     """Runs in a process of its own, so that the audit's other work does not delay frames."""
 
-    def __init__(self, nodes: int, rate: int, broadcast: bool) -> None:
+    def __init__(self, nodes: int, rate: int) -> None:
         self._nodes = nodes
         self._rate = rate
         self._links = multiprocessing.RawArray("b", nodes * nodes)
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         self._socket.bind(("127.0.0.1", 0))
-        port = self._socket.getsockname()[1]
-        self.transport = f"broadcast = {str(broadcast).lower()}\n"
-        self.transport += f'[transport]\nkind = "emulated"\nshim = "127.0.0.1:{port}"'
+        self.port: int = self._socket.getsockname()[1]
         multiprocessing.get_context("fork").Process(target=self._serve, daemon=True).start()
 
     def set_link(self, sender: int, listener: int, state: int) -> None:
@@ -50,15 +52,14 @@ class Radio:
                 datagram, address = self._socket.recvfrom(2048)
                 sender = datagram[1]
                 self._addresses[sender] = address
-                if len(datagram) > _HEADER_BYTES and queued[sender] < _QUEUE_FRAMES:
+                if len(datagram) > HEADER_BYTES and queued[sender] < _QUEUE_FRAMES:
                     queued[sender] += 1
-                    bits = 8 * (len(datagram) - _HEADER_BYTES + _IP_AND_UDP_BYTES)
-                    free_at = max(free_at, time.monotonic()) + bits / self._rate
+                    free_at = max(free_at, time.monotonic()) + airtime(datagram[HEADER_BYTES:], self._rate)
                     heapq.heappush(on_air, (free_at, next(order), datagram))
             while on_air and on_air[0][0] <= time.monotonic():
                 datagram = heapq.heappop(on_air)[2]
                 queued[datagram[1]] -= 1
-                self._spread(datagram[1], datagram[2], datagram[_HEADER_BYTES:])
+                self._spread(datagram[1], datagram[2], datagram[HEADER_BYTES:])
 
     def _spread(self, sender: int, addressee: int, frame: bytes) -> None:
         for listener, address in self._addresses.items():
@@ -69,7 +70,7 @@ class Radio:
             if state == HELD and len(held) < _HELD_FRAMES:
                 held.append(frame)
             elif state == UP:
-                copies = 0 if luck < _LOSS else 2 if luck > 1 - _DUPLICATION else 1
+                copies = 0 if luck < LOSS else 2 if luck > 1 - _DUPLICATION else 1
                 for each in held + [frame] * copies:
                     self._socket.sendto(each, address)
                 held.clear()

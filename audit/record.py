@@ -1,5 +1,6 @@
 """The record: files of JSON lines, one for each thing that an application did or was told."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -10,7 +11,8 @@ from typing import Any
 
 import rille
 
-FORMAT = 2
+FORMAT = 3
+END_OF_LOAD = "enough"
 Event = dict[str, Any]
 
 
@@ -19,12 +21,26 @@ def _boot_time() -> float:
 
 
 # A process that is held up between the two readings gets too high a difference, never too low.
-_UNIX_AT_BOOT = min(-_boot_time() + time.time() for _ in range(20))
+_unix_at_boot = min(-_boot_time() + time.time() for _ in range(20))
 
 
 def now() -> float:
-    """Unix time that does not step while this process lives."""
-    return _UNIX_AT_BOOT + _boot_time()
+    """Unix time that does not step."""
+    return _unix_at_boot + _boot_time()
+
+
+def _share_clock(directory: Path) -> None:
+    """Keeps to the time of the first process that recorded here since the kernel started."""
+    global _unix_at_boot
+    file = directory / f"clock-{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}"
+    with contextlib.suppress(FileExistsError):
+        file.symlink_to(repr(_unix_at_boot))
+    _unix_at_boot = float(os.readlink(file))
+
+
+def is_loading(directory: Path) -> bool:
+    """The load lasts until there is a file of this name beside the record."""
+    return not (directory / END_OF_LOAD).exists()
 
 
 def name_of(kind: str, origin: str, key: str, payload: bytes) -> str:
@@ -37,7 +53,7 @@ def describe(record: rille.Record) -> Event:
     name = name_of(record.id.kind, record.id.origin, record.key, record.payload)
     described: Event = {"id": record.id, "name": name, "version": record.version}
     if record.expires is not None:
-        described["expires"] = _UNIX_AT_BOOT + record.expires
+        described["expires"] = _unix_at_boot + record.expires
     return described
 
 
@@ -48,6 +64,7 @@ class Recorder:
         self.path = path
         self.node = node
         path.parent.mkdir(parents=True, exist_ok=True)
+        _share_clock(path.parent)
         self._file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
         self._calls = 0
         self._prefix = os.urandom(4).hex()

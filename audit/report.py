@@ -6,6 +6,7 @@ from pathlib import Path
 
 from . import record
 from .checks import check
+from .conditions import are_met_until
 from .history import Finding, History
 
 _SHOWN = 8
@@ -25,9 +26,18 @@ def show(history: History, findings: list[Finding]) -> None:
     counts = history.counts + Counter(
         [f"fault: {event['fault']}" for event in history.all["outage"] + history.all["fault"]]
         + [f"fault: {event['action']}" for event in history.all["disk"]]
-        + ["fault: retire" for _ in history.retirements]
+        + [f"fault: {what}" for what in ("retire", "forgery", "clock") for _ in history.all[what]]
     )
     counts["boots"] = len({status["boot"] for status in history.all["status"]})
+    kept = [
+        event
+        for event in history.all["disk"]
+        if event["action"] != "join" and event["t"] < are_met_until(history)
+    ]
+    counts["disk faults within the conditions for values"] = len(kept)
+    counts["starts of an application without floors"] = sum(
+        not each["floors_from"] for each in history.all["start"]
+    )
     counts["saved writes"] = len(saved)
     counts["saved bytes"] = sum(write.size for write in saved)
     counts["saved bytes, largest record"] = max((write.size for write in saved), default=0)

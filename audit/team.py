@@ -1,4 +1,4 @@
-"""The audited team: one type for each pair of policy and urgency."""
+"""The audited team. A type is named by its policy, any special use, and its urgency."""
 
 import subprocess
 import tempfile
@@ -9,14 +9,22 @@ from pathlib import Path
 EXPIRY = 2.0
 URGENT_MAX_BYTES = 600
 URGENT_MAX_RATE = 30
-MAX_RECORD_BYTES = 16 << 20
+FLOOD_MAX_RATE = 300
 DISK_FAULTS = 2
 MIN_NODES = 6
-"""With fewer, a team that has retired one node cannot recover from a restart of all the others."""
+"""With fewer, a team that has lost one node cannot recover from a restart of all the others."""
 
 POLICIES = ("all", "latest", "none")
 URGENCIES = ("time-sensitive", "mission-critical", "key")
-KINDS = [f"{policy}.{urgency}" for policy in POLICIES for urgency in URGENCIES]
+PLAIN = [f"{policy}.{urgency}" for policy in POLICIES for urgency in URGENCIES]
+POSE, TILE, IMAGE = "latest.time-sensitive", "latest.key", "all.key"
+FLOOD = "latest.flood.time-sensitive"
+"""Has the lowest priority, and at times asks for more air than there is."""
+NOTE = "latest.note.mission-critical"
+"""Its keys are deleted too."""
+ADDRESSED = ["all.addressed.key", "latest.addressed.key"]
+RECIPIENTS = ["rover-0", "rover-1"]
+KINDS = [*PLAIN, FLOOD, NOTE, *ADDRESSED]
 
 
 def policy(kind: str) -> str:
@@ -27,8 +35,26 @@ def is_urgent(kind: str) -> bool:
     return kind.endswith("time-sensitive")
 
 
+def is_value(kind: str) -> bool:
+    """Whether it is a `latest` type that does not expire."""
+    return policy(kind) == "latest" and not is_urgent(kind)
+
+
+def is_owed(kind: str, node: str) -> bool:
+    """Whether the node is owed its teammates' records of this type."""
+    return policy(kind) != "none" and (kind not in ADDRESSED or node in RECIPIENTS)
+
+
+def max_rate(kind: str) -> int:
+    return FLOOD_MAX_RATE if kind == FLOOD else URGENT_MAX_RATE
+
+
 def pace(kind: str) -> str:
     return "time-sensitive" if is_urgent(kind) else "bulk"
+
+
+def name(index: int) -> str:
+    return f"rover-{index}"
 
 
 URGENT = [kind for kind in KINDS if is_urgent(kind)]
@@ -40,19 +66,26 @@ class Team:
     """What an application learns from its node's directory."""
 
     me: str
-    nodes: list[str]
-    addresses: dict[str, str]
+    founders: list[str]
     budget: int
+    rate: int
+    broadcast: bool
 
     @staticmethod
     def of(directory: Path) -> "Team":
         file = tomllib.loads((directory / "team.toml").read_text())
         return Team(
             me=(directory / "node.name").read_text().strip(),
-            nodes=[node["name"] for node in file["node"]],
-            addresses={node["name"]: node["address"] for node in file["node"] if "address" in node},
+            founders=[node["name"] for node in file["node"]],
             budget=file["disk_budget"],
+            rate=file["radio"]["rate_bps"],
+            broadcast=file["radio"].get("broadcast", False),
         )
+
+
+def emulated(port: int, broadcast: bool) -> str:
+    """The end of the `[radio]` table, and a transport to the audit's own radio."""
+    return f'broadcast = {str(broadcast).lower()}\n[transport]\nkind = "emulated"\nshim = "127.0.0.1:{port}"'
 
 
 def create(binary: Path, directory: Path, members: list[str], transport: str, rate: int, budget: int) -> None:
@@ -60,21 +93,17 @@ def create(binary: Path, directory: Path, members: list[str], transport: str, ra
     lines = ['name = "audit"', f"disk_faults = {DISK_FAULTS}", f"disk_budget = {budget}"]
     lines += ["[radio]", f"rate_bps = {rate}", transport]
     for index, member in enumerate(members):
-        lines += ["[[node]]", f'name = "rover-{index}"', member]
+        lines += ["[[node]]", f'name = "{name(index)}"', member]
     for kind in KINDS:
         lines += ["[[type]]", f'name = "{kind}"', f'policy = "{policy(kind)}"']
-        lines.append(f'urgency = "{kind.partition(".")[2]}"')
+        lines += [f'urgency = "{kind.rpartition(".")[2]}"', f"priority = {int(kind != FLOOD)}"]
+        if kind in ADDRESSED:
+            lines.append(f"to = {RECIPIENTS}")
         if is_urgent(kind):
             lines.append(f'expiry = "{EXPIRY:.0f}s"')
-            lines += [f"max_bytes = {URGENT_MAX_BYTES}", f"max_rate = {URGENT_MAX_RATE}"]
+            lines += [f"max_bytes = {URGENT_MAX_BYTES}", f"max_rate = {max_rate(kind)}"]
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
         print(*lines, sep="\n", file=file, flush=True)
         subprocess.run(
             [binary.absolute(), "init", directory, "--from", file.name], check=True, stdout=subprocess.DEVNULL
         )
-
-
-def without_transport(team_file: str) -> str:
-    """The same team file for a node that must neither speak nor listen."""
-    before, _, rest = team_file.partition("[transport]")
-    return before + rest[rest.index("[[node]]") :]

@@ -22,24 +22,28 @@ class _Tenure:
     fence: int
     asked: float
     start: float
-    end: float = math.inf
+    taken: float
+    """When an operator first asked for something that may have ended it."""
+    end: float
 
 
 def check(history: History) -> Iterator[Finding]:
     yield from _assumption(history)
     yield from _retired(history)
     tasks: defaultdict[str, list[Event]] = defaultdict(list)
-    for call in history.all["task"]:
+    for call in history.all["task"] + history.all["revoke"]:
         tasks[call["task"]].append(call)
     for name, calls in tasks.items():
         for text in _Task(history, name, calls).objections():
             yield Finding("P7", f"task {name}: {text}")
-    for call in history.all["task"] + history.all["mine"] + history.all["retire"]:
+    for call in history.all["task"] + history.all["mine"] + history.all["revoke"] + history.all["retire"]:
         if "answer" in call and "error" not in call["answer"]:
             history.counts[f"claim calls answered {call['answer'].get('outcome', call['what'])}"] += 1
-            retired = sum(retirement["t"] < answered(call) for retirement in history.retirements.values())
-            voters = len(history.nodes) - (0 if call["what"] == "retire" else retired)
-            if 2 * len(_within_reach(history, call)) <= voters:
+            # A retirement itself needs a majority of the roster before it.
+            others = [each for each in history.retirements.values() if each is not call]
+            retired = sum(each["t"] < answered(call) for each in others)
+            added = sum(answered(each) < call["t"] for each in history.additions.values())
+            if 2 * len(_within_reach(history, call)) <= len(history.founders) + added - retired:
                 yield Finding("P7", f"{_describe(call)} without a majority in reach")
 
 
@@ -48,7 +52,7 @@ def _assumption(history: History) -> Iterator[Finding]:
     lost: set[str] = set()
     recovering: set[str] = set()
     for event in history.events:
-        if event["what"] == "disk":
+        if event["what"] == "disk" and event["action"] != "join":
             lost = (lost if recovering else set()) | {event["node"]}
             recovering.add(event["node"])
             if len(lost) > team.DISK_FAULTS:
@@ -89,9 +93,9 @@ def _within_reach(history: History, call: Event) -> set[str]:
         for silence in history.all["silence"]
         if silence["since"] + _IN_FLIGHT < call["t"] and answered(call) < silence["t"] - _IN_FLIGHT
     }
-    reach = [call["node"]]
+    reach, members = [call["node"]], history.members(answered(call))
     for listener in reach:
-        reach += [node for node in history.nodes if node not in reach and (node, listener) not in cut]
+        reach += [node for node in members if node not in reach and (node, listener) not in cut]
     return set(reach)
 
 
@@ -99,7 +103,8 @@ class _Task:
     def __init__(self, history: History, name: str, calls: list[Event]) -> None:
         self._history = history
         self._name = name
-        self._calls = calls
+        self._calls = [call for call in calls if call["what"] == "task"]
+        self._revokes = [call for call in calls if call["what"] == "revoke"]
         self._error = history.clock_error
         self._tenures: list[_Tenure] = []
         self._chances: defaultdict[str, list[list[float]]] = defaultdict(list)
@@ -119,15 +124,58 @@ class _Task:
             if call["request"] != "claim" and tenure:
                 tenure.end, tenure = min(tenure.end, call["t"]), None
             if outcome == "Granted" and not (tenure and tenure.fence == call["answer"]["fence"]):
-                end = retirement["t"] if retirement else math.inf
-                tenure = _Tenure(node, call["answer"]["fence"], call["t"], answered(call), end)
+                fence = call["answer"]["fence"]
+                taken = min(retirement["t"] if retirement else math.inf, self._revoked_from(fence))
+                tenure = _Tenure(node, fence, call["t"], answered(call), taken, end=taken)
                 self._tenures.append(tenure)
+            if outcome == "Granted":
+                chances[-1][1] = max(answered(call), self._revoked_by(call["answer"]["fence"]))
             elif outcome not in (None, "Granted") and chances:
                 chances[-1][1] = min(chances[-1][1], answered(call))
         for chance in chances if retirement else []:
             chance[1] = min(chance[1], answered(retirement or {}))
 
+    def _revoked_from(self, fence: int) -> float:
+        """The first call that may have ended this grant. One with a fence may have been repeated."""
+        times = [math.inf]
+        for call in self._revokes:
+            if call["fence"] is not None:
+                may_have = fence <= call["fence"]
+            else:
+                may_have = _outcome(call) is None or call["answer"].get("fence") == fence
+            times += [call["t"]] * may_have
+        return min(times)
+
+    def _revoked_by(self, fence: int) -> float:
+        """When an operator was first told that this grant had ended."""
+        revoked = (call for call in self._revokes if _outcome(call) == "Revoked")
+        return min((answered(call) for call in revoked if call["answer"]["fence"] >= fence), default=math.inf)
+
+    def _is_true_revocation(self, call: Event) -> bool:
+        answer, limit = call["answer"], math.inf if call["fence"] is None else call["fence"]
+        if answer["outcome"] == "Revoked":
+            holders = {tenure.node for tenure in self._tenures if tenure.fence == answer["fence"]}
+            was_held = self._may_have_held(answer["node"], call) or (call["reopen"] and bool(holders))
+            return answer["fence"] <= limit and holders <= {answer["node"]} and was_held
+        if answer["outcome"] == "Refused" and not self._may_have_held(answer["holder"], call):
+            return False
+        # Whatever the answer, no grant within the call's terms is left, and "done" means that none at all is.
+        return not any(
+            tenure.start + self._error < call["t"]
+            and answered(call) + self._error < tenure.end
+            and (answer["outcome"] != "Refused" or tenure.fence <= limit)
+            for tenure in self._tenures
+        ) and not any(
+            _outcome(each) == "Granted"
+            and answered(call) + self._error < each["t"]
+            and each["answer"]["fence"] <= (call["fence"] or 0)
+            for each in self._calls
+        )
+
     def objections(self) -> Iterator[str]:
+        for call in self._revokes:
+            if _outcome(call) and not self._is_true_revocation(call):
+                yield _describe(call)
         for earlier, later in itertools.combinations(self._tenures, 2):
             yield from self._compare(earlier, later)
         completed = [call for call in self._calls if call["request"] == "complete"]
@@ -160,10 +208,13 @@ class _Task:
 
     def _is_true(self, call: Event, completed: list[Event], done: float) -> bool:
         node, answer, held = call["node"], call["answer"], self._tenure_at(call)
-        if done + self._error < call["t"] and answer["outcome"] in ("Granted", "Refused"):
+        reopened = any(each["reopen"] and each["t"] < answered(call) + self._error for each in self._revokes)
+        if done + self._error < call["t"] and answer["outcome"] in ("Granted", "Refused") and not reopened:
             return False
         match answer["outcome"]:
             case "Granted":
+                if self._revoked_by(answer["fence"]) + self._error < call["t"]:
+                    return False
                 return self._may_have_held(node, call) and (not held or held.fence == answer["fence"])
             case "Refused":
                 return not held and answer["holder"] != node and self._may_have_held(answer["holder"], call)
@@ -178,11 +229,9 @@ class _Task:
         return repeated or self._may_have_held(node, call)
 
     def _tenure_at(self, call: Event) -> _Tenure | None:
-        """The caller's sure tenure when it called, unless its retirement may have ended that."""
-        retirement = self._history.retirements.get(call["node"])
-        if retirement and retirement["t"] < answered(call) + self._error:
-            return None
-        mine = (tenure for tenure in self._tenures if tenure.node == call["node"])
+        """The caller's sure tenure when it called, unless an operator may have ended that meanwhile."""
+        until = answered(call) + self._error
+        mine = (tenure for tenure in self._tenures if tenure.node == call["node"] and until < tenure.taken)
         return next((tenure for tenure in mine if tenure.start < call["t"] <= tenure.end), None)
 
     def _tenure_throughout(self, call: Event) -> _Tenure | None:

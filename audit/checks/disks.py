@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from .. import team
+from ..conditions import may_lose
 from ..history import Finding, History, Write
 from ..record import Event
 
@@ -32,24 +33,32 @@ def check(history: History) -> Iterator[Finding]:
         yield from _saved(history, inspection, [write for write in writes if write.origin == node])
     for write in writes:
         if write.replicated is not None:
-            yield from _replicated(history, write, write.replicated, inspections)
+            peers = [node for node in history.members(write.replicated) if node != write.origin]
+            owed = [node for node in peers if team.is_owed(write.kind, node) or team.is_value(write.kind)]
+            yield from _replicated(
+                history, write, write.replicated, list(write.received) or owed, inspections
+            )
 
 
 def _index(history: History, inspection: Event) -> None:
-    """Adds when the disk's newest value of each key was written."""
+    """Adds the disk's newest value of each key."""
     writes = (history.writes[name] for name in inspection["held"] if name in history.writes)
     rising = sorted(writes, key=lambda write: write.called)
-    inspection["newest"] = {(write.kind, write.origin, write.key): write.called for write in rising}
+    inspection["newest"] = {(write.kind, write.origin, write.key): write for write in rising}
 
 
-def _may_be_gone(inspection: Event, write: Write) -> bool:
-    """A time-sensitive record may have expired."""
-    return team.is_urgent(write.kind) and bool(write.called < inspection["living since"])
+def _may_be_gone(history: History, inspection: Event, write: Write) -> bool:
+    """A time-sensitive record may have expired, and a note may have been deleted."""
+    if team.is_urgent(write.kind):
+        has_reopened = history.may_have_reopened(inspection["node"], write.called, inspection["t"])
+        return has_reopened or bool(write.called < inspection["living since"])
+    return history.may_be_deleted(write.kind, write.key, write.version, inspection["t"])
 
 
 def _accounts_for(history: History, inspection: Event, write: Write) -> bool:
     if team.policy(write.kind) == "latest":
-        return bool(inspection["newest"].get((write.kind, write.origin, write.key), 0.0) >= write.called)
+        newest = inspection["newest"].get((write.kind, write.origin, write.key))
+        return newest is not None and (newest.called >= write.called or may_lose(history, write, newest))
     return write.name in inspection["held"] or history.cursor_passed(
         inspection["node"], write, inspection["t"]
     )
@@ -59,7 +68,11 @@ def _saved(history: History, inspection: Event, own: list[Write]) -> Iterator[Fi
     node, t = inspection["node"], inspection["t"]
     found: defaultdict[str, set[bool]] = defaultdict(set)
     for write in own:
-        if write.called > t or _may_be_gone(inspection, write) or history.lost_disk(node, write.called, t):
+        if (
+            write.called > t
+            or _may_be_gone(history, inspection, write)
+            or history.lost_disk(node, write.called, t)
+        ):
             continue
         is_there = _accounts_for(history, inspection, write)
         if write.saved is not None and write.saved < t:
@@ -69,16 +82,17 @@ def _saved(history: History, inspection: Event, own: list[Write]) -> Iterator[Fi
         elif team.policy(write.kind) != "latest":
             found[write.call["call"]].add(is_there)
     for call, outcomes in found.items():
+        history.counts["unanswered writes looked for after a crash"] += 1
         if len(outcomes) > 1:
             yield Finding("batch", f"the disk of {node} at {t:.3f} has only part of batch {call}")
 
 
 def _replicated(
-    history: History, write: Write, t: float, inspections: dict[str, list[Event]]
+    history: History, write: Write, t: float, peers: list[str], inspections: dict[str, list[Event]]
 ) -> Iterator[Finding]:
-    """Decides only when every peer has crashed since, which a cut of the whole team's power brings about."""
+    """One of the peers must have it. That shows only once each of them has crashed."""
     witnesses = []
-    for peer in set(history.nodes) - {write.origin}:
+    for peer in peers:
         theirs = inspections.get(peer, [])
         index = bisect.bisect(theirs, t + history.clock_error, key=lambda inspection: inspection["t"])
         if index == len(theirs) or history.lost_disk(
@@ -87,8 +101,9 @@ def _replicated(
             return
         witnesses.append(theirs[index])
     is_there = any(_accounts_for(history, inspection, write) for inspection in witnesses)
-    if not is_there and any(_may_be_gone(inspection, write) for inspection in witnesses):
+    if not is_there and any(_may_be_gone(history, inspection, write) for inspection in witnesses):
         return
-    history.counts[f"replicated {team.pace(write.kind)} writes looked for on every peer's disk"] += 1
+    whose = "the named node's" if write.received else "every peer's"
+    history.counts[f"replicated {team.pace(write.kind)} writes looked for on {whose} disk"] += 1
     if not is_there:
-        yield Finding("P2", f"no peer's disk has {write}, which was replicated at {t:.3f}")
+        yield Finding("P2", f"no disk of {peers} has {write}, which was replicated at {t:.3f}")

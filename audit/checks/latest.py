@@ -1,9 +1,11 @@
 """P4: values never regress, a write beats what its writer saw, and the team converges."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
 from .. import team
+from ..conditions import are_met_until, may_lose
 from ..history import Finding, History, Write
 from ..record import Event
 
@@ -12,10 +14,12 @@ Key = tuple[str, str]
 
 
 def check(history: History) -> Iterator[Finding]:
-    observers = {node: _Observer(history, node) for node in history.nodes}
+    observers: dict[str, _Observer] = {}
+    observers.update({node: _Observer(history, node, observers) for node in history.nodes})
     for event in history.events:
         if event["node"] in observers:
             yield from observers[event["node"]].take(event)
+    yield from _ranks(history)
     for kind in team.BULK:
         if team.policy(kind) == "latest":
             yield from _convergence(history, kind)
@@ -27,6 +31,11 @@ class _Seen(defaultdict[Key, dict[str, int]]):
     def __init__(self) -> None:
         super().__init__(dict)
 
+    def snapshot(self) -> "_Seen":
+        seen = _Seen()
+        seen.update({key: dict(versions) for key, versions in self.items()})
+        return seen
+
     def lift(self, write: Write, version: int) -> None:
         versions = self[write.kind, write.key]
         versions[write.origin] = max(version, versions.get(write.origin, 0))
@@ -35,8 +44,9 @@ class _Seen(defaultdict[Key, dict[str, int]]):
 class _Observer:
     """Follows what one node's application has been shown."""
 
-    def __init__(self, history: History, node: str) -> None:
+    def __init__(self, history: History, node: str, observers: dict[str, "_Observer"]) -> None:
         self._history = history
+        self._observers = observers
         self._node = node
         self._on_disk = _Seen()
         """Since the node last lost its disk. This binds every client."""
@@ -44,12 +54,26 @@ class _Observer:
         self._floors = _Seen()
         """What the main client has seen or restored. This binds it on any disk."""
         self._lifts: list[tuple[float, Write, int]] = []
+        self._before_start = _Seen()
+        """What the disk had when the application started. This binds subscribers without floors."""
+        self._booted = math.inf
+        self._of_peers: dict[str, _Seen] = {}
+        """What each teammate had shown when this node booted."""
+        self._knows_of_fault = False
+        self._shown: defaultdict[Key, dict[str, Write]] = defaultdict(dict)
+        """The last value of each key and origin that the main client has a floor for."""
 
     def take(self, event: Event) -> Iterator[Finding]:
         match event["what"]:
             case "disk":
-                self._on_disk, self._disk_lost = _Seen(), event["t"]
+                self._on_disk, self._before_start, self._disk_lost = _Seen(), _Seen(), event["t"]
+                self._knows_of_fault = event["action"] not in ("silent-restore", "damage")
+            case "boot":
+                self._booted = event["t"]
+                self._of_peers = {node: each._on_disk.snapshot() for node, each in self._observers.items()}
             case "start":
+                self._before_start = self._on_disk.snapshot()
+                self._shown.clear()
                 self._lifts = [lift for lift in self._lifts if lift[0] < event["floors_from"]]
                 self._floors = _Seen()
                 for _, write, version in self._lifts:
@@ -62,10 +86,13 @@ class _Observer:
                     for name, kind, key, _ in event["records"]
                     if team.policy(kind) == "latest"
                 }
+                for name, kind, key, _ in event["records"]:
+                    self._history.writes[name].saw = list(self._shown.get((kind, key), {}).values())
             case "delivery" if event["name"] in self._history.writes:
                 write = self._history.writes[event["name"]]
                 if team.policy(write.kind) == "latest":
-                    if event["version"] < self._floors[write.kind, write.key].get(write.origin, 0):
+                    bounds = (seen[write.kind, write.key] for seen in (self._floors, self._before_start))
+                    if any(event["version"] < bound.get(write.origin, 0) for bound in bounds):
                         yield Finding("P4", f"{self._node} at {event['t']:.3f} was delivered the old {write}")
                     self._note(write, event["version"], write.called, event["t"], floors=True)
             case "answer" if "values" in event:
@@ -88,21 +115,56 @@ class _Observer:
         if floors and team.policy(write.kind) == "latest":
             self._floors.lift(write, version)
             self._lifts.append((t, write, version))
+            self._shown[write.kind, write.key][write.origin] = write
+
+    def _regained(self, call: Event, answer: Event) -> dict[str, int]:
+        """What a node has at least once it is in step, or answers after a disk fault that it knows of."""
+        history, kind = self._history, call["kind"]
+        peers = [node for node in history.members(answer["t"]) if node != self._node]
+        is_first_boot = not any(
+            self._disk_lost < each["t"] < self._booted
+            for each in history.all["boot"]
+            if each["node"] == self._node
+        )
+        if not (
+            team.is_value(kind)
+            and self._booted < call["t"]
+            and (answer.get("in_step") or (self._knows_of_fault and is_first_boot))
+            and not any(history.lost_disk(peer, self._booted, answer["t"]) for peer in peers)
+        ):
+            return {}
+        seen = [self._of_peers[peer][kind, call["key"]] for peer in peers]
+        regained = {
+            origin: least for origin in seen[0] if (least := min(each.get(origin, 0) for each in seen))
+        }
+        history.counts["reads held to what every teammate had"] += bool(regained)
+        return regained
+
+    def _is_below(self, call: Event, got: dict[str, int], bound: dict[str, int]) -> bool:
+        kind, key, t = call["kind"], call["key"], call["answer"]["t"]
+        if any(version < bound.get(origin, 0) for origin, version in got.items()):
+            return True
+        if team.is_urgent(kind):
+            return False
+        there = {
+            each: version
+            for each, version in bound.items()
+            if not self._history.may_be_deleted(kind, key, version, t)
+        }
+        if call["each_origin"]:
+            return not there.keys() <= got.keys()
+        return max(got.values(), default=0) < max(there.values(), default=0)
 
     def _read(self, call: Event, answer: Event) -> Iterator[Finding]:
         self._history.counts["reads checked"] += 1
         bound = self._binding(call, call["seen"], call["floors"])
         got = {value["id"][1]: value["version"] for value in answer["values"]}
-        if team.is_urgent(call["kind"]):
-            regressed = any(version < bound.get(origin, 0) for origin, version in got.items())
-        elif call["each_origin"]:
-            regressed = any(got.get(origin, 0) < version for origin, version in bound.items())
-        else:
-            regressed = max(got.values(), default=0) < max(bound.values(), default=0)
-        if regressed:
-            client = "with floors" if call["floors"] else "without floors"
-            what = f"{self._node} at {call['t']:.3f} read {call['kind']} {call['key']!r} {client}"
-            yield Finding("P4", f"{what} and got {got}, after {bound}")
+        client = "with floors" if call["floors"] else "without floors"
+        what = f"{self._node} at {call['t']:.3f} read {call['kind']} {call['key']!r} {client} and got {got}"
+        if self._is_below(call, got, bound):
+            yield Finding("P4", f"{what}, after {bound}")
+        elif self._is_below(call, got, regained := self._regained(call, answer)):
+            yield Finding("catching up", f"{what}, though every teammate had {regained} before its boot")
         for value in answer["values"]:
             if write := self._history.writes.get(value["name"]):
                 self._note(write, value["version"], call["t"], answer["t"], call["floors"])
@@ -116,6 +178,34 @@ class _Observer:
                     yield Finding("P4", f"{write} has version {write.version}, though its writer saw {seen}")
             if team.policy(write.kind) != "all":
                 self._note(write, write.version, call["t"], answer["t"], floors=True)
+
+
+def _ranks(history: History) -> Iterator[Finding]:
+    """Compares values by the highest version that they ever had, since the winner is chosen by that."""
+    ranks: dict[str, int] = {}
+    spread: set[str] = set()
+    for event in history.events:
+        for value in [event] if event["what"] == "delivery" else event.get("values", []):
+            if (write := history.writes.get(value["name"])) and team.is_value(write.kind):
+                ranks[write.name] = max(value["version"], ranks.get(write.name, 0))
+                if event["node"] != write.origin:
+                    spread.add(write.name)
+    best: dict[tuple[str, str, str], Write] = {}
+    for write in history.writes.values():
+        if write.name not in spread or write.called > are_met_until(history):
+            continue
+        history.counts["values ranked against earlier ones"] += 1
+        earlier = best.get((write.kind, write.key, write.origin))
+        for other in [*write.saw, *([earlier] if earlier else [])]:
+            if (
+                other.name in spread
+                and other.call is not write.call
+                and ranks[other.name] >= ranks[write.name]
+            ):
+                why = "its writer had seen" if other in write.saw else "was written before it"
+                versions = f"{ranks[write.name]} against {ranks[other.name]}"
+                yield Finding("P4", f"{write} loses to {other}, which {why}: {versions}")
+        best[write.kind, write.key, write.origin] = write
 
 
 def _highest(history: History, values: list[Event]) -> dict[str, int]:
@@ -157,7 +247,11 @@ def _convergence(history: History, kind: str) -> Iterator[Finding]:
         current = {(write.origin, write.key): write for write in values}
         for key, write in kept.items():
             history.counts["final values checked"] += 1
-            if key not in current or current[key].called < write.called:
+            if key not in current and history.may_be_deleted(kind, write.key, write.version, math.inf):
+                continue
+            if key not in current or (
+                current[key].called < write.called and not may_lose(history, write, current[key])
+            ):
                 yield Finding("P4", f"{node} ends with {current.get(key)} in place of {write}", pending=True)
             # A client rightly skips what is below a lost version that it has seen.
             elif current[key] is last[key]:

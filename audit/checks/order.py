@@ -1,6 +1,7 @@
 """P3: each subscriber gets each record once and in order, or a gap that the promises allow."""
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -25,7 +26,30 @@ def check(history: History) -> Iterator[Finding]:
         events = _kept_by_cursor(log) if name == "cursor" else _kept_by_token(log)
         kinds = team.URGENT if name.endswith("urgent") else team.BULK
         must_finish = node in history.survivors and history.last_source[node] == source
-        yield from _Subscriber(history, who, node, events, must_finish).check(kinds, name != "cursor")
+        if name.startswith("now"):
+            yield from _only_news(history, who, log[0], events)
+            yield from _Subscriber(history, who, node, events, False, log[0]["t"]).check(team.KINDS, True)
+        else:
+            yield from _Subscriber(history, who, node, events, must_finish).check(kinds, name != "cursor")
+
+
+def _only_news(history: History, who: str, start: Event, events: list[Event]) -> Iterator[Finding]:
+    """It skips what the node had handed over before, unless the node has had to get that again.
+
+    After a disk fault, other subscribers may be past a hole that the present is not.
+    """
+    history.counts["subscriptions that started now"] += 1
+    node = start["node"]
+    boots = [each["t"] for each in history.all["boot"] if each["node"] == node]
+    for event in events:
+        write, t = history.writes.get(event.get("name", "")), event["t"]
+        if not write or write.first_handed_to[node] > start["asked"] or history.lost_disk(node, until=t):
+            continue
+        has_restarted = history.may_have_reopened(node, write.called, t) or any(
+            write.called < boot < t for boot in boots
+        )
+        if not (team.is_urgent(write.kind) and has_restarted):
+            yield Finding("P3", f"{who} started at {start['asked']:.3f}, and got the older {write}")
 
 
 def _is_ordered(event: Event) -> bool:
@@ -78,7 +102,17 @@ def _repeats_of_cursor(history: History, who: str, log: list[Event]) -> Iterator
 
 
 class _Subscriber:
-    def __init__(self, history: History, who: str, node: str, events: list[Event], must_finish: bool) -> None:
+    def __init__(
+        self,
+        history: History,
+        who: str,
+        node: str,
+        events: list[Event],
+        must_finish: bool,
+        since: float = -math.inf,
+    ) -> None:
+        """It may begin a stream with any record that was written before `since`."""
+        self._since = since + history.clock_error
         self._history = history
         self._who = who
         self._node = node
@@ -102,9 +136,8 @@ class _Subscriber:
                 reached[kind, origin, boot] = seq
         for stream in self._history.streams:
             kind, origin = stream[0].kind, stream[0].origin
-            if kind in kinds and (
-                team.policy(kind) == "all" or (team.policy(kind), origin) == ("none", self._node)
-            ):
+            is_owed = origin == self._node or team.is_owed(kind, self._node)
+            if kind in kinds and team.policy(kind) != "latest" and is_owed:
                 yield from self._stream(stream, by_token)
 
     def _stream(self, stream: list[Write], by_token: bool) -> Iterator[Finding]:
@@ -112,7 +145,8 @@ class _Subscriber:
         for write in stream:
             place = self._places.get(write.name)
             if place is None:
-                skipped.append(write)
+                if last >= 0 or write.called > self._since:
+                    skipped.append(write)
                 continue
             self._history.counts["deliveries checked for order"] += 1
             if place < last:
@@ -159,7 +193,9 @@ class _Subscriber:
         pruned = [
             history.cursor_passed(peer, write, t + history.clock_error)
             for peer in history.survivors
-            if not history.lost_disk(peer, since, t)
+            if peer in history.members(t)
+            and (peer == write.origin or team.is_owed(write.kind, peer))
+            and not history.lost_disk(peer, since, t)
         ]
         has_waited = history.lost_disk(self._node, since, t - _WAIT_FOR_ABSENT)
         return all(pruned) or (has_waited and any(pruned))

@@ -4,10 +4,14 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .. import team
+from ..conditions import are_met_until
 from ..history import Finding, History, Write, answered
 from ..record import Event
 
 _UNKNOWN = "OutcomeUnknown"
+_BEACON_START = 0.1
+_STATUS_DELAY = 10.0
+"""A frozen application notes an answer late."""
 _SHORTEST_LIFE = 0.99 * team.EXPIRY
 """A node may round a record's age up, to allow for its crystal."""
 
@@ -20,10 +24,12 @@ def check(history: History) -> Iterator[Finding]:
         if not any((each["node"], each["action"]) == (event["node"], "damage") for each in faults):
             yield Finding("crash", f"{event['node']} at {event['t']:.3f}: {event['why']}")
     yield from _records(history)
+    yield from _order_of_calls(history)
     yield from _batches(history)
     yield from _refusals(history)
     yield from _expired_waits(history)
     yield from _reads_alone(history)
+    yield from _restarts(history)
     for status in history.all["status"]:
         if status["disk_used"] > status["budget"]:
             yield Finding(
@@ -49,10 +55,24 @@ def _records(history: History) -> Iterator[Finding]:
                 yield Finding("refusal", f"{where} {write}, which was refused")
             if team.policy(write.kind) == "none" and event["node"] != write.origin:
                 yield Finding("none", f"{where} {write}")
+            elif team.policy(write.kind) == "all" and not (
+                event["node"] == write.origin or team.is_owed(write.kind, event["node"])
+            ):
+                yield Finding("recipients", f"{where} {write}")
             # Only a `latest` value may be stamped again.
             renamed = team.policy(write.kind) != "latest" and write.id not in (None, record["id"])
             if renamed or names.setdefault(tuple(record["id"]), write.name) != write.name:
                 yield Finding("identity", f"{where} {write} as {record['id']}")
+
+
+def _order_of_calls(history: History) -> Iterator[Finding]:
+    """Calls may overlap, but one that begins after another has ended comes after it in the stream."""
+    for stream in history.streams:
+        latest_call = 0.0
+        for write in stream if team.policy(stream[0].kind) != "latest" else []:
+            if write.saved and write.saved < latest_call:
+                yield Finding("P3", f"{write} comes after a record whose write began later")
+            latest_call = max(latest_call, write.called)
 
 
 def _batches(history: History) -> Iterator[Finding]:
@@ -90,11 +110,18 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             urgent = [(kind, size) for _, kind, _, size in call["records"] if team.is_urgent(kind)]
             if any(size > team.URGENT_MAX_BYTES for _, size in urgent):
                 return {"TooLarge", "DiskFull", _UNKNOWN}
-            if max(Counter(kind for kind, _ in urgent).values(), default=0) > 2 * team.URGENT_MAX_RATE:
+            if any(
+                count > 2 * team.max_rate(kind) for kind, count in Counter(kind for kind, _ in urgent).items()
+            ):
                 return {"OverRate", "DiskFull", _UNKNOWN}
+            # Whether the air was short is a matter of timing, which `timing.check_deadline` judges.
+            return {None, "DiskFull", _UNKNOWN, *(["OverRate"] if urgent else [])}
+        case "delete":
             return {None, "DiskFull", _UNKNOWN}
-        case "read" if history.lost_disk(call["node"], until=call["answer"]["t"]):
+        case "read" if history.may_be_behind(call["node"], answered(call)):
             return {None, "CatchingUp"}
+        case "revoke" if call["fence"] is None:
+            return {None, _UNKNOWN}
         case "task" if call["request"] != "claim":
             return {None, _UNKNOWN}
     return {None}
@@ -104,7 +131,7 @@ def _may_say_retired(history: History, call: Event) -> bool:
     if not history.is_retired(call["node"], answered(call)):
         return False
     if call["what"] != "wait":
-        return call["what"] in ("write", "task", "mine", "retire")
+        return call["what"] in ("write", "delete", "task", "mine", "revoke", "retire")
     write = history.writes[call["name"]]
     return _is_bulk_all(write) and any(
         (each.kind, each.origin) == (write.kind, write.origin)
@@ -132,13 +159,21 @@ def _expired_waits(history: History) -> Iterator[Finding]:
         # A disk is inspected before each restart, which makes the age of its records unknown.
         has_expired = team.is_urgent(write.kind) and (
             t > write.called + _SHORTEST_LIFE
+            or history.may_have_reopened(write.origin, write.called, t)
             or any(
                 each["node"] == write.origin and write.called < each["t"] < t
                 for each in history.all["inspection"]
             )
         )
+        is_overtaken = (
+            team.is_value(write.kind) and are_met_until(history) < t and history.lost_disk(write.origin)
+        )
         if not (
-            has_expired or history.lost_disk(write.origin, write.called, t) or _given_up(history, write, t)
+            has_expired
+            or is_overtaken
+            or history.lost_disk(write.origin, write.called, t)
+            or _given_up(history, write, t)
+            or history.is_retired(call.get("peer", ""), t)
         ):
             yield Finding("P2", f"the wait for {write} ended in expired at {t:.3f}, without a cause")
 
@@ -155,10 +190,40 @@ def _given_up(history: History, write: Write, t: float) -> bool:
 
 
 def _reads_alone(history: History) -> Iterator[Finding]:
-    for inspection in history.all["inspection"]:
-        node, t, read = inspection["node"], inspection["t"], inspection.get("read")
-        if read == "in step" or (read == "catching up" and not history.lost_disk(node, until=t)):
-            yield Finding("alone", f"{node} said {read!r} at {t:.3f}, on a copy of its disk with no radio")
+    """A node that has heard nobody since it booted is not in step."""
+    for boot in history.all["boot"]:
+        node = boot["node"]
+        silent = dict.fromkeys(set(history.members(boot["t"])) - {node}, 0.0)
+        for each in history.all["silence"]:
+            if (
+                each["node"] == node
+                and each["sender"] in silent
+                and each["since"] < boot["t"] + _BEACON_START
+            ):
+                silent[each["sender"]] = max(silent[each["sender"]], each["t"] - _BEACON_START)
+        for call in history.all["read"]:
+            is_alone = (
+                call["node"] == node and boot["t"] < call["t"] and answered(call) < min(silent.values())
+            )
+            if is_alone and team.policy(call["kind"]) == "latest" and "in_step" in call["answer"]:
+                history.counts["reads on a node that woke alone"] += 1
+                if call["answer"]["in_step"]:
+                    yield Finding("alone", f"{node} said at {call['t']:.3f} that {call['kind']} was in step")
+
+
+def _restarts(history: History) -> Iterator[Finding]:
+    """A node does not start a new boot by itself."""
+    last: dict[str, Event] = {}
+    for event in history.events:
+        node = event["node"]
+        if event["what"] == "status":
+            before, last[node] = last.get(node, event), event
+            since, until = before["t"] - _STATUS_DELAY, event["t"]
+            if before.get("boot") != event.get("boot") and not (
+                history.may_have_reopened(node, since, until)
+                or any(each["node"] == node and since < each["t"] < until for each in history.all["boot"])
+            ):
+                yield Finding("crash", f"{node} started again by itself, before {until:.3f}")
 
 
 def _progress(history: History) -> Iterator[Finding]:
@@ -181,9 +246,9 @@ def _progress(history: History) -> Iterator[Finding]:
         is_open = "answer" not in call and call["t"] > started[node]
         if is_open and node in history.survivors and not history.lost_disk(node, write.called):
             yield Finding("progress", f"the wait for {write} has not ended", pending=True)
-    for call in history.retirements.values():
+    for node, call in (history.retirements | history.additions).items():
         if "answer" not in call:
-            yield Finding("progress", f"{call['dead']} has not been retired", pending=True)
+            yield Finding("progress", f"the call to {call['what']} {node} has not ended", pending=True)
 
 
 def _quiet(history: History) -> Iterator[Finding]:

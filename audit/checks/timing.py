@@ -36,18 +36,32 @@ def check_deadline(history: History) -> Iterator[Finding]:
     calm = _Calm(history)
     yield from _deliveries(history, calm)
     yield from _waits(history, calm)
+    yield from _overload(history)
 
 
 def _waits(history: History, calm: "_Calm") -> Iterator[Finding]:
     """A wait may end in `expired`, but not if a neighbour is at hand for all of the record's life."""
     for call in history.all["wait"]:
         write, answer = history.writes[call["name"]], call.get("answer", {})
-        peers = set(history.nodes) - {write.origin} if team.is_urgent(write.kind) else set()
+        asked = {call["peer"]} if call.get("peer") else set(history.nodes) - {write.origin}
+        peers = asked if team.is_urgent(write.kind) else set()
         since, until = write.called - WAKING, write.called + team.EXPIRY
         if any(calm.between(write.origin, peer, since, until) for peer in peers):
             history.counts["time-sensitive waits with a neighbour at hand"] += 1
             if answer.get("replicated") is False:
                 yield Finding("wait", f"the wait for {write} expired, with a neighbour at hand")
+
+
+def _overload(history: History) -> Iterator[Finding]:
+    """Poses and warnings fit a broadcast radio, so only the flood is refused for want of air."""
+    for call in history.all["write"] if history.all["start"][0].get("broadcast", True) else []:
+        kinds = [kind for _, kind, *_ in call["records"]]
+        if call.get("answer", {}).get("error") != "OverRate" or len(kinds) > team.URGENT_MAX_RATE:
+            continue
+        if team.FLOOD not in kinds:
+            yield Finding(
+                "overload", f"{call['node']} at {call['t']:.3f} refused {kinds}: {call['answer'].get('text')}"
+            )
 
 
 def _deliveries(history: History, calm: "_Calm") -> Iterator[Finding]:
@@ -100,6 +114,8 @@ class _Calm:
             troubles[frozenset([event["node"], event.get("sender") or event["node"]])][event["since"]] = (
                 event["t"]
             )
+        for node, since, until in history.reopenings:
+            troubles[frozenset([node])][since] = until
         for dead, call in history.retirements.items():
             troubles[frozenset([dead])][call["t"]] = math.inf
         self._troubles = troubles

@@ -7,6 +7,6 @@ from .application import Application
 
 
 async def play(application: Application) -> None:
-    """Loads the node until the application's `until`, and then keeps reading until it is cancelled."""
+    """Loads the node until the load is to end, and then keeps reading until it is cancelled."""
     parts = [writes.play, reads.play, subscribers.play, claims.play]
     await asyncio.gather(application.keep_state(), *(part(application) for part in parts))

@@ -9,34 +9,53 @@ from typing import Any
 
 import rille
 
-from ..record import Recorder, now
-from ..team import Team
+from .. import team
+from ..record import Recorder, is_loading, now
 
 HOT_KEYS = ["shared/a", "shared/b", "shared/c"]
+TILES = [f"tile/{number}" for number in range(30)]
+_SECONDS_A_NOTE = 4
+_FORGETFUL_SHARE = 0.4
+"""Of the starts, those that lose the floors."""
 
 
 class Application:
-    def __init__(self, directory: Path, recorder: Recorder, until: float, bytes_a_second: int) -> None:
+    def __init__(self, directory: Path, recorder: Recorder, bytes_a_second: int) -> None:
         self.directory = directory
-        self.team = Team.of(directory)
+        self.team = team.Team.of(directory)
+        self.nodes = self.team.founders
+        """With the newcomers that the node has told of."""
+        self.own_key = f"own/{self.team.me}"
         self.recorder = recorder
-        self.until = until
         self.bytes_a_second = bytes_a_second
         self.random = random.Random()
         self.client = self.connect()
         self._state_file = recorder.path.with_suffix(".state")
         saved = json.loads(self._state_file.read_text()) if self._state_file.exists() else {}
+        self.is_first_start = not saved
         self.places: dict[str, Any] = saved.get("places", {})
         """For each token subscriber: its token, and how many events that token has passed."""
-        if saved:
+        floors_from = 0.0
+        if saved and self.random.random() > _FORGETFUL_SHARE:
             self.client.restore_floors(bytes.fromhex(saved["floors"]))
-        recorder.note("start", team=self.team.nodes, floors_from=saved.get("t", 0.0))
+            floors_from = saved["t"]
+        recorder.note(
+            "start", team=self.team.founders, floors_from=floors_from, broadcast=self.team.broadcast
+        )
+
+    def key(self, kind: str) -> str:
+        """A few tiles are far busier than the rest. A note is busy for some seconds, and then left alone."""
+        if kind == team.TILE:
+            return self.random.choices(TILES, [1 / (rank + 1) for rank in range(len(TILES))])[0]
+        if kind == team.NOTE:
+            return f"note/{int(now() / _SECONDS_A_NOTE) - self.random.randint(0, 2)}"
+        return self.random.choice([*HOT_KEYS, self.own_key])
 
     def connect(self) -> rille.AsyncClient:
         return rille.AsyncClient(self.directory, patience=math.inf)
 
     def is_loading(self) -> bool:
-        return now() < self.until
+        return is_loading(self.recorder.path.parent)
 
     async def idle(self, mean: float) -> None:
         await asyncio.sleep(self.random.uniform(0, 2 * mean))

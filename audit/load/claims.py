@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+from collections.abc import Awaitable
 
 import rille
 
@@ -19,11 +20,14 @@ def keepsake(node: str) -> str:
 
 async def play(application: Application) -> None:
     await asyncio.gather(
-        *(_contend(application, task) for task in _HOT_TASKS), _do_chores(application), _covet(application)
+        *(_contend(application, task) for task in _HOT_TASKS),
+        _do_chores(application),
+        _covet(application),
+        _take_away(application),
     )
     for task in _HOT_TASKS:
         await _ask(application, "release", task)
-    for node in application.team.nodes:
+    for node in application.nodes:
         await _ask(application, "claim", keepsake(node))
     await _list_mine(application)
     application.recorder.note("finished", part="claims")
@@ -37,12 +41,28 @@ async def _contend(application: Application, task: str) -> None:
                 await _ask(application, "release", task)
         elif application.random.random() < 0.05:
             await _ask(application, "release", task)
-        await application.idle(0.4)
+        await application.idle(0.6)
+
+
+def _chore() -> str:
+    return f"chore-{int(now() / _SECONDS_A_CHORE)}"
+
+
+async def _take_away(application: Application) -> None:
+    """Ends the grant of a hot task that this node last heard of, or whatever grant a chore has."""
+    random, client = application.random, application.client
+    while application.is_loading():
+        fences = {task.name: task.fence for task in await client.claims() if task.name in _HOT_TASKS}
+        task = random.choice([_chore(), *fences])
+        fence, reopen = fences.get(task), random.random() < 0.5
+        call = application.recorder.call("revoke", task=task, fence=fence, reopen=reopen)
+        await _answer(application, call, client.revoke(task, fence=fence, reopen=reopen))
+        await application.idle(4)
 
 
 async def _do_chores(application: Application) -> None:
     while application.is_loading():
-        task = f"chore-{int(now() / _SECONDS_A_CHORE)}"
+        task = _chore()
         if await _ask(application, "claim", task):
             await _ask(application, "complete", task)
         await application.idle(1)
@@ -53,13 +73,17 @@ async def _covet(application: Application) -> None:
     while application.is_loading():
         await _list_mine(application)
         await application.idle(2)
-        await _ask(application, "claim", keepsake(application.random.choice(application.team.nodes)))
+        await _ask(application, "claim", keepsake(application.random.choice(application.nodes)))
 
 
 async def _ask(application: Application, request: str, task: str) -> bool:
     call = application.recorder.call("task", request=request, task=task)
+    return await _answer(application, call, getattr(application.client, request)(task))
+
+
+async def _answer(application: Application, call: str, pending: Awaitable[rille.RevokeOutcome]) -> bool:
     try:
-        outcome: rille.Outcome = await getattr(application.client, request)(task)
+        outcome = await pending
     except rille.Error as error:
         application.recorder.fail(call, error)
         return False

@@ -6,7 +6,7 @@ import rille
 
 from .. import team
 from ..record import describe
-from .application import HOT_KEYS, Application
+from .application import Application
 
 _READABLE = [kind for kind in team.KINDS if team.policy(kind) != "all"]
 
@@ -19,18 +19,21 @@ async def _get(application: Application) -> None:
     # Floors would hide a node's own regressions, so every other read goes through a client without any.
     bare, random, recorder = application.connect(), application.random, application.recorder
     while application.is_loading():
-        kind, key = random.choice(_READABLE), random.choice([*HOT_KEYS, f"own/{application.team.me}"])
+        kind = random.choice(_READABLE)
+        key = application.key(kind)
         floors, each_origin = random.random() < 0.5, random.random() < 0.7
         client = application.client if floors else bare
         bare.forget_floors(kind)
         call = recorder.call("read", kind=kind, key=key, floors=floors, each_origin=each_origin)
         try:
             if each_origin:
-                records = (await client.get_each_origin(kind, key)).records
+                records, in_step = await client.get_each_origin(kind, key)
             else:
-                winner = (await client.get(kind, key)).record
+                winner, in_step = await client.get(kind, key)
                 records = [winner] if winner else []
-            recorder.note("answer", call=call, values=[describe(record) for record in records])
+            recorder.note(
+                "answer", call=call, values=[describe(record) for record in records], in_step=in_step
+            )
         except rille.Error as error:
             recorder.fail(call, error)
         await application.idle(0.05)
@@ -59,8 +62,10 @@ async def _scan(application: Application, bare: rille.AsyncClient) -> None:
 async def _status(application: Application) -> None:
     while True:
         status = await application.client.status()
+        application.nodes = [status.node, *(peer.node for peer in status.peers)]
         application.recorder.note(
             "status",
+            up=[peer.node for peer in status.peers if peer.link == peer.LINK_UP],
             boot=status.boot,
             voting=status.voting,
             catching_up=list(status.catching_up),

@@ -1,6 +1,7 @@
-"""Four subscribers: by token and by named cursor, prompt and slow."""
+"""Subscribers: by token, by named cursor and from the present, prompt and slow."""
 
 import asyncio
+import os
 
 import rille
 
@@ -18,7 +19,14 @@ async def play(application: Application) -> None:
         _Subscriber(application, "slow-urgent", team.URGENT, stall=2 * team.EXPIRY).follow_token(),
         _Subscriber(application, "bulk", team.BULK, stall=1).follow_token(),
         _Subscriber(application, CURSOR, team.BULK, stall=3).follow_cursor(),
+        _drop_in(application),
     )
+
+
+async def _drop_in(application: Application) -> None:
+    kinds = [kind for kind in team.KINDS if team.policy(kind) == "all"]
+    while application.is_loading():
+        await _Subscriber(application, f"now-{os.urandom(4).hex()}", kinds, stall=1).follow_now()
 
 
 class _Subscriber:
@@ -42,6 +50,13 @@ class _Subscriber:
                     await self._take_some(events)
                     token = events.token().hex()
                     places[self._name] = (token, self._count)
+
+    async def follow_now(self) -> None:
+        asked = now()
+        async with await self._application.client.subscribe(self._kinds, now=True) as events:
+            self._recorder.note("subscribe", subscriber=self._name, count=0, asked=asked)
+            while self._application.random.random() > 0.1:
+                await self._take_some(events)
 
     async def follow_cursor(self) -> None:
         client = self._application.client
@@ -70,7 +85,11 @@ class _Subscriber:
                 return
             assert event is not None, "a subscription that follows has no end"
             self._count += 1
-            if isinstance(event, rille.Gap):
+            if isinstance(event, rille.Deletion):
+                self._recorder.note(
+                    "deletion", subscriber=self._name, id=event.place, key=event.key, version=event.version
+                )
+            elif isinstance(event, rille.Gap):
                 self._recorder.note("gap", subscriber=self._name, id=event.place)
             else:
                 self._recorder.note("delivery", subscriber=self._name, asked=asked, **describe(event))

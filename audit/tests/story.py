@@ -21,12 +21,12 @@ class Story:
             self.note(node, "start", team=NODES, floors_from=0.0)
         self.now += 2
 
-    def note(self, node: str, what: str, **fields: object) -> Event:
+    def note(self, node: str, /, what: str, **fields: object) -> Event:
         self.now += 0.01
         self.events.append({"what": what, "t": self.now, "node": node, "source": node, **fields})
         return self.events[-1]
 
-    def call(self, node: str, what: str, answer: Event | None, **fields: object) -> None:
+    def call(self, node: str, /, what: str, answer: Event | None, **fields: object) -> None:
         label = str(len(self.events))
         self.note(node, what, call=label, **fields)
         if answer is not None:
@@ -58,27 +58,47 @@ class Story:
     def acknowledge(self, node: str) -> None:
         self.call(node, "acknowledge", {}, subscriber="cursor")
 
-    def read(self, node: str, *values: Event, floors: bool = False) -> None:
-        self.call(node, "read", {"values": values}, kind=LATEST, key="key", floors=floors, each_origin=True)
+    def read(
+        self, node: str, *values: Event, floors: bool = False, kind: str = LATEST, in_step: bool = False
+    ) -> None:
+        answer = {"values": values, "in_step": in_step}
+        self.call(node, "read", answer, kind=kind, key="key", floors=floors, each_origin=True)
 
     def inspect(self, node: str, *held: Event) -> None:
         self.note(node, "inspection", held=[record["name"] for record in held])
 
-    def wipe(self, node: str) -> None:
-        self.note(node, "disk", action="wipe")
+    def wipe(self, node: str, action: str = "wipe") -> None:
+        self.note(node, "disk", action=action)
+        self.note(node, "boot")
         self.boots[node] += 1
 
     def task(self, node: str, request: str, outcome: str, **fields: object) -> None:
         self.call(node, "task", {"outcome": outcome, **fields}, request=request, task="task")
 
+    def status(self, node: str, **fields: object) -> None:
+        self.note(node, "status", voting=True, catching_up=[], owed={}, disk_used=1, budget=2, **fields)
+
+    def revoke(
+        self, node: str, /, limit: int | None, outcome: str, reopen: bool = False, **fields: object
+    ) -> None:
+        self.call(node, "revoke", {"outcome": outcome, **fields}, task="task", fence=limit, reopen=reopen)
+
     def finish(self, *values: Event) -> None:
         """Every node says that it is done, and shows these values."""
         for node in NODES:
-            self.note(node, "status", voting=True, catching_up=[], owed={}, disk_used=1, budget=2)
+            self.status(node)
             self.note(node, "finished", part="writes")
             self.note(node, "finished", part="claims")
-            self.note(node, "picture", kind="latest.mission-critical", values=[], winners=[])
-            self.note(node, "picture", kind=LATEST, values=values, winners=values)
+            for kind in filter(team.is_value, team.KINDS):
+                shown = [value for value in values if value["id"][0] == kind]
+                self.note(node, "picture", kind=kind, values=shown, winners=shown)
+
+    def connect(self, seconds: int = 5) -> None:
+        """Every node says for a while that its links are up."""
+        for _ in range(seconds):
+            for node in NODES:
+                self.status(node, up=NODES)
+            self.now += 1
 
     def broken(self, *, ended: bool = False, deadline: bool = False) -> set[str]:
         """The promises that the checks object to. Until the story has ended, anything may still arrive."""

@@ -8,11 +8,6 @@ from ..record import Event, Recorder, read
 from .story import ALL, LATEST, NODES, NONE, POSE, WARNING, Story
 
 
-@pytest.fixture
-def story() -> Story:
-    return Story()
-
-
 @pytest.mark.parametrize("kind", [ALL, LATEST, NONE, WARNING, POSE])
 def test_a_saved_write_must_be_on_the_disk(story: Story, kind: str) -> None:
     first, second = story.write("a", kind), story.write("a", kind)
@@ -352,11 +347,12 @@ def test_a_refused_write_changes_nothing(story: Story) -> None:
 
 
 @pytest.mark.parametrize(
-    ("size", "error", "sound"), [(601, "TooLarge", True), (601, "", False), (9, "OverRate", False)]
+    ("size", "error", "broken"),
+    [(601, "TooLarge", set()), (601, "", {"refusal"}), (9, "OverRate", {"overload"})],
 )
-def test_just_what_is_past_a_limit_is_refused(story: Story, size: int, error: str, sound: bool) -> None:
+def test_just_what_is_past_a_limit_is_refused(story: Story, size: int, error: str, broken: set[str]) -> None:
     story.write("a", POSE, size=size, error=error)
-    assert story.broken() == (set() if sound else {"refusal"})
+    assert story.broken(deadline=True) == broken
 
 
 def test_crashes_overruns_and_hangs_are_violations(story: Story) -> None:
@@ -448,22 +444,23 @@ def test_a_retired_node_still_answers_reads(story: Story, what: str, sound: bool
     assert story.broken() == (set() if sound else {"refusal"})
 
 
-@pytest.mark.parametrize(
-    ("read", "wiped", "sound"),
-    [
-        ("not in step", False, True),
-        ("in step", False, False),
-        ("catching up", True, True),
-        ("catching up", False, False),
-    ],
-)
-def test_a_node_that_wakes_alone_answers_and_says_so(
-    story: Story, read: str, wiped: bool, sound: bool
-) -> None:
-    if wiped:
-        story.wipe("a")
-    story.note("a", "inspection", held={}, read=read)
-    assert story.broken() == (set() if sound else {"alone"})
+@pytest.mark.parametrize("in_step", [True, False])
+@pytest.mark.parametrize("silent", ["b", "bc"])
+def test_a_node_that_wakes_alone_says_so(story: Story, silent: str, in_step: bool) -> None:
+    story.note("a", "boot")
+    story.read("a", in_step=in_step)
+    story.now += 1
+    for sender in silent:
+        story.note("a", "silence", sender=sender, since=0.0)
+    assert story.broken() == ({"alone"} if in_step and silent == "bc" else set())
+
+
+@pytest.mark.parametrize("cause", ["", "disk", "forgery"])
+def test_a_node_catches_up_only_for_a_cause(story: Story, cause: str) -> None:
+    if cause:
+        story.note("a", cause, action="wipe")
+    story.call("a", "read", {"error": "CatchingUp"}, kind=LATEST, key="key", floors=False, each_origin=True)
+    assert story.broken() == (set() if cause else {"refusal"})
 
 
 def test_a_node_that_knows_of_its_retirement_says_nothing_else(story: Story) -> None:

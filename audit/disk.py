@@ -1,0 +1,62 @@
+"""What can happen to a stopped node's log. Each step is synced, so that a power cut does not tear it."""
+
+import os
+import random
+import shutil
+import subprocess
+from pathlib import Path
+
+FAULTS = ("wipe", "damage", "copied-restore", "announced-restore", "silent-restore")
+_BLOCK_BYTES = 4096
+
+
+def _copy_durably(source: Path, target: Path) -> None:
+    """A target that exists stays the same file."""
+    with open(shutil.copyfile(source, target), "rb") as file:
+        os.fsync(file.fileno())
+
+
+class Disk:
+    def __init__(self, directory: Path) -> None:
+        self.log = directory / "log"
+        self._contents = directory / "backup" / "contents"
+        self._files = directory / "backup" / "files"
+        """Hard links to the files of the backup, which keep their birth times as a disk image would."""
+
+    def has_birth_times(self) -> bool:
+        return int(subprocess.check_output(["stat", "--format=%W", self.log.parent])) != 0
+
+    def back_up(self) -> None:
+        shutil.rmtree(self._contents.parent, ignore_errors=True)
+        self._contents.mkdir(parents=True)
+        self._files.mkdir()
+        for file in self.log.iterdir():
+            os.link(file, self._files / file.name)
+            _copy_durably(file, self._contents / file.name)
+
+    def wipe(self) -> None:
+        shutil.rmtree(self.log)
+
+    def restore_copies(self) -> None:
+        self.wipe()
+        self.log.mkdir()
+        for file in self._contents.iterdir():
+            _copy_durably(file, self.log / file.name)
+
+    def restore_image(self) -> None:
+        for file in self.log.iterdir():
+            file.unlink()
+        for file in self._contents.iterdir():
+            os.link(self._files / file.name, self.log / file.name)
+            _copy_durably(file, self.log / file.name)
+
+    def damage(self) -> None:
+        """Ruins a block of some segment, at a place that is not just room set aside."""
+        segments = {segment: len(segment.read_bytes().rstrip(b"\0")) for segment in self.log.glob("*.log")}
+        [segment] = random.choices(list(segments), list(segments.values()))
+        start = random.randrange(0, segments[segment], _BLOCK_BYTES)
+        with segment.open("r+b") as file:
+            file.seek(start)
+            file.write(os.urandom(min(_BLOCK_BYTES, segments[segment] - start)))
+            file.flush()
+            os.fsync(file.fileno())

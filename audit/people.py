@@ -1,0 +1,69 @@
+"""What people do to a running team: retire a node, add one, and start a client with foreign state."""
+
+import asyncio
+import contextlib
+import math
+import random
+from pathlib import Path
+
+import rille
+from rille import rille_pb2 as proto
+
+from . import team
+from .load.application import HOT_KEYS
+from .record import Recorder
+
+_TAG_BYTES = 3
+"""A saved token or set of floors is a tag, and then the message of the `.proto`."""
+
+
+async def retire(directory: Path, recorder: Recorder, dead: str) -> None:
+    async with rille.AsyncClient(directory, patience=math.inf) as client:
+        call = recorder.call("retire", dead=dead)
+        await client.retire(dead)
+        recorder.note("answer", call=call)
+
+
+async def add(binary: Path, directory: Path, recorder: Recorder, newcomer: str) -> None:
+    """Adds `NAME[=ADDRESS]`, and makes its directory beside this node's."""
+    call = recorder.call("add", newcomer=newcomer.partition("=")[0])
+    options = [f"--add={newcomer}", f"--into={directory.parent}", f"--node={directory}", "--patience=1h"]
+    pipe = asyncio.subprocess.PIPE
+    process = await asyncio.create_subprocess_exec(
+        binary, "team", "change", *options, stdout=pipe, stderr=pipe
+    )
+    try:
+        _, complaint = await process.communicate()
+    finally:
+        if process.returncode is None:
+            process.kill()
+    failure = {"error": "Failed", "text": complaint.decode()} if process.returncode else {}
+    recorder.note("answer", call=call, **failure)
+
+
+async def present_forgeries(directory: Path, recorder: Recorder) -> None:
+    """Presents tokens and floors that no node of this team gave out. Any answer will do for this client."""
+    recorder.note("forgery")
+    async with rille.AsyncClient(directory, patience=math.inf) as client:
+        async with await client.subscribe(team.KINDS, now=True) as events:
+            true = events.token()
+        foreign, ahead = (proto.Token.FromString(true[_TAG_BYTES:]) for _ in range(2))
+        for mark in foreign.marks:
+            mark.boot = random.getrandbits(48)
+        for mark in ahead.marks:
+            mark.seq, mark.version = mark.seq + 10**6, mark.version + 10**9
+        floors = [
+            proto.Floor(kind=kind, key=key, origin=origin, version=1 << 54)
+            for kind in (team.TILE, team.POSE)
+            for key in HOT_KEYS
+            for origin in team.Team.of(directory).founders
+        ]
+        client.restore_floors(client.save_floors() + proto.Floors(floors=floors).SerializeToString())
+        for forged in (foreign, ahead):
+            token = true[:_TAG_BYTES] + forged.SerializeToString()
+            with contextlib.suppress(rille.Error, TimeoutError):
+                async with await client.subscribe(team.KINDS, token=token) as events:
+                    await events.next(timeout=0.5)
+        for kind in (team.TILE, team.POSE):
+            with contextlib.suppress(rille.Error):
+                await client.get(kind, HOT_KEYS[0])
