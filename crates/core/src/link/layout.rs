@@ -17,7 +17,7 @@ pub struct Layout {
     pub better_placed: NodeSet,
     pub worse_placed: NodeSet,
     /// The nodes that a neighbour hears, and this one does not.
-    beyond: NodeSet,
+    pub beyond: NodeSet,
 }
 
 impl Layout {

@@ -14,7 +14,9 @@ use crate::link::Links;
 const FADING: f64 = 4.0;
 const MOST_EVIDENCE: f64 = 16.0;
 /// A neighbour's word counts for this long.
-const HEARSAY_TIME: Duration = Duration::from_secs(5);
+const HEARSAY_TIME: Duration = Duration::from_millis(1500);
+/// A meeting shows hidden nodes for less than this. Any that last longer are guarded against at once.
+const MEETING_TIME: Duration = Duration::from_millis(250);
 
 pub struct Hidden {
     /// The seconds for which hidden nodes have lately been seen, and how many it takes.
@@ -22,13 +24,22 @@ pub struct Hidden {
     enough: f64,
     /// A node that has just started allows for hidden nodes until it has seen none for this many more seconds.
     caution: f64,
+    /// When no hidden node was last seen.
+    clear_at: Time,
     hearsay_until: Time,
     updated: Time,
 }
 
 impl Hidden {
     pub fn new(enough: f64, now: Time) -> Self {
-        Self { evidence: 0.0, enough, caution: enough / 2.0, hearsay_until: Time::ZERO, updated: now }
+        Self {
+            evidence: 0.0,
+            enough,
+            caution: enough / 2.0,
+            clear_at: now,
+            hearsay_until: Time::ZERO,
+            updated: now,
+        }
     }
 
     /// Follows the links and the time. Returns whether slots must be guarded.
@@ -36,16 +47,19 @@ impl Hidden {
         let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
         if links.has_hidden(now) {
             self.evidence = (self.evidence + elapsed).min(self.enough * MOST_EVIDENCE);
-        } else if !links.neighbours.is_empty() {
-            self.evidence = (self.evidence - elapsed / FADING).max(0.0);
-            self.caution -= elapsed;
+        } else {
+            self.clear_at = now;
+            if !links.neighbours.is_empty() {
+                self.evidence = (self.evidence - elapsed / FADING).max(0.0);
+                self.caution -= elapsed;
+            }
         }
         self.is_seen() || self.caution > 0.0 || now < self.hearsay_until
     }
 
     /// Whether this node has seen hidden nodes itself.
     pub fn is_seen(&self) -> bool {
-        self.evidence > self.enough
+        self.evidence > self.enough || self.updated > self.clear_at + MEETING_TIME
     }
 
     /// Notes that a neighbour has.

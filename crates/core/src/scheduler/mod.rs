@@ -25,6 +25,8 @@ mod share;
 mod slots;
 mod slowdown;
 mod table;
+#[cfg(test)]
+mod tests;
 mod timing;
 mod tuning;
 

@@ -117,20 +117,22 @@ impl Slots {
             }
             self.is_plan_stale = true;
         }
-        if !std::mem::replace(&mut self.heard, links.heard).covers(links.heard) {
+        let heard = std::mem::replace(&mut self.heard, links.heard);
+        if !heard.covers(links.heard) {
             self.table.retell();
         }
+        self.is_plan_stale |= heard != links.heard && !is_guarded;
         if std::mem::take(&mut self.is_plan_stale)
             | (std::mem::replace(&mut self.is_guarded, is_guarded) != is_guarded)
         {
-            if is_guarded { self.plan_guarded(now, links, jitter) } else { self.plan_open(now, links) }
+            if is_guarded { self.plan_guarded(now, links, jitter) } else { self.plan_open(links) }
         }
     }
 
     /// Where every node hears every other, bids count at once.
-    fn plan_open(&mut self, now: Time, links: &Links) {
-        let is_present = |node: &NodeId| !links.session(*node).is_overdue(now - self.round() * 2);
-        let present = links.neighbours.iter().filter(is_present).collect::<NodeSet>() | NodeSet::of(self.me);
+    fn plan_open(&mut self, links: &Links) {
+        // A node that has just fallen silent here may only have become hidden, so it keeps its slots while others hear it.
+        let present = links.heard | links.layout.beyond | NodeSet::of(self.me);
         let bids: Vec<_> = self.team.iter().map(|node| self.peers[node.index()].bid).collect();
         let election = Election::among(present, &bids, &self.grid, self.frames_committed(), &self.tuning);
         let round = Round { number: self.round, me: self.me, grid: &self.grid, election: &election };

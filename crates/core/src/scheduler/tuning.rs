@@ -49,7 +49,7 @@ tuning! {
     /// A frame's overhead is at most this multiple of the latency, which is what it takes on a free channel.
     overhead = 1.5,
 
-    /// Hidden nodes must be seen for this long before slots are guarded. Links that change show some briefly.
+    /// Slots stay guarded after hidden nodes have been seen for this long. Links that change show some briefly.
     hidden_after = 1,
     /// A radio that queues frames does not let them collide. Retransmissions leave their slots for this long after one.
     serial_for = 10,

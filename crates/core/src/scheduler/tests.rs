@@ -1,0 +1,166 @@
+//! What the slots rest on, without a radio. `crates/sim/tests/radios.rs` plays whole teams.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Radio, Team, Time};
+
+use super::clock::SlotClock;
+use super::delay::Delay;
+use super::election::Election;
+use super::grid::Grid;
+use super::plan::{Plan, Round};
+use super::slowdown::Slowdown;
+use super::table::{Entry, Table};
+use super::{Tuning, share};
+use crate::tempo::{Tempo, ms};
+use crate::wire::{Bid, Schedule};
+
+const TUNING: &Tuning = &Tuning::DEFAULT;
+const ENDLESS: Bid = Bid { worth: 128, backlog: Bid::MOST_BACKLOG };
+
+fn grid(nodes: usize, rate_bps: u64, mtu: usize) -> Grid {
+    let team = Team {
+        nodes: (0..nodes).map(|node| node.to_string()).collect(),
+        radio: Radio { rate_bps, mtu, broadcast: true },
+        name: String::new(),
+        newcomers: 0,
+        types: Vec::new(),
+        disk_faults: 1,
+        disk_budget: None,
+    };
+    Grid::new(&Tempo::new(&team), nodes, 0, TUNING)
+}
+
+/// Eight nodes in a row, each of which hears the next, with endless backlogs.
+fn chain(grid: &Grid) -> Election {
+    let hears = |node: u32| NodeSet((0b101 << node >> 1) & 0xff);
+    let entries: Vec<_> =
+        (0..8).map(|node| Some(Entry { round: 0, bid: ENDLESS, hears: hears(node) })).collect();
+    Election::from_table(&entries, grid, 28.0, TUNING)
+}
+
+#[test]
+fn every_node_has_one_home_slot_a_round_in_any_team_on_any_radio() {
+    for nodes in 2..=32 {
+        for (rate_bps, mtu) in
+            [(50_000, 250), (250_000, 1500), (1_000_000, 250), (1_000_000, 1500), (20_000_000, 1500)]
+        {
+            let grid = grid(nodes, rate_bps, mtu);
+            let homes: Vec<_> = grid.cells_of(7).flat_map(|cell| grid.homes(cell)).collect();
+            assert!(homes.iter().map(|(owner, _)| *owner).eq(NodeSet::all(nodes).iter()), "{grid:?}");
+            assert!(homes.windows(2).all(|pair| pair[0].1.end <= pair[1].1.start), "{grid:?}");
+            assert!(
+                homes
+                    .iter()
+                    .all(|(owner, home)| grid.next_home(*owner, grid.round_micros() * 7) == home.start)
+            );
+            assert!(rate_bps < 1_000_000 || grid.round_micros() < 140_000, "{grid:?}");
+        }
+    }
+}
+
+#[test]
+fn nodes_within_two_hops_never_have_the_same_instant_and_far_ones_do() {
+    let grid = grid(8, 1_000_000, 1500);
+    let (election, mut most) = (chain(&grid), 0);
+    for number in 0..200 {
+        let plan = |me| {
+            Plan::guarded(&Round { number, me, grid: &grid, election: &election }, election.rivals(me), 0)
+        };
+        let plans: Vec<_> = NodeSet::all(8).iter().map(plan).collect();
+        for time in (number * grid.round_micros()..(number + 1) * grid.round_micros()).step_by(250) {
+            let senders: Vec<_> = (0..8).filter(|node| plans[*node].left(time, |_, _| false) > 0).collect();
+            assert!(senders.windows(2).all(|pair| pair[1] - pair[0] > 2), "{senders:?} at {time}");
+            most = most.max(senders.len());
+        }
+    }
+    assert_eq!(most, 3);
+}
+
+#[test]
+fn cells_follow_worth_but_none_are_held_for_a_backlog_that_cannot_fill_them() {
+    let grid = grid(3, 1_000_000, 1500);
+    let shares = |bids: [Bid; 3]| {
+        let (election, mut won) = (Election::among(NodeSet::all(3), &bids, &grid, 28.0, TUNING), [0.0; 3]);
+        for cell in 0..8000 {
+            let owner = grid.homes(cell).last().map(|(owner, _)| owner);
+            election.winners(cell, owner).iter().for_each(|node| won[node.index()] += 1.0 / 8000.0);
+        }
+        won
+    };
+    let is_near =
+        |won: [f64; 3], due: [f64; 3]| won.iter().zip(due).all(|(won, due)| (won - due).abs() < 0.03);
+    let twice = Bid { worth: ENDLESS.worth + 5, ..ENDLESS };
+    let won = shares([twice, ENDLESS, ENDLESS]);
+    assert!(is_near(won, [0.5, 0.25, 0.25]), "{won:?}");
+    let won = shares([Bid { worth: 200, backlog: share::backlog(4) }, ENDLESS, Bid::default()]);
+    assert!(is_near(won, [4.0 / 28.0, 24.0 / 28.0, 0.0]), "{won:?}");
+}
+
+#[test]
+fn an_entry_counts_only_once_it_has_had_time_to_travel_and_until_it_is_stale() {
+    let (mut table, node) = (Table::new(2, TUNING), NodeId(1));
+    for (round, worth) in [(10, 1), (11, 2), (9, 3)] {
+        table.learn(node, Entry { round, bid: Bid { worth, backlog: 1 }, hears: NodeSet::EMPTY });
+    }
+    let worths = [11, 12, 13, 21, 22].map(|round| table.current(node, round).map(|entry| entry.bid.worth));
+    assert_eq!(worths, [None, Some(1), Some(2), Some(2), None]);
+}
+
+/// A cable brings a frame sooner than its declared airtime, and a satellite far later.
+#[test]
+fn clocks_meet_without_pushing_each_other_ahead_whatever_the_latency() {
+    for latency in [-11_000, 0, 800, 300_000] {
+        let (flight, boots) = (Duration::from_micros((12_000 + latency) as u64), [0, 77_000_000]);
+        let mut clocks = boots.map(|boot| SlotClock::new(Time(boot)));
+        for (clock, lead) in clocks.iter_mut().zip([77_000_000, -77_000_000]) {
+            let Schedule::Lag { ticks, .. } = SlotClock::lag_report(NodeId(0), latency - lead) else {
+                panic!()
+            };
+            clock.take_lag(ticks, latency + lead, true, 0.0);
+        }
+        let mut now = Time(100_000_000);
+        for sender in [0, 1].repeat(100) {
+            let micros = clocks[sender].read(now);
+            now += flight;
+            let lead = clocks[1 - sender].lead(now, micros, ms(12));
+            clocks[1 - sender].advance(lead);
+        }
+        assert_eq!(clocks[0].read(now), now.0 as i64);
+        assert!((0..200).contains(&(clocks[0].read(now) - clocks[1].read(now))), "{latency}");
+    }
+}
+
+#[test]
+fn frames_that_are_handed_over_in_bunches_show_no_queue_and_frames_that_wait_do() {
+    let queue = |arrival: fn(u64) -> u64| {
+        let mut delay = Delay::new(*TUNING, Time::ZERO);
+        for sent in (0..400).map(|frame| frame * 12_500) {
+            delay.hear(Time(arrival(sent)), NodeId(1), (arrival(sent) - sent) as f64 / 1e6, 0.012, 0.0);
+        }
+        delay.seen()
+    };
+    assert_eq!(queue(|sent| sent.next_multiple_of(102_400)), 0.0);
+    assert!(queue(|sent| sent + (sent / 50).min(60_000)) > 0.055);
+}
+
+#[test]
+fn a_slow_channel_is_told_from_a_queue() {
+    let factor = |wait: fn(u32, f64) -> f64| {
+        let mut slowdown = Slowdown::new(ms(12));
+        for frame in 0..600 {
+            let bytes_time = if frame % 2 == 0 { 0.0012 } else { 0.012 };
+            slowdown.hear(
+                Time(u64::from(frame) * 20_000),
+                NodeId(1),
+                bytes_time,
+                wait(frame, bytes_time),
+                0.0,
+            );
+        }
+        slowdown.factor()
+    };
+    assert!((factor(|_, bytes_time| bytes_time - 0.0012) - 2.0).abs() < 0.05);
+    assert_eq!(factor(|_, _| 0.02), 1.0);
+    assert_eq!(factor(|frame, _| f64::from(frame % 7) * 0.005), 1.0);
+}
