@@ -154,7 +154,7 @@ impl Scheduler {
         let latency = self.latency().as_secs_f64();
         if std::mem::replace(&mut self.is_alone, links.neighbours.is_empty()) {
             // When links return, everybody has greetings and warnings to send at once.
-            self.pacer.pause(now, self.tempo.greeting_gap.as_secs_f64().max(self.tuning.welcome) + latency);
+            self.pacer.pause(now, self.tempo.greeting_gap.as_secs_f64() + latency);
         }
         let (mut bids, mut known) = ([Bid::default(); MAX_NODES], NodeSet::of(self.me));
         for (node, bid) in
@@ -165,8 +165,7 @@ impl Scheduler {
         }
         let has_backlog = self.bid(now, links).backlog > 0;
         self.is_busy = has_backlog || bids.iter().any(|bid| bid.backlog > 0);
-        bids[self.me.index()] =
-            Bid { worth: self.worth.of(now, links, &self.tuning), backlog: Bid::MOST_BACKLOG };
+        bids[self.me.index()] = Bid { worth: self.worth.of(links, &self.tuning), backlog: Bid::MOST_BACKLOG };
         let frames = if self.broadcast { self.tuning.burst } else { 0.3 };
         let starved = self.pacer.advance(
             now,
@@ -203,7 +202,7 @@ impl Scheduler {
         let backlog = share::backlog(bytes.div_ceil(self.tempo.frame_bytes as u64));
         match now < self.pressed_until {
             true => Bid { worth: Bid::PRESSED, backlog: Bid::MOST_BACKLOG },
-            false => Bid { worth: self.worth.of(now, links, &self.tuning), backlog },
+            false => Bid { worth: self.worth.of(links, &self.tuning), backlog },
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a node bids for its bulk, and what share of the air each bid earns.
 
-use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
+use rille_types::{MAX_NODES, NodeId, NodeSet};
 
 use super::Tuning;
 use crate::link::Links;
@@ -29,12 +29,9 @@ impl Worth {
             * tuning.value_gain;
     }
 
-    /// The number of listeners is known at once and lasts, while what a frame is worth to each is a noisy guess. A node
-    /// that meets few teammates has no better moment to wait for, or a hub's poorest repairs would go first.
-    pub fn of(&self, now: Time, links: &Links, tuning: &Tuning) -> u8 {
-        let (listeners, meets) = (links.neighbours.len(), links.usual(now).len());
-        let edge = (tuning.edge_circle / meets.max(1) as f64).max(1.0);
-        let value = self.value + (listeners.max(1) as f64).log2() * tuning.listener_power + edge.log2();
+    /// The number of listeners is known at once and lasts, while what a frame is worth to each is a noisy guess.
+    pub fn of(&self, links: &Links, tuning: &Tuning) -> u8 {
+        let value = self.value + (links.neighbours.len().max(1) as f64).log2() * tuning.listener_power;
         (value * WORTH_PER_DOUBLING + WORTH_OF_ONE).clamp(1.0, f64::from(Bid::PRESSED - 1)) as u8
     }
 }
@@ -73,11 +70,8 @@ pub fn share(node: NodeId, nodes: NodeSet, bids: &[Bid], frames: f64, tuning: &T
     }
 }
 
-/// The air that a `worth` earns for each unit that the `best` one does.
+/// The air that a `worth` earns for each unit that the `best` one does. A node that is pressed counts as the best.
 fn weight(worth: u8, best: u8, tuning: &Tuning) -> f64 {
     let doublings = (f64::from(worth) - f64::from(best)) / WORTH_PER_DOUBLING;
-    match worth {
-        Bid::PRESSED => tuning.pressed_weight,
-        _ => (doublings * tuning.preference).exp2().clamp(tuning.rarest.recip(), 1.0),
-    }
+    (doublings * tuning.preference).exp2().clamp(tuning.rarest.recip(), 1.0)
 }

@@ -264,9 +264,7 @@ impl Asking<'_> {
         let Self { scheduler, now, outlet, traffic, .. } = *self;
         let everybody = outlet.own_air * ((scheduler.teammates.len() + 1) * scheduler.outlets.len()) as u32;
         let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(scheduler.tuning.repeat_share);
-        let blind =
-            scheduler.latency().mul_f64(scheduler.tuning.latency_share).min(scheduler.slots.round() / 2);
-        outlet.after((scheduler.queue(now).min(everybody) * 3).max(fair).max(blind)).max(scheduler.served_at)
+        outlet.after((scheduler.queue(now).min(everybody) * 3).max(fair)).max(scheduler.served_at)
     }
 
     /// When the outlet's silence must end.

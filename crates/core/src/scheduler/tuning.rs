@@ -41,9 +41,9 @@ tuning! {
     /// Jitter blurs the slot clock, so this share of it is left free at both ends of a body.
     jitter_guard = 0.04,
     /// Without hidden nodes a frame may outlast its cell by this much, which takes up the slack of the others.
-    overrun = 0.001,
+    overrun = 0.0013,
     /// It is cut short by this share of the queue.
-    trim = 0.3,
+    trim = 0.22,
     /// A frame of bulk is not cut to less than this share of a full one.
     least_cut = 0.5,
     /// A frame's overhead is at most this multiple of the latency, which is what it takes on a free channel.
@@ -62,20 +62,16 @@ tuning! {
     /// Each node passes an entry on this many times.
     tellings = 2,
 
-    /// A bid is good for the air that its backlog fills in this many rounds, which is about how long it stands.
-    bid_rounds = 3.5,
+    /// A bid is good for the air that its backlog fills in this many rounds, which is twice as long as it stands.
+    bid_rounds = 6,
     /// A node's share follows this power of what its bulk is worth.
     preference = 2.4,
     /// The poorest offer gets one frame for this many of the best. Only sending shows a node what its offer is worth.
     rarest = 24,
     /// What a node's bulk is worth follows this power of its listeners.
     listener_power = 2,
-    /// It is raised for a node that meets fewer teammates than this.
-    edge_circle = 3,
     /// How much the newest frame counts in it.
     value_gain = 0.3,
-    /// A node whose time-sensitive parts do not fit its slots counts as this many of the best bids.
-    pressed_weight = 2,
 
     /// The mean wait for the channel that is aimed at, in full frames.
     queue_target = 1.8,
@@ -100,16 +96,12 @@ tuning! {
     /// Each frame moves a listener's load by this share towards its sender's.
     consensus = 0.05,
     /// A node's rate doubles in this time, and the latency, at the most.
-    slow_start = 0.15,
+    slow_start = 0.1,
     /// The full frames of airtime that a node may save up for its slots.
     burst = 3,
-    /// When a node is no longer alone, its bulk waits this long for the greetings, and the latency.
-    welcome = 0.1,
 
     /// The share that frames outside the slots take if every writer sends them as often as it may.
     repeat_share = 0.5,
-    /// They come no more often than this share of the latency, since no answer could have spared them.
-    latency_share = 0.3,
     /// A new record or a retransmission waits this long for the home slot. New records also share a frame for this long.
     hold = 0.04,
 
