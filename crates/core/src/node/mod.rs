@@ -275,6 +275,7 @@ impl Node {
             self.store.drop_stale();
         }
         if self.ticks.is_multiple_of(SLOW_TICKS) {
+            self.store.drop_deleted();
             self.store.trace_runs();
         }
         if tight {

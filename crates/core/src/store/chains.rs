@@ -13,6 +13,7 @@ use rille_types::{Policy, TypeId};
 use super::deltas::{Place, window_end};
 use super::payload::{Base, Coded};
 use super::record::{Content, MOST_OVERHEAD_BYTES};
+use super::tombstone::plain_key;
 use super::{Current, Store};
 
 /// How many keys' chains are remembered, at about 200 bytes each. A key that is forgotten is written whole.
@@ -91,7 +92,8 @@ impl Store {
         out: &mut Vec<u8>,
     ) -> Range<u64> {
         let kind = self[no].name.kind;
-        let before = self.chains.by_kind.get_mut(&kind).and_then(|chains| chains.remove(&content.key));
+        let before =
+            self.chains.by_kind.get_mut(&kind).and_then(|chains| chains.remove(plain_key(&content.key)));
         let Some(coded) = coded.filter(|coded| coded.len >= LEAST_BYTES && self.schema.is_bulk(kind)) else {
             return self.reserve(no, content, out);
         };

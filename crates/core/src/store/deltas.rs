@@ -129,11 +129,11 @@ impl Store {
             .map_or(NoBase::NotYet, |_| NoBase::Gone(Some((no, readable_end)))))
     }
 
-    /// Whether no delta can need the `all` record that ends at `end` any more, once each run may be pruned up to its `limit`.
+    /// Whether no delta can need the `all` record that ends at `end`, once each run may be pruned up to its `limit`.
     ///
     /// Each node prunes by itself, and cannot know which deltas are still to come. So the origin marks each record that
-    /// it may build on with a *window*: the boot's bytes after it, up to the next multiple of 2 to the `bits`. All deltas of its
-    /// chain end within that, and the record stays until the whole window could go.
+    /// it may build on with a *window*: the boot's bytes after it, up to the next multiple of 2 to the `bits`. All deltas
+    /// of its chain end within that, and the record stays until the whole window could go.
     pub(super) fn is_window_passed(
         &self,
         no: RunNo,

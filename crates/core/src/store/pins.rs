@@ -3,9 +3,11 @@
 //! Each delta that has been written or read *pins* its base. A pinned record that is superseded is only *released*, and
 //! becomes void with the last of its deltas. If damage takes a base for good, its deltas become void with it.
 //!
+//! A value that another node has deleted stays too, because its origin goes on building on it until it hears of that.
+//!
 //! Invariant: no base of a pinning delta is void.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rille_log::RunNo;
@@ -13,13 +15,17 @@ use rille_log::RunNo;
 use super::deltas::Place;
 use super::{Current, Store, table};
 
-/// For each base, by run and start: its end, and how many deltas pin it.
 #[derive(Default)]
-pub struct Pins(BTreeMap<(RunNo, u64), (u64, u32)>);
+pub struct Pins {
+    /// For each base, by run and start: its end, and how many deltas pin it.
+    bases: BTreeMap<(RunNo, u64), (u64, u32)>,
+    /// The deleted values that seemed free to go at the last look.
+    unneeded: BTreeSet<Place>,
+}
 
 impl Pins {
     fn add(&mut self, base: Place) {
-        self.0.entry((base.run, base.start)).or_insert((base.end, 0)).1 += 1;
+        self.bases.entry((base.run, base.start)).or_insert((base.end, 0)).1 += 1;
     }
 }
 
@@ -37,7 +43,9 @@ impl Store {
     pub(super) fn load_pins(&mut self) {
         if self.log.opened_damaged() {
             // Every record is entered again, and one that was superseded may then be current.
-            table::delete_tagged(&mut self.log, table::RELEASED);
+            [table::RELEASED, table::DELETED]
+                .into_iter()
+                .for_each(|tag| table::delete_tagged(&mut self.log, tag));
         }
         let pinning: Vec<_> = self.pinning().collect();
         pinning.iter().for_each(|(_, base)| self.pins.add(*base));
@@ -74,7 +82,7 @@ impl Store {
 
     /// Returns whether a superseded record must stay for now. It is then dropped with the last delta that pins it.
     pub(super) fn release(&mut self, no: RunNo, start: u64) -> bool {
-        let is_pinned = self.pins.0.contains_key(&(no, start));
+        let is_pinned = self.pins.bases.contains_key(&(no, start));
         if is_pinned {
             self.log.put(&key(table::RELEASED, no, start), &[]);
         }
@@ -85,10 +93,10 @@ impl Store {
     pub(super) fn unpin(&mut self, no: RunNo, start: u64) {
         let Some(base) = self.base_of(no, start) else { return };
         self.log.delete(&key(table::BASE, no, start));
-        let (_, deltas) = self.pins.0.get_mut(&(base.run, base.start)).expect("each entry is counted");
+        let (_, deltas) = self.pins.bases.get_mut(&(base.run, base.start)).expect("each entry is counted");
         *deltas -= 1;
         if *deltas == 0 {
-            self.pins.0.remove(&(base.run, base.start));
+            self.pins.bases.remove(&(base.run, base.start));
             let released = key(table::RELEASED, base.run, base.start);
             if self.log.get(&released).is_some() {
                 self.log.delete(&released);
@@ -99,11 +107,54 @@ impl Store {
         }
     }
 
+    /// Returns whether a teammate's value must stay for now, although `winner` has taken its place.
+    pub(super) fn keep_deleted(&mut self, value: Current, winner: Current) -> bool {
+        let origin = self[value.run].name.origin;
+        let is_kept = ![self.me, self[winner.run].name.origin].contains(&origin)
+            && self.fetch(value).is_none_or(|content| content.payload.compressed);
+        if is_kept {
+            table::save(
+                &mut self.log,
+                &key(table::DELETED, value.run, value.start),
+                &(value.place(), winner.place()),
+            );
+        }
+        is_kept
+    }
+
+    /// Drops the deleted values on which their origins will build no more, once all that those wrote is entered.
+    ///
+    /// An acknowledgement may come a little before the news of the last deltas, so this must hold at two calls in a row.
+    /// A delta that is later still is void here, and repair brings its value.
+    pub fn drop_deleted(&mut self) {
+        let is_unneeded = |(value, tombstone): &(Place, Place)| {
+            let Some(run) = self.get(value.run) else { return true };
+            let origin = run.name.origin;
+            let knows =
+                self.get(tombstone.run).is_some_and(|deleter| deleter.acked[origin.index()] >= tombstone.end);
+            run.applied >= run.span_at(value.start).end
+                || run.applied >= run.end && (knows || self.retired.contains(origin))
+        };
+        let deleted = table::tagged(&self.log, table::DELETED).map(|(_, entry)| table::decode(entry));
+        let unneeded: BTreeSet<_> = deleted.filter(is_unneeded).map(|(value, _)| value).collect();
+        for Place { run, start, end } in &unneeded & &self.pins.unneeded {
+            self.log.delete(&key(table::DELETED, run, start));
+            if self.get(run).is_some() {
+                self.drop_superseded(run, start..end);
+            }
+        }
+        self.pins.unneeded = unneeded;
+    }
+
     /// Voids the deltas whose bases a new void has cut. Only damage lets that happen.
     pub(super) fn void_dependants(&mut self, no: RunNo, void: &Range<u64>) {
         let is_cut = |start: u64, end: u64| self.log.voids(no).overlaps(&(start..end));
-        let mut near =
-            self.pins.0.range((no, 0)..(no, void.end)).rev().take_while(|(_, (end, _))| *end > void.start);
+        let mut near = self
+            .pins
+            .bases
+            .range((no, 0)..(no, void.end))
+            .rev()
+            .take_while(|(_, (end, _))| *end > void.start);
         if near.any(|((_, start), (end, _))| is_cut(*start, *end)) {
             let orphans = self.pinning().filter(|(_, base)| base.run == no && is_cut(base.start, base.end));
             orphans.collect::<Vec<_>>().into_iter().for_each(|(delta, _)| self.void_orphan(delta));

@@ -15,10 +15,12 @@ use super::table::{self, Current};
 impl Store {
     /// Notes that `loser` has given way to `winner`, another value of its key and origin or a tombstone.
     pub(super) fn supersede(&mut self, loser: Current, winner: Current) {
-        let run = &self[loser.run];
-        if self.schema[run.name.kind].policy != Policy::Latest {
+        if self.schema[self[loser.run].name.kind].policy != Policy::Latest {
             return self.note_prunable(loser);
+        } else if self.keep_deleted(loser, winner) {
+            return;
         }
+        let run = &self[loser.run];
         let is_unsent =
             self.is_current(loser.run) && loser.start >= run.sent || loser.start >= self.held_from(loser.run);
         if is_unsent {

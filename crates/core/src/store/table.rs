@@ -64,6 +64,8 @@ pub const STALE: u8 = b'S';
 pub const BASE: u8 = b'a';
 /// Run number and start: present if that record is superseded, and is kept only as a base.
 pub const RELEASED: u8 = b'z';
+/// Run number and start: a teammate's coded value and the tombstone of another node, while deltas may still build on it.
+pub const DELETED: u8 = b'k';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';
 /// Cursor name: its types and marks.

@@ -244,3 +244,43 @@ fn status_has_each_types_bytes_as_written_and_as_sent() {
     assert_eq!([ALL, NONE].map(|kind| bytes[kind.index()].sent as usize), [bulk_sent(&team) - before, 0]);
     assert!((100..120).contains(&bytes[pose.index()].sent));
 }
+
+fn delete(team: &mut Script, node: usize) {
+    team.nodes[node].delete(team.now, team.wall_ms, LATEST, "tile", 0).unwrap();
+}
+
+#[test]
+fn a_write_that_follows_its_own_nodes_deletion_at_once_arrives() {
+    let (versions, mut team) = (versions(2), coding_team(2, None));
+    write_slowly(&mut team, LATEST, &versions[..1]);
+    delete(&mut team, 0);
+    write_slowly(&mut team, LATEST, &versions[1..]);
+    assert!(team.get(1, LATEST, "tile").as_ref() == versions.last());
+}
+
+#[test]
+fn a_delta_that_beats_a_teammates_deletion_still_finds_its_base() {
+    let (versions, mut team) = (versions(4), coding_team(2, None));
+    write_slowly(&mut team, LATEST, &versions[..1]);
+    team.in_range[0] = false;
+    team.run(20);
+    delete(&mut team, 1);
+    write_slowly(&mut team, LATEST, &versions[1..]);
+    team.run(100);
+    assert_eq!(team.get(1, LATEST, "tile"), None);
+    team.restart(1);
+    team.in_range[0] = true;
+    let before = bulk_sent(&team);
+    team.run(4);
+    assert!(bulk_sent(&team) - before < stored(&versions[0]).0 / 2, "no copy is needed");
+    assert!(team.get(1, LATEST, "tile").as_ref() == versions.last());
+}
+
+#[test]
+fn a_deleted_chain_goes_everywhere_once_its_origin_knows() {
+    let mut team = coding_team(3, None);
+    write_slowly(&mut team, LATEST, &versions(3));
+    delete(&mut team, 1);
+    team.run(70);
+    assert_eq!([0, 1, 2].map(|node| team.export(node, LATEST).len()), [1; 3], "only the tombstone is left");
+}
