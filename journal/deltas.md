@@ -32,6 +32,17 @@ Reasoned and rejected:
 A delta takes its key from its base, and stores its version as a difference. That saves about 9 of its 22 bytes of framing,
 where a three-state delta has 26 bytes of its own.
 
+Deleting keys broke the second invariant, which I saw in reading and not in the swarm, because repair hid it. A tombstone
+voided a value wherever it arrived, while the value's origin went on building on it. The origin's own tombstone now ends its chain. For
+another node's, teammates keep the value until its origin has acknowledged the tombstone and its stream has been whole here at two
+looks, 30 s apart. That is not airtight: if the acknowledgement outruns the origin's last deltas by more, they are void here, their wait can end
+too early, and repair brings the value. A closing record from the origin would be exact, but can arrive before the tombstone, and needs
+state for that. Asking a neighbour to vouch for each delta would slow every wait.
+
+To see that the swarm reaches these paths, I planted bugs in a build that draws tiles in every case. Without pins 116 of 150
+disk-fault seeds failed. Without windows 4 of 12 seeds with a budget did. Without the wait's check of its chain none of 150 did,
+so only `tests/calls/deltas.rs` covers that.
+
 My first windows began with the byte at which a base starts. A base that crossed the edge was then of no use, and up to three
 whole versions in a row were sent there. A window now starts where its base ends.
 
