@@ -127,10 +127,9 @@ impl Bulk {
 
     /// The teammates in range that have all of a stream that this node has, provided that it lacks none itself.
     fn comparable(&self, cx: &Context, (kind, origin): Stream) -> NodeSet {
-        if origin == cx.store.me && cx.store.hold_stage().is_some() {
-            return NodeSet::EMPTY;
-        }
-        if !cx.store.stream(kind, origin).all(|no| cx.store[no].is_whole()) {
+        // During a hold, some records are kept out of the table.
+        if cx.store.hold_stage().is_some() || !cx.store.stream(kind, origin).all(|no| cx.store[no].is_whole())
+        {
             return NodeSet::EMPTY;
         }
         let tombstones = cx.store.digests.tombstones().filter(|(no, _)| cx.store[*no].name.kind == kind);

@@ -74,12 +74,12 @@ impl Node {
                 self.commits.within(now, Duration::ZERO);
             }
             None => {
-                let is_own =
-                    |name: RunName| name.origin == self.store.me && self.schema.is_bulk_latest(name.kind);
-                let own: Vec<_> =
-                    self.store.runs().filter(|(_, run)| is_own(run.name)).map(|(no, _)| no).collect();
-                self.runs_grew(now, &own);
-                self.check_waits(&own);
+                let latest = self.store.runs().filter(|(_, run)| self.schema.is_bulk_latest(run.name.kind));
+                let waiting =
+                    latest.filter(|(_, run)| run.name.origin == self.store.me || run.applied < run.durable());
+                let runs: Vec<_> = waiting.map(|(no, _)| no).collect();
+                self.runs_grew(now, &runs);
+                self.check_waits(&runs);
             }
         }
     }

@@ -23,6 +23,7 @@ impl Store {
             let start = self[no].applied;
             self[no].applied = match reader.next(self, no, start) {
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
+                Step::Record { content, .. } if self.would_delete_held(no, &content.key) => break,
                 Step::Record { content, end } => {
                     self.enter(
                         &content,

@@ -6,7 +6,8 @@
 //!
 //! Invariants:
 //! - No held byte is sent, so no teammate ever sees a version that is then replaced.
-//! - During a hold, no other own record is entered in the table, so the lost past cannot supersede a held write.
+//! - Nothing supersedes a held write by its provisional version. The node's other records, and teammates' tombstones for
+//!   that key, are entered in the table only after the hold.
 //! - A hold counts as ended only once that is durable.
 
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use super::table::{self, Current};
-use super::tombstone::deleted_key;
+use super::tombstone::{deleted_key, tombstone_key};
 use super::versions::{Standing, moved_to_epoch};
 use super::{Event, MAX_CLOCK, Store};
 use crate::wire::RunName;
@@ -162,6 +163,17 @@ impl Store {
         origin == self.me
             && self.schema.is_bulk_latest(kind)
             && self.hold.as_ref().is_some_and(|hold| !is_held(hold))
+    }
+
+    /// Whether a record of a run is a teammate's tombstone for a key with a held write. That waits too.
+    pub(super) fn would_delete_held(&self, no: RunNo, key: &str) -> bool {
+        let RunName { kind, origin, .. } = self[no].name;
+        let Some(key) = deleted_key(key).filter(|_| self.hold.is_some() && origin != self.me) else {
+            return false;
+        };
+        let own = [self.current(kind, key, self.me), self.current(kind, &tombstone_key(key), self.me)];
+        self.versions.is_pending(kind, key)
+            || own.iter().flatten().any(|own| own.start >= self.held_from(own.run))
     }
 
     /// If the hold waits for an answer, the boot to ask about.

@@ -35,8 +35,12 @@ impl Store {
         self.entries_of_key(kind, key).find_map(|(key, value)| deleted_key(key).map(|_| value))
     }
 
-    /// Whether a record's key is a tombstone's, and the key that it deleted has a value again.
-    pub fn is_undone(&self, kind: TypeId, key: &str) -> bool {
-        deleted_key(key).is_some_and(|key| self.entries_of_key(kind, key).any(|(other, _)| other == key))
+    /// If a record's key is a tombstone's, the values that its key has been given since.
+    pub fn values_above(&self, kind: TypeId, key: &str) -> Vec<Current> {
+        let Some(deleted) = deleted_key(key) else { return Vec::new() };
+        self.entries_of_key(kind, deleted)
+            .filter(|(key, _)| *key == deleted)
+            .map(|(_, value)| value)
+            .collect()
     }
 }

@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::marks::{Marks, widely_known};
 use crate::store::reader::{Reader, Step};
 use crate::store::record::Content;
-use crate::store::{Span, Store};
+use crate::store::{Current, Span, Store};
 use crate::wire::{Ancestry, RunName};
 use crate::{Event, Giants, Mark, Record, RecordId, Token};
 
@@ -44,6 +44,8 @@ pub struct RunCursor {
     /// The run being read, and for how many more steps.
     turn: (RunNo, u32),
     reader: Reader,
+    /// Values to give once more, each with the place of the older deletion that has just followed it.
+    repeats: Vec<(RecordId, Current)>,
 }
 
 impl RunCursor {
@@ -172,6 +174,15 @@ impl RunCursor {
         giants: &mut Giants,
         is_new: impl Fn(&Record) -> bool,
     ) -> Option<Event> {
+        while let Some((place, value)) = self.repeats.pop() {
+            let RecordId { kind, origin, .. } = store[value.run].id_at(value.end);
+            let content =
+                store.fetch(value).filter(|content| store.current(kind, &content.key, origin) == Some(value));
+            let record = content.map(|content| giants.record(store[value.run].id_at(value.end), content));
+            if record.as_ref().is_some_and(&is_new) {
+                return Some(Event::new(place, Vec::new(), record));
+            }
+        }
         loop {
             let from = self.turn.0 + RunNo::from(self.turn.1 == 0);
             let Some(&no) = self.open.range(from..).next().or(self.open.first()) else {
@@ -216,12 +227,29 @@ impl RunCursor {
             let record = content
                 .filter(|content| !is_latest || self.shows_value(store, no, end, content))
                 .map(|content| giants.record(place, content));
-            if !is_latest || record.as_ref().is_some_and(&is_new) {
+            if !is_latest
+                || record
+                    .as_ref()
+                    .is_some_and(|record| is_new(record) && self.may_follow(store, (no, end), record))
+            {
                 let is_new_boot = self.marks.set(store, no, store[no].span_before(end), end);
                 let replaces = if is_new_boot { self.marks.drop_implied(store, no, end) } else { Vec::new() };
                 return Some(Event::new(place, replaces, record));
             }
         }
+    }
+
+    /// Whether the record that ends at `place` may be given, although it is a deletion that later values have undone.
+    /// Its own origin's must be still to come. Those of others that have been read are given again after it, for a
+    /// subscriber that applies events in order.
+    fn may_follow(&mut self, store: &Store, place: (RunNo, u64), Record { id, key, .. }: &Record) -> bool {
+        let later = store.values_above(id.kind, key);
+        let is_to_come = |value: &Current| store.precedes(place, (value.run, value.end));
+        let may_follow =
+            later.iter().filter(|value| store[value.run].name.origin == id.origin).all(is_to_come);
+        let read = later.into_iter().filter(|value| may_follow && self.passed(store, value.run) >= value.end);
+        self.repeats.extend(read.map(|value| (*id, value)).collect::<Vec<_>>());
+        may_follow
     }
 
     /// Whether a pending mark may imply that the byte at `offset` was read. This boot's records came after any token.
@@ -257,9 +285,7 @@ impl RunCursor {
     /// Whether the `latest` record that ends at `end` is an application's current value, and is shown at this place.
     fn shows_value(&self, store: &mut Store, no: RunNo, end: u64, content: &Content) -> bool {
         let RunName { kind, origin, .. } = store[no].name;
-        // A subscriber that was given the later value first would be left without it.
-        let current =
-            store.current(kind, &content.key, origin).filter(|_| !store.is_undone(kind, &content.key));
+        let current = store.current(kind, &content.key, origin);
         // Of a value that was sent twice, the table lists the copy that came first, which differs between disks. So
         // the earlier place always counts. A later one counts if the token may have passed the first while it was void.
         current.is_some_and(|current| {

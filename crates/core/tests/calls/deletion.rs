@@ -113,6 +113,45 @@ fn a_deletion_on_an_emptied_disk_beats_the_lost_past_and_loses_to_a_later_write(
 }
 
 #[test]
+fn a_teammates_older_deletion_does_not_put_the_lost_past_above_a_held_write() {
+    let mut team = Script::new(3, None);
+    team.run(2);
+    team.in_range[1] = false;
+    team.wall_ms = 1000;
+    delete(&mut team, 1, "key");
+    team.wall_ms = 2000;
+    team.write(0, LATEST, "key", b"old");
+    team.run(3);
+    // The emptied node takes the deletion from a teammate that is behind too, so its hold goes on.
+    let backup = team.disks[1].copy_files();
+    (team.in_range, team.wall_ms) = (vec![true, true, false], 1);
+    team.replace_disk(1, backup);
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, LATEST, "key", b"new");
+    team.run(5);
+    assert_all_have(&mut team, &["key=new"]);
+}
+
+#[test]
+fn a_subscriber_is_told_of_a_deletion_that_a_later_value_has_undone_and_ends_with_that_value() {
+    for (deleter, writer) in [(1, 1), (1, 2), (2, 1)] {
+        let mut team = Script::new(3, None);
+        for node in 0..3 {
+            team.write(node, LATEST, "key", b"old");
+            team.run(1);
+        }
+        let (subscription, _) = team.subscribe(0, LATEST, Start::Now);
+        delete(&mut team, deleter, "key");
+        team.run(1);
+        team.write(writer, LATEST, "key", b"new");
+        team.run(1);
+        let events = team.drain(0, subscription);
+        assert_eq!(events.iter().filter(|event| event.deletion.is_some()).count(), 1, "{events:?}");
+        assert_eq!(events.last().unwrap().record.as_ref().unwrap().payload, "new", "{events:?}");
+    }
+}
+
+#[test]
 fn a_deletion_meets_the_floors_of_what_it_deleted_and_is_a_floor_itself() {
     let mut team = Script::new(2, None);
     let written = team.write(0, LATEST, "key", b"old");
