@@ -81,6 +81,9 @@ impl Checker {
             Observation::Replicated(id) => {
                 if let Some(entry) = self.facts.history.find(id) {
                     p2_replicated::replicated(&self.facts, &mut self.violations, at, &entry);
+                    if self.is_latest(id.kind) {
+                        self.latest.deletions.note_replicated(&self.facts, &entry);
+                    }
                     let with_earlier = p2_replicated::vouches_for_earlier(&self.facts, &entry);
                     self.facts.history.mark_replicated(&entry, with_earlier);
                 }

@@ -4,32 +4,46 @@
 //! nobody any more, and no node may hold them in the end unless the deletion was lost with a disk.
 
 use rille_types::{NodeId, TypeId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::may_be_lost;
 use crate::facts::Facts;
 use crate::history::{Entry, Slot};
 
-/// For each type and key, its deletions under each version that has been seen.
 #[derive(Default)]
-pub struct Deletions(FxHashMap<(TypeId, String), Vec<(u64, Entry)>>);
+pub struct Deletions {
+    /// For each type and key, its deletions under each version that has been seen.
+    by_key: FxHashMap<(TypeId, String), Vec<(u64, Entry)>>,
+    /// The slots whose deletions were reported as replicated before any later write.
+    replicated: FxHashSet<u32>,
+}
 
 impl Deletions {
     /// Notes that an application has seen a write under this version. Any but a deletion is ignored.
     pub fn note(&mut self, facts: &Facts, entry: &Entry, version: u64) {
         if facts.history.is_deletion(entry) {
             let key = facts.history.slots[entry.write.slot as usize].key.clone();
-            let known = self.0.entry((entry.kind, key)).or_default();
+            let known = self.by_key.entry((entry.kind, key)).or_default();
             if known.iter().all(|(other, of)| (*other, of.origin) != (version, entry.origin)) {
                 known.push((version, *entry));
             }
         }
     }
 
+    /// "Replicated" stands for a write or a newer version, and a value in place of a deletion deletes nothing.
+    pub fn note_replicated(&mut self, facts: &Facts, entry: &Entry) {
+        let (slot, called) = (entry.write.slot, entry.write.called);
+        if facts.history.is_deletion(entry)
+            && facts.history.writes_of(slot as usize).all(|other| other.write.called <= called)
+        {
+            self.replicated.insert(slot);
+        }
+    }
+
     /// The deletions of a slot's key, each with its rank among the key's writes.
     fn of(&self, facts: &Facts, slot: usize) -> impl Iterator<Item = ((u64, NodeId), &Entry)> {
         let Slot { kind, key, .. } = &facts.history.slots[slot];
-        let known = (!self.0.is_empty()).then(|| self.0.get(&(*kind, key.clone()))).flatten();
+        let known = (!self.by_key.is_empty()).then(|| self.by_key.get(&(*kind, key.clone()))).flatten();
         known.into_iter().flatten().map(|(version, entry)| ((*version, entry.origin), entry))
     }
 
@@ -44,15 +58,12 @@ impl Deletions {
     /// The same, by a deletion that no lost disk excuses.
     pub fn must_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {
         let origin = facts.history.slots[slot].origin;
-        self.of(facts, slot).any(|(rank, entry)| rank > (version, origin) && survives(facts, entry))
+        self.of(facts, slot).any(|(rank, entry)| rank > (version, origin) && self.survives(facts, entry))
     }
-}
 
-/// "Replicated" stands for a write or a newer version. A value in place of a deletion deletes nothing.
-fn survives(facts: &Facts, Entry { write, run, .. }: &Entry) -> bool {
-    let slot = write.slot as usize;
-    let mut deletion = facts.history.write_of(slot, *run, write.seq);
-    deletion.write.replicated &=
-        facts.history.writes_of(slot).all(|other| other.write.called <= write.called);
-    !may_be_lost(facts, &deletion)
+    fn survives(&self, facts: &Facts, Entry { write, run, .. }: &Entry) -> bool {
+        let mut deletion = facts.history.write_of(write.slot as usize, *run, write.seq);
+        deletion.write.replicated &= self.replicated.contains(&write.slot);
+        !may_be_lost(facts, &deletion)
+    }
 }

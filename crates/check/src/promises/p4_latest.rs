@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::p4_deletions::Deletions;
 use super::{blame, may_be_lost};
 use crate::facts::Facts;
-use crate::history::{Call, Entry, Slot};
+use crate::history::{Call, Entry};
 use crate::violation::{Violations, seconds};
 use crate::{LatestFigures, NodeChange, Phase, Promise};
 
@@ -205,7 +205,12 @@ impl Latest {
         let floor = self.floor(facts, at, node, slot).filter(|floor| floor.version <= version);
         let mut seen =
             delivered.filter(|before| self.binds(facts, at, (node, slot), before)).into_iter().chain(floor);
-        if let Some(before) = seen.find(|before| sight.goes_back(facts, slot, before)) {
+        // A cursor may repeat a deletion ahead of the value that undid it, and only floors can leave it out.
+        let is_repeat = |before: &Sight| {
+            facts.history.is_deletion(entry)
+                && self.floors_lost.get(&node).is_some_and(|lost| *lost >= before.at)
+        };
+        if let Some(before) = seen.find(|before| sight.goes_back(facts, slot, before) && !is_repeat(before)) {
             violations.add(Promise::P4, at, node, || {
                 format!("got {} as version {version} {}", facts.describe(entry), before.after())
             });
@@ -275,20 +280,9 @@ impl Latest {
         self.living_top(facts, slot).map(|top| top.version)
     }
 
-    /// Whether a version of a slot is a deletion that a later write has undone. Subscribers need only that write.
-    fn is_undone(&self, facts: &Facts, slot: usize, version: u64) -> bool {
-        let Slot { origin, kind, key } = &facts.history.slots[slot];
-        self.deletions.is_deletion(facts, slot, version)
-            && facts.history.slots_of(*kind, key).any(|other| {
-                let highest = self.slots[other].seen.iter().map(|seen| seen.highest).max().unwrap_or(0);
-                (highest, facts.history.slots[other].origin) > (version, *origin)
-            })
-    }
-
     /// The value that every subscription must have given, for each node whose has not.
     fn owed<'a>(&'a self, facts: &'a Facts, slot: usize) -> impl Iterator<Item = (NodeId, Entry)> + 'a {
-        let top = self.living_top(facts, slot).filter(|top| !self.is_undone(facts, slot, top.version));
-        let top = top.map(|top| (top.version, top.entry(facts, slot)));
+        let top = self.living_top(facts, slot).map(|top| (top.version, top.entry(facts, slot)));
         let top = top.filter(|&(version, _)| Some(version) > self.slots[slot].history);
         top.into_iter().flat_map(move |(version, entry)| {
             let lacks = move |node: &NodeId| {
