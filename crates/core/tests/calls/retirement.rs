@@ -85,14 +85,12 @@ fn records_that_nobody_has_given_up_are_still_taken_from_a_retired_node() {
 fn a_damaged_claim_message_does_not_wait_for_the_node_that_is_to_be_retired() {
     let mut damaged_reads = 0;
     for seed in 0..20 {
-        let mut team = Script::new(3, None);
-        // Otherwise two of three cannot recover, and the call is never done.
-        team.team.disk_faults = 0;
-        (0..3).for_each(|node| team.restart(node));
+        // The others recover without the retired node, and need each other for that.
+        let mut team = Script::new(4, None);
         team.in_range.fill(false);
         team.step();
         team.disks[0].damage(seed);
-        team.in_range[..RETIRED].fill(true);
+        team.in_range = (0..4).map(|node| node != RETIRED).collect();
         let call = team.nodes[0].claim(team.now, Request::Retire(NodeId(RETIRED as u8))).unwrap();
         team.run(15);
         assert_eq!(team.notices[0], [Notice::Claim(call, Outcome::Done)], "seed {seed}");
