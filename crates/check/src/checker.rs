@@ -148,6 +148,10 @@ impl Checker {
                 self.claims.called(at, call, node, request);
             }
             Observation::ClaimAnswered { call, outcome } => {
+                for node in self.claims.added_by(&self.facts, call).iter() {
+                    let added = &mut self.facts.world.added[node.index()];
+                    *added = at.min(*added);
+                }
                 if let Some(dead) = self.claims.answered(&self.facts, &mut self.violations, at, call, outcome)
                 {
                     self.node_changed(at, dead, NodeChange::Retire);

@@ -60,6 +60,8 @@ pub struct World {
     pub retired: NodeSet,
     /// The nodes that a majority may have retired, whether or not a caller has been told.
     pub retiring: NodeSet,
+    /// For each node, when a caller was first told that the team had added it.
+    pub added: Vec<Time>,
     motions: Vec<Motion>,
     pub moments: Vec<Moment>,
     pub changes: Vec<(Time, NodeId, NodeChange)>,
@@ -77,6 +79,7 @@ impl World {
             next_waking: Time::NEVER,
             retired: NodeSet::EMPTY,
             retiring: NodeSet::EMPTY,
+            added: vec![Time::NEVER; size],
             motions: Vec::new(),
             moments: Vec::new(),
             changes: Vec::new(),

@@ -152,6 +152,16 @@ impl Claims {
         names.into_iter().for_each(|name| self.cut_off(at, name));
     }
 
+    /// The nodes that the open call `name` asks to add.
+    pub fn added_by(&self, facts: &Facts, name: u64) -> NodeSet {
+        match self.names.get(&name).map(|&index| &self.calls[index].request) {
+            Some(Request::Change(change)) => {
+                change.add.iter().filter_map(|node| facts.setup.team.node_id(&node.name)).collect()
+            }
+            _ => NodeSet::EMPTY,
+        }
+    }
+
     /// Returns the node that this answer retires, if any.
     pub fn answered(
         &mut self,

@@ -33,12 +33,12 @@ pub fn may_be_pruned(facts: &Facts, at: Time, node: NodeId, entry: &Entry, progr
             if setup.applications_may_lag || may_wait { Some(at) } else { world.last_unread(holder, at) };
         until.is_some_and(|until| until >= written && had_by(holder, until))
     };
-    // Nodes wait for a newcomer only once they have heard of it, which no application sees.
-    let founders = NodeSet::all(setup.team.founders().len());
+    let newcomers = setup.team.everyone() - NodeSet::all(setup.team.founders().len());
+    let added_later: NodeSet = newcomers.iter().filter(|node| world.added[node.index()] >= written).collect();
     let teammates =
-        (facts.audience(entry.origin, entry.kind) & founders) - world.retiring - NodeSet::of(entry.origin);
+        facts.audience(entry.origin, entry.kind) - added_later - world.retiring - NodeSet::of(entry.origin);
     let acknowledged = (teammates - entry.write.given - progress.passed).iter().all(held_unread);
     let pruned_here = !setup.named_cursors.contains(node) && held_unread(node);
     let pruned_by_peers = world.last_loss(node).is_some_and(|lost| lost >= written && had_by(node, lost));
-    acknowledged && (pruned_here || pruned_by_peers || !founders.contains(node))
+    acknowledged && (pruned_here || pruned_by_peers || added_later.contains(node))
 }

@@ -1,4 +1,5 @@
-use rille_check::{NodeChange, Observation, Promise, Record, RecordId, Setup};
+use rille_check::{NodeChange, Observation, Outcome, Promise, Record, RecordId, Request, Setup};
+use rille_claims::{Change, Newcomer};
 use rille_types::{NodeId, NodeSet};
 
 use crate::story::*;
@@ -48,6 +49,24 @@ fn a_teammate_that_lacks_a_record_holds_pruning_back_until_it_is_retired() {
     };
     with_c(NodeChange::PowerOff).breaks(Promise::P3, "needless gap");
     with_c(NodeChange::Retire).keeps_all();
+}
+
+#[test]
+fn a_newcomer_is_owed_all_that_is_written_once_it_has_been_added() {
+    let with_gap_in_record_of = |seconds| {
+        let mut setup = budgeted();
+        setup.team.newcomers = 1;
+        let mut story = Story::with(setup);
+        let add = vec![Newcomer { name: "c".to_owned(), address: None }];
+        let call = story.ask(A, Request::Change(Change { add, disk_faults: None }));
+        story.at(1.0).answer(call, Outcome::Done);
+        let record = story.at(seconds).write(A, FINDING);
+        story.deliver(&record, &[A, B]);
+        story.at(3.0).gap(&record, C);
+        story
+    };
+    with_gap_in_record_of(1.0).keeps_all();
+    with_gap_in_record_of(2.0).breaks(Promise::P3, "needless gap");
 }
 
 #[test]
