@@ -23,9 +23,12 @@ fn is_excused(facts: &Facts, call: &Call) -> bool {
         let mut writes = facts.history.writes_of(call.write.slot as usize);
         facts.history.life(call.origin) > 0 || writes.any(|other| other.write.called >= call.write.called)
     };
+    // Nobody else has a `none` record, and only a named cursor keeps a superseded one from being pruned.
+    let may_be_pruned = facts.setup.may_prune && !facts.setup.named_cursors.contains(call.origin);
     facts.expiry(call.kind).is_some()
         || facts.world.lost_disks(call.write.called).contains(call.origin)
         || facts.def(call.kind).policy == Policy::Latest && is_superseded()
+        || facts.def(call.kind).policy == Policy::None && may_be_pruned
 }
 
 pub fn is_settled(facts: &Facts) -> bool {
