@@ -66,22 +66,19 @@ impl Node {
         }
     }
 
+    /// Acts on a hold's beginning, its next stage or its end.
     pub(super) fn follow_hold(&mut self, now: Time) {
-        match self.store.hold_stage() {
-            Some(Stage::Start) => {}
-            Some(_) => {
-                self.copy_held_values(now);
-                self.commits.within(now, Duration::ZERO);
-            }
-            None => {
-                let latest = self.store.runs().filter(|(_, run)| self.schema.is_bulk_latest(run.name.kind));
-                let waiting =
-                    latest.filter(|(_, run)| run.name.origin == self.store.me || run.applied < run.durable());
-                let runs: Vec<_> = waiting.map(|(no, _)| no).collect();
-                self.runs_grew(now, &runs);
-                self.check_waits(&runs);
-            }
+        if self.store.hold_stage() == Some(Stage::Start) {
+            return;
         }
+        self.commits.within(now, Duration::ZERO);
+        // What may be sent of these has changed, or what may be entered.
+        let latest = self.store.runs().filter(|(_, run)| self.schema.is_bulk_latest(run.name.kind));
+        let moved = latest.filter(|(_, run)| run.name.origin == self.store.me || run.applied < run.durable());
+        let runs: Vec<_> = moved.map(|(no, _)| no).collect();
+        self.copy_held_values(now);
+        self.runs_grew(now, &runs);
+        self.check_waits(&runs);
     }
 
     /// Keeps readers from going back, now that damage has taken current values for good.
