@@ -1,5 +1,7 @@
 # Which `latest` value wins after a disk fault
 
+Holds and epochs have replaced this design: see `epochs.md`. The argument under "No rule is always right" still holds.
+
 ## The problem
 
 Versions follow the fastest clock in the team. So a node that has lost its disk can give a new value a lower version

@@ -1,0 +1,113 @@
+# Holds and epochs for `latest` values
+
+This replaces the raises and hidden records of `values.md`.
+
+## The problem
+
+0.3.0 let a node reorder its values on a guess, after teammates had seen them. Two short histories showed that no further
+rule would mend that:
+
+- Two restores with perfect clocks. The second backup raised its older value, and every node went back to it.
+- One emptied disk. The node wrote `new`, a teammate read that and replied, and the node then raised `new` above an old value
+  that had come back. It beat the reply on every node.
+
+Both come from changing a write's rank after it has been seen. So a version now never changes, and a node that may be
+behind shows its writes to nobody until it knows a version above its whole past.
+
+## Options
+
+A model of three nodes, with atomic commits and no waits, played 200,000 histories for each cell. A cell counts those with
+any wrong answer, with wild clocks.
+
+| faults | no epochs | epochs from a quorum | **epochs from one sound teammate** |
+| --- | --- | --- | --- |
+| One emptied disk | 4,218 | 0 | 0 |
+| Announced restores, with the team connected in between | 6,658 | 26 | 0 |
+| Emptied disks, back to back | 27,443 | 3,907 | 5,200 |
+| One new log in place of a used one | 5,148 | 4,796 | 430 |
+| One silent restore | 4,689 | 4,512 | 2,109 |
+
+A quorum kept writes from a sound neighbour in 63% of histories with one emptied disk. Epochs for each key made the later of
+two concurrent writes lose seven times as often. Epochs for each origin sent readers back.
+
+## What each part gains
+
+Each part was switched off in turn, on `--focus disks` seeds 40,001 to 41,500, which nothing was made for. 1,137 of them
+fall outside the promise's conditions. One seed failed in four rows for a mistake of the checker's, and is left out.
+
+| without | seeds with a wrong answer | outside the conditions and ending on an older value |
+| --- | --- | --- |
+| nothing | 0 | 2 |
+| new epochs | 36 | 5 |
+| repair | 8 | 3 |
+| the hold at an ordinary start and on a new log | 4 | 3 |
+| keeping the lost past out of the table during a hold | 1 | 2 |
+| asking whether a saved hold has ended before | 0 | 5 |
+| writing again within a boot | 0 | 3 |
+
+The last row is weak evidence by itself. It stays because a write on a silent backup would otherwise lose within its own
+boot, and it is ten lines.
+
+The seven seeds that 0.3.0 left open for values and waits, replayed as scenario files, have no violation and end on no older
+value. Their timing has changed with the rest of the code, so the table says more.
+
+## What it costs
+
+Picture / delivered, as means of seeds 7101 to 7103. Single seeds differ by up to 0.004 and 0.018, in both directions.
+
+| | `kestrel-short` | `patchy-short` | `tube-short` |
+| --- | --- | --- | --- |
+| without the hold at a start, and without digests | 0.774 / 0.645 | 0.877 / 0.851 | 0.675 / 0.416 |
+| with both | 0.775 / 0.643 | 0.877 / 0.842 | 0.674 / 0.420 |
+
+A version now depends on its key, which takes one more search of the table. Writing 500,000 new keys of 40 bytes took a node
+4.4 and 4.7 s of CPU, against 3.5 s for 0.3.0, in development builds at a load average of 70. Opening them took 0.46 and
+0.54 s, against 0.47 and 0.48.
+
+The change removed 1,388 lines from the core and added 1,895, with their tests. So it is simpler to state, and not smaller.
+
+## Where the build differs from the model
+
+- **Floors and versions raise no epoch.** In the model they do, and one made-up floor would use up the epochs of the whole
+  team. Epochs travel only between neighbours, as a *standing* that each joins with its own. That also replaced an
+  announcement in the claims' stream.
+- **A hold has no random id.** To tell a backup of a hold from a live one, the node names the hold's first boot. A teammate
+  that has any byte of it shows that the hold has ended before. Nothing needs to be announced or kept.
+- **A node in a hold takes its own past, and only keeps it out of the table.** Refusing the bytes would have had neighbours
+  send them in vain.
+- **Digests cover keys and versions, not payloads.** A checksum in the table would have meant reading every value during the
+  upgrade, and a delta and its whole copy have different bytes. The price: two values of one version are not repaired if the
+  winner was also skipped for a lost successor. That takes a silent restore and a second fault.
+- **One digest for each stream, and a search on demand,** in place of 256 sums in memory. No quiet time is needed: two nodes
+  compare when each has all the other's bytes, and the search is dropped if the digest that began it has changed.
+- **`rille resume` also ends catching up.** Two emptied nodes with a dead third could otherwise never be read again.
+
+## What went wrong on the way
+
+- **Catching up.** The first idea was for the answering node to follow each skipped value to its successor. But in the failing
+  case a third node answers, which has neither. The asker now waits for all that the sender of each void had. Waiting for all
+  that is known to exist would have kept it refusing reads until every sleeper's backlog had arrived. My first test passed
+  without the fix, because broadcast gave both nodes the successor at once.
+- **Tokens.** 0.3.0's copies of unconfirmed values had, by accident, mended a subscriber that skipped a value for a successor
+  which was then lost. Holding the token back at each skip would stall `sub --count 1`. A node that has been behind now drops
+  the token's places in its `latest` streams instead, at the price of repeats.
+- **A hold that began within a boot** let held bytes leave, in offers from just before. An assertion found that in 2 of 1,500
+  seeds, with no wrong answer yet.
+
+## Deleting keys
+
+| option | why not |
+| --- | --- |
+| A tombstone as its origin's value | A later write replaces it, and another origin's deleted value then comes back from a sleeper. |
+| A flag in the record or the payload, and a second slot in the table | Digests, repair, holds and damage would each have to know of it. |
+| **An empty value under the key and a zero byte** | Chosen. Only entering, reading and the API know of it. |
+
+The swarm and the audit found three mistakes in it:
+
+- A repair copy of a node's own later value passed for one from a lost past, and the deletion was written again above it.
+- A teammate's older tombstone deleted a held write by its provisional version. Such a tombstone now waits for the hold's end.
+- I first left out a deletion that a later value had undone, so that a subscriber which applies events in order could not end
+  without the key. One that mirrors every origin then kept deleted values for good, 256 times in a two-minute audit. The
+  deletion is now given, and later values that were already read follow it again.
+
+Tombstones are never dropped, because a backup of any age can bring a value back.
