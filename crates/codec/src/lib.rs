@@ -30,8 +30,6 @@ pub use glance::looks_compressible;
 const GRID: u8 = 8;
 /// A payload of another tag and then deltas, each behind its length. A delta is a CRC-32 and a stream of format 1.
 const CHAIN: u8 = 9;
-/// No tag is as high as this, so a caller may give such first bytes meanings of its own.
-pub const TAGS: u8 = 16;
 
 /// The most deltas in a chain, which bounds the time that decoding takes.
 pub const MOST_DELTAS: usize = 15;

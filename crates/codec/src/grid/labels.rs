@@ -143,6 +143,15 @@ struct Labels<'a, C> {
     count: Rank,
 }
 
+/// A cell's neighbours, and in the base those before it, those after it and the cell itself.
+#[derive(Clone, Copy)]
+struct Around {
+    near: [Rank; BEFORE],
+    then: [Rank; BEFORE],
+    after: [Rank; 4],
+    old: Rank,
+}
+
 /// The ranks that a cell is known not to have.
 struct Excluded {
     ranks: [Rank; 6],
@@ -237,22 +246,16 @@ impl<C: Channel> Labels<'_, C> {
     #[inline(always)]
     fn on_base(&mut self, base: &Plane<Rank>, at: usize, rank: Rank) {
         let (near, then, after, old) = (self.now.before(at), base.before(at), base.after(at), base.cells[at]);
+        let around = Around { near, then, after, old };
         let others = near[..6].iter().chain(&then[..4]).chain(&after[..2]).chain(&near[9..10]);
         let is_changed = match others.fold(0, |differs, other| differs | other ^ old) {
             0 => self.in_flat[usize::from(old)].code(self.model.channel, rank != old),
-            _ => self.is_changed(near, then, after, old, rank),
+            _ => self.is_changed(around, rank),
         };
-        self.now.cells[at] = if is_changed { self.changed_to(near, then, after, old, rank) } else { old };
+        self.now.cells[at] = if is_changed { self.changed_to(around, rank) } else { old };
     }
 
-    fn is_changed(
-        &mut self,
-        near: [Rank; BEFORE],
-        then: [Rank; BEFORE],
-        after: [Rank; 4],
-        old: Rank,
-        rank: Rank,
-    ) -> bool {
+    fn is_changed(&mut self, Around { near, then, after, old }: Around, rank: Rank) -> bool {
         let changed = bits::<BEFORE>(std::array::from_fn(|place| near[place] != then[place]));
         let (was_alike, alike_after) = (equal(then, old), equal(after, old));
         let (around, activity) = (was_alike >> 8 << 4 | alike_after, roughly(changed.count_ones()));
@@ -273,14 +276,7 @@ impl<C: Channel> Labels<'_, C> {
         self.model.code(&LABEL_CHANGED, features, contexts, rank != old)
     }
 
-    fn changed_to(
-        &mut self,
-        near: [Rank; BEFORE],
-        then: [Rank; BEFORE],
-        after: [Rank; 4],
-        old: Rank,
-        rank: Rank,
-    ) -> Rank {
+    fn changed_to(&mut self, Around { near, then, after, old }: Around, rank: Rank) -> Rank {
         let [w, n, nw, ne, ..] = near;
         let changed = bits::<BEFORE>(std::array::from_fn(|place| near[place] != then[place]));
         let (was_alike, successor) = (equal(then, old), self.successors[usize::from(old)]);

@@ -114,13 +114,14 @@ impl Store {
 
     /// The durable record at `start`, and its end.
     fn read_base(&mut self, no: RunNo, start: u64) -> Result<(Content, u64), NoBase> {
-        let (readable_end, mut end) = (self.readable_until(no, start), start + FIRST_READ_BYTES);
-        while readable_end > start {
-            let bytes = self.read(no, start..end.min(readable_end)).ok_or(NoBase::NotYet)?;
+        let readable_end = self.readable_until(no, start);
+        let (mut read, mut wanted) = (start, start + FIRST_READ_BYTES);
+        while read < readable_end {
+            read = wanted.min(readable_end);
+            let bytes = self.read(no, start..read).ok_or(NoBase::NotYet)?;
             match self[no].decode(start, &bytes.into()) {
                 Decoded::Whole(content, len) => return Ok((content, start + len as u64)),
-                Decoded::Short { needed, .. } if end < readable_end => end = start + needed as u64,
-                Decoded::Short { .. } => break,
+                Decoded::Short { needed, .. } => wanted = start + needed as u64,
                 Decoded::Invalid => return Err(NoBase::Gone(None)),
             }
         }
