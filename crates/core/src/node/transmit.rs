@@ -28,6 +28,7 @@ impl Node {
         // Without broadcast, a frame for a node that may have left asks it what it has.
         let asks = grant.to.is_some_and(|node| self.links.heard.contains(node))
             && (grant.is_doubtful
+                || grant.reason == Reason::Record && self.scheduler.may_ask(now, grant)
                 || matches!(grant.reason, Reason::LastCall | Reason::Repeat)
                     && self.urgent.due(now, &self.links, grant.audience).repeat <= now);
         let has_more_urgent = self.fill_pressing(now, grant, asks, &mut draft);

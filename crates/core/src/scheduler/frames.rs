@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::clock::SlotClock;
-use super::{Grant, Heard, Scheduler, Sent, Traffic};
+use super::{Grant, Heard, Reason, Scheduler, Sent, Traffic};
 use crate::link::Links;
 use crate::tempo::ms;
 use crate::wire::{Clock, Congestion, Draft, Item, Preamble, Schedule};
@@ -70,6 +70,9 @@ impl Scheduler {
         self.served_at = self.served_at.max(now) + air * tries + wait * waits;
         outlet.sent(now, sent.frame, pace);
         (outlet.own_air, outlet.is_asked) = (own_air, outlet.is_asked || sent.asks);
+        if grant.reason == Reason::Record {
+            outlet.last_record = now;
+        }
         if sent.is_bulk {
             (outlet.last_bulk, outlet.unanswered) = (now, outlet.unanswered + air);
         }

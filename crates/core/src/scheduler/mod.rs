@@ -274,6 +274,13 @@ impl Scheduler {
         self.outlets[outlet].after(silence)
     }
 
+    /// Whether a new record for one addressee should ask for an answer. That costs a frame, and brings a retransmission
+    /// far sooner, so it is done unless records come thick.
+    pub fn may_ask(&self, now: Time, grant: &Grant) -> bool {
+        self.outlets[grant.outlet].last_record + self.round() < now
+            && self.delay.queue(now) < self.queue_target() * 2.0
+    }
+
     /// When an outlet last sent bulk.
     pub fn last_bulk(&self, outlet: usize) -> Time {
         self.outlets[outlet].last_bulk

@@ -14,6 +14,8 @@ pub struct Outlet {
     pub count: u8,
     pub last_sent: Option<Time>,
     pub last_bulk: Time,
+    /// When a frame last left for a new time-sensitive record.
+    pub last_record: Time,
     /// When the last frame said that the next would come at the latest.
     pub promised: Time,
     /// The share of a full silence after which the next frame is due.
@@ -37,6 +39,7 @@ impl Outlet {
             count: 0,
             last_sent: None,
             last_bulk: Time::ZERO,
+            last_record: Time::ZERO,
             promised: Time::ZERO,
             patience: 1.0,
             own_air: Duration::ZERO,

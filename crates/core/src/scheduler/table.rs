@@ -81,6 +81,8 @@ impl Table {
         if !self.newest(me, entry.round).is_some_and(says_the_same) {
             self.learn(me, entry);
         }
+        // A neighbour that has missed it would take the same slots as this node, so it is told in every round.
+        self.told[me.index()] = 0;
     }
 
     /// Has every entry told again, since a new neighbour may know none.

@@ -142,10 +142,11 @@ impl Scheduler {
         share.max(LEAST_CUT_BYTES).min(self.tempo.frame_bytes)
     }
 
-    /// What a frame leaves of a slot that is not guarded, so that the queue drains.
+    /// What a frame leaves of its slot, so that the queue drains. Between guarded slots a long queue comes from far nodes
+    /// that the radio does not let send at once, and then frames had better be fewer than shorter.
     fn trim(&self) -> Duration {
-        let share = if self.is_guarded() { 0.0 } else { self.tuning.trim };
-        Duration::from_secs_f64(self.delay.seen() * share).min(self.tempo.full_frame / 3)
+        let most = if self.is_guarded() { self.tuning.guarded_trim } else { 1.0 / 3.0 };
+        Duration::from_secs_f64(self.delay.seen() * self.tuning.trim).min(self.tempo.full_frame.mul_f64(most))
     }
 }
 

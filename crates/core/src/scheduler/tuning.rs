@@ -44,6 +44,8 @@ tuning! {
     overrun = 0.0013,
     /// It is cut short by this share of the queue.
     trim = 0.22,
+    /// Between guarded slots it is cut by at most this share of a full frame.
+    guarded_trim = 0.05,
     /// A frame of bulk is not cut to less than this share of a full one.
     least_cut = 0.5,
     /// A frame's overhead is at most this multiple of the latency, which is what it takes on a free channel.
@@ -60,7 +62,7 @@ tuning! {
     /// The rounds after which an entry is made again, even if nothing has changed.
     refresh_rounds = 4,
     /// Each node passes an entry on this many times.
-    tellings = 2,
+    tellings = 3,
 
     /// A bid is good for the air that its backlog fills in this many rounds, which is twice as long as it stands.
     bid_rounds = 6,
@@ -90,7 +92,7 @@ tuning! {
     /// One sender's standing queue is reported as this share of it.
     standing = 0.4,
     /// Bulk pauses when the queue exceeds this many targets.
-    pause_at = 2.5,
+    pause_at = 1.8,
     /// It does so for this multiple of the excess.
     pause_gain = 1.5,
     /// Each frame moves a listener's load by this share towards its sender's.

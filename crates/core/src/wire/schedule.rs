@@ -5,7 +5,7 @@ use rille_types::{NodeId, NodeSet};
 use super::fields::{tag, tagged, take_node, take_nodes};
 use crate::codec::{Put, Take};
 
-/// The resolution of the slot clock. On the wire it has 37 bits, and so starts again after 101 days.
+/// The resolution of the slot clock. On the wire it has 45 bits, which last for 70 years.
 pub const CLOCK_TICK_MICROS: i64 = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,7 +65,7 @@ impl Schedule {
         match self {
             Self::Clock(Clock { micros, slowness, sees_hidden }) => {
                 out.push(tagged(tag::SCHEDULE, &[false, false, *sees_hidden]));
-                out.extend(&(micros / CLOCK_TICK_MICROS << 3 | i64::from(*slowness)).to_le_bytes()[..5]);
+                out.extend(&(micros / CLOCK_TICK_MICROS << 3 | i64::from(*slowness)).to_le_bytes()[..6]);
             }
             Self::Table(entries) => {
                 let widest = entries.iter().fold(1, |nodes, entry| nodes | entry.hears.0).ilog2() as u8 / 8;
@@ -96,7 +96,7 @@ impl Schedule {
         } else if flags[1] {
             Some(Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 })
         } else {
-            let bits = number(input.bytes(5)?);
+            let bits = number(input.bytes(6)?);
             Some(Self::Clock(Clock {
                 micros: (bits >> 3) * CLOCK_TICK_MICROS,
                 slowness: bits as u8 & 7,
