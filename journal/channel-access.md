@@ -1,5 +1,7 @@
 # Who sends when
 
+The turns, rumours, searches and windows of this entry were replaced by [one scheduler](scheduler.md).
+
 Figures are from `rille sim`. Tuning used seeds 11 and up, often one to six of them, so differences under about 2%
 are noise. Mixing improved during the same hour, so compare figures only within one table.
 

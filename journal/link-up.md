@@ -1,5 +1,7 @@
 # Links that have just come up
 
+The turns, rumours, searches and windows of this entry were replaced by [one scheduler](scheduler.md).
+
 About a third of the swarm's late records were on radios without broadcast, which are a twelfth of its cases. The
 others here are first meetings of large teams. `urgent.md` has lateness on links that are known to be up.
 

@@ -1,5 +1,7 @@
 # Which node gets the air
 
+The turns, rumours, searches and windows of this entry were replaced by [one scheduler](scheduler.md).
+
 ## The problem
 
 `patchy`, where each link comes and goes by itself, delivered 0.877 against a target of 0.90, and `patchy-short` 0.78.
