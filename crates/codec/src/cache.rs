@@ -11,7 +11,7 @@ use bytes::Bytes;
 /// What an entry takes beside its key and its payload, roughly.
 const ENTRY_BYTES: usize = 128;
 
-/// Two generations. An entry that is used moves to the young one, and when that is full the old one is dropped.
+/// Two generations. An entry that is asked for moves to the young one, and when that is full the old one is dropped.
 struct Cache {
     young: BTreeMap<Vec<u8>, Bytes>,
     old: BTreeMap<Vec<u8>, Bytes>,
@@ -19,9 +19,9 @@ struct Cache {
     most_bytes: usize,
 }
 
-/// A generation holds 40 tiles of 8 KiB for each of six rovers.
+/// A generation holds half a minute of the tiles of six rovers that survey.
 static CACHE: Mutex<Cache> =
-    Mutex::new(Cache { young: BTreeMap::new(), old: BTreeMap::new(), young_bytes: 0, most_bytes: 4 << 20 });
+    Mutex::new(Cache { young: BTreeMap::new(), old: BTreeMap::new(), young_bytes: 0, most_bytes: 8 << 20 });
 
 fn cache() -> MutexGuard<'static, Cache> {
     CACHE.lock().unwrap_or_else(PoisonError::into_inner)
@@ -45,7 +45,7 @@ impl Cache {
     }
 }
 
-/// Sets how much memory the process may spend on payloads that it has decoded. The default is 4 MiB.
+/// Sets how much memory the process may spend on payloads that it has decoded. The default is 8 MiB.
 pub fn set_cache_bytes(bytes: usize) {
     cache().most_bytes = bytes;
 }
@@ -57,6 +57,12 @@ pub fn get(links: &[&[u8]]) -> Option<Bytes> {
         cache.insert(key, payload.clone());
         Some(payload)
     })
+}
+
+/// The same for a base, which is seldom needed again once its next version is here.
+pub fn peek(links: &[&[u8]]) -> Option<Bytes> {
+    let (key, cache) = (key(links), cache());
+    cache.young.get(&key).or_else(|| cache.old.get(&key)).cloned()
 }
 
 pub fn insert(links: &[&[u8]], payload: &Bytes) {

@@ -102,9 +102,14 @@ pub fn links(coded: &[u8]) -> Result<Vec<&[u8]>, Error> {
     Ok(links)
 }
 
-/// Whether decoding is as quick as inflating. Otherwise it takes up to a few tenths of a millisecond a kilobyte.
-pub fn is_deflated(coded: &[u8]) -> bool {
-    !matches!(coded.first(), Some(&GRID | &CHAIN))
+/// What [`decode`] gives, if that takes no longer than inflating `limit` bytes. A grid takes up to a tenth of a
+/// millisecond for each kilobyte, unless it is in the cache.
+pub fn decode_quickly(coded: &[u8], limit: usize) -> Option<Bytes> {
+    match coded.first() {
+        Some(&GRID | &CHAIN) if coded.len() > limit => None,
+        Some(&GRID | &CHAIN) => cache::get(&links(coded).ok()?).filter(|bytes| bytes.len() <= limit),
+        _ => deflate::decode(coded, limit).ok().map(Bytes::from),
+    }
 }
 
 /// The length of the payload, if that can be told without decoding it.
@@ -114,14 +119,13 @@ pub fn decoded_len(coded: &[u8]) -> Option<usize> {
 
 /// The payload, if it has at most `limit` bytes. Time and memory are linear in that limit, whatever `coded` holds.
 pub fn decode(coded: &[u8], limit: usize) -> Result<Bytes, Error> {
-    if is_deflated(coded) {
+    if !matches!(coded.first(), Some(&GRID | &CHAIN)) {
         return deflate::decode(coded, limit).map(Bytes::from);
     }
     let links = links(coded)?;
     let (done, mut bytes) =
-        match (1..=links.len()).rev().find_map(|done| Some((done, cache::get(&links[..done])?))) {
+        match (1..=links.len()).rev().find_map(|done| Some((done, cache::peek(&links[..done])?))) {
             Some((_, bytes)) if bytes.len() > limit => return Err(Error::TooLarge),
-            Some((done, bytes)) if done == links.len() => return Ok(bytes),
             Some(found) => found,
             None => (1, decode_first(links[0], limit)?.into()),
         };

@@ -9,7 +9,7 @@ use crate::store::payload::Payload;
 use crate::store::record::Content;
 use crate::{Event, Record, RecordId, Values};
 
-/// A deflated payload up to this size is inflated at once, which takes about a millisecond. A grid never is.
+/// A deflated payload up to this size is inflated at once, which takes about a millisecond. A grid is only looked up in the cache.
 const INLINE_BYTES: usize = 256 << 10;
 
 /// The payloads that a read has left out. Its records are not fit to hand over until they are filled in.

@@ -145,11 +145,10 @@ impl Payload {
 
     /// The same, if it takes no more than inflating `limit` bytes.
     pub fn open_quickly(&self, limit: usize) -> Option<Bytes> {
-        match self.compressed {
-            true => {
-                rille_codec::is_deflated(&self.bytes).then(|| rille_codec::decode(&self.bytes, limit).ok())?
-            }
-            false => Some(self.bytes.clone()),
+        if self.compressed {
+            rille_codec::decode_quickly(&self.bytes, limit)
+        } else {
+            Some(self.bytes.clone())
         }
     }
 }
