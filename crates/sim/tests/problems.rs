@@ -68,3 +68,15 @@ fn a_faint_link_beside_a_good_relay_is_no_problem() {
         topology = [{ loss = [{ between = ["a", "b"], loss = 0.79 }] }]"#;
     assert_eq!(problems(&scenario("abc", body)), ["", ""]);
 }
+
+#[test]
+fn the_channel_is_throttled_to_a_tenth() {
+    let body = format!(
+        r#"duration = "101s"
+        load = [{POSES}, {{ type = "tile", nodes = ["a", "b"], every = "1s", bytes = 20000 }}]
+        topology = [{{ at = "10s", rate_bps = 100_000 }}, {{ at = "60s", rate_bps = 1_000_000 }}]"#
+    );
+    for said in problems(&scenario("ab", &body)) {
+        assert!(said.contains("`rate_bps` says 1000 kbit/s"), "{said}");
+    }
+}

@@ -33,6 +33,9 @@ pub struct Slowdown {
     least: f64,
     prompt: u32,
     factor: f64,
+    /// When that was estimated, and when a frame was last heard.
+    estimated_at: Time,
+    heard_at: Time,
     /// For each step of the grid's slowness, until when a neighbour is known to see that much.
     told_until: [Time; Grid::SLOWEST as usize + 1],
 }
@@ -47,12 +50,15 @@ impl Slowdown {
             least: f64::MAX,
             prompt: 0,
             factor: 1.0,
+            estimated_at: Time::ZERO,
+            heard_at: Time::ZERO,
             told_until: Default::default(),
         }
     }
 
     /// Notes a frame that took `wait` longer than its sender's quickest, beside `bytes_time` and at most `jitter`.
     pub fn hear(&mut self, now: Time, from: NodeId, bytes_time: f64, wait: f64, jitter: f64) {
+        self.heard_at = now;
         if bytes_time < self.small {
             self.small_at[from.index()] = now + BASELINE_TIME;
             self.prompt += u32::from(wait < self.small / 4.0);
@@ -64,6 +70,7 @@ impl Slowdown {
             && (self.prompt >= PROMPT_SAMPLES || self.least < BOUNDS[0].max(self.factor))
         {
             self.factor = if self.least < BOUNDS[0] { 1.0 } else { self.least.min(BOUNDS[1]) };
+            self.estimated_at = now;
             self.hear_step(now, self.own_step());
             (self.samples, self.least, self.prompt) = (0, f64::MAX, 0);
         }
@@ -86,7 +93,8 @@ impl Slowdown {
         (1..=Grid::SLOWEST).rfind(|step| now < self.told_until[usize::from(*step)]).unwrap_or(0)
     }
 
+    /// The estimate, or one if no frames have renewed it for long.
     pub fn factor(&self) -> f64 {
-        self.factor
+        if self.heard_at < self.estimated_at + STEP_MEMORY * 3 { self.factor } else { 1.0 }
     }
 }

@@ -8,9 +8,8 @@ use super::send::Reason;
 use crate::bucket::Bucket;
 use crate::tempo::{Tempo, ms};
 
-/// The whole team's shares of the air: for retransmissions in frames of their own, for help that may not be needed, for
-/// all that is relayed, and for the late parts of streams.
-const FRAME_SHARE: f64 = 0.1;
+/// The whole team's shares of the air: for help that may not be needed, for all that is relayed, and for the late parts
+/// of streams.
 const HELP_SHARE: f64 = 0.03;
 const SPARE_SHARE: f64 = 0.3;
 const LATE_SHARE: f64 = 0.4;
@@ -37,10 +36,7 @@ pub struct Channel {
 /// Each bucket holds the whole team's seconds of air. A node pays as if all the others sent as much.
 pub struct Budget {
     tempo: Tempo,
-    broadcast: bool,
     team_size: f64,
-    /// For retransmissions in frames of their own.
-    frames: Bucket,
     /// For other origins' parts, and for old values.
     spare: Bucket,
     help: Bucket,
@@ -57,9 +53,7 @@ impl Budget {
     pub fn new(team: &Team, tempo: &Tempo, now: Time) -> Self {
         Self {
             tempo: tempo.clone(),
-            broadcast: team.radio.broadcast,
             team_size: team.nodes.len() as f64,
-            frames: Bucket::new(FRAME_SHARE, FRAME_SHARE * BURST, now),
             spare: Bucket::new(SPARE_SHARE, SPARE_BURST, now),
             help: Bucket::new(HELP_SHARE, HELP_SHARE * BURST, now),
             late: Bucket::new(LATE_SHARE, 0.0, now),
@@ -97,8 +91,7 @@ impl Budget {
     /// From when there is air for parts that are sent for this reason.
     pub fn open_at(&self, reason: Reason) -> Time {
         match reason {
-            Reason::Fresh | Reason::Repeat | Reason::Backlog => Time::ZERO,
-            Reason::Guess => self.frame_at(true),
+            Reason::Fresh | Reason::Repeat | Reason::Guess | Reason::Backlog => Time::ZERO,
             Reason::Late => self.late.solvent_at(),
             Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
             Reason::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
@@ -114,20 +107,11 @@ impl Budget {
         }
     }
 
-    /// From when there is air for a retransmission's own frame. One that `is_needed` for certain may run up a debt.
-    pub fn frame_at(&self, is_needed: bool) -> Time {
-        self.frames.solvent_at() - if is_needed { CREDIT } else { Duration::ZERO }
-    }
-
     /// Pays for a part of `bytes`, as one of `origins`. `opens_frame`: whether the frame leaves for it.
     pub fn pay(&mut self, now: Time, reason: Reason, bytes: usize, opens_frame: bool, origins: usize) {
         let air =
             if opens_frame { self.tempo.airtime(bytes) } else { self.tempo.bytes_time(bytes) }.as_secs_f64();
         match reason {
-            // Without broadcast the scheduler limits frames that may be in vain.
-            Reason::Repeat | Reason::Guess if opens_frame && self.broadcast && self.frame_at(true) <= now => {
-                self.frames.spend(now, air * origins as f64)
-            }
             Reason::Late => self.late.spend(now, air * origins as f64),
             Reason::Help => {
                 if self.help_at(2) <= now {

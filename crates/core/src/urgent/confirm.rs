@@ -4,6 +4,7 @@
 //! application waits for replication asks them to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
@@ -107,15 +108,10 @@ impl Urgent {
         let newest = self.stand_in(now, receipt)?;
         let own = &self.feeds[self.find_feed(receipt.id.kind, self.me, receipt.id.boot).ok()?];
         let line = own.parts[own.position(newest)].line;
-        let has_left =
-            |part: &&Held| part.line == line && part.index + 1 == part.count && part.aired < Time::NEVER;
-        let first = own
-            .parts
-            .iter()
-            .rev()
-            .take_while(|part| part.seq >= line)
-            .find(has_left)
-            .map(|part| part.seq - part.index)?;
+        let has_left = |parts: Range<usize>| own.parts.range(parts).all(|part| part.aired < Time::NEVER);
+        let mut versions =
+            own.parts.iter().rev().take_while(|part| part.seq >= line).filter(|part| part.line == line);
+        let first = versions.find(|part| own.record_at(part.seq).is_some_and(has_left))?.seq;
         (assemble(own, first)?.id.seq >= receipt.id.seq).then_some(first)
     }
 

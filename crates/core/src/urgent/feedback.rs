@@ -55,7 +55,7 @@ impl Questions {
         }
     }
 
-    fn askers(&self, audience: NodeSet) -> NodeSet {
+    pub fn askers(&self, audience: NodeSet) -> NodeSet {
         self.open.iter().map(|(node, _)| *node).collect::<NodeSet>() & audience
     }
 }

@@ -33,7 +33,7 @@ impl Urgent {
             Policy::Latest => {
                 record.id.seq = record.version;
                 self.thinning.entry(record.id.kind).or_default().hold(record.clone(), born);
-                self.release(now, record.id.kind);
+                self.release(now, record.id.kind, false);
             }
         }
         let id = record.id;
@@ -50,12 +50,16 @@ impl Urgent {
     pub(super) fn release_all(&mut self, now: Time) {
         let due = self.thinning.iter().filter(|(_, thinning)| thinning.due() <= now);
         for kind in due.map(|(kind, _)| *kind).collect::<Vec<_>>() {
-            self.release(now, kind);
+            self.release(now, kind, true);
         }
     }
 
-    fn release(&mut self, now: Time, kind: TypeId) {
+    /// A thinned type waits until a frame is being made, so that this takes its newest versions.
+    fn release(&mut self, now: Time, kind: TypeId, has_frame: bool) {
         let share = self.load.thinned_share(now, &self.reports, kind);
+        if share.is_some() && !has_frame {
+            return;
+        }
         loop {
             let load = &self.load;
             let price = share.map(|share| {

@@ -3,7 +3,7 @@
 //! - A neighbour of the origin is *helped* once it has said that it lacks a record, and may not speak again in time
 //!   (P6). The helpers' tries cross other links than the origin's, and so fail independently.
 //! - A node beyond the origin's range gets every record of a stream, and a version of a busy key now and then.
-//! - Those with the best links to the listener go first. More join as its time runs out.
+//! - Those with the best links to the listener go first.
 
 use std::time::Duration;
 
@@ -18,11 +18,11 @@ use crate::tempo::ms;
 
 /// A link that delivers less is left alone where there is a better one.
 pub const GOOD_DELIVERY: f64 = 0.5;
-/// Help starts this many rounds before the helpers must have their turns. With one, the longest delays were 20 ms longer.
-const HELP_ROUNDS: f64 = 1.7;
-/// One more helper joins after each such time, up to this many.
-const HELP_STEP: Duration = ms(40);
-const MOST_HELPERS: f64 = 6.0;
+/// Help starts this many rounds before the last call: one for the neighbour to speak, and the rest for the helpers.
+const HELP_ROUNDS: f64 = 2.5;
+/// This many help a neighbour for each try that it has missed, and no more than this. More would only cross each other.
+const HELPERS_A_MISS: usize = 2;
+const MOST_HELPERS: usize = 6;
 /// Helpers leave this share of the time that is left after any copy that they hear.
 const HELP_GAP: f64 = 0.15;
 /// The origin sends a backlog itself, so helpers offer only its first parts.
@@ -85,20 +85,12 @@ impl Urgent {
         };
         let covers = feed.acks[node.index()].covers;
         let Some(oldest) = oldest.filter(|oldest| oldest.arrived < covers + latency / 2) else { return };
-        // It speaks once more in each round, and then the helpers must have their turns.
-        let crowd = (session.hears.len() as f64 / MOST_HELPERS).max(1.0);
-        let mut lead = round.mul_f64(HELP_ROUNDS + crowd.recip());
+        let mut lead = round.mul_f64(HELP_ROUNDS);
         let is_faint = links.delivery(feed.origin, node) < GOOD_DELIVERY;
-        if !feed.is_latest || is_faint {
+        if !feed.is_latest && oldest.count == 1 || is_faint {
             lead += round;
         }
         if session.heard_at + lead < last_call(oldest) {
-            return;
-        }
-        let urgency = (now + lead - last_call(oldest)).min(covers + latency - oldest.arrived);
-        let most = (1.0 + urgency.div_duration_f64(HELP_STEP)).floor() * crowd;
-        let most = most.min(MOST_HELPERS);
-        if self.rank(links, feed, oldest.seq, node) as f64 >= most {
             return;
         }
         // The more of the origin's tries have failed, the fewer are left.
@@ -107,12 +99,18 @@ impl Urgent {
         } else {
             1 + (covers + latency / 2 - oldest.arrived).div_duration_f64(round) as u32
         };
+        if self.rank(links, feed, oldest.seq, node)
+            >= (misses as usize).saturating_mul(HELPERS_A_MISS).min(MOST_HELPERS)
+        {
+            return;
+        }
         let open_at = self.budget.help_at(misses);
         let serves =
             |(_, part): &(usize, &Held)| part.is_live(now) && (!feed.is_latest || part.line == oldest.line);
         // The origin sends a backlog itself.
         for (part, held) in feed.lacking(node).filter(serves).take(HELP_WINDOW) {
-            let gap = (last_call(oldest) - now).mul_f64(HELP_GAP);
+            let gap =
+                (last_call(oldest) - now).mul_f64(HELP_GAP) + self.tempo.bytes_time(held.bytes.len()) * 2;
             pick(Pick::new(Reason::Help, index, part, open_at.max(held.sent[node.index()] + gap)));
         }
     }

@@ -17,22 +17,26 @@ use super::send::{Pick, Reason};
 use super::{DEADLINE, LAST_CALL, Urgent};
 use crate::link::{Links, Session};
 use crate::tempo::{Tempo, ms};
+use crate::wire::Part;
 
 /// A delivery may fail once in 10 to this power. The estimate of the loss is rough, so that has a factor of ten to spare.
 const NINES: f64 = 10.0;
 /// Without broadcast each try is dear, and the radio makes several of its own.
 const UNICAST_NINES: f64 = 6.0;
-/// Frames of their own come this often, which is about as fast as the scheduler grants them, and in this last part of
-/// the deadline at most.
-const TRIES_A_ROUND: u32 = 3;
-const SPAN: Duration = ms(250);
+/// Frames of their own come this often, and in this last part of the deadline at most.
+const TRIES_A_ROUND: u32 = 6;
+const SPAN: Duration = ms(400);
 const UNICAST_SPAN: Duration = ms(150);
 /// After this many rounds a listener has had its turn to acknowledge a part.
 const ANSWER_ROUNDS: f64 = 1.25;
 /// A copy that may not be needed waits for this many times the air that it takes, with those before it.
 const PATIENCE: u32 = 4;
-/// More denied bytes of a stream than this do not wait for the home slot.
-const RIDE_BYTES: usize = 400;
+/// An answer costs a frame too, so it is asked for only where it may spare more tries than this.
+const ASK_TRIES: f64 = 3.0;
+/// More tries than this fit only if they do not wait for a free slot.
+const HASTY_TRIES: f64 = 6.0;
+/// A record of this many parts seldom arrives whole at once, so its origin keeps asking what is missing.
+const MANY_PARTS: u64 = 4;
 /// A record is nearly whole when at most one in this many of its parts is missing.
 const NEARLY_WHOLE: u64 = 4;
 /// The frames of a backlog that are on their way while an answer is, beside those in the wait for the answer.
@@ -62,8 +66,10 @@ struct Need<'a> {
     broadcast: bool,
     /// Whether it is known to hear this node.
     is_neighbour: bool,
-    /// The tries that a record needs from this node.
+    /// The tries that a record needs, and those that helpers can add.
     tries: f64,
+    help: f64,
+    origins: u32,
     /// The bytes of the parts offered so far.
     offered_bytes: usize,
     /// Whether the part at hand waits behind one that is too old for P6.
@@ -96,6 +102,8 @@ impl Urgent {
             broadcast: self.schema.team.radio.broadcast,
             is_neighbour: links.neighbours.contains(node),
             tries: self.tries(now, links, node),
+            help: self.help(links, node),
+            origins: self.origins() as u32,
             offered_bytes: 0,
             is_backlog: false,
         };
@@ -105,7 +113,7 @@ impl Urgent {
         }
     }
 
-    /// How many tries of this node's make it unlikely enough that a record reaches `node` late.
+    /// How many tries make it unlikely enough that a record reaches `node` late.
     fn tries(&self, now: Time, links: &Links, node: NodeId) -> f64 {
         let (session, risk) = (links.session(node), links.losses.risk(node));
         // For a record to be late unnoticed, the neighbour's frames must be lost too. So each that fails to come counts
@@ -113,17 +121,19 @@ impl Urgent {
         let unheard = (now - self.mutual_at[node.index()])
             .div_duration_f64(session.expected_by - session.heard_at)
             .floor();
-        if !self.schema.team.radio.broadcast {
-            return -UNICAST_NINES / risk.log10() - unheard;
-        }
+        let nines = if self.schema.team.radio.broadcast { NINES } else { UNICAST_NINES };
+        -nines / risk.log10() - unheard
+    }
+
+    /// The tries that common neighbours add: one each, if the latency leaves time for the neighbour's word and their
+    /// answer. A faint link is left to them altogether.
+    fn help(&self, links: &Links, node: NodeId) -> f64 {
         let helpers = relay::helpers(links, links.neighbours, node).len() as f64;
-        if helpers > 0.0 && links.delivery(self.me, node) < GOOD_DELIVERY {
-            return 0.0;
+        match self.schema.team.radio.broadcast && helpers > 0.0 {
+            true if links.delivery(self.me, node) < GOOD_DELIVERY => f64::INFINITY,
+            true => helpers * (1.0 - self.budget.channel.latency.div_duration_f64(DEADLINE)).max(0.0),
+            false => 0.0,
         }
-        // Each helper adds about one try, if the latency leaves time for the neighbour's word and the helper's answer.
-        -NINES / risk.log10()
-            - helpers * (1.0 - self.budget.channel.latency.div_duration_f64(DEADLINE)).max(0.0)
-            - unheard
     }
 }
 
@@ -157,11 +167,7 @@ impl Need<'_> {
                             + self.tempo.answer_gap * 3 / 2
                             + self.tempo.full_frame * 2;
                         if self.is_neighbour && !self.session.is_overdue(now - self.channel.round) {
-                            pick(self.asking(
-                                Reason::Guess,
-                                index,
-                                at.max(self.budget.open_at(Reason::Guess)),
-                            ));
+                            pick(self.asking(Reason::Guess, index, at));
                         }
                         lag.into_iter().for_each(|lag| self.offer(pick, index, lag));
                     }
@@ -200,11 +206,7 @@ impl Need<'_> {
             lag.versions += u32::from(part.index == 0 && part.sent[node.index()] > Time::ZERO);
             // A replaced version that is nearly whole is far quicker to finish than the new one.
             let is_nearly_whole = lacking as u64 * NEARLY_WHOLE <= part.count && now < part.expires;
-            if part.is_live(now)
-                || is_nearly_whole
-                    && self.is_denied(part)
-                    && now > lag.since + self.channel.round.mul_f64(ANSWER_ROUNDS)
-            {
+            if part.is_live(now) || is_nearly_whole {
                 self.offer(pick, index, *lag);
             }
         }
@@ -233,59 +235,75 @@ impl Need<'_> {
 
     /// Offers a part that must arrive by the deadline of `lag`.
     fn offer(&mut self, pick: &mut impl FnMut(Pick), index: usize, lag: Lag) {
-        let Self { now, channel: Channel { round, latency, .. }, feed, .. } = *self;
+        let Self { now, channel: Channel { round, latency, .. }, feed, broadcast, .. } = *self;
         let part = &feed.parts[index];
         let (sent, is_denied) = (part.sent[self.node.index()], self.is_denied(part));
-        let before = self.tempo.bytes_time(self.offered_bytes);
-        self.offered_bytes += part.bytes.len();
-        // Several parts seldom arrive whole by luck, and do not fit a home slot.
-        if is_denied && (part.count > 1 || self.offered_bytes > RIDE_BYTES && !feed.is_latest) {
-            return pick(self.asking(Reason::Repeat, index, now));
+        let is_new = sent == Time::ZERO && now < part.arrived + DEADLINE && part.is_live(now);
+        if is_new && part.count < MANY_PARTS {
+            return;
         }
+        // The first guess asks for an answer, which usually spares the others.
+        let patience =
+            if is_denied { Duration::ZERO } else { self.tempo.bytes_time(self.offered_bytes) * PATIENCE };
+        self.offered_bytes += part.bytes.len();
+        // Several parts do not fit a home slot, so they have no free tries.
+        if is_denied && part.count > 1 {
+            return pick(Pick {
+                is_hasty: broadcast && part.count >= MANY_PARTS,
+                ..self.asking(Reason::Repeat, index, now)
+            });
+        }
+        let rides_home = broadcast && part.count == 1;
+        // Only a small part finds room in any frame, as in a helper's.
+        let is_small = rides_home && part.bytes.len() <= self.tempo.frame_bytes / 4 + Part::OVERHEAD;
 
-        let (last_call, first_try) =
-            (lag.since + LAST_CALL - latency / 2, lag.aired.min(now).max(self.session.since));
-        let free_tries = match self.broadcast && part.count == 1 {
+        let last_call = lag.since + LAST_CALL - latency / 2;
+        let first_try = lag.aired.min(now).max(self.session.since);
+        let has_missed = self.is_neighbour && feed.acks[self.node.index()].covers > first_try + round;
+        let free_tries = match rides_home {
             true => (last_call - first_try).div_duration_f64(round).floor() + 1.0,
             false => lag.versions.into(),
         };
-        let missing = (self.tries - free_tries).ceil();
-        let gap = if self.broadcast { round / TRIES_A_ROUND } else { round };
-        let gap = gap.max(self.tempo.airtime(self.offered_bytes) * PATIENCE);
-        let span = if self.broadcast { SPAN } else { UNICAST_SPAN };
-        let frames_from = last_call
-            - if self.broadcast && part.count == 1 { gap.mul_f64(missing.max(0.0)).min(span) } else { span };
-        let has_missed = self.is_neighbour && feed.acks[self.node.index()].covers > first_try + round;
-        let reason = if is_denied || has_missed && !self.is_backlog && part.count == 1 {
-            Reason::Repeat
-        } else {
-            Reason::Guess
+        let missing =
+            (self.tries - free_tries - if is_small { self.help } else { self.help / 3.0 }).ceil().max(0.0);
+        // Where answers take long, few tries are ever spared, and spread out they serve several versions.
+        let gap = if broadcast { (round / TRIES_A_ROUND).max(latency / 3) } else { round };
+        // When links return, every origin guesses at once, and together they must leave most of the air.
+        let fair = self.tempo.bytes_time(part.bytes.len()) * self.origins * PATIENCE;
+        let gap = gap.max(self.tempo.airtime(self.offered_bytes) * PATIENCE).max(fair);
+        let frames_from = match () {
+            () if !broadcast => last_call - UNICAST_SPAN,
+            () if rides_home => last_call - gap.mul_f64(missing).min(SPAN),
+            () if patience.is_zero() && part.count >= MANY_PARTS => sent,
+            () => last_call - DEADLINE / 2,
         };
-        // The first guess asks for an answer, which usually spares the others.
-        let patience = if is_denied { Duration::ZERO } else { before * PATIENCE };
-        let rides_at = match is_denied && (!feed.is_latest || !self.broadcast) {
-            true => now,
-            false if !self.broadcast => frames_from.max(sent + gap + patience),
-            false => (lag.aired.min(now) + round.mul_f64(ANSWER_ROUNDS))
-                .min(frames_from)
-                .max(sent + gap + patience),
-        };
-        // On a poor link they come faster, so that all fit.
-        let spacing = gap.min(span.div_f64(missing.max(1.0))).max(self.tempo.airtime(self.offered_bytes) * 2);
+        let again_at = sent + gap + patience;
         let worth_at = match () {
-            () if is_denied && !self.broadcast => part.born_at() + UNICAST_SPAN,
-            () if missing > 0.0 => {
-                frames_from.max(sent + spacing + patience).max(self.budget.frame_at(has_missed))
+            () if is_denied && !broadcast => part.born_at() + UNICAST_SPAN,
+            () if missing > 0.0 && frames_from.max(again_at) < last_call + latency / 2 => {
+                frames_from.max(again_at)
             }
             () => Time::NEVER,
         };
-        // An answer costs a frame too, so it pays only where it may spare several.
-        let asks = missing > f64::from(TRIES_A_ROUND) || !self.is_neighbour || part.count > 1;
+        let rides_at = match () {
+            () if is_denied && !(feed.is_latest && broadcast) => now,
+            () if !broadcast => frames_from.max(again_at),
+            // A frame of its own may collide, and must not keep the part out of the home frame, which does not.
+            () if is_small && patience.is_zero() && (has_missed || now >= frames_from) => now,
+            () => (first_try + round.mul_f64(ANSWER_ROUNDS)).max(again_at + gap),
+        };
+        let is_needed = is_denied || has_missed && !self.is_backlog && part.count == 1;
+        let asks = missing > ASK_TRIES || !self.is_neighbour || part.count > 1;
+        let reason = if is_needed { Reason::Repeat } else { Reason::Guess };
         pick(Pick {
-            worth_at: if worth_at < last_call + latency / 2 { worth_at } else { Time::NEVER },
+            worth_at,
             asks: if asks { NodeSet::of(self.node) } else { NodeSet::EMPTY },
-            is_hasty: has_missed && self.broadcast,
-            needs_way: has_missed && missing > 0.0 && now > part.born_at() + span && now < last_call,
+            is_hasty: broadcast
+                && (has_missed || part.count >= MANY_PARTS || rides_home && missing > HASTY_TRIES),
+            // The versions of a busy key never get so old.
+            needs_way: (has_missed && missing > 0.0
+                || self.is_neighbour && rides_home && missing > HASTY_TRIES)
+                && (part.born_at() + DEADLINE / 2..last_call).contains(&now),
             ..Pick::new(reason, self.feed_index, index, rides_at.min(worth_at))
         });
     }

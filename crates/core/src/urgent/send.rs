@@ -101,6 +101,15 @@ impl Urgent {
         let mut due =
             Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked, bytes: 0 };
         due.bytes = self.confirmation_bytes(now, links, audience);
+        // An origin that has asked waits to be told of a hole before it can fill it.
+        let askers = self.questions.askers(audience);
+        if self.schema.team.radio.broadcast
+            && self
+                .active_feeds()
+                .any(|(_, feed)| askers.contains(feed.origin) && feed.frontier() < feed.top())
+        {
+            due.hasty = now;
+        }
         let mut counted = Vec::new();
         self.pick_own(now, links, audience, &mut |pick| {
             let feed = &self.feeds[pick.feed];
@@ -157,7 +166,10 @@ impl Urgent {
             for (index, part) in recent.take_while(|(_, part)| now < part.arrived + DEADLINE) {
                 // The old copy of an `all` record that is sent again would call the living ones before it dead.
                 // Without broadcast each version costs a copy for every neighbour, so only the newest is sent.
-                let is_free = own.is_latest && self.schema.team.radio.broadcast;
+                // Nor is a replaced version that has missed a home slot, or the newest would wait behind ever more of them.
+                let is_free = own.is_latest
+                    && self.schema.team.radio.broadcast
+                    && now < part.arrived + self.budget.channel.round * 9 / 8;
                 let is_wanted = if is_free { part.expires > now } else { part.is_live(now) };
                 if part.sent[first.index()] == Time::ZERO && is_wanted {
                     let asks = Self::asked_at_once(links, audience, part);

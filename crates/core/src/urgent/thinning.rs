@@ -1,6 +1,7 @@
 //! Holds back versions of busy `latest` keys when there is no air for all, so that a newer one can take their place.
 //!
-//! - A version is held only if the one before it left less than [`VERSION_GAP`] ago, and no longer than that.
+//! - A version is held only if the one before it left less than [`VERSION_GAP`] ago, and no longer than until the
+//!   next frame after that.
 //! - A held version is in no feed. Listeners never learn of those that are skipped, and so never miss them.
 
 use std::collections::BTreeMap;
@@ -13,6 +14,9 @@ use crate::tempo::ms;
 
 /// The longest gap between two versions of a busy key. It leaves 350 ms of the deadline for the way.
 pub const VERSION_GAP: Duration = ms(150);
+
+/// A version is due this much sooner, which is how long it waits for a frame as a rule.
+const FRAME_WAIT: Duration = ms(50);
 
 /// A record that is ready for its feed.
 pub struct Outgoing {
@@ -69,7 +73,7 @@ impl Thinning {
 
     /// The held key that must leave first, and when at the latest.
     fn first(&self) -> Option<(Time, &str)> {
-        let latest = |key| self.left.get(key).map_or(Time::ZERO, |left| *left + VERSION_GAP);
+        let latest = |key| self.left.get(key).map_or(Time::ZERO, |left| *left + VERSION_GAP - FRAME_WAIT);
         self.held.keys().map(|key| (latest(key), key.as_str())).min()
     }
 }
