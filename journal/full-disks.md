@@ -34,7 +34,7 @@ Senders used to keep trying a full node's first hole, to learn that it had room 
 
 ## Result
 
-`full-budgets` has no violation on seeds 1 to 5, and settles in 1,720 s on average. The bytes alone need about 800 s: while
+`full-budgets` has no violation on seeds 1 to 5, and settles in 1,720 s on average, or 1,237 s with the new scheduler. The bytes alone need about 800 s: while
 all are full only one run moves, so there is nothing to mix, and each agreement leaves the air idle for a second or two.
 
 ## Without a budget

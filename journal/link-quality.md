@@ -79,6 +79,10 @@ of the three shifts, so they were not taken.
 
 ## What is left
 
+In `throng` summaries are 8% of the bytes in frames, and over half of those are about claim messages. Telling those only once
+lost (0.352 against 0.365 delivered). Telling them after 1.5 s and not 0.6 gained (0.392), and raised the claims' p95 from 1.5
+to 2.3 s, so it was not taken.
+
 In `kestrel-wifi` bulk has 78% of the air once links have been up for two seconds, and getting there costs about 0.4 s of each
 10 s. Duplicates take 8% of the air, and 11% of what is received is not yet deliverable at the end, or superseded.
 No rule tried here moved the main figure by more than 1%.

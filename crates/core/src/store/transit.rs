@@ -55,7 +55,7 @@ impl Store {
         }
         if self.is_agreed(&transit) {
             // It is then agreed also for a node that has not heard of a retirement.
-            transit.signed = self.schema.team.everyone();
+            transit.signed |= self.schema.team.everyone();
         }
         if self.transit.replace(transit) != Some(transit) {
             table::save(&mut self.log, &[table::TRANSIT], &transit);
@@ -83,13 +83,12 @@ impl Store {
         Some((no, (self.everywhere(no) + bytes).min(self.known_end(no))))
     }
 
-    /// The offset before which a run's bytes may take the transit's room.
+    /// The offset before which a run's bytes may take the transit's room. The proposer may have as one run what are
+    /// several here.
     pub(super) fn transit_end(&self, no: RunNo) -> u64 {
-        // What is one run to the proposer may be several here.
-        let open = self.transit().filter(|transit| self.is_agreed(transit)).into_iter();
-        let mut chain =
-            open.flat_map(|open| std::iter::once((open.run, open.end)).chain(self.ancestors(open.run)));
-        chain.find(|(run, _)| *run == no).map_or(0, |(_, end)| end)
+        let Some(transit) = self.transit().filter(|transit| self.is_agreed(transit)) else { return 0 };
+        let mut open = std::iter::once((transit.run, transit.end)).chain(self.ancestors(transit.run));
+        open.find(|(run, _)| *run == no).map_or(0, |(_, end)| end)
     }
 
     /// The prefix of a run that this node and all who are owed it have fsynced.
