@@ -28,7 +28,7 @@ fn objects(node: &Node, arguments: &[&str], status: i32) -> Vec<Value> {
 
 #[test]
 fn a_binary_file_reaches_a_teammate_intact() {
-    let (team, [lander, rover, _spare]) = team::running();
+    let (team, [lander, rover, other]) = team::running();
     let file = team.path().join("tile.bin");
     fs::write(&file, b"\x89PNG\0\xff").unwrap();
     let put =
@@ -38,6 +38,7 @@ fn a_binary_file_reaches_a_teammate_intact() {
         text(&rover, &["put", "finding", "k", "ice", "--received-by", "lander"], 0),
         "replicated finding k\n"
     );
+    drop(other);
     let absent = ["put", "finding", "k", "ice", "--received-by", "rover-2", "--timeout", "1s"];
     assert_eq!(text(&rover, &absent, 4), "saved finding k\n");
 
