@@ -135,7 +135,7 @@ fn drain_after_filling(team: &mut Script, size: usize, mut disturb: impl FnMut(&
 #[test]
 fn full_nodes_drain_the_largest_records_that_their_budget_takes() {
     drain_after_filling(&mut Script::new(8, BUDGET), 1 << 20, |_, _| {});
-    drain_after_filling(&mut Script::new(3, Some(200_000_000)), 16 << 20, |_, _| {});
+    drain_after_filling(&mut Script::new(3, Some(70_000_000)), 16 << 20, |_, _| {});
 }
 
 #[test]
