@@ -7,9 +7,12 @@ from collections.abc import Iterator
 
 from .. import team
 from ..history import Finding, History, Write
+from ..record import Event
 
 DEADLINE = 0.5
 WAKING = 1.0
+_LASTING_OVERLOAD = 3.0
+"""Time for a few statuses, and for a claim on a crowded channel."""
 
 
 def check_expiry(history: History) -> Iterator[Finding]:
@@ -37,6 +40,7 @@ def check_deadline(history: History) -> Iterator[Finding]:
     yield from _deliveries(history, calm)
     yield from _waits(history, calm)
     yield from _overload(history)
+    yield from _shares(history, calm)
 
 
 def _waits(history: History, calm: "_Calm") -> Iterator[Finding]:
@@ -62,6 +66,43 @@ def _overload(history: History) -> Iterator[Finding]:
             yield Finding(
                 "overload", f"{call['node']} at {call['t']:.3f} refused {kinds}: {call['answer'].get('text')}"
             )
+
+
+def _shares(history: History, calm: "_Calm") -> Iterator[Finding]:
+    """While a node in a whole team refuses the flood, its status says so, and other traffic goes on."""
+    refusals: defaultdict[str, list[list[float]]] = defaultdict(list)
+    for call in history.all["write"]:
+        if call["records"][0][1] == team.FLOOD and call.get("answer", {}).get("error") == "OverRate":
+            spans = refusals[call["node"]]
+            if not spans or call["t"] > spans[-1][1] + WAKING:
+                spans.append([call["t"], call["t"]])
+            spans[-1][1] = call["t"]
+    for node, spans in refusals.items():
+        for since, until in spans:
+            peers = [peer for peer in history.members(since) if not history.is_retired(peer, since)]
+            if until - since < _LASTING_OVERLOAD or not all(
+                calm.between(node, peer, since - WAKING, until) for peer in peers
+            ):
+                continue
+            history.counts["overloads in which the rest had to go on"] += 1
+            first, last = (
+                bisect.bisect(history.events, t, key=lambda event: event["t"]) for t in (since, until)
+            )
+            signs = {sign for event in history.events[first:last] for sign in _signs_of_life(event, node)}
+            for missing in sorted({"status", "claims", "mission-critical", "key"} - signs):
+                yield Finding(
+                    "overload",
+                    f"while {node} refused the flood from {since:.3f} to {until:.3f}: no {missing}",
+                )
+
+
+def _signs_of_life(event: Event, refusing: str) -> Iterator[str]:
+    if event["what"] == "status" and event["node"] == refusing:
+        yield from ("status" for problem in event.get("problems", []) if team.FLOOD in problem)
+    elif event["what"] == "answer" and "outcome" in event:
+        yield "claims"
+    elif event["what"] == "delivery" and event["id"][1] != event["node"]:
+        yield event["id"][0].rpartition(".")[2]
 
 
 def _deliveries(history: History, calm: "_Calm") -> Iterator[Finding]:

@@ -133,9 +133,18 @@ def test_a_wait_for_a_named_node_ends_with_the_record_on_its_disk(story: Story, 
     assert story.broken() == (set() if holder == "b" else {"P2"})
 
 
-def test_a_flood_may_be_refused(story: Story) -> None:
-    story.write("a", FLOOD, error="OverRate")
-    assert story.broken(deadline=True) == set()
+@pytest.mark.parametrize("missing", ["", "status", "claims", "all.mission-critical", ALL])
+def test_a_flood_is_refused_in_the_open_and_stops_nothing_else(story: Story, missing: str) -> None:
+    for _ in range(8):
+        story.write("a", FLOOD, error="OverRate")
+        story.status("a", problems=[f"Writes of {FLOOD} are refused."] * (missing != "status"))
+        if missing != "claims":
+            story.task("b", "claim", "Granted", fence=1)
+        for kind in {"all.mission-critical", ALL} - {missing}:
+            story.deliver("c", story.write("b", kind))
+        story.now += 0.5
+    story.finish()
+    assert story.broken(deadline=True) == ({"overload"} if missing else set())
 
 
 @pytest.mark.parametrize(
