@@ -74,6 +74,9 @@ class History:
                 event["answers"]["answer"] = event
             elif "call" in event:
                 calls[event["call"]] = event
+        # A silence is noted again and again while it lasts.
+        silences = {(each["node"], each["sender"], each["since"]): each for each in self.all["silence"]}
+        self.all["silence"] = list(silences.values())
         if not self.all["start"]:
             raise ValueError("the record shows no application")
         self.founders: list[str] = self.all["start"][0]["team"]

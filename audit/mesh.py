@@ -14,6 +14,7 @@ from .radio import HEADER_BYTES, LOSS, airtime
 
 _LONGEST_QUEUE = 2.0
 """Seconds of air. Later frames are dropped."""
+_FROZEN = 0.3
 
 
 def serve(peers: list[str], port: int, rate: int) -> None:
@@ -24,8 +25,15 @@ def serve(peers: list[str], port: int, rate: int) -> None:
     on_air: deque[tuple[float, bytes]] = deque()
     node, free_at = None, 0.0
     while True:
-        wait = max(0.0, on_air[0][0] - time.monotonic()) if on_air else None
-        for ready in select.select([inner, outer], [], [], wait)[0]:
+        since = time.monotonic()
+        wait = max(0.0, on_air[0][0] - since) if on_air else _FROZEN / 2
+        readable = select.select([inner, outer], [], [], wait)[0]
+        if time.monotonic() > since + wait + _FROZEN:
+            # The air has not waited for a frozen host, so it must not replay what the kernel has kept.
+            while select.select([outer], [], [], 0)[0]:
+                outer.recv(2048)
+            continue
+        for ready in readable:
             frame, sender = ready.recvfrom(2048)
             if ready is inner:
                 node, frame = sender, frame[HEADER_BYTES:]

@@ -50,11 +50,12 @@ def _reads(history: History) -> Iterator[Finding]:
 def _ends(history: History) -> Iterator[Finding]:
     lasting: defaultdict[str, int] = defaultdict(int)
     """For each key, the highest deletion on a survivor's disk that has not been lost since."""
+    told: defaultdict[tuple[object, ...], set[str]] = defaultdict(set)
+    for event in history.all["deletion"]:
+        told[tuple(event["id"])].add(event["node"])
     for call in history.all["delete"]:
         if "version" in call.get("answer", {}):
-            holders = {call["node"]} | {
-                event["node"] for event in history.all["deletion"] if event["id"] == call["answer"]["id"]
-            }
+            holders = {call["node"]} | told[tuple(call["answer"]["id"])]
             if any(node in history.survivors and not history.lost_disk(node, call["t"]) for node in holders):
                 history.counts["deletions that must last"] += 1
                 lasting[call["key"]] = max(lasting[call["key"]], call["answer"]["version"])

@@ -72,6 +72,7 @@ async def _status(application: Application) -> None:
             disk_used=status.disk_used,
             budget=application.team.budget,
             owed={peer.node: peer.owed_mission_critical + peer.owed_key for peer in status.peers},
+            queue_delay_us=status.queue_delay_us,
             problems=list(status.problems),
             pending=[f"{claim.request} {claim.subject}: {claim.reason}" for claim in status.pending_claims],
         )
