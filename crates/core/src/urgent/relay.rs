@@ -12,7 +12,7 @@ use rille_types::{NodeId, NodeSet, Time};
 use super::budget::Channel;
 use super::feed::{Feed, Held};
 use super::send::{Pick, Reason};
-use super::{LAST_CALL, Urgent};
+use super::{DEADLINE, LAST_CALL, Urgent};
 use crate::link::Links;
 use crate::tempo::ms;
 
@@ -25,7 +25,7 @@ const HELPERS_A_MISS: usize = 2;
 const MOST_HELPERS: usize = 6;
 /// Helpers leave this share of the time that is left after any copy that they hear.
 const HELP_GAP: f64 = 0.15;
-/// The origin sends a backlog itself, so helpers offer only its first parts.
+/// Helpers offer this many parts at most. The origin sends a longer backlog itself.
 const HELP_WINDOW: usize = 3;
 /// Those out of the origin's range get one version of a busy key in this time, from one of this many relays.
 const RELAYED_VERSION_GAP: Duration = ms(380);
@@ -107,8 +107,14 @@ impl Urgent {
         let open_at = self.budget.help_at(misses);
         let serves =
             |(_, part): &(usize, &Held)| part.is_live(now) && (!feed.is_latest || part.line == oldest.line);
-        // The origin sends a backlog itself.
+        if !feed.is_latest && feed.lacking(node).filter(serves).nth(HELP_WINDOW).is_some() && !is_faint {
+            return;
+        }
         for (part, held) in feed.lacking(node).filter(serves).take(HELP_WINDOW) {
+            // At a meeting every node lacks something of every origin, and large parts would jam the channel.
+            if held.bytes.len() > self.tempo.frame_bytes / 4 && now < session.since + DEADLINE {
+                continue;
+            }
             let gap =
                 (last_call(oldest) - now).mul_f64(HELP_GAP) + self.tempo.bytes_time(held.bytes.len()) * 2;
             pick(Pick::new(Reason::Help, index, part, open_at.max(held.sent[node.index()] + gap)));

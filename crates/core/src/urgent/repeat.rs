@@ -265,11 +265,12 @@ impl Need<'_> {
             false => lag.versions.into(),
         };
         let missing =
-            (self.tries - free_tries - if is_small { self.help } else { self.help / 3.0 }).ceil().max(0.0);
+            (self.tries - free_tries - if is_small { self.help } else { self.help / 6.0 }).ceil().max(0.0);
         // Where answers take long, few tries are ever spared, and spread out they serve several versions.
         let gap = if broadcast { (round / TRIES_A_ROUND).max(latency / 3) } else { round };
         // When links return, every origin guesses at once, and together they must leave most of the air.
-        let fair = self.tempo.bytes_time(part.bytes.len()) * self.origins * PATIENCE;
+        let sharers = if now < self.session.since + DEADLINE { self.origins } else { 1 };
+        let fair = self.tempo.bytes_time(part.bytes.len()) * sharers * PATIENCE;
         let gap = gap.max(self.tempo.airtime(self.offered_bytes) * PATIENCE).max(fair);
         let frames_from = match () {
             () if !broadcast => last_call - UNICAST_SPAN,
