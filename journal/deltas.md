@@ -39,6 +39,9 @@ looks, 30 s apart. That is not airtight: if the acknowledgement outruns the orig
 too early, and repair brings the value. A closing record from the origin would be exact, but can arrive before the tombstone, and needs
 state for that. Asking a neighbour to vouch for each delta would slow every wait.
 
+The swarm then found one fault in 7,500 cases with tiles. After a restored backup, the rest of a boot lies in a run of its own, and
+a delta there can have its base in the run before. A subscriber that waited for that base was woken only when the delta's own run grew.
+
 To see that the swarm reaches these paths, I planted bugs in a build that draws tiles in every case. Without pins 116 of 150
 disk-fault seeds failed. Without windows 4 of 12 seeds with a budget did. Without the wait's check of its chain none of 150 did,
 so only `tests/calls/deltas.rs` covers that.

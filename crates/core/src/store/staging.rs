@@ -86,6 +86,12 @@ impl Store {
             }
             grown.push(no);
         }
+        // A delta in an overrun may have waited for a base in the run that its boot began in.
+        let mut next = 0;
+        while let Some(&no) = grown.get(next) {
+            grown.extend(self[no].children.iter().filter(|child| self[**child].span(0).offset > 0));
+            next += 1;
+        }
         grown.sort_unstable();
         grown.dedup();
         for &no in &grown {

@@ -284,3 +284,28 @@ fn a_deleted_chain_goes_everywhere_once_its_origin_knows() {
     team.run(70);
     assert_eq!([0, 1, 2].map(|node| team.export(node, LATEST).len()), [1; 3], "only the tombstone is left");
 }
+
+#[test]
+fn a_delta_beyond_a_backup_waits_for_its_base_in_another_run() {
+    let (versions, mut team) = (versions(2), coding_team(3, None));
+    write_slowly(&mut team, ALL, &versions[..1]);
+    // This keeps the next boot's record out of the damaged frame.
+    team.write(0, ALL, "", &noise(9000));
+    team.run(1);
+    let backup = team.disks[0].snapshot();
+    team.in_range[2] = false;
+    write_slowly(&mut team, ALL, &versions[1..]);
+    team.in_range = vec![true, false, true];
+    team.replace_disk(0, backup);
+    team.write(0, ALL, "", b"next boot");
+    team.run(5);
+    let (subscription, _) = team.subscribe(2, ALL, Start::Token(Token::default()));
+    assert_eq!(team.drain(2, subscription).len(), 3);
+    team.in_range[1] = true;
+    team.run(10);
+    team.damage_first(2, &stored(&versions[0]).1);
+    assert_eq!(team.drain(2, subscription), [], "the read finds the damage");
+    team.run(10);
+    let got = team.drain(2, subscription).into_iter().map(|event| event.record.unwrap().payload);
+    assert!(got.eq(&versions[1..]));
+}
