@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rille_log::RunNo;
 
-use super::{Event, Staged, Store, table};
+use super::{Event, Run, Staged, Store, table};
 use crate::tempo::Class;
 use crate::wire::Loss;
 
@@ -81,8 +81,10 @@ impl Store {
         self.pledges.finish_commit();
         let mut grown = Vec::with_capacity(staged.len());
         for (no, range) in staged {
-            if !range.is_empty() {
-                self[no].settled.insert(range);
+            // Some of it may be needed again since the commit began.
+            let Run { done, settled, .. } = &mut self[no];
+            for part in done.overlapping(&range).filter(|_| !range.is_empty()) {
+                settled.insert(part.start.max(range.start)..part.end.min(range.end));
             }
             grown.push(no);
         }
