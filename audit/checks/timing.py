@@ -110,10 +110,19 @@ def _deliveries(history: History, calm: "_Calm") -> Iterator[Finding]:
     for delivery in history.all["delivery"]:
         if delivery["subscriber"] == "urgent" and (write := history.writes.get(delivery["name"])):
             arrivals[delivery["node"], _value(write)].append((delivery["t"], write.called))
-    delays = []
+    floods = [write.called for write in history.writes.values() if write.kind == team.FLOOD]
+    delays: defaultdict[str, list[float]] = defaultdict(list)
     for write in history.writes.values():
         if not (write.saved and team.is_urgent(write.kind) and team.policy(write.kind) != "none"):
             continue
+        near = [bisect.bisect(floods, write.called + offset) for offset in (-WAKING, DEADLINE)]
+        group = (
+            "the flood"
+            if write.kind == team.FLOOD
+            else "others in a flood"
+            if near[0] < near[1]
+            else "no flood"
+        )
         for node in history.nodes:
             if node != write.origin and calm.between(
                 write.origin, node, write.called - WAKING, write.called + DEADLINE
@@ -121,14 +130,16 @@ def _deliveries(history: History, calm: "_Calm") -> Iterator[Finding]:
                 times = arrivals[node, _value(write)]
                 later = times[bisect.bisect(times, (write.called - history.clock_error,)) :]
                 delay = next((t for t, called in later if called >= write.called), math.inf) - write.called
-                delays.append(delay)
+                delays[group].append(delay)
                 if delay > DEADLINE:
                     yield Finding("P6", f"{write} reached {node} after {delay:.3f} s")
-    delays.sort()
-    history.counts["deliveries held to 500 ms"] = len(delays)
-    arrived = [delay for delay in delays if delay < math.inf]
-    for name, share in [("median", 0.5), ("p99", 0.99), ("longest", 1.0)] if arrived else []:
-        history.counts[f"their delay in ms, {name}"] = round(1000 * arrived[int(share * (len(arrived) - 1))])
+    for group, each in delays.items():
+        history.counts[f"P6, {group}: deliveries"] = len(each)
+        history.counts[f"P6, {group}: late"] = sum(delay > DEADLINE for delay in each)
+        arrived = sorted(delay for delay in each if delay < math.inf)
+        for name, share in [("median", 0.5), ("p99", 0.99), ("longest", 1.0)] if arrived else []:
+            delay = arrived[int(share * (len(arrived) - 1))]
+            history.counts[f"P6, {group}: ms, {name}"] = round(1000 * delay)
 
 
 def _value(write: Write) -> tuple[str, str, str]:
