@@ -15,7 +15,7 @@ from pathlib import Path
 from . import beacons, load, mesh, people, report, team
 from .conductor import Conductor, Settings
 from .load.application import Application
-from .machine import DISK_ACTIONS, WATCH_SECONDS, Machine
+from .machine import DISK_ACTIONS, Machine
 from .record import Recorder, now
 
 _MIB = 1 << 20
@@ -105,8 +105,7 @@ async def run(arguments: argparse.Namespace) -> int:
         await conductor.play()
         progress, progressed = None, now()
         while True:
-            await asyncio.sleep(WATCH_SECONDS)
-            conductor.watch()
+            await conductor.watch()
             history, findings = report.judge(
                 [directory / "records"], _SAME_HOST_CLOCK_ERROR, arguments.deadline
             )

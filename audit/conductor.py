@@ -21,7 +21,7 @@ import rille
 from . import people, radio, team
 from .conditions import CONNECTED_SECONDS
 from .load import writes
-from .machine import PATIENCE, Machine
+from .machine import PATIENCE, WATCH_SECONDS, Machine
 from .record import END_OF_LOAD, Recorder, now
 
 _CLOCK_OFFSETS = ["0s", "1h", "-1h", "19d", "-19d", "-20000d"]
@@ -120,10 +120,15 @@ class Conductor:
             self._rovers[0].recorder.note("crash", why="the team did not get over a round of faults")
         (self._settings.directory / "records" / END_OF_LOAD).touch()
 
-    def watch(self) -> None:
-        for rover in self._rovers:
-            rover.machine.note_any_exit()
-            rover.machine.note_traffic()
+    async def watch(self) -> None:
+        """Returns once no node sends records, since a check takes long, or after half a minute."""
+        before, end = None, now() + 30
+        while now() < end:
+            await asyncio.sleep(WATCH_SECONDS)
+            for rover in self._rovers:
+                rover.machine.note_any_exit()
+            if before == (before := [rover.machine.note_traffic() for rover in self._rovers]):
+                return
 
     def stop(self) -> None:
         for rover in self._rovers:

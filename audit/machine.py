@@ -111,12 +111,15 @@ class Machine:
             self._recorder.note("damaged" if result.returncode == _DAMAGED else "crash", why=why)
         return result.stdout
 
-    def note_traffic(self) -> None:
+    def note_traffic(self) -> int | None:
         """Notes the bytes of records that this boot has sent, which the Python client does not tell."""
         command = [str(self._binary), "status", "--json", "--node", str(self.directory)]
-        if (result := subprocess.run(command, capture_output=True)).returncode == 0:
-            counters = json.loads(result.stdout)["counters"]
-            self._recorder.note("traffic", sent=counters["sent_bulk"] + counters["sent_urgent"])
+        if (result := subprocess.run(command, capture_output=True)).returncode != 0:
+            return None
+        counters = json.loads(result.stdout)["counters"]
+        sent: int = counters["sent_bulk"] + counters["sent_urgent"]
+        self._recorder.note("traffic", sent=sent)
+        return sent
 
     async def watch(self) -> None:
         """Notes an exit at any time, and the traffic once the load has ended."""
