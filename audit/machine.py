@@ -7,6 +7,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import rille
+
 from .disk import FAULTS, Disk
 from .record import Event, Recorder, is_loading, name_of
 
@@ -82,7 +84,9 @@ class Machine:
             self._recorder.note("stop")
 
     async def terminate(self) -> None:
-        """Asks the node to stop, as its service manager would."""
+        """Asks the node to stop, as its service manager would. No program can catch a signal as it starts."""
+        async with rille.AsyncClient(self.directory, patience=PATIENCE) as client:
+            await client.status()
         self.signal(signal.SIGTERM)
         try:
             if self._process:
