@@ -108,6 +108,7 @@ impl Node {
         let channel = Channel {
             round: scheduler.round(),
             latency: scheduler.latency(),
+            queue: scheduler.queue(now),
             capacity: scheduler.capacity(),
         };
         self.urgent.take_feedback(&self.links, envelope, items, channel);

@@ -29,6 +29,8 @@ pub struct Channel {
     pub round: Duration,
     /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
     pub latency: Duration,
+    /// How long frames wait in the radios.
+    pub queue: Duration,
     /// Its real rate, as a share of the declared one.
     pub capacity: f64,
 }
@@ -46,7 +48,6 @@ pub struct Budget {
     paused_until: Time,
     jammed_until: Time,
     pub channel: Channel,
-    least_latency: Duration,
 }
 
 impl Budget {
@@ -60,16 +61,19 @@ impl Budget {
             pauses: Bucket::new(PAUSE_SHARE, PAUSE_SHARE * BURST, now),
             paused_until: Time::ZERO,
             jammed_until: Time::ZERO,
-            least_latency: Duration::MAX,
-            channel: Channel { round: tempo.brisk_beacon, latency: tempo.full_frame, capacity: 1.0 },
+            channel: Channel {
+                round: tempo.brisk_beacon,
+                latency: tempo.full_frame,
+                queue: Duration::ZERO,
+                capacity: 1.0,
+            },
         }
     }
 
-    /// Follows the channel. While frames queue for over a round, nothing is spare.
+    /// Follows the channel. While frames queue for long, a part that seems lost is probably on its way, and sending
+    /// more than is known to be needed would keep the queue long.
     pub fn follow(&mut self, now: Time, channel: Channel) {
-        // The least latency creeps up, since the steady delay is learnt only over time.
-        self.least_latency = channel.latency.min(self.least_latency.saturating_add(ms(1) / 4));
-        if channel.latency > self.least_latency + channel.round {
+        if channel.queue > channel.round * 2 / 3 {
             self.jammed_until = now + channel.round;
         }
         self.channel = channel;
@@ -91,8 +95,9 @@ impl Budget {
     /// From when there is air for parts that are sent for this reason.
     pub fn open_at(&self, reason: Reason) -> Time {
         match reason {
-            Reason::Fresh | Reason::Repeat | Reason::Guess | Reason::Backlog => Time::ZERO,
-            Reason::Late => self.late.solvent_at(),
+            Reason::Fresh | Reason::Repeat | Reason::Backlog => Time::ZERO,
+            Reason::Guess => self.jammed_until,
+            Reason::Late => self.late.solvent_at().max(self.jammed_until),
             Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
             Reason::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
         }
@@ -112,6 +117,10 @@ impl Budget {
         let air =
             if opens_frame { self.tempo.airtime(bytes) } else { self.tempo.bytes_time(bytes) }.as_secs_f64();
         match reason {
+            // Each such frame asks for answers, which are frames too.
+            Reason::Late if opens_frame => {
+                self.late.spend(now, (air + self.tempo.answer_gap.as_secs_f64() / 2.0) * origins as f64)
+            }
             Reason::Late => self.late.spend(now, air * origins as f64),
             Reason::Help => {
                 if self.help_at(2) <= now {

@@ -30,6 +30,9 @@ pub const MOST_SHARE: f64 = 0.5;
 const RECORD_HEADER_BYTES: usize = 14;
 /// A link that loses more is too poor for P6, and costs no more than this one.
 const WORST_LOSS: f64 = 0.5;
+/// A meter that has only begun to rise is taken to show at least this share of its flow, from this many writes on.
+const LEAST_FILLED: f64 = 0.15;
+const LEAST_WRITES: u64 = 3;
 /// A report lists this many flows, and adds the smaller ones to the last.
 const LISTED_FLOWS: usize = 8;
 
@@ -43,8 +46,8 @@ pub struct Load {
     tries: f64,
     /// The channel's real rate, as a share of the declared one.
     pub capacity: f64,
-    /// The share for a flow's optional versions at the start. It is safe for every node to take it at once.
-    first_share: f64,
+    /// What every node may take at once.
+    equal_share: f64,
 }
 
 #[derive(Default)]
@@ -58,8 +61,19 @@ struct Flow {
     /// The share of their bytes that coding has lately saved.
     saved: f64,
     slow_start: Time,
+    /// When its need last began to rise from next to nothing, and the writes since.
+    quiet_at: Time,
+    writes: u64,
     refused_at: Option<Time>,
     thinned_at: Option<Time>,
+}
+
+impl Flow {
+    /// The share of the flow's rate that its meters show as yet.
+    fn filled(&self, now: Time) -> f64 {
+        let age = (now - self.quiet_at).div_duration_f64(DEADLINE);
+        if self.writes < LEAST_WRITES { 1.0 } else { (1.0 - (-age).exp()).max(LEAST_FILLED) }
+    }
 }
 
 /// A share of the air, averaged over the deadline. A burst that stays within an allowance so crosses in time.
@@ -95,7 +109,7 @@ impl Load {
             copies: 1.0,
             tries: 1.0,
             capacity: 1.0,
-            first_share: MOST_SHARE / 2.0 / schema.team.nodes.len() as f64,
+            equal_share: MOST_SHARE / schema.team.nodes.len() as f64,
         }
     }
 
@@ -118,7 +132,7 @@ impl Load {
     pub fn follow_links(&mut self, now: Time, links: &Links) {
         let listeners = links.neighbours;
         for flow in self.flows.values_mut() {
-            if listeners.is_empty() || flow.optional.read(now) * self.copies < self.first_share {
+            if listeners.is_empty() || flow.optional.read(now) * self.copies < self.equal_share / 2.0 {
                 flow.slow_start = now;
             }
         }
@@ -178,6 +192,10 @@ impl Load {
         }
         for (kind, Charge { needed, optional, slots }) in charges {
             let flow = self.flows.entry(kind).or_default();
+            if flow.needed.read(now) < Demand::UNIT {
+                (flow.quiet_at, flow.writes) = (now, 0);
+            }
+            flow.writes += 1;
             (flow.needed, flow.optional) = (needed, optional);
             flow.slots.extend(slots.into_iter().map(|(key, slot)| (key.to_owned(), slot)));
         }
@@ -191,18 +209,24 @@ impl Load {
         let needs = rivals.iter().map(|rival| rival.need).sum::<f64>() + self.demand(now, flow).need;
         let wants = rivals.iter().map(|rival| (rival.priority, rival.optional));
         let fair = allowance(MOST_SHARE - needs, flow.priority, wants);
-        let started = self.first_share * (now - flow.slow_start).div_duration_f64(DEADLINE).exp2();
+        let started = self.equal_share / 2.0 * (now - flow.slow_start).div_duration_f64(DEADLINE).exp2();
         let allowed = fair.min(started) / self.copies;
-        let thinned = (flow.optional.read(now) > allowed).then(|| flow.needed.read(now) + allowed)?;
+        let thinned = (flow.optional.read(now) / flow.filled(now) > allowed)
+            .then(|| flow.needed.read(now) + allowed)?;
         if fair <= started {
             self.flows.entry(kind).or_default().thinned_at = Some(now);
         }
         Some(thinned)
     }
 
-    /// What this node tells the team.
+    /// What this node tells the team. Teammates hear of it late, so a flow that has just begun says where it is heading,
+    /// up to an equal share.
     pub fn demands(&self, now: Time) -> Vec<Demand> {
-        let all = self.flows.values().map(|flow| self.demand(now, flow));
+        let heading = |flow: &Flow| {
+            let demand = self.demand(now, flow);
+            Demand { need: (demand.need / flow.filled(now)).min(self.equal_share).max(demand.need), ..demand }
+        };
+        let all = self.flows.values().map(heading);
         let mut demands: Vec<_> = all.filter(|demand| demand.total() >= Demand::UNIT).collect();
         demands.sort_by(|a, b| b.total().total_cmp(&a.total()));
         for small in demands.split_off(demands.len().min(LISTED_FLOWS)) {

@@ -167,7 +167,8 @@ impl Need<'_> {
                             + self.tempo.answer_gap * 3 / 2
                             + self.tempo.full_frame * 2;
                         if self.is_neighbour && !self.session.is_overdue(now - self.channel.round) {
-                            pick(self.asking(Reason::Guess, index, at));
+                            let reason = if lag.is_some() { Reason::Guess } else { Reason::Late };
+                            pick(self.asking(reason, index, at.max(self.budget.open_at(reason))));
                         }
                         lag.into_iter().for_each(|lag| self.offer(pick, index, lag));
                     }
@@ -296,8 +297,9 @@ impl Need<'_> {
         let is_needed = is_denied || has_missed && !self.is_backlog && part.count == 1;
         let asks = missing > ASK_TRIES || !self.is_neighbour || part.count > 1;
         let reason = if is_needed { Reason::Repeat } else { Reason::Guess };
+        let open_at = self.budget.open_at(reason);
         pick(Pick {
-            worth_at,
+            worth_at: worth_at.max(open_at),
             asks: if asks { NodeSet::of(self.node) } else { NodeSet::EMPTY },
             is_hasty: broadcast
                 && (has_missed || part.count >= MANY_PARTS || rides_home && missing > HASTY_TRIES),
@@ -305,7 +307,7 @@ impl Need<'_> {
             needs_way: (has_missed && missing > 0.0
                 || self.is_neighbour && rides_home && missing > HASTY_TRIES)
                 && (part.born_at() + DEADLINE / 2..last_call).contains(&now),
-            ..Pick::new(reason, self.feed_index, index, rides_at.min(worth_at))
+            ..Pick::new(reason, self.feed_index, index, rides_at.min(worth_at).max(open_at))
         });
     }
 }

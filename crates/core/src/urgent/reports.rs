@@ -145,14 +145,14 @@ impl Reports {
         listeners: NodeSet,
         draft: &mut Draft,
     ) -> bool {
-        let (least_news, period) =
-            (self.least_news(), if node == self.me { self.period } else { self.relay_period });
+        let (me, least_news, period) =
+            (self.me, self.least_news(), if node == self.me { self.period } else { self.relay_period });
         let Some(entry) = &mut self.entries[node.index()] else { return false };
         let is_due = |listener: NodeId| {
             let (told, met_at) = (entry.told[listener.index()], links.session(listener).since);
             let news_at = entry.news.1.max(if entry.news.0 > least_news { met_at } else { Time::ZERO });
             match now < news_at + NEWS_TIME || told < news_at {
-                true => now >= told + NEWS_GAP,
+                true => told < entry.news.1 && node == me || now >= told + NEWS_GAP,
                 // A meeting has greetings enough, and it takes a while to learn who hears whom.
                 false => now >= met_at + LEAST_PERIOD / 2 && (told == Time::ZERO || now >= told + period),
             }

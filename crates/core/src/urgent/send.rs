@@ -2,6 +2,8 @@
 //!
 //! A part goes once to everybody. For those who miss it there are `repeat` and `relay`.
 
+use std::cmp::Reverse;
+
 use rille_types::{NodeSet, Time};
 
 use super::feed::Held;
@@ -104,9 +106,11 @@ impl Urgent {
         // An origin that has asked waits to be told of a hole before it can fill it.
         let askers = self.questions.askers(audience);
         if self.schema.team.radio.broadcast
-            && self
-                .active_feeds()
-                .any(|(_, feed)| askers.contains(feed.origin) && feed.frontier() < feed.top())
+            && self.active_feeds().any(|(_, feed)| {
+                askers.contains(feed.origin)
+                    && feed.frontier() < feed.top()
+                    && feed.parts.back().is_some_and(|part| part.is_young(now))
+            })
         {
             due.hasty = now;
         }
@@ -219,7 +223,9 @@ impl Urgent {
         self.pick_own(now, links, audience, &mut keep);
         self.pick_relays(now, links, audience, &mut keep);
         picks.sort_by_key(|pick| {
-            (pick.reason, pick.waits_since, self.feeds[pick.feed].parts[pick.part].born, pick.feed, pick.part)
+            let feed = &self.feeds[pick.feed];
+            let priority = Reverse(self.schema[feed.kind].priority);
+            (pick.reason, priority, pick.waits_since, feed.parts[pick.part].born, pick.feed, pick.part)
         });
 
         // Feedback goes ahead of pressing parts only when it is asked for. Otherwise a little room is kept for it.
