@@ -86,6 +86,15 @@ impl Bulk {
         }
     }
 
+    /// Plans to ask a neighbour about a run if it has long said nothing of it. A call waits for its word, which may have
+    /// been lost, and bytes that are left to a relay are not sent again either.
+    pub fn seek_word(&mut self, now: Time, no: RunNo, node: NodeId) {
+        let view = self.views.get_mut(no as usize);
+        if let Some(view) = view.filter(|view| view.nodes[node.index()].told_at + PATIENCE < now) {
+            view.known.remove(node);
+        }
+    }
+
     /// Sends as many reminders and questions as there is air for.
     pub(super) fn follow_up(&mut self, cx: &Context) {
         let patience = self.tempo.brisk_beacon * QUIET_BEACONS;

@@ -265,6 +265,7 @@ impl Node {
         self.place_waits();
         self.wake_subscriptions(&[]);
         self.ask_vouchers();
+        self.ask_named(now);
         self.check_all_waits();
         self.copy_held_values(now);
         self.store.drop_replaced();

@@ -228,6 +228,18 @@ impl Node {
         }
     }
 
+    /// Asks the neighbours that waits name, and that have not acknowledged their records.
+    pub(super) fn ask_named(&mut self, now: Time) {
+        for (call, &node) in
+            self.waits.named.iter().filter(|(_, node)| self.links.neighbours.contains(**node))
+        {
+            let Some(&(no, end)) = self.waits.places.get(call) else { continue };
+            if self.store[no].acked[node.index()] < end {
+                self.bulk.seek_word(now, no, node);
+            }
+        }
+    }
+
     /// Asks neighbours about the first record of each run that waits only for their word.
     pub(super) fn ask_vouchers(&mut self) {
         let mut next = 0;
