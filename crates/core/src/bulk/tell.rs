@@ -199,7 +199,7 @@ impl Bulk {
         self.introduce_to(cx, no, NodeSet::of(asker));
     }
 
-    fn introduce_to(&mut self, cx: &Context, no: RunNo, nodes: NodeSet) {
+    pub(super) fn introduce_to(&mut self, cx: &Context, no: RunNo, nodes: NodeSet) {
         let nodes = nodes & cx.told();
         self.teller.plan(nodes, no, cx.now, cx.class(no) == Class::Claims, |telling| {
             telling.news.insert(0..u64::MAX);

@@ -18,16 +18,19 @@ pub struct TransitNews {
     /// The nodes that may not know what this one does.
     untold: NodeSet,
     repeat_at: Time,
+    /// When to tell full neighbours again how long their runs are.
+    extents_at: Time,
 }
 
 impl Bulk {
     /// Proposes a transit if one is needed, and repeats one that is not over.
     pub(super) fn tend_transit(&mut self, cx: &mut Context) {
+        self.tell_full_neighbours(cx);
         let (store, last) = (&*cx.store, cx.store.transit());
         if last.is_some_and(|last| !store.is_over(&last)) {
             if self.transit.repeat_at <= cx.now {
-                self.transit =
-                    TransitNews { untold: store.teammates(), repeat_at: cx.now + self.tempo.idle_beacon };
+                self.transit.untold = store.teammates();
+                self.transit.repeat_at = cx.now + self.tempo.idle_beacon;
             }
         } else if !store.has_room(Class::Key) && !store.retired.contains(store.me) {
             let round = last.map_or(0, |last| last.round + 1);
@@ -40,6 +43,25 @@ impl Bulk {
                     cx,
                     Transit { round, proposer: store.me, run, end, signed: NodeSet::EMPTY },
                 );
+            }
+        }
+    }
+
+    /// A full node is sent no bytes, so only a summary shows it that there are some to propose a transit for.
+    fn tell_full_neighbours(&mut self, cx: &Context) {
+        if cx.now < self.transit.extents_at {
+            return;
+        }
+        self.transit.extents_at = cx.now + self.tempo.idle_beacon;
+        for no in self.active.iter().flatten().copied().collect::<Vec<_>>() {
+            let is_stopped = |node: &NodeId| {
+                let theirs = &self.views[no as usize].nodes[node.index()];
+                theirs.limit.is_some_and(|limit| limit <= theirs.prefix)
+                    && theirs.prefix < cx.store[no].durable()
+            };
+            let stopped: NodeSet = cx.links.neighbours.iter().filter(is_stopped).collect();
+            if !stopped.is_empty() {
+                self.introduce_to(cx, no, stopped);
             }
         }
     }

@@ -66,7 +66,7 @@ pub use seek::Presence;
 pub use spans::Span;
 pub use table::Current;
 pub use transit::Transit;
-pub use versions::Standing;
+pub use versions::{Standing, epoch_of};
 
 use self::birth::NotedFile;
 use self::digest::Digests;

@@ -35,8 +35,8 @@ impl Store {
         self.entries_of_key(kind, key).find_map(|(key, value)| deleted_key(key).map(|_| value))
     }
 
-    /// If a record's key is a tombstone's, the values that its key has been given since.
-    pub fn values_above(&self, kind: TypeId, key: &str) -> Vec<Current> {
+    /// If a record's key is a tombstone's, the values that its key has now.
+    pub fn values_of_deleted(&self, kind: TypeId, key: &str) -> Vec<Current> {
         let Some(deleted) = deleted_key(key) else { return Vec::new() };
         self.entries_of_key(kind, deleted)
             .filter(|(key, _)| *key == deleted)

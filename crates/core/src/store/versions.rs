@@ -36,7 +36,7 @@ impl Standing {
 
     /// The standing of a disk that holds a value of this version.
     pub(super) fn of_version(version: u64) -> Self {
-        Self { epoch: version / EPOCH_SPAN, met: NodeSet::EMPTY }
+        Self { epoch: epoch_of(version), met: NodeSet::EMPTY }
     }
 }
 
@@ -113,6 +113,10 @@ impl Versions {
     pub(super) fn forget_pending(&mut self, kind: TypeId) {
         self.pending[kind.index()].clear();
     }
+}
+
+pub fn epoch_of(version: u64) -> u64 {
+    version / EPOCH_SPAN
 }
 
 /// The same time of the epoch that begins at `start`.

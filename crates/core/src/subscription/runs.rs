@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::marks::{Marks, widely_known};
 use crate::store::reader::{Reader, Step};
 use crate::store::record::Content;
-use crate::store::{Current, Span, Store};
+use crate::store::{Current, Span, Store, epoch_of};
 use crate::wire::{Ancestry, RunName};
 use crate::{Event, Giants, Mark, Record, RecordId, Token};
 
@@ -240,11 +240,18 @@ impl RunCursor {
     }
 
     /// Whether the record that ends at `place` may be given, although it is a deletion that later values have undone.
-    /// Its own origin's must be still to come. Those of others that have been read are given again after it, for a
+    /// Its own origin's must all be still to come. Those of others that have been read are given again after it, for a
     /// subscriber that applies events in order.
-    fn may_follow(&mut self, store: &Store, place: (RunNo, u64), Record { id, key, .. }: &Record) -> bool {
-        let later = store.values_above(id.kind, key);
-        let is_to_come = |value: &Current| store.precedes(place, (value.run, value.end));
+    fn may_follow(&mut self, store: &Store, place: (RunNo, u64), record: &Record) -> bool {
+        let Record { id, key, version, .. } = record;
+        let later = store.values_of_deleted(id.kind, key);
+        // A lost past may have had higher values of its own, which were read before they were replaced.
+        let has_one_past = |value: &Current| {
+            epoch_of(value.version) == epoch_of(*version)
+                && store.stream(id.kind, id.origin).filter(|no| store[*no].parent.is_none()).count() == 1
+        };
+        let is_to_come =
+            |value: &Current| store.precedes(place, (value.run, value.end)) && has_one_past(value);
         let may_follow =
             later.iter().filter(|value| store[value.run].name.origin == id.origin).all(is_to_come);
         let read = later.into_iter().filter(|value| may_follow && self.passed(store, value.run) >= value.end);

@@ -181,6 +181,24 @@ fn a_value_returns_if_its_deletion_is_lost_before_it_is_replicated() {
 }
 
 #[test]
+fn a_subscriber_gets_no_undone_deletion_below_what_it_has_seen_of_a_lost_past() {
+    let mut team = Script::new(2, None);
+    let (subscription, _) = team.subscribe(1, LATEST, Start::Token(Token::default()));
+    team.wall_ms += 1000;
+    let old = team.write(0, LATEST, "key", b"old");
+    team.run(3);
+    assert_eq!(team.drain(1, subscription).len(), 1);
+    team.wall_ms -= 1000;
+    team.in_range[0] = false;
+    team.replace_disk(0, SimDisk::new(9));
+    delete(&mut team, 0, "key");
+    team.write(0, LATEST, "key", b"new");
+    assert_all_have(&mut team, &["key=new"]);
+    let records: Vec<_> = team.drain(1, subscription).into_iter().filter_map(|event| event.record).collect();
+    assert!(!records.is_empty() && records.iter().all(|record| record.version > old.version), "{records:?}");
+}
+
+#[test]
 fn a_key_that_is_deleted_again_and_again_keeps_one_deletion() {
     let mut team = Script::new(3, None);
     for round in 0..12 {
@@ -191,6 +209,25 @@ fn a_key_that_is_deleted_again_and_again_keeps_one_deletion() {
     }
     assert_all_have(&mut team, &[]);
     (0..3).for_each(|node| assert_eq!(team.events(node, LATEST, Start::Token(Token::default())), [None]));
+}
+
+#[test]
+fn deleting_frees_a_team_whose_budgets_are_full_of_values() {
+    let mut team = Script::new(2, BUDGET);
+    let put = |team: &mut Script, key: usize| team.write_all(0, LATEST, &[(&key.to_string(), &[1; 50_000])]);
+    let is_saved = |key: &usize| {
+        team.run(1);
+        put(&mut team, *key).is_ok()
+    };
+    let count = (0..).take_while(is_saved).count();
+    // Too few bytes are left even for a deletion.
+    (0..).find(|key| team.write_all(0, LATEST, &[(&format!("small {key}"), &[1; 500])]).is_err());
+    (0..).find(|key| team.write_all(0, LATEST, &[(&format!("{key:x}."), b"")]).is_err());
+    assert!(matches!(team.nodes[0].delete(team.now, 1, LATEST, "no such key", 0), Err(Refusal::DiskFull(_))));
+    (0..count).for_each(|key| drop(delete(&mut team, 0, &key.to_string())));
+    team.run(60);
+    assert!(team.get(1, LATEST, "0").is_none());
+    assert!((0..count / 2).all(|key| put(&mut team, key).is_ok()));
 }
 
 #[test]
