@@ -53,6 +53,15 @@ impl Call {
         }
     }
 
+    /// Whether it may have taken away what `claim` had won, before that was answered.
+    fn may_have_undone(&self, claim: &Call) -> bool {
+        let is_from_it = match (&self.request, &self.outcome) {
+            (_, Some(Outcome::Revoked { from, .. })) => *from == claim.node,
+            (request, outcome) => matches!(request, Request::Revoke(..)) && outcome.is_none(),
+        };
+        is_from_it && self.called <= claim.ended && self.ended >= claim.called
+    }
+
     fn may_reopen_after(&self, time: Time) -> bool {
         matches!(self.request, Request::Revoke(_, Revocation { reopen: true, .. })) && self.ended >= time
     }
@@ -342,7 +351,12 @@ impl Claims {
             else {
                 continue;
             };
-            let mut holds = self.possible_holds(facts, title, *holder);
+            let undone = self.calls_of(title).filter(|claim| {
+                let is_claim = claim.node == *holder && matches!(claim.request, Request::Claim(_));
+                is_claim && self.calls_of(title).any(|call| call.may_have_undone(claim))
+            });
+            let undone = undone.map(|claim| (claim.called, claim.ended));
+            let mut holds = self.possible_holds(facts, title, *holder).chain(undone);
             if *holder == call.node || !holds.any(|(from, until)| from <= call.ended && until >= call.called)
             {
                 violations.add(Promise::P7, call.ended, call.node, || {

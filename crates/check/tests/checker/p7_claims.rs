@@ -211,3 +211,18 @@ fn a_completed_task_is_granted_again_only_after_a_call_to_reopen_it() {
     completed(true, Outcome::Revoked { from: A, fence: 5 }).keeps_all();
     completed(false, Outcome::AlreadyCompleted { by: A }).breaks(Promise::P7, "had been completed");
 }
+
+#[test]
+fn a_claim_that_ends_refused_has_held_the_task_only_if_that_was_taken_away_meanwhile() {
+    let refused_for_a = |outcome| {
+        let mut story = Story::new();
+        let unheard = story.at(1.0).ask(A, claim());
+        story.at(2.0).exchange(B, claim(), Outcome::Refused { holder: A });
+        story.at(3.0).exchange(C, revoke(None, false), outcome);
+        story.at(4.0).exchange(B, claim(), Outcome::Granted { fence: 2 });
+        story.at(5.0).answer(unheard, Outcome::Refused { holder: B });
+        story
+    };
+    refused_for_a(Outcome::Revoked { from: A, fence: 1 }).keeps_all();
+    refused_for_a(Outcome::Done).breaks(Promise::P7, "has not held it since");
+}
