@@ -9,7 +9,7 @@ use rille_types::{NodeId, Policy, Time};
 use super::pruning::{self, Progress};
 use super::{blame, may_be_lost};
 use crate::facts::Facts;
-use crate::history::{Entry, Stream, Write};
+use crate::history::{Entry, Run, Stream, Write};
 use crate::violation::{Violations, seconds};
 use crate::{Phase, Promise, RecordId};
 
@@ -48,7 +48,8 @@ impl Reader {
     /// Whether a subscription that started at `start` may have begun after `entry`.
     fn may_begin_after(&self, stream: &Stream, start: Start, entry: &Entry) -> bool {
         let mut runs = self.cursors.iter().zip(&stream.runs);
-        start.is_after(entry) && !runs.any(|(cursor, run)| cursor.had_record && run.life == entry.rank.life)
+        let may_come_first = |run: &Run| run.life == entry.rank.life && !stream.runs[entry.run].precedes(run);
+        start.is_after(entry) && !runs.any(|(cursor, run)| cursor.had_record && may_come_first(run))
     }
 }
 
