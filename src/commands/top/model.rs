@@ -7,7 +7,7 @@ use rille_client::proto::Counters;
 use rille_client::proto::task::State;
 use rille_client::{Status, Task};
 
-/// Rates are averaged over this long, because a node sends in turns.
+/// Rates are averaged over this long, because a node sends in bursts.
 const WINDOW: Duration = Duration::from_secs(5);
 /// Enough to fill the graph on a wide terminal.
 const HISTORY: usize = 400;

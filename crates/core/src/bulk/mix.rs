@@ -46,7 +46,7 @@ struct Piece {
 
 impl Bulk {
     /// Moves what fits from `offers` to the frame. `latency`: the time that a frame takes to reach the listeners.
-    /// Returns what that counts for in the bid for turns, in bytes of the least type for one listener.
+    /// Returns what that counts for in the bid, in bytes of the least type for one listener.
     pub fn fill(
         &mut self,
         cx: &mut Context,

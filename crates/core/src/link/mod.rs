@@ -219,7 +219,7 @@ impl Links {
         let was_heard = self.heard.contains(from);
         let peer = &mut self.peers[from.index()];
         let session = peer.session.as_mut().expect("opened by now");
-        // The search sends many frames into an outage.
+        // Without broadcast, many probes go into an outage, and are no sign of loss.
         if was_heard && (self.schema.team.radio.broadcast || !session.ends_outage(now, preamble)) {
             self.losses.note(from, session.missed_before(preamble));
         }
