@@ -33,12 +33,9 @@ impl Bulk {
 
     /// Notes that `from` has sent `range`, which others have probably heard too.
     fn overhear(&mut self, cx: &Context, from: NodeId, no: RunNo, range: &Range<u64>) {
-        self.views[no as usize].spread.mark_sent(
-            range.clone(),
-            NodeSet::of(from),
-            cx.overhearers(from),
-            cx.now,
-        );
+        // Listeners may have pledged to refuse a retired node, whose repeats would then keep everybody else waiting.
+        let listeners = if cx.store.retired.contains(from) { NodeSet::EMPTY } else { cx.overhearers(from) };
+        self.views[no as usize].spread.mark_sent(range.clone(), NodeSet::of(from), listeners, cx.now);
         self.wake(no);
     }
 
