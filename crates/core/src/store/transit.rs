@@ -51,7 +51,9 @@ impl Store {
     pub fn sign_transit(&mut self, mut transit: Transit) {
         if !transit.signed.contains(self.me) {
             transit.signed.insert(self.me);
-            transit.end = self.record_end(transit.run, transit.end);
+            // The proposer may have known only of the run's first few bytes.
+            let held = self.stretch_end(transit.run).min(self[transit.run].durable());
+            transit.end = self.record_end(transit.run, transit.end.max(held));
         }
         if self.is_agreed(&transit) {
             // It is then agreed also for a node that has not heard of a retirement.
@@ -78,9 +80,14 @@ impl Store {
             let kind = run.name.kind;
             (self.schema[kind].policy == Policy::Latest, Class::of(&self.schema, kind), lot(*no))
         })?;
+        Some((no, self.stretch_end(no)))
+    }
+
+    /// How far a new transit of a run should reach, before that is rounded up to the end of a record.
+    fn stretch_end(&self, no: RunNo) -> u64 {
         // The last record may be the largest, and what precedes it is pruned while it arrives.
         let bytes = TRANSIT_BYTES.min(self.largest_record() / 2).max(1);
-        Some((no, (self.everywhere(no) + bytes).min(self.known_end(no))))
+        (self.everywhere(no) + bytes).min(self.known_end(no))
     }
 
     /// The offset before which a run's bytes may take the transit's room. The proposer may have as one run what are
