@@ -26,15 +26,19 @@ Only the last was built. The others failed on paper.
 The agreement is a register that keeps its greatest proposal and collects signatures (`bulk/transit.rs`). A node that
 holds the bytes moves the stretch's end to the end of a record as it signs.
 
-The room is now a quarter of the budget and at most 18 MiB, whatever the team's size. It was an eighth and at most 16 MiB
-for each node, so budgets above 144 MiB hold more than before, and smaller ones less. A record above a quarter of the
+The transit alone was slow for small records. With one run moving there is nothing to mix, so three full nodes with 10 KB
+tiles got 1,130 kbit/s, against 1,435 in 0.3.0 (12 seeds). Quicker agreement, and leaving repairs to the origin, gained
+nothing. So 0.3.0's moving in step is kept, in a room of its own above the transit's: 1,489 kbit/s.
+
+The two rooms take 11/32 of the budget and at most 22 MiB, whatever the team's size. It was an eighth and at most 16 MiB
+for each node, so budgets above 176 MiB hold more than before, and smaller ones less. A record above a quarter of the
 budget is refused, where it used to be accepted and could block its stream.
 
 Senders used to keep trying a full node's first hole, to learn that it had room again. Now the node says so.
 
 ## Result
 
-`full-budgets` has no violation on seeds 1 to 5, and settles in 1,720 s on average, or 1,237 s with the new scheduler. The bytes alone need about 800 s: while
+`full-budgets` has no violation on seeds 1 to 5. With the transit alone it settled in 1,720 s on average, or 1,237 s with the new scheduler, and now in 973 s. The bytes alone need about 800 s: while
 all are full only one run moves, so there is nothing to mix, and each agreement leaves the air idle for a second or two.
 
 ## Without a budget

@@ -1,6 +1,6 @@
 //! Shares out the last of the disk. Bulk stops first, so that poses, warnings and claims go on.
 //!
-//! From the top down, the room is for: key records; mission-critical records; the [`Transit`](super::Transit), which
+//! From the top down, the room is for: own records; teammates' records in step; the [`Transit`](super::Transit), which
 //! lets full nodes drain; time-sensitive records; claims. Nothing takes room from a part below its own.
 
 use rille_log::RunNo;
@@ -11,6 +11,9 @@ use crate::tempo::Class;
 
 /// Pruning starts when a quarter of a budget is left, or this much, so that writes seldom have to wait for it.
 const MOST_HEADROOM: u64 = 256 << 20;
+
+/// The runs that can each have a full window in the room for moving in step.
+const WINDOWS: u64 = 4;
 
 /// What kept the last pruning from freeing more.
 #[derive(Clone, Copy, Default)]
@@ -26,7 +29,7 @@ impl Store {
     /// The room that writes of a class must leave.
     pub fn room_kept_from(&self, class: Class) -> u64 {
         // An eighth more covers the log's framing of the smallest frames' bytes.
-        let transit = self.largest_record() * 9 / 8;
+        let transit = self.largest_record() * 9 / 8 + self.step_room();
         match class {
             Class::Claims => 0,
             Class::MissionCritical => self.log.reserve() + transit,
@@ -65,12 +68,19 @@ impl Store {
 
     /// The offset from which received bytes of a run are refused for want of room, if there is one.
     pub fn limit(&self, no: RunNo) -> Option<u64> {
-        if self.has_room(Class::of(&self.schema, self[no].name.kind)) {
+        let class = Class::of(&self.schema, self[no].name.kind);
+        if self.has_room(class) {
             return None;
         }
+        let may_step = self.log.room() + self.step_room() > self.room_kept_from(class) && self[no].rooted;
+        let step = if may_step {
+            self.acked_by_all(no).min(self[no].prefix()) + self.step_room() / WINDOWS
+        } else {
+            0
+        };
         // The holes before any byte that is taken must still fit.
         let fitting = self[no].prefix() + self.log.room().saturating_sub(self.log.reserve());
-        Some(self.transit_end(no).min(fitting))
+        Some(self.transit_end(no).max(step).min(fitting))
     }
 
     /// In words, what takes the room and what would free it.
@@ -97,6 +107,12 @@ impl Store {
             }),
         ];
         causes.into_iter().flatten().collect::<Vec<_>>().join(" ")
+    }
+
+    /// The room in which a node takes a little more of each run than everybody has. Small records then flow from all
+    /// origins at once, which mixes better than one transit. Parts of large ones can jam it, and the transit clears that.
+    fn step_room(&self) -> u64 {
+        self.largest_record() / 4
     }
 
     /// The budget, or else all of the disk that other files leave.

@@ -5,7 +5,7 @@
 //! *transit* at a time (`bulk/transit`), and writes leave room for the largest record.
 //!
 //! Invariants:
-//! - A node without room takes only bytes of an agreed transit.
+//! - Only bytes of an agreed transit are taken into its room.
 //! - A transit ends with a record, so all that it brought can be pruned once everybody has it.
 //! - The transit is saved no later than the bytes that were taken for it.
 
