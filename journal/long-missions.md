@@ -98,7 +98,7 @@ the check of boots, and are repeated with each announcement of a boot. A retirem
 cases were late for P6 (910097, 910401, 910447), and were not diagnosed. Leaving the descendants out of the rootless runs
 loses a newer value, which no test of values noticed, so one has been added.
 
-**Seed 901377** is the third history in the table of `docs/promises.md`. Its node has five disk faults and a clock before
+**Seed 901377** is the third history in the table of that version's `docs/promises.md`. Its node has five disk faults and a clock before
 2020, so it has no dates. The newer values were written on a backup, and the older after earlier damage. The case fails with
 60 of 60 seeds, always in that way, and with none of 60 once the clock is only 20 s behind.
 
@@ -108,7 +108,7 @@ No run made a label of a link that was lost, even with a grammar for it, and onl
 
 ## What is left
 
-`docs/architecture.md` has the figures. Nearly all of it comes from keeping a run for each boot for ever, at 2.6 KB where the
+Version 0.3.0's `docs/architecture.md` has the figures. Nearly all of it comes from keeping a run for each boot for ever, at 2.6 KB where the
 docs had guessed 1. The cure is to forget a chain's start once every teammate has acknowledged it and it is pruned, and to
 keep only its length. Tokens and restored backups name those runs, so that needs a design of its own. Short of that:
 

@@ -214,7 +214,7 @@ Choices that were not obvious:
   110,001 to 130,000 from 10 to 18: clients that had seen the lost successor went back.
 - **Counting forks as faults too**, and not only chains, lost 469 and 3720 again and gained nothing.
 
-What is left are values of a node with at least two disk faults, as `docs/promises.md` states. Its clock is before 2020 (27368,
+What is left are values of a node with at least two disk faults, as `docs/promises.md` then stated. Its clock is before 2020 (27368,
 27638, 38983, 48452), or the rival's scar was never written (3126, 46570) or never arrived (72707, 101663, 110888, 2012526), or
 a backup lacks later writes (111210, 2001340). In 54558 a backup raised a value above its own lost successor.
 
@@ -254,7 +254,7 @@ Each has a commit whose subject starts with "Correct the swarm".
 | 6064, 6158, 6369 | A client was owed a value below a lost one whose receipt it had. |
 | 2078 | A value that came again under its own version was taken for another write. |
 | 103516, 122764, 122910, dense | Payloads of a few bytes are often equal, and a record was taken for a write of another boot. My first correction took damage for a new boot, which the two later seeds showed. The three commits start with "Correct the checker". |
-| 404799 with `--seed 315`, on 3082b4f | A backup raised its empty value above those of a later disk, which could not have heard of it: that run had never left the node. The checker took it for an empty value of the later disk, and saw a regression within one life. The nodes did what `docs/promises.md` says. To them, this history looks like new writes on an emptied disk, which must win. The commit starts with "Correct the checker". |
+| 404799 with `--seed 315`, on 3082b4f | A backup raised its empty value above those of a later disk, which could not have heard of it: that run had never left the node. The checker took it for an empty value of the later disk, and saw a regression within one life. The nodes did what `docs/promises.md` then said. To them, this history looks like new writes on an emptied disk, which must win. The commit starts with "Correct the checker". |
 | disk seeds 114623, 115221, 115784, 120752 | A backup had to raise a value whose successor it had lost, and was faulted if it did. |
 | disk seeds 45088, 68282 | A client that had a value was owed another with the same key, bytes and version. |
 | a cut-down disk case | A write that a crash cut off was taken for a raised copy of an equal value in the history. These three commits start with "Correct the checker". |
@@ -269,8 +269,8 @@ stream). Beyond those:
 - The checker can still take a copy of an unanswered write for an earlier value with the same payload. That is my
   reading of seed 125746, which passes now that the original is delivered first.
 - If both disks of a team of two are lost, a token can repeat records (5 of 10,000 dense cases that allow it), and a
-  client can hold a version above all that is left (3). `docs/promises.md` states both.
-- A backup can still hand bytes to a node that has signed twice and has not heard the outcome. `docs/promises.md` states it.
+  client can hold a version above all that is left (3). `docs/promises.md` then stated both.
+- A backup can still hand bytes to a node that has signed twice and has not heard the outcome. `docs/promises.md` then stated it.
 - Records that nobody had heard of can come back with a backup after later ones were delivered (by reading). The checker
   would object, although only dropping them could keep the order.
 - A backup that was taken before its disk had met an earlier lost past still beats a later chain that has lost its

@@ -154,7 +154,7 @@ could go.
 The swarm's clients keep their floors, so it hardly tests one fault. A throw-away generator of scripts with a single fault,
 brief contacts and no floors did. Without proof by a witness it lost 2 more of 15,000 cases, and without reading this disk's
 runs first 14 more, so both stay and now have scripts. The same 36 cases failed before and after the removals. 31 are the first
-row of the table in `docs/promises.md`: they pass if a chain with a lost link never counts as later. The other 5 were a bug.
+row of the table in that version's `docs/promises.md`: they pass if a chain with a lost link never counts as later. The other 5 were a bug.
 Damage took a run's last bytes, a second restart forgot that they had existed, and reads of the value there were refused for
 good. My first fix lengthened the run without noting that the disk lacks those bytes, and seed 70396 showed it.
 
@@ -163,7 +163,7 @@ and was ignored. It could equally have come from a reader that last saw the one 
 
 ## The wrong answers, by history
 
-Each was traced to the decision that caused it. The rows are those of `docs/promises.md`.
+Each was traced to the decision that caused it. The rows are those of that version's `docs/promises.md`.
 
 | history | the 18 seeds that were known | 7,000,001 to 7,015,221 | 8,000,001 to 8,030,000 |
 | --- | --- | --- | --- |
@@ -183,7 +183,7 @@ record that came twice (9113877). All 15 fail without the removals too, as do th
 with one fault, 18 failed, and before these changes those and 2 more.
 
 An unfinished run showed one more kind (9004534, 9005238). Disks of two nodes took a version that a client had seen, and the
-origin restarted before the floor reached it. `docs/promises.md` states that. Three seeds left a call unanswered, with or without
+origin restarted before the floor reached it. `docs/promises.md` then stated that. Three seeds left a call unanswered, with or without
 these changes: a claim call in 8010219 and 8017145, and a wait in 9009841. `swarm.md` traces the first two.
 
 ## Voiding a value once a teammate has its successor
