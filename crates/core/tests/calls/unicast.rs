@@ -43,22 +43,23 @@ fn an_answer_for_an_origin_that_has_left_costs_no_frames() {
     let (mut team, kind) = team_with(Policy::All);
     let frames_in_a_while = |team: &mut Script| {
         team.run(20);
-        let before = team.nodes[0].counters().frames_sent;
+        let before = [0, 1, 2].map(|node| team.nodes[node].counters().frames_sent);
         team.run(10);
-        team.nodes[0].counters().frames_sent - before
+        [0, 1, 2].map(|node| team.nodes[node].counters().frames_sent - before[node])
     };
     team.in_range[3] = false;
     let usual = frames_in_a_while(&mut team);
     team.in_range[3] = true;
     team.run(5);
-    let (receipt, commits) = (team.write(3, kind, "", b"warning"), team.nodes[0].counters().commits);
+    let commits = |team: &Script| (0..3).map(|node| team.nodes[node].counters().commits).sum::<u64>();
+    let (receipt, before) = (team.write(3, kind, "", b"warning"), commits(&team));
     team.nodes[3].wait_replicated(team.now, receipt).unwrap();
     assert!((0..500).any(|_| {
         team.step();
-        team.nodes[0].counters().commits > commits
+        commits(&team) > before
     }));
     team.in_range[3] = false;
-    assert!(frames_in_a_while(&mut team) < 2 * usual);
+    assert!(frames_in_a_while(&mut team).into_iter().zip(usual).all(|(frames, usual)| frames < 2 * usual));
 }
 
 #[test]
