@@ -65,7 +65,12 @@ impl Scheduler {
             if grant.is_doubtful { self.probes.pay(now, links, outlet, air, crowding, traffic) } else { 1 };
         // The radio serves the nodes in turn, so each try may wait for another node's frame.
         let wait = queue.min(self.tempo.full_frame * 2);
-        let waits = if grant.to.is_some() { tries - 1 } else { u32::from(!grant.is_home && !sent.is_bulk) };
+        // The frames of one burst wait together, and the retransmission that follows must not wait for each again.
+        let waits = if grant.to.is_some() {
+            tries - 1
+        } else {
+            u32::from(!grant.is_home && !sent.is_bulk && grant.reason != Reason::Overflow)
+        };
         self.drained_at = self.drained_at.max(now) + air * tries;
         self.served_at = self.served_at.max(now) + air * tries + wait * waits;
         outlet.sent(now, sent.frame, pace);

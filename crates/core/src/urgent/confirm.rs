@@ -33,6 +33,7 @@ pub struct Confirmations {
     pub(super) saved: Vec<(Save, Time)>,
 }
 
+#[derive(PartialEq)]
 pub struct Save {
     kind: TypeId,
     origin: NodeId,
@@ -189,7 +190,11 @@ impl Urgent {
                 feed.parts[position].saved = true;
             }
         }
-        self.confirmations.staged.push(Save { kind, origin, boot, seq });
+        // Questions are repeated faster than many can be answered.
+        let save = Save { kind, origin, boot, seq };
+        if !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save) {
+            self.confirmations.staged.push(save);
+        }
     }
 
     /// Takes a listener's word that it has fsynced the own record that starts with part `seq`.
