@@ -218,7 +218,8 @@ impl Urgent {
         self.reports.fill_own(now, links, audience, draft);
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
-        let is_due = |pick: &Pick| pick.at <= now || insists && pick.reason == Reason::Guess;
+        let is_due =
+            |pick: &Pick| pick.at <= now || insists && matches!(pick.reason, Reason::Guess | Reason::Repeat);
         let mut keep = |pick| picks.extend(Some(pick).filter(is_due));
         self.pick_own(now, links, audience, &mut keep);
         self.pick_relays(now, links, audience, &mut keep);
