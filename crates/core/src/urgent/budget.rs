@@ -33,6 +33,8 @@ pub struct Channel {
     pub queue: Duration,
     /// Its real rate, as a share of the declared one.
     pub capacity: f64,
+    /// Whether a pause of bulk would let a pressing frame through sooner.
+    pub is_bulk_in_the_way: bool,
 }
 
 /// Each bucket holds the whole team's seconds of air. A node pays as if all the others sent as much.
@@ -66,6 +68,7 @@ impl Budget {
                 latency: tempo.full_frame,
                 queue: Duration::ZERO,
                 capacity: 1.0,
+                is_bulk_in_the_way: true,
             },
         }
     }
