@@ -10,7 +10,8 @@ power. The audit was written from the documents and the Python client, without r
 - **Read a copy of the disk before each restart.** The first plan was to look for saved writes in the subscriptions
   at the end. That proves little: peers refill a node, so a missing fsync hides for every record that was sent. A
   node without a radio on a copy shows exactly what the disk kept. With fsync stubbed out through `LD_PRELOAD`, one
-  power cut lost 477 of the 1,167 writes looked for, and the audit named them.
+  power cut lost 477 of the 1,167 writes looked for, and the audit named them. `rille export` has since
+  [replaced](#the-audit-at-the-users-conditions) that node.
 - **Half the reads carry no floors.** The client turns a regression into "catching up" or skips it, which is its job,
   and would hide the node's own mistakes.
 - **Compare bounds for P5.** A time noted after the handover is late whenever the audit freezes the application. So
@@ -254,3 +255,50 @@ The hosts' delays were longer than on `562b5a1`: median, p99 and longest were 5,
 run each, on different hosts, cannot tell whether the code is the cause.
 
 One more run on seven hosts, of `1a57e3e` (after the fix `91d7ef6`), had no finding in 101,524 saved writes and 168,854 timed deliveries, refused no write for room, and is now the page's first column.
+
+## The audit at the user's conditions
+
+A check by other means found wrong answers in 0.3.0 that the audit had passed. It had run at 8 to 40 Mbit/s, and drew no
+subscriber that starts now, no overlapping batches, no overload and no forged tokens. It was rewritten from the documents and
+the Python client, without reading the core.
+
+### Decisions
+
+- **Faults come in rounds.** The promise about values now has three conditions, and the old audit's back-to-back disk faults
+  broke them at once, which would have left that promise unchecked. The conductor now waits for a whole team between rounds, and
+  `conditions.py` judges the conditions again from the record, so hand-made faults on separate machines get the same check. The
+  price is time: a run takes about three minutes, where it took one.
+- **Export in place of a node on a copy.** A node now sees that its files are copies, so that node would have been a restored one.
+  With `fsync` stubbed out, one power cut of eight hosts gave 790 findings of P1 in the 1,453 writes looked for. Waking alone,
+  which the copy also showed, is now a fault of its own.
+- **A silent restore keeps hard links** to the backup's files, and writes the old bytes back into them. That keeps birth times, as
+  a disk image does, without a loop device or root.
+- **A broadcast radio between hosts.** The hosts have only unicast, where seven copies of each pose alone would overload 1 Mbps. One
+  radio process on one host would have made partitions between the others impossible. So each host passes frames to all, and queues
+  what it hears at the team's rate. It has no collisions.
+- **Values are ranked by the highest version that they ever have.** Receipts would miss a held write that is later raised above
+  the reply to it.
+- **A refusal for want of air is judged only with `--deadline`.** It was an error before, but it now depends on timing.
+- **Large batches are mostly `none` records.** They fill the budget and take several commits, but no air.
+
+### What it found
+
+- **Overload that starts on all nodes at once broke P6.** On nine hosts at `491bd42`, 86,288 of 541,278 deliveries were late. All but
+  2,366 were in the floods, and 19,011 of those were poses and 4,844 warnings, of a higher priority than the flood. Eleven warnings
+  never came, two waits expired, and once no key record arrived for 5.6 s. The simulator showed it too, given the same load: 2,166
+  of 100,492 at `c5a6b5d`. The project's own overload scenario is steady, and has one large key a node.
+- **A subscriber that mirrors every origin kept deleted values,** when the deleting node wrote the key again before the subscriber had
+  read. The documents allowed that, but also recommended such a mirror. The deletion is now delivered.
+- **A crawl after a restore,** in seed 4 on `cea4eaa`: the last 1,574 bytes took 83 s over an idle radio, while the retired node sent
+  30 kB. The run failed the check that a level team falls quiet.
+
+### Wrong guesses
+
+- The 2,366 late deliveries outside floods were nearly all the audit's own. A frozen host's radio replayed what the kernel had kept, and on a
+  full channel that queue stood for half a minute. It now drops those frames.
+- The first check of subscriptions that start now objected 379 times, on two nodes that were being refilled. The present is the
+  place of a subscriber that has read all that it can, and other subscribers were past a hole. The check now spares disks that have
+  had a fault.
+- Two runs called it a crash when SIGTERM came within a millisecond of a node's start.
+- The first check of the hosts' record had not ended after four minutes. Beacons note a lasting silence twice a second, and each claim was compared
+  with every note.
