@@ -93,6 +93,10 @@ The change removed 1,388 lines from the core and added 1,895, with their tests. 
   the token's places in its `latest` streams instead, at the price of repeats.
 - **A hold that began within a boot** let held bytes leave, in offers from just before. An assertion found that in 2 of 1,500
   seeds, with no wrong answer yet.
+- **A wait for a named node** stayed open if that node's summary was lost and the writer left the bytes to a relay. The writer
+  now asks.
+- **A time-sensitive value** that was put above a lost past during its commit had its first version in the receipt. As a floor,
+  that let the key's previous write through.
 
 ## Deleting keys
 
@@ -102,12 +106,16 @@ The change removed 1,388 lines from the core and added 1,895, with their tests. 
 | A flag in the record or the payload, and a second slot in the table | Digests, repair, holds and damage would each have to know of it. |
 | **An empty value under the key and a zero byte** | Chosen. Only entering, reading and the API know of it. |
 
-The swarm and the audit found three mistakes in it:
+The swarm and the audit found these mistakes in it:
 
 - A repair copy of a node's own later value passed for one from a lost past, and the deletion was written again above it.
 - A teammate's older tombstone deleted a held write by its provisional version. Such a tombstone now waits for the hold's end.
 - I first left out a deletion that a later value had undone, so that a subscriber which applies events in order could not end
   without the key. One that mirrors every origin then kept deleted values for good, 256 times in a two-minute audit. The
   deletion is now given, and later values that were already read follow it again.
+- Such a deletion can lie below a value that a subscriber has read from its origin's lost past. It is left out if its origin
+  has had another log, or has undone it in a later epoch.
+- A neighbour whose budget was full of values never learned that the run had grown, so it proposed no transit for the
+  deletions that would have freed it. Full neighbours are now told each run's length.
 
 Tombstones are never dropped, because a backup of any age can bring a value back.

@@ -343,7 +343,12 @@ impl Node {
         Accepted { call, at, mut receipts, urgent, .. }: Accepted,
     ) {
         for (index, record) in urgent {
-            receipts[index].id = self.urgent.publish(now, &mut self.store, record, at);
+            let receipt = &mut receipts[index];
+            receipt.id = self.urgent.publish(now, &mut self.store, record, at);
+            // It may have been put above a lost past, as may earlier writes. As a floor, the receipt must hide those.
+            if self.schema[receipt.id.kind].policy == Policy::Latest {
+                receipt.version = receipt.id.seq;
+            }
         }
         self.notices.extend(call.map(|call| Notice::Saved(call, receipts)));
     }

@@ -194,8 +194,9 @@ fn a_subscriber_gets_no_undone_deletion_below_what_it_has_seen_of_a_lost_past() 
     delete(&mut team, 0, "key");
     team.write(0, LATEST, "key", b"new");
     assert_all_have(&mut team, &["key=new"]);
-    let records: Vec<_> = team.drain(1, subscription).into_iter().filter_map(|event| event.record).collect();
-    assert!(!records.is_empty() && records.iter().all(|record| record.version > old.version), "{records:?}");
+    let events = team.drain(1, subscription);
+    assert!(events.iter().all(|event| event.deletion.is_none()), "{events:?}");
+    assert!(events.last().unwrap().record.as_ref().unwrap().version > old.version);
 }
 
 #[test]

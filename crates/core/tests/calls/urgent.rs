@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_core::{Mark, Start, SubscriptionId, Token};
+use rille_core::{Keys, Mark, Start, SubscriptionId, Token};
 use rille_log::SimDisk;
 use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
@@ -148,6 +148,27 @@ fn a_waiting_record_does_not_overtake_those_that_are_sent_again_with_higher_vers
     learn_of_a_lost_past(&mut script);
     script.in_range.fill(true);
     assert_eq!(listen(&mut script, subscription, 500), records(["lost", "waiting"]));
+}
+
+#[test]
+fn the_receipts_of_values_that_a_lost_past_outranks_before_their_commit_have_their_new_versions() {
+    let mut script = Script::new(2, None);
+    let pose = script.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    script.run(2);
+    script.wall_ms = 100_000;
+    script.write(0, pose, "key", b"lost");
+    script.run(1);
+    (script.wall_ms, script.slow_commits) = (0, true);
+    script.replace_disk(0, SimDisk::new(9));
+    let mut waiting = script.call_write(0, pose, &[("key", b"new")]).unwrap();
+    for _ in 0..100 {
+        script.step();
+        let next = script.call_write(0, pose, &[("key", b"new")]).unwrap();
+        let receipt = script.receipts(0, std::mem::replace(&mut waiting, next)).remove(0);
+        // A value's sequence is the version under which it is delivered.
+        assert_eq!(receipt.version, receipt.id.seq);
+    }
+    assert!(script.read(0, pose, Keys::One("key".into())).records[0].version > 100_000);
 }
 
 /// Has node 1 hear node 0 alone for a while, and then pass on what it got to node 2 alone.
