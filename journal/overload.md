@@ -51,3 +51,16 @@ against 0.378.
 
 On two seeds each, `kestrel-short`, `patchy-short` and `tube-short` moved by at most 0.004 in either share. A star of six hidden bulk
 senders had a late pose in 3 of 100 fresh seeds both before and after.
+
+## Under the slot scheduler
+
+Three more faults showed, each a queue that fed itself.
+
+| case | cause | cure | late, before and after |
+| --- | --- | --- | --- |
+| `old-warnings` | Each frame of late parts asked seven listeners for an answer, and neither answers nor probes were paid for | Both count against the backlog's share, which closes while frames queue | 2,566 to 8,624 a seed; 0 |
+| Eight nodes each start 111 writes of 500 bytes a second at one instant, three times | Parts that were only queued looked lost, and the guesses kept the queue at 250 ms for seconds | No guesses while frames wait over two thirds of a round | 2,598 to 3,080 of 100,000; 903 to 1,298 |
+| The same | A meter shows a fifth of its flow after 100 ms, so every node took the others for small | A flow that has just begun reports where it is heading, up to an equal share, in its next frame | 237 to 481 |
+
+Reporting that heading without the cap gave 128 to 305, but three large records could then have had a teammate's writes refused. What is
+left is the first half second: a write is accepted before any teammate can have heard of the others.

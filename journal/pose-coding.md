@@ -37,4 +37,5 @@ No timer says when to send or renew a base. A node adds up the bytes that a conf
 are twice its size. That also spaces the retries to a listener that does not answer, and means that a type which gains nothing, or is
 seldom written, never has a base on the air. Renewal goes the same way, by what a delta on the record before would have saved.
 
-Admission counts a record at its size alone, since a node that wakes ends the deltas for a moment.
+Admission counts what P6 needs at a record's size alone, since a node that wakes ends the deltas for a moment. Optional versions were
+at first priced so too, and six rovers' odometry at 50 Hz was thinned to 22% while it took 5% of the air. They now count as sent.

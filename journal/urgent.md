@@ -1,5 +1,8 @@
 # Time-sensitive records within 500 ms
 
+The tables of ages, the danger and rescue rules and the price of guesses that this entry describes were replaced when home slots came:
+see [urgent-tries.md](urgent-tries.md).
+
 A shift has three million deliveries, so the tail decides. Two methods found it. In the stock scenarios late records
 are too rare to tune by, so the checker's limit was lowered in a local build, to between 320 and 430 ms. In the swarm,
 the failing seeds were sorted by radio and load. Either way the frames around each case were read

@@ -60,6 +60,8 @@ struct Flow {
     slots: BTreeMap<String, Time>,
     /// The share of their bytes that coding has lately saved.
     saved: f64,
+    /// The share of the rest that deltas have.
+    saved_by_deltas: f64,
     slow_start: Time,
     /// When its need last began to rise from next to nothing, and the writes since.
     quiet_at: Time,
@@ -120,11 +122,18 @@ impl Load {
         self.tempo.full_frame.mul_f64(bytes / self.tempo.frame_bytes as f64 / self.capacity)
     }
 
-    /// Notes the share of its size that a record has kept when coded alone. Deltas do not count, since a node that
-    /// wakes ends them.
+    /// Notes the share of its size that a record has kept when coded alone. Deltas do not count towards its
+    /// need, since a node that wakes ends them.
     pub fn note_coded(&mut self, kind: TypeId, kept: f64) {
         if let Some(flow) = self.flows.get_mut(&kind) {
             flow.saved = flow.saved.midpoint(1.0 - kept);
+        }
+    }
+
+    /// Notes the share of that size in which a record has left. Optional versions are priced by it.
+    pub fn note_sent(&mut self, kind: TypeId, kept: f64) {
+        if let Some(flow) = self.flows.get_mut(&kind) {
+            flow.saved_by_deltas = flow.saved_by_deltas.midpoint(1.0 - kept);
         }
     }
 
@@ -172,7 +181,7 @@ impl Load {
             let charge = charges.entry(*kind).or_insert(empty);
             let slot = charge.slots.get(key.as_str()).or(flow.slots.get(key)).copied();
             if slot > Some(now) {
-                charge.optional.add(now, air);
+                charge.optional.add(now, air.mul_f64(1.0 - flow.saved_by_deltas));
                 continue;
             }
             let allowance = self.need_allowance(now, reports, *kind);

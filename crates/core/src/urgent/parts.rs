@@ -52,6 +52,9 @@ impl Urgent {
         if fits && feed.origin == self.me && held.sent.iter().all(|at| *at == Time::ZERO) {
             self.first_bytes[feed.kind.index()] += bytes.len() as u64;
         }
+        if fits && feed.origin == self.me {
+            self.load.note_sent(feed.kind, bytes.len() as f64 / held.bytes.len().max(1) as f64);
+        }
         if let Some(record) = held.record.as_ref().filter(|_| fits) {
             feed.bases.note_sent(
                 links,

@@ -304,7 +304,7 @@ impl Need<'_> {
             is_hasty: broadcast
                 && (has_missed || part.count >= MANY_PARTS || rides_home && missing > HASTY_TRIES),
             // The versions of a busy key never get so old.
-            needs_way: (has_missed && missing > 0.0 && self.channel.is_bulk_in_the_way
+            needs_way: (has_missed && missing > ASK_TRIES && self.channel.is_bulk_in_the_way
                 || self.is_neighbour && rides_home && missing > HASTY_TRIES)
                 && (part.born_at() + DEADLINE / 2..last_call).contains(&now),
             ..Pick::new(reason, self.feed_index, index, rides_at.min(worth_at).max(open_at))

@@ -58,7 +58,8 @@ impl Thinning {
         if price.is_some() && now < latest.min(self.paid_at) {
             return None;
         }
-        let (key, next) = self.held.remove_entry(&key.to_owned())?;
+        let key = key.to_owned();
+        let next = self.held.remove(&key)?;
         // Releases come with writes and frames, so they run a little late, and may make that up.
         let paid_at =
             price.map_or(now, |price| self.paid_at.max(now - VERSION_GAP / 2) + price(&next.record));
