@@ -201,12 +201,24 @@ def parser() -> argparse.ArgumentParser:
     add("--layout", choices=LAYOUTS, help="instead of the scenario's topology")
     add("--steady", action="store_true", help="no outages and no sleeps")
     add("--bulk", type=float, default=1, help="writes bulk records this many times as often; 0 for none")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="changes one of a peer's settings")
     add("--seed", type=int, default=21)
     add("--duration", type=int, help="seconds, instead of the scenario's")
     add("--warmup", type=float, default=25)
     add("--trace", type=Path, help="a file for a line about each frame")
     add("--out", type=Path, default=HERE / "out/wifi", help="gets a folder for this run")
     return parser
+
+
+def adapter(args: argparse.Namespace) -> tuple[str, Table]:
+    system, _, transport = args.config.partition(".")
+    if system == "rille":
+        return "rille_wifi", {"transport": transport, "mtu": args.mtu}
+    system, settings = run.configuration(args.config)
+    changes = tomllib.loads("\n".join(args.set))
+    if unknown := changes.keys() - settings.keys():
+        raise SystemExit(f"{args.config} has no setting {min(unknown)}")
+    return system, settings | changes
 
 
 def play(args: argparse.Namespace) -> Table:
@@ -217,12 +229,10 @@ def play(args: argparse.Namespace) -> Table:
         return channels[0].play()
 
     radio = run.on_model if args.radio == "model" else on_wifi
-    system, _, transport = args.config.partition(".")
-    adapter = ("rille_wifi", {"transport": transport, "mtu": args.mtu}) if system == "rille" else None
     args.out.mkdir(parents=True, exist_ok=True)
     path = args.out.resolve() / f"{args.scenario.stem}_{args.seed}.toml"
     path.write_text(vary(args))
-    report = run.run(args.config, path, args.seed, None, args.warmup, args.out, radio, adapter)
+    report = run.run(args.config, path, args.seed, None, args.warmup, args.out, radio, adapter(args))
     scenario = Scenario(path, args.seed)
     folder = args.out / f"{args.config}_{scenario.name}_{args.seed}"
     report |= {"wrong": wrong_answers(scenario, folder), "load_average": round(os.getloadavg()[0], 1)}

@@ -1,6 +1,7 @@
 """Rille with its default settings: a `rille node` on UDP multicast, driven through the Python client."""
 
 import json
+import os
 import subprocess
 import time
 from pathlib import Path
@@ -11,7 +12,7 @@ from hosts import INTERFACE
 from node import Node
 from scenario import Table
 
-PROGRAM = Path(__file__).resolve().parents[3] / "target/release/rille"
+PROGRAM = os.environ.get("RILLE", Path(__file__).resolve().parents[3] / "target/release/rille")
 
 
 def team_file(node: Node) -> str:
