@@ -203,17 +203,21 @@ impl Latest {
         let delivered = seen.delivered.replace(sight);
         // A subscription may lag behind reads and receipts, but not put an older write above them.
         let floor = self.floor(facts, at, node, slot).filter(|floor| floor.version <= version);
-        let mut seen =
+        let seen =
             delivered.filter(|before| self.binds(facts, at, (node, slot), before)).into_iter().chain(floor);
         // A cursor may repeat a deletion ahead of the value that undid it, and only floors can leave it out.
         let is_repeat = |before: &Sight| {
             facts.history.is_deletion(entry)
                 && self.floors_lost.get(&node).is_some_and(|lost| *lost >= before.at)
         };
-        if let Some(before) = seen.find(|before| sight.goes_back(facts, slot, before) && !is_repeat(before)) {
+        let passed: Vec<_> = seen.filter(|before| sight.goes_back(facts, slot, before)).collect();
+        if let Some(before) = passed.iter().find(|before| !is_repeat(before)) {
             violations.add(Promise::P4, at, node, || {
                 format!("got {} as version {version} {}", facts.describe(entry), before.after())
             });
+        } else if !passed.is_empty() {
+            // That value must follow again.
+            self.slots[slot].seen[node.index()].highest_delivered = Some(version);
         }
         self.met(facts, node, slot, sight);
     }

@@ -39,3 +39,21 @@ fn objects_to_a_deleted_value_that_is_held_in_the_end() {
     story.observe(Observation::Holds { node: C, records: vec![value, deletion] });
     story.breaks(Promise::P4, "holds the deleted version");
 }
+
+#[test]
+fn a_deletion_that_is_repeated_must_be_followed_by_the_value_that_undid_it() {
+    for is_followed in [true, false] {
+        let (mut story, _, deletion) = deleted(Story::new());
+        story.deliver(&deletion, &[A, B, C]);
+        let later = story.at(2.0).write(B, TILE);
+        story.deliver(&later, &[A, B, C]);
+        story.at(3.0).observe(Observation::FloorsLost(C));
+        story.at(4.0).deliver(&deletion, &[C]);
+        if is_followed {
+            story.deliver(&later, &[C]);
+            story.keeps_all();
+        } else {
+            story.breaks(Promise::P4, "did not end with");
+        }
+    }
+}
