@@ -47,10 +47,6 @@ impl Deletions {
         known.into_iter().flatten().map(|(version, entry)| ((*version, entry.origin), entry))
     }
 
-    pub fn is_deletion(&self, facts: &Facts, slot: usize, version: u64) -> bool {
-        self.of(facts, slot).any(|(rank, _)| rank == (version, facts.history.slots[slot].origin))
-    }
-
     pub fn may_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {
         self.of(facts, slot).any(|(rank, _)| rank > (version, facts.history.slots[slot].origin))
     }

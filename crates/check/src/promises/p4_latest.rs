@@ -246,7 +246,7 @@ impl Latest {
                 Some((entry, version)) => Sight::of(at, entry, *version).goes_back(facts, slot, &before),
                 None => lasting && (each_origin || values.iter().all(loses)),
             };
-            let comes_back = self.deletions.is_deletion(facts, slot, before.version)
+            let comes_back = facts.history.is_deletion(&before.entry(facts, slot))
                 && values.iter().any(|value| !is_deletion(value) && loses(value));
             if goes_back || comes_back {
                 violations.add(Promise::P4, at, node, || {
