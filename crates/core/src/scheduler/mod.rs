@@ -280,10 +280,10 @@ impl Scheduler {
     }
 
     /// Whether a new record for one addressee should ask for an answer. That costs a frame, and brings a retransmission
-    /// far sooner, so it is done unless records come thick.
+    /// far sooner, so it is done unless frames queue. Where records come thick, any queue rules it out.
     pub fn may_ask(&self, now: Time, grant: &Grant) -> bool {
-        self.outlets[grant.outlet].last_record + self.round() < now
-            && self.delay.queue(now) < self.queue_target() * 2.0
+        let is_sparse = self.outlets[grant.outlet].last_record + self.round() < now;
+        self.delay.queue(now) < self.queue_target() * if is_sparse { 2.0 } else { 0.25 }
     }
 
     /// When an outlet last sent bulk.

@@ -95,7 +95,9 @@ impl Probes {
             false => usual * 2.0,
         };
         let is_chased = is_near && needed <= now + DEADLINE;
-        let gap = if is_chased || is_hinted || is_near && !is_racing { gap.min(usual / 4.0) } else { gap };
+        let gap = if is_hinted || is_near && !is_racing { gap.min(usual / 4.0) } else { gap };
+        // Half of the time may be gone before a loss shows, and a burst of loss takes more tries than the mean loss.
+        let gap = if is_chased { gap.min(usual / 2.0 / tries(links, outlet)) } else { gap };
         let due = outlet
             .about(Duration::from_secs_f64(gap.max(LEAST_GAP)).max(queue))
             .max(self.paid_at[usize::from(!is_racing)]);
@@ -125,7 +127,8 @@ impl Probes {
             false => (self.tuning.idle_probe_share, self.team_size),
         };
         let paid_at = &mut self.paid_at[usize::from(!is_racing)];
-        let saved = Duration::from_secs_f64(self.tuning.probe_burst / share);
+        let burst = if is_racing { self.tuning.probe_burst } else { self.tuning.idle_probe_burst };
+        let saved = Duration::from_secs_f64(burst / share);
         let price = (air * sharers as u32).mul_f64((1.0 + crowding) / share);
         *paid_at = (*paid_at).max(now - saved) + price * VAIN_TRIES;
         if let Some(node) = outlet.to {

@@ -110,15 +110,17 @@ tuning! {
     /// Without broadcast, the share that the team's frames for new values may take.
     value_share = 0.5,
     /// The share in which writers of time-sensitive records probe for absent nodes.
-    probe_share = 0.45,
+    probe_share = 0.6,
     /// The share in which all other nodes do.
-    idle_probe_share = 0.15,
+    idle_probe_share = 0.05,
     /// The gap between probes for one node, while a record waits.
     probe_gap = 0.19,
-    /// The airtime that the team may spend on probes at once.
-    probe_burst = 0.15,
+    /// The airtime that writers may spend on probes at once.
+    probe_burst = 0.1,
+    /// The same for all other nodes. Each that they find starts a greeting, just when the writers need the air.
+    idle_probe_burst = 0.01,
     /// The airtime of bulk that may be sent to a node since it was last heard.
     window = 0.018,
     /// The share for probes beyond those that the known losses call for.
-    spare_share = 0.04,
+    spare_share = 0.1,
 }
