@@ -1,7 +1,8 @@
 //! Finds out whether the log is a backup that has been put back (P4).
 //!
-//! Copying a file gives it a new birth time, and no tool can set that. So the log notes the birth time of its newest
-//! segment. That misses a disk image and a file system without birth times, for which the operator says so instead.
+//! A copy that is a new file has a new birth time, and no tool can set that. So the log notes the birth time of its
+//! newest segment. That misses a disk image, a copy over the existing file, a file that is moved back and a file system
+//! without birth times, for which the operator says so instead.
 
 use rille_log::Log;
 use serde::{Deserialize, Serialize};
