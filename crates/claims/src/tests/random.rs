@@ -411,7 +411,7 @@ fn chosen_seeds() -> Range<u64> {
 
 #[test]
 fn random_faults_break_no_promise() {
-    let counts = check_seeds(0..600);
+    let counts = check_seeds(0..1000);
     let faults = [counts.crashes, counts.wipes, counts.rollbacks, counts.prunings, counts.retirements];
     assert!(faults.iter().all(|&count| count > 50), "a kind of fault is too rare: {counts:?}");
     let changes = [counts.changes, counts.revocations, counts.changed_teams, counts.grown_teams];
