@@ -23,12 +23,21 @@ fn is_excused(facts: &Facts, call: &Call) -> bool {
         let mut writes = facts.history.writes_of(call.write.slot as usize);
         facts.history.life(call.origin) > 0 || writes.any(|other| other.write.called >= call.write.called)
     };
+    // The history has no keys of `none` records, so any later one of the type may have superseded it.
+    let is_followed = || {
+        let mut writes = facts.history.stream(call.origin, call.kind).entries();
+        let is_later = |other: &Call| {
+            (other.origin, other.kind) == (call.origin, call.kind) && other.number > call.number
+        };
+        writes.any(|other| other.write.called >= call.write.called)
+            || facts.history.unanswered().any(is_later)
+    };
     // Nobody else has a `none` record, and only a named cursor keeps a superseded one from being pruned.
     let may_be_pruned = facts.setup.may_prune && !facts.setup.named_cursors.contains(call.origin);
     facts.expiry(call.kind).is_some()
         || facts.world.lost_disks(call.write.called).contains(call.origin)
         || facts.def(call.kind).policy == Policy::Latest && is_superseded()
-        || facts.def(call.kind).policy == Policy::None && may_be_pruned
+        || facts.def(call.kind).policy == Policy::None && may_be_pruned && is_followed()
 }
 
 pub fn is_settled(facts: &Facts) -> bool {

@@ -67,3 +67,21 @@ fn a_crash_must_leave_a_batch_whole_or_absent() {
         }
     }
 }
+
+#[test]
+fn pruning_excuses_a_none_record_of_a_batch_only_if_it_is_superseded() {
+    for is_superseded in [true, false] {
+        let mut story = Story::with(rille_check::Setup { may_prune: true, ..setup() });
+        let batch = [FINDING, DIARY].map(|kind| story.call(A, kind));
+        story.observe(rille_check::Observation::Batch(batch.iter().map(|record| record.id.seq).collect()));
+        story.at(1.0).restart(A, None);
+        story.deliver(&batch[0], &[A, B, C]);
+        if is_superseded {
+            let later = story.at(2.0).write(A, DIARY);
+            story.deliver(&later, &[A]);
+            story.keeps_all();
+        } else {
+            story.breaks(Promise::P1, "saved in part");
+        }
+    }
+}
