@@ -7,10 +7,8 @@ import signal
 import subprocess
 from pathlib import Path
 
-import rille
-
 from .disk import FAULTS, Disk
-from .record import Event, Recorder, is_loading, name_of
+from .record import Event, Recorder, is_loading, name_of, now
 
 DISK_ACTIONS = ("keep", "back-up", "join", *FAULTS)
 PATIENCE = 120.0
@@ -22,6 +20,11 @@ _DAMAGED = 3
 def _name_of_export(record: Event) -> str:
     payload = record["text"].encode() if "text" in record else base64.b64decode(record["base64"])
     return name_of(record["type"], record["origin"], record["key"], payload)
+
+
+def _catches_sigterm(pid: int) -> bool:
+    caught = Path(f"/proc/{pid}/status").read_text().partition("SigCgt:")[2].split()[0]
+    return bool(int(caught, 16) >> (signal.SIGTERM - 1) & 1)
 
 
 class Machine:
@@ -85,8 +88,11 @@ class Machine:
 
     async def terminate(self) -> None:
         """Asks the node to stop, as its service manager would. No program can catch a signal as it starts."""
-        async with rille.AsyncClient(self.directory, patience=PATIENCE) as client:
-            await client.status()
+        limit = now() + PATIENCE
+        while self._process and self._process.poll() is None and now() < limit:
+            if _catches_sigterm(self._process.pid):
+                break
+            await asyncio.sleep(0.001)
         self.signal(signal.SIGTERM)
         try:
             if self._process:
