@@ -1,0 +1,49 @@
+# Tests that were changed after 0.3.0
+
+A fault test may change only if it was wrong or its mechanism is gone, and then its replacement must be as strict. This
+is a model's review of such changes, against `docs/promises.md`. That model wrote none of them. It read the diffs and compared the names of all
+tests. It did not replay the seeds that the commits cite, and compared the largest rewrites (3eb8458, 2ba57f0, the
+audit) by their rules and test names, not case by case.
+
+## Laxer than the promise, and tightened
+
+| commit | what was too lax | now |
+| --- | --- | --- |
+| ecf5cb5 | A client without floors could be given a deletion again, and never the value that undid it. | That value is owed again. |
+| 2c3bd19 | Where pruning was possible, any `none` record could be missing from a batch, a current value too. | Only one that a later record of its type follows. The checker keeps no keys of `none` records, so a later record of another key still excuses it. |
+| 3a659f9 | The test was wrong, but waiting for a status left out SIGTERM while the log opens. | The audit waits only until the signal is caught. 40 starts that were stopped so all ended cleanly. |
+| 8178db0, not marked as a correction | The random test of claims went from 1,000 seeds to 600. | 1,000, which pass. |
+| 2b66067 | A newcomer could be told of a gap for any record. | b797828 had tightened it already. |
+
+The two changes to the checker raised no violation in disk seeds 772001 to 774000.
+
+## Laxer, and still so
+
+| commit | what is laxer |
+| --- | --- |
+| 00fdf34, not marked | P6 is not enforced in any swarm case with a newcomer, even between founders or long after the join. The promise has no such exception. It should exempt only the newcomer, until its teammates have heard of it. |
+| 3eb8458 | The disk swarm's own test wanted over half of the faults to hit disks. It now wants a third, and leaves the clients' faults out of the count. The commit does not say so. |
+| 3eb8458 and later | The swarm draws other cases from the same seeds, so the old seeds in `swarm_regressions.rs` no longer replay the failures that they were kept for. |
+| ecf5cb5 | The repeated deletion is excused for any client that has lost its floors, also on an intact disk and without a named cursor. `docs/report.md` allows going back only after a lost disk or an expiry. |
+| cea4eaa, not marked | Without `--deadline`, the audit accepts `OverRate` for any time-sensitive write. `scripts/test` runs it without. |
+
+## Accepted
+
+| commits | why |
+| --- | --- |
+| 3eb8458 otherwise, 2ba57f0 | Raising values is gone. The new tests and checks hold the promise itself, under its stated conditions. |
+| 0bae331 | A subscriber without floors may go back after a restore. The new check of what each node holds is stricter. |
+| 8f6f6f2, 530b811 | Nobody holds a value that has expired and that its client has forgotten. |
+| 0e52656, 6565277 | Those subscribers were not owed the records. |
+| 82a06b5, 15ec98d, c058c3e | The pruning is promised, and each covered record must still qualify for a gap. |
+| 6aeddca | P2 promises a write or a newer version. ecf5cb5 narrowed the excuse. |
+| 0d5450e | The excuse needs a revocation from that node during its claim, and a test shows that it does. |
+| 1b9c18f | The majority does shrink. It counts from the call to retire, the earliest time that the audit can know. |
+| f470b16, 158ea16 | The first gave up the lost disk. The second put it back with a fourth node. |
+| 51e0472, afa594d | Only the set-up had counted on a mechanism that is gone. Some of the tests now demand more records. |
+| a68d378 | The tests lose a link again. On two of three nodes a token that has passed the gap no longer gets the records that a backup brings back. 0.3.0 gave them, but the promise allows the gap, since they were never replicated. |
+| 5a35860 | The limits follow the promised half of the air. |
+| 7e03eab, fc64ecb | The set-up was wrong. The second now holds three nodes to the limit instead of one. |
+
+Other tests that were removed went with their mechanisms (turns, rumours, the old tile coder), or have successors under
+other names.
