@@ -1,7 +1,7 @@
 //! Reading without a ballot.
 //!
-//! A node raises a numbered barrier, and recovered teammates echo it. An echo follows all its sender's votes, so after
-//! a majority's echoes the node has heard of every promise and value that had a majority when the barrier went up.
+//! A node raises a numbered barrier, and recovered teammates acknowledge it. An ack follows all its sender's votes, so after
+//! a majority's acks the node has heard of every promise and value that had a majority when the barrier went up.
 
 use std::collections::BTreeMap;
 
@@ -16,10 +16,10 @@ pub struct Barriers {
     raised: u32,
     /// The newest that it wants; at most one more.
     wanted: u32,
-    /// The newest that a majority has echoed.
+    /// The newest that a majority has acknowledged.
     passed: u32,
     heard: BTreeMap<NodeId, (BootId, u32)>,
-    echoed: BTreeMap<NodeId, (BootId, u32)>,
+    acked: BTreeMap<NodeId, (BootId, u32)>,
 }
 
 impl Barriers {
@@ -44,41 +44,41 @@ impl Barriers {
     }
 
     /// What the next message says: the barrier that this node waits for, or 0. With `wants_all`, it goes on
-    /// waiting after a majority has echoed.
+    /// waiting after a majority has acknowledged.
     pub fn raise(&mut self, wants_all: bool) -> u32 {
         self.raised = self.wanted;
         if self.has_passed(self.raised) && !wants_all { 0 } else { self.raised }
     }
 
-    pub fn hear_echo(&mut self, from: NodeId, boot: BootId, number: u32) {
+    pub fn hear_ack(&mut self, from: NodeId, boot: BootId, number: u32) {
         self.heard.insert(from, (boot, number));
     }
 
-    /// The teammates whose echo of barrier `number` counts.
-    pub fn echoes(&self, number: u32, peers: &Peers) -> NodeSet {
-        let counts = |node, boot, echo| echo >= number && peers.counts(node, boot);
+    /// The teammates whose ack of barrier `number` counts.
+    pub fn acks(&self, number: u32, peers: &Peers) -> NodeSet {
+        let counts = |node, boot, ack| ack >= number && peers.counts(node, boot);
         self.heard
             .iter()
-            .filter(|&(&node, &(boot, echo))| counts(node, boot, echo))
+            .filter(|&(&node, &(boot, ack))| counts(node, boot, ack))
             .map(|(&node, _)| node)
             .collect()
     }
 
-    /// Passes the barriers that `needed` teammates have echoed, and tells whether there were any.
+    /// Passes the barriers that `needed` teammates have acknowledged, and tells whether there were any.
     pub fn advance(&mut self, needed: usize, peers: &Peers) -> bool {
         let before = self.passed;
-        while self.passed < self.raised && self.echoes(self.passed + 1, peers).len() >= needed {
+        while self.passed < self.raised && self.acks(self.passed + 1, peers).len() >= needed {
             self.passed += 1;
         }
         self.passed > before
     }
 
-    /// Echoes each teammate's newest barrier once, or once more for a snapshot.
-    pub fn say_echoes(&mut self, snapshot: bool, peers: &Peers, items: &mut Vec<Item>) {
+    /// Acknowledges each teammate's newest barrier once, or once more for a snapshot.
+    pub fn say_acks(&mut self, snapshot: bool, peers: &Peers, items: &mut Vec<Item>) {
         for (node, head) in peers.heads().filter(|(_, head)| head.barrier > 0) {
             let barrier = (head.position.boot, head.barrier);
-            if self.echoed.insert(node, barrier) != Some(barrier) || snapshot {
-                items.push(Item::Echo(node, head.position.boot, head.barrier));
+            if self.acked.insert(node, barrier) != Some(barrier) || snapshot {
+                items.push(Item::Ack(node, head.position.boot, head.barrier));
             }
         }
     }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use rille_types::{BootId, MAX_NODES, NodeId, NodeSet, Time};
 
 use crate::barrier::Barriers;
-use crate::bids::Bids;
 use crate::calls::Calls;
+use crate::intents::Intents;
 use crate::job::{Goal, Job};
 use crate::peers::Peers;
 use crate::retirements::Retirements;
@@ -41,7 +41,7 @@ pub struct Claims {
     pub(crate) tasks: Tasks,
     pub(crate) peers: Peers,
     pub(crate) barriers: Barriers,
-    pub(crate) bids: Bids,
+    pub(crate) intents: Intents,
     pub(crate) retirements: Retirements,
     pub(crate) calls: Calls,
     /// This node's last message.
@@ -82,7 +82,7 @@ impl Claims {
             tasks: Tasks::default(),
             peers: Peers::new(&config),
             barriers: Barriers::default(),
-            bids: Bids::default(),
+            intents: Intents::default(),
             retirements: Retirements::default(),
             calls: Calls::default(),
             sent: None,
@@ -141,15 +141,15 @@ impl Claims {
         self.advance_recovery();
         self.advance_retirements();
         self.confirm_own_tasks(!was_recovered);
-        let echoes_needed = self.roster.majority() - usize::from(self.recovered);
-        if self.barriers.advance(echoes_needed, &self.peers) {
+        let acks_needed = self.roster.majority() - usize::from(self.recovered);
+        if self.barriers.advance(acks_needed, &self.peers) {
             self.calls.stir_all();
         }
-        self.accept_bids();
+        self.accept_intents();
         self.advance_calls();
         self.advance_succession();
         // A team of one passes its barriers alone, so no message will wake it.
-        self.woken |= echoes_needed == 0 && self.barriers.is_due();
+        self.woken |= acks_needed == 0 && self.barriers.is_due();
         self.speak(self.recovered != was_recovered);
         self.outputs.extend(self.calls.answers.drain(..));
         self.show_changes();

@@ -34,7 +34,7 @@ impl Claims {
                         self.tasks.mark_due(&task);
                     }
                     if votes {
-                        self.bids.hear_vote(&task, from, boot, &fact);
+                        self.intents.hear_vote(&task, from, boot, &fact);
                     }
                     if let Some(job) = self.calls.jobs.get_mut(&task).and_then(|queue| queue.front_mut()) {
                         if votes {
@@ -43,12 +43,12 @@ impl Claims {
                         self.calls.stirred.insert(task);
                     }
                 }
-                Item::Echo(node, echoed, number) if votes && (node, echoed) == (me, self.config.boot) => {
-                    self.barriers.hear_echo(from, boot, number);
+                Item::Ack(node, acked, number) if votes && (node, acked) == (me, self.config.boot) => {
+                    self.barriers.hear_ack(from, boot, number);
                 }
                 Item::Retire(node, voters) => self.retirements.agree(node, voters | NodeSet::of(me)),
                 Item::Resend(nodes) => self.snapshot_wanted |= nodes.contains(me),
-                Item::Echo(..) | Item::Boot(..) | Item::Boots(..) | Item::Roster(_) => {}
+                Item::Ack(..) | Item::Boot(..) | Item::Boots(..) | Item::Roster(_) => {}
             }
         }
     }
@@ -85,7 +85,7 @@ impl Claims {
         self.peers.say(snapshot, &mut items);
         self.retirements.say(snapshot, &mut items);
         if self.recovered {
-            self.barriers.say_echoes(snapshot, &self.peers, &mut items);
+            self.barriers.say_acks(snapshot, &self.peers, &mut items);
         }
         let speaks = must_speak || self.barriers.is_due() || !items.is_empty();
         let message = speaks.then(|| Message {

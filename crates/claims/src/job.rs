@@ -53,8 +53,8 @@ pub enum Step {
 #[derive(Clone, Debug, Hash)]
 struct Round {
     ballot: Ballot,
-    /// The fencing number of the free value that its bid builds on, if it made one. It may then propose from no other.
-    bid: Option<u64>,
+    /// The fencing number of the free value that its intent builds on, if it made one. It may then propose from no other.
+    intent: Option<u64>,
     /// `None` while it collects promises.
     value: Option<Value>,
     promises: Votes,
@@ -79,7 +79,7 @@ pub struct Job {
     barrier: Option<u32>,
     /// A chosen value can answer the call if its ballot reaches this. It is then recent enough, and no proposal of
     /// this node, from this boot or a dead one, can still replace it. Unknown until a majority has been heard.
-    floor: Option<Option<Ballot>>,
+    least_ballot: Option<Option<Ballot>>,
     round: Option<Round>,
     patience: Option<Patience>,
     rounds_started: u32,
@@ -95,7 +95,7 @@ impl Job {
             goal,
             call,
             barrier: None,
-            floor: None,
+            least_ballot: None,
             round: None,
             patience: None,
             rounds_started: 0,
@@ -106,7 +106,7 @@ impl Job {
 
     /// A confirmation that starts from a barrier which has just passed.
     pub fn confirm_after_barrier(register: &Register) -> Self {
-        Self { floor: Some(register.promised), ..Self::new(Goal::Confirm, None) }
+        Self { least_ballot: Some(register.promised), ..Self::new(Goal::Confirm, None) }
     }
 
     /// Forgets its round and its barriers, but not what its proposals may have done.
@@ -136,9 +136,9 @@ impl Job {
     /// The teammates that have answered what this job now waits for.
     pub fn answered(&self, peers: &Peers, barriers: &Barriers) -> NodeSet {
         match (&self.patience, &self.round, self.barrier) {
-            (Some(patience), ..) => barriers.echoes(patience.barrier, peers),
+            (Some(patience), ..) => barriers.acks(patience.barrier, peers),
             (None, Some(round), _) => round.voters(peers),
-            (None, None, Some(barrier)) => barriers.echoes(barrier, peers),
+            (None, None, Some(barrier)) => barriers.acks(barrier, peers),
             (None, None, None) => NodeSet::EMPTY,
         }
     }
@@ -157,13 +157,17 @@ impl Job {
         if let Some(step) = self.drive_round(register, context) {
             return step;
         }
-        if self.floor.is_none() && self.barrier.is_some_and(|barrier| context.barriers.has_passed(barrier)) {
-            self.floor = Some(register.promised);
+        if self.least_ballot.is_none()
+            && self.barrier.is_some_and(|barrier| context.barriers.has_passed(barrier))
+        {
+            self.least_ballot = Some(register.promised);
         }
 
         let value = register.chosen_value();
         let wants_change = self.change(&value, context) != value;
-        if !wants_change && self.floor.is_some_and(|floor| register.chosen_ballot() >= floor) {
+        if !wants_change
+            && self.least_ballot.is_some_and(|least_ballot| register.chosen_ballot() >= least_ballot)
+        {
             return self.outcome(&value, context).map_or(Step::Wait(Time::NEVER), Step::Finish);
         }
         let rival = register.open_ballot().filter(|&ballot| !context.peers.abandoned(ballot));
@@ -186,13 +190,13 @@ impl Job {
         };
         let ballot = Ballot { round, node: context.config.me, boot: context.config.boot };
         let base = register.accepted_value();
-        let bid = (self.goal == Goal::Claim && base.owner == Owner::Nobody).then_some(base.fence);
+        let intent = (self.goal == Goal::Claim && base.owner == Owner::Nobody).then_some(base.fence);
         let (promises, acceptances) = Default::default();
-        self.round = Some(Round { ballot, bid, value: None, promises, acceptances });
-        self.floor = self.floor.and(Some(Some(ballot)));
+        self.round = Some(Round { ballot, intent, value: None, promises, acceptances });
+        self.least_ballot = self.least_ballot.and(Some(Some(ballot)));
         self.patience = None;
         self.rounds_started += 1;
-        Step::Say(bid.map_or(Fact::Promised(ballot), |fence| Fact::Bid(ballot, fence)))
+        Step::Say(intent.map_or(Fact::Promised(ballot), |fence| Fact::Intent(ballot, fence)))
     }
 
     /// `None` if this node has no round that is still the highest.
@@ -206,22 +210,22 @@ impl Job {
         if highest && context.recovered {
             voters.insert(me);
         }
-        // Teammates may have counted the promises for a bid before this node could.
-        let bid_taken = round.value.is_none() && register.accepted_ballot() == Some(ballot);
-        if voters.len() < context.roster.majority() && !bid_taken {
+        // Teammates may have counted the promises for an intent before this node could.
+        let intent_taken = round.value.is_none() && register.accepted_ballot() == Some(ballot);
+        if voters.len() < context.roster.majority() && !intent_taken {
             return highest.then_some(Step::Wait(Time::NEVER));
         }
         match round.value.clone() {
             Some(value) => Some(Step::Say(Fact::Chosen(Proposal { ballot, value }, voters))),
             None if !highest => None,
-            None if !bid_taken
-                && round.bid.is_some_and(|fence| base != Value { owner: Owner::Nobody, fence }) =>
+            None if !intent_taken
+                && round.intent.is_some_and(|fence| base != Value { owner: Owner::Nobody, fence }) =>
             {
                 Some(self.start_round(register, context))
             }
             None => {
                 round.value = Some(next.clone());
-                self.floor = Some(Some(ballot));
+                self.least_ballot = Some(Some(ballot));
                 self.held |= base.owner == Owner::Holder(me);
                 if matches!(self.goal, Goal::Revoke(_)) && next != base {
                     self.taken = base.node().map(|node| (node, base.fence));

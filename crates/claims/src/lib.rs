@@ -14,11 +14,11 @@
 
 mod api;
 mod barrier;
-mod bids;
 mod boots;
 mod calls;
 mod claims;
 mod exchange;
+mod intents;
 mod job;
 mod peers;
 mod register;

@@ -70,7 +70,7 @@ impl Claims {
             () => {
                 let job = self.calls.jobs.values().find_map(|queue| queue.front());
                 let answered = match (self.barriers.awaited(), job) {
-                    (Some(barrier), _) => self.barriers.echoes(barrier, &self.peers),
+                    (Some(barrier), _) => self.barriers.acks(barrier, &self.peers),
                     (None, job) => job?.answered(&self.peers, &self.barriers),
                 };
                 Obstacle::Silence(self.teammates() - answered)
@@ -108,7 +108,7 @@ impl Claims {
     }
 
     fn explain_barrier(&self, barrier: u32) -> Wait {
-        self.explain(self.barriers.echoes(barrier, &self.peers))
+        self.explain(self.barriers.acks(barrier, &self.peers))
     }
 
     fn explain(&self, answered: NodeSet) -> Wait {

@@ -105,7 +105,7 @@ impl Claims {
 
     /// The voters that have been heard since `barrier` went up, this node included.
     pub(crate) fn running(&self, barrier: u32) -> NodeSet {
-        self.barriers.echoes(barrier, &self.peers) | NodeSet::of(self.config.me)
+        self.barriers.acks(barrier, &self.peers) | NodeSet::of(self.config.me)
     }
 
     /// Closes, and enters the next roster once the collection is complete.

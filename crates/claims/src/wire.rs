@@ -70,7 +70,7 @@ pub enum Item {
     /// The sender knows of this boot, which is also its reply to that boot's recovery.
     Boot(NodeId, BootId),
     /// The sender has heard this boot's barrier with this number.
-    Echo(NodeId, BootId, u32),
+    Ack(NodeId, BootId, u32),
     /// These nodes agree to retire that one.
     Retire(NodeId, NodeSet),
     /// The sender has a gap in these nodes' messages, and needs their snapshots.
@@ -94,13 +94,13 @@ pub enum Fact {
     Chosen(Proposal, NodeSet),
     /// A promise by the ballot's owner, who will claim the task with it if that is free at this fencing number, and
     /// will otherwise propose nothing with it.
-    Bid(Ballot, u64),
+    Intent(Ballot, u64),
 }
 
 impl Fact {
     pub fn ballot(&self) -> Ballot {
         match self {
-            Self::Promised(ballot) | Self::Bid(ballot, _) => *ballot,
+            Self::Promised(ballot) | Self::Intent(ballot, _) => *ballot,
             Self::Accepted(proposal) | Self::Overtaken(proposal) | Self::Chosen(proposal, _) => {
                 proposal.ballot
             }
@@ -109,7 +109,7 @@ impl Fact {
 
     pub fn proposal(&self) -> Option<&Proposal> {
         match self {
-            Self::Promised(_) | Self::Bid(..) => None,
+            Self::Promised(_) | Self::Intent(..) => None,
             Self::Accepted(proposal) | Self::Overtaken(proposal) | Self::Chosen(proposal, _) => {
                 Some(proposal)
             }
@@ -140,7 +140,7 @@ impl Message {
         message.items.retain(|item| !is_early(item));
         let fits = |item: &Item| match item {
             Item::Task(_, fact) => fact.fits(config, roster.size),
-            Item::Boot(node, _) | Item::Boots(node, _) | Item::Echo(node, ..) | Item::Retire(node, _) => {
+            Item::Boot(node, _) | Item::Boots(node, _) | Item::Ack(node, ..) | Item::Retire(node, _) => {
                 node.index() < MAX_NODES
             }
             Item::Resend(_) => true,

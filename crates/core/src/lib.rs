@@ -17,7 +17,7 @@ mod batch;
 mod bucket;
 mod bulk;
 mod codec;
-mod giants;
+mod deferred;
 mod link;
 mod node;
 mod offline;
@@ -32,7 +32,7 @@ mod wire;
 
 pub use api::*;
 pub use batch::Batch;
-pub use giants::Giants;
+pub use deferred::Deferred;
 pub use node::{Config, Node, OpenError, Sender, Transmit};
 pub use offline::{Archive, Archived};
 pub use scheduler::Tuning;

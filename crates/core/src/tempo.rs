@@ -38,7 +38,7 @@ pub struct Tempo {
     /// The least gap before a frame that only says which time-sensitive parts have arrived.
     pub answer_gap: Duration,
     /// The longest silence while time-sensitive records are about, which need prompt acknowledgement.
-    pub brisk_beacon: Duration,
+    pub fast_beacon: Duration,
     /// The longest silence while bulk is arriving. Its senders go on into an outage for this long.
     pub receiving_beacon: Duration,
     /// The longest silence otherwise.
@@ -67,7 +67,7 @@ impl Tempo {
             full_frame: Duration::ZERO,
             beacon_round: Duration::ZERO,
             answer_gap: Duration::ZERO,
-            brisk_beacon: Duration::ZERO,
+            fast_beacon: Duration::ZERO,
             receiving_beacon: Duration::ZERO,
             idle_beacon: Duration::ZERO,
             echo_round: Duration::ZERO,
@@ -81,8 +81,8 @@ impl Tempo {
         let beacon_round = tempo.airtime(SEAL_BYTES + 4 + 2 * size as usize) * size * copies;
         tempo.full_frame = tempo.airtime(tempo.frame_bytes);
         (tempo.beacon_round, tempo.answer_gap) = (beacon_round, beacon_round * 2 / copies);
-        // A round of bare beacons takes at most a sixth of the air when brisk, and 2% when idle.
-        tempo.brisk_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
+        // A round of bare beacons takes at most a sixth of the air when fast, and 2% when idle.
+        tempo.fast_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
         tempo.idle_beacon = (beacon_round * 50).clamp(ms(500), ms(5000));
         tempo.echo_round = tempo.bytes_time(ECHO_BYTES) * size * (size - 1);
         let greeting_round = beacon_round + tempo.echo_round;
@@ -94,7 +94,7 @@ impl Tempo {
         let summary_round = tempo.bytes_time(40) * size * size;
         tempo.summary_delay = (summary_round * SUMMARY_ROUNDS).clamp(ms(250), ms(20_000));
         // Summaries then come about twice as often, so this costs no frames, and one that is lost stops no sender.
-        tempo.receiving_beacon = (tempo.summary_delay * 5 / 4).clamp(tempo.brisk_beacon, tempo.idle_beacon);
+        tempo.receiving_beacon = (tempo.summary_delay * 5 / 4).clamp(tempo.fast_beacon, tempo.idle_beacon);
         tempo
     }
 
@@ -129,7 +129,7 @@ impl Tempo {
 
     /// How long bytes on their way are neither sent again nor mixed, unless a summary settles the matter.
     pub fn flight_time(&self, summary_delay: Duration) -> Duration {
-        summary_delay.mul_f64(FLIGHT_DELAYS) + self.brisk_beacon + self.full_frame * 4
+        summary_delay.mul_f64(FLIGHT_DELAYS) + self.fast_beacon + self.full_frame * 4
     }
 }
 

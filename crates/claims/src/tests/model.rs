@@ -184,7 +184,7 @@ fn contest(size: usize, disk_faults: usize) -> Model {
     Model { size, disk_faults, opening, scripts, pile: 1, faults, by_groups: true, depth: 0 }
 }
 
-/// Three nodes. The first has two claims open and goes on asking, while the last is releasing the task. An echo from
+/// Three nodes. The first has two claims open and goes on asking, while the last is releasing the task. An ack from
 /// before that release is still on its way.
 fn piled_calls(depth: usize) -> Model {
     let [claim, release] = [Request::Claim, Request::Release].map(|request| request("task".into()));
@@ -194,8 +194,8 @@ fn piled_calls(depth: usize) -> Model {
     ];
     let (all, rest) = (NodeSet(0b111), NodeSet(0b110));
     let grant = [Move::Ask(1), Move::Settle(all)];
-    let echo = [Move::Ask(0), Move::Ask(0), Move::Deliver(NodeId(1), (NodeId(0), 1))];
-    let opening = [&grant[..], &echo, &[Move::Ask(1), Move::Trip(rest), Move::Trip(rest)]].concat();
+    let ack = [Move::Ask(0), Move::Ask(0), Move::Deliver(NodeId(1), (NodeId(0), 1))];
+    let opening = [&grant[..], &ack, &[Move::Ask(1), Move::Trip(rest), Move::Trip(rest)]].concat();
     Model { opening, scripts, pile: 5, by_groups: false, depth, ..contest(3, 1) }
 }
 

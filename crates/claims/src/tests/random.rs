@@ -219,7 +219,7 @@ impl<'a> Run<'a> {
         self.world.settle(self.group);
     }
 
-    /// The worst case for barriers: a node hears echoes from before a release, and has asked again since.
+    /// The worst case for barriers: a node hears acks from before a release, and has asked again since.
     fn lag(&mut self, node: NodeId) {
         let others = self.group - NodeSet::of(node);
         let Some(holder) = others.iter().choose(&mut self.random) else { return };

@@ -147,19 +147,19 @@ fn a_dead_boots_claim_cannot_surface_after_mine() {
 }
 
 #[test]
-fn a_dead_boots_bid_that_arrives_late_is_not_taken() {
+fn a_dead_boots_intent_that_arrives_late_is_not_taken() {
     let world = &mut World::settled(5, 1, None);
     world.ask(A, claim());
     world.swap_disk(A, Disk::default());
     world.boot(A);
-    let late_bid = (A, 1);
+    let late_intent = (A, 1);
     while world.answers[A.index()].is_none() {
         if world.oracle.may_ask(A, &Request::Mine, 1) {
             world.ask(A, Request::Mine);
         }
         for node in world.team().iter() {
             for (stream, _) in world.unread(node, world.team()) {
-                world.deliver(node, stream, if stream == late_bid { 0 } else { usize::MAX });
+                world.deliver(node, stream, if stream == late_intent { 0 } else { usize::MAX });
             }
             world.run(node);
         }

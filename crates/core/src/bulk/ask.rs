@@ -99,7 +99,7 @@ impl Bulk {
 
     /// Sends as many reminders and questions as there is air for.
     pub(super) fn follow_up(&mut self, cx: &Context) {
-        let patience = self.tempo.brisk_beacon * QUIET_BEACONS;
+        let patience = self.tempo.fast_beacon * QUIET_BEACONS;
         let is_quiet = |node: &NodeId| {
             cx.links.session(*node).since.max(self.follow_ups.introduced_at[node.index()]) + patience < cx.now
         };

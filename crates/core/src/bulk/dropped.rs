@@ -10,7 +10,7 @@ use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
-use super::shelf::{Term, resolved};
+use super::mix_cache::{Term, resolved};
 use super::{Bulk, Context};
 use crate::wire::{Draft, Item};
 

@@ -7,7 +7,7 @@ use super::{Bulk, Context, NodeView};
 use crate::Counters;
 use crate::store::Transit;
 use crate::tempo::Class;
-use crate::wire::{Item, Loss, Summary, ValueItem};
+use crate::wire::{GivenUp, Item, Summary, ValueItem};
 
 impl Bulk {
     /// Takes one item of a frame of `from`. Items that are not about runs are ignored.
@@ -40,13 +40,13 @@ impl Bulk {
                     self.wake(no);
                 }
             }
-            Item::Loss { run, loss } => {
+            Item::GivenUp { run, given_up } => {
                 for stretch in
-                    self.resolve(cx, from, run, loss.edges().chain(loss.forfeit).max().unwrap_or(0))
+                    self.resolve(cx, from, run, given_up.edges().chain(given_up.forfeit).max().unwrap_or(0))
                 {
-                    let loss = stretch.loss(loss);
-                    if loss != Loss::default() {
-                        cx.store.learn_loss(stretch.no, &loss);
+                    let given_up = stretch.given_up(given_up);
+                    if given_up != GivenUp::default() {
+                        cx.store.learn_given_up(stretch.no, &given_up);
                     }
                 }
             }
@@ -69,7 +69,7 @@ impl Bulk {
             }
             Item::AskWhole { run, end } => {
                 for (no, last_byte) in self.resolve_range(cx, from, run, &(end - 1..*end)) {
-                    self.vouch.asked(cx, no, last_byte.end);
+                    self.confirmations.asked(cx, no, last_byte.end);
                 }
             }
             Item::Whole { run, range, whole } => {

@@ -7,6 +7,7 @@
 mod ask;
 mod bisect;
 mod clique;
+mod confirm;
 mod dropped;
 mod duty;
 mod fairness;
@@ -18,12 +19,12 @@ mod learn;
 mod level;
 mod lineage;
 mod mix;
+mod mix_cache;
 mod names;
 mod offer;
 mod queries;
 mod repair;
 mod route;
-mod shelf;
 mod spread;
 mod standing;
 mod survey;
@@ -32,7 +33,6 @@ mod transit;
 mod translate;
 mod tries;
 mod unmix;
-mod vouch;
 mod weights;
 mod worth;
 
@@ -44,6 +44,7 @@ use rille_log::RunNo;
 use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 
 use self::ask::FollowUps;
+use self::confirm::Confirmations;
 use self::dropped::{Dropped, Report};
 use self::fairness::Fairness;
 use self::hearsay::Hearsay;
@@ -52,18 +53,17 @@ use self::inquiry::Inquiries;
 use self::large::LargeFrames;
 pub use self::level::Level;
 use self::lineage::Lineage;
+use self::mix_cache::MixCache;
 use self::names::Names;
 pub use self::offer::Offers;
 use self::queries::Queries;
 use self::repair::Repair;
-use self::shelf::Shelf;
 use self::spread::Spread;
 use self::standing::Standings;
 use self::survey::Survey;
 use self::tell::Teller;
 use self::transit::TransitNews;
 use self::tries::Tries;
-use self::vouch::Vouch;
 use self::weights::Weights;
 use crate::link::Links;
 use crate::store::Store;
@@ -93,12 +93,12 @@ pub struct Bulk {
     holes: Holes,
     inquiries: Inquiries,
     transit: TransitNews,
-    shelf: Shelf,
+    mix_cache: MixCache,
     reports: Vec<Report>,
     standings: Standings,
     pub level: Level,
     pub repair: Repair,
-    pub vouch: Vouch,
+    pub confirmations: Confirmations,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
     /// The mission-critical bytes that have passed waiting key records, and that those have not had their share of.
@@ -183,12 +183,12 @@ impl Bulk {
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
             transit: TransitNews::default(),
-            shelf: Shelf::default(),
+            mix_cache: MixCache::default(),
             reports: Vec::new(),
             standings: Standings::new(size),
             level: Level::new(store),
             repair: Repair::default(),
-            vouch: Vouch::default(),
+            confirmations: Confirmations::default(),
             news: false,
             ahead_of_key: 0,
             large_frames: LargeFrames::default(),
@@ -333,13 +333,13 @@ impl Bulk {
         self.add_views(cx);
         self.standings.fill(cx, listeners, draft);
         self.names.fill(listeners, draft);
-        self.lineage.fill(cx.store, cx.now, self.tempo.brisk_beacon, listeners, draft);
+        self.lineage.fill(cx.store, cx.now, self.tempo.fast_beacon, listeners, draft);
         self.fill_summaries(cx, outlet, listeners, draft);
         self.fill_transit(cx, listeners, draft);
         self.fill_reports(cx, listeners, draft);
         self.fill_inquiries(cx, listeners, draft);
         self.fill_queries(cx, listeners, draft);
-        self.fill_vouches(cx, listeners, draft);
+        self.fill_confirmations(cx, listeners, draft);
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
         self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
         self.level.fill(cx, listeners, draft);

@@ -9,7 +9,7 @@ use rille_types::{NodeId, NodeSet};
 
 use crate::link::Session;
 use crate::store::Store;
-use crate::wire::{Ancestry, Draft, Item, Label, Loss, Meaning, RunName};
+use crate::wire::{Ancestry, Draft, GivenUp, Item, Label, Meaning, RunName};
 
 /// Bounds the memory that a peer's aliases take. A boot that speaks of more runs than this is not understood.
 const MAX_ALIASES: u32 = 1 << 20;
@@ -87,11 +87,11 @@ impl Names {
         draft: &mut Draft,
         item: impl FnOnce(Label) -> Item<'a>,
     ) -> bool {
-        let (label, loss) = (self.label(store, no, listeners), store.loss(no));
-        let fits = match loss == Loss::default() {
+        let (label, given_up) = (self.label(store, no, listeners), store.given_up(no));
+        let fits = match given_up == GivenUp::default() {
             true => draft.push(&item(label)),
             false => {
-                draft.push(&Item::Loss { run: label, loss })
+                draft.push(&Item::GivenUp { run: label, given_up })
                     && draft.push(&item(Label { meaning: None, ..label }))
             }
         };

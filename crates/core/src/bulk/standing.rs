@@ -11,7 +11,7 @@ use super::Context;
 use crate::store::Standing;
 use crate::wire::{Draft, Item, ValueItem};
 
-/// How long a neighbour gets to reply. It takes two brisk beacons, if nothing is lost.
+/// How long a neighbour gets to reply. It takes two fast beacons, if nothing is lost.
 const REPLY_TIME: Duration = Duration::from_millis(400);
 
 /// What this node knows of each peer's present boot.

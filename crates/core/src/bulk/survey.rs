@@ -294,7 +294,7 @@ impl Surveyor<'_> {
         let mut listeners = want.iter().map(|node| &self.view.nodes[node.index()]);
         let have = match listeners.any(|listener| listener.tries.are_vain(listener.prefix, &range)) {
             true => NodeSet::EMPTY,
-            // One that turns out to lack it can shelve the mix.
+            // One that turns out to lack it can keep the mix.
             false => self.holders(span),
         };
         // No more than this of it goes into the next frame.

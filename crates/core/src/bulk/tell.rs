@@ -146,7 +146,7 @@ impl Bulk {
     /// Plans to tell a neighbour that has arrived what it has missed, starting with the runs that have holes here.
     pub(super) fn catch_up(&mut self, cx: &Context, node: NodeId) {
         // Links often return together, and one telling then serves all. Until then the neighbour sends in vain.
-        let (soon, nodes) = (cx.now + self.tempo.brisk_beacon / 3, NodeSet::of(node));
+        let (soon, nodes) = (cx.now + self.tempo.fast_beacon / 3, NodeSet::of(node));
         let mut missed: Vec<_> = std::mem::take(&mut self.teller.missed[node.index()]).into_iter().collect();
         missed.sort_by_key(|(no, _)| cx.store[*no].prefix() >= cx.store[*no].end);
         for (no, from) in missed {
@@ -170,7 +170,7 @@ impl Bulk {
     /// Plans to tell that this node does not need `range`.
     pub(super) fn tell(&mut self, cx: &Context, no: RunNo, range: Range<u64>) {
         let due = cx.now + self.summary_delay(cx, no);
-        self.teller.receiving_until = cx.now + self.tempo.brisk_beacon;
+        self.teller.receiving_until = cx.now + self.tempo.fast_beacon;
         self.teller.plan(cx.told(), no, due, false, |telling| {
             telling.news.insert(range.clone());
             telling.fresh = true;
@@ -253,7 +253,8 @@ impl Bulk {
         draft: &mut Draft,
     ) -> bool {
         let (run, telling) = (&cx.store[no], &self.teller.outlets[outlet].pending[&no]);
-        let fitting = ((room - SUMMARY_BYTES) / RANGE_BYTES).saturating_sub(cx.store.loss(no).told_holes());
+        let fitting =
+            ((room - SUMMARY_BYTES) / RANGE_BYTES).saturating_sub(cx.store.given_up(no).told_holes());
         let (prefix, most) = (run.prefix(), fitting.min(200));
         let news: RangeSet<u64> = telling.news.iter().chain(telling.again.iter()).cloned().collect();
         let repeated = repeated_ranges(cx, listeners).min(most / 2);

@@ -11,7 +11,7 @@ use rille_types::{NodeId, NodeSet};
 use super::names::our_name;
 use super::{Bulk, Context};
 use crate::RecordId;
-use crate::wire::{Boots, Extent, Label, Loss, Meaning, RunName, Summary};
+use crate::wire::{Boots, Extent, GivenUp, Label, Meaning, RunName, Summary};
 
 /// A part of a peer's run that lies in one run here.
 #[derive(Clone, Debug)]
@@ -42,8 +42,8 @@ impl Stretch {
         }
     }
 
-    pub fn loss(&self, theirs: &Loss) -> Loss {
-        Loss {
+    pub fn given_up(&self, theirs: &GivenUp) -> GivenUp {
+        GivenUp {
             holes: theirs.holes.iter().filter_map(|hole| self.range(hole)).collect(),
             vague: self.range(&theirs.vague).unwrap_or_default(),
             forfeit: theirs

@@ -5,7 +5,7 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
-use super::shelf::{Shelved, Term, resolved};
+use super::mix_cache::{PendingMix, Term, resolved};
 use super::{Bulk, Context};
 use crate::Counters;
 use crate::wire::{Ancestry, Mix, Segment};
@@ -39,7 +39,7 @@ impl Bulk {
         self.wake(no);
     }
 
-    /// Recovers what it can of a mix that has just arrived, and whatever that frees on the shelf.
+    /// Recovers what it can of a mix that has just arrived, and whatever that frees in the cache.
     pub(super) fn take_mix(&mut self, cx: &mut Context, from: NodeId, mix: &Mix, counters: &mut Counters) {
         let mut terms = Vec::with_capacity(mix.segments.len());
         for Segment { run, range, at } in &mix.segments {
@@ -68,26 +68,26 @@ impl Bulk {
             self.correct(cx, from, &terms);
         } else if blocked > 0 {
             self.report_dropped(cx, from, &terms);
-            self.shelve(Shelved { from, terms, body: mix.body.to_vec(), blocked }, counters);
+            self.keep_mix(PendingMix { from, terms, body: mix.body.to_vec(), blocked }, counters);
         }
         while let Some((no, range)) = recovered.pop() {
-            for shelved in self.shelf.take(no, &range) {
-                let freed = self.recover(cx, shelved.from, &shelved.terms, &shelved.body);
-                let useful = freed.useful.min(shelved.blocked);
-                let blocked = freed.blocked.min(shelved.blocked - useful);
+            for pending in self.mix_cache.take(no, &range) {
+                let freed = self.recover(cx, pending.from, &pending.terms, &pending.body);
+                let useful = freed.useful.min(pending.blocked);
+                let blocked = freed.blocked.min(pending.blocked - useful);
                 counters.bulk_useful += useful as u64;
-                counters.bulk_duplicate += (shelved.blocked - useful - blocked) as u64;
+                counters.bulk_duplicate += (pending.blocked - useful - blocked) as u64;
                 freed.recovered.iter().for_each(|(no, _)| self.wake(*no));
                 recovered.extend(freed.recovered);
                 if blocked > 0 {
-                    self.shelve(Shelved { blocked, ..shelved }, counters);
+                    self.keep_mix(PendingMix { blocked, ..pending }, counters);
                 }
             }
         }
     }
 
-    fn shelve(&mut self, mix: Shelved, counters: &mut Counters) {
-        counters.bulk_undecodable += self.shelf.put(mix).map_or(0, |oldest| oldest.blocked as u64);
+    fn keep_mix(&mut self, mix: PendingMix, counters: &mut Counters) {
+        counters.bulk_undecodable += self.mix_cache.put(mix).map_or(0, |oldest| oldest.blocked as u64);
     }
 
     /// Stores each part of a mix that this node needs, if it holds the others that overlap it.

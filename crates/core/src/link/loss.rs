@@ -23,20 +23,20 @@ const RARE_SHARE: f64 = 0.02;
 const MOST_RISK: f64 = 0.92;
 
 /// At first a node allows for losses that persist this much. That caution counts as this many losses.
-const WARY_PERSISTENCE: f64 = 0.7;
-const WARY_LOSSES: f64 = 8.0;
+const PRIOR_PERSISTENCE: f64 = 0.7;
+const PRIOR_LOSSES: f64 = 8.0;
 /// It fades over this many frames: for the radio as a whole, and for one link.
-const WARY_RADIO_FRAMES: f64 = 60.0;
-const WARY_LINK_FRAMES: f64 = 15.0;
+const PRIOR_RADIO_FRAMES: f64 = 60.0;
+const PRIOR_LINK_FRAMES: f64 = 15.0;
 /// Where a round of beacons or a full frame takes longer, there is no air for so many tries, and less caution.
-const WARY_ROUND: Duration = ms(16);
-const WARY_FRAME: Duration = ms(3);
+const PRIOR_ROUND: Duration = ms(16);
+const PRIOR_FRAME: Duration = ms(3);
 
 /// Counts only the time in which links are up.
 pub struct Losses {
     radio: Tally,
     links: Vec<Tally>,
-    wary_persistence: f64,
+    prior_persistence: f64,
     /// Whether each try costs so much that rare losses are better left to the radio's own retries.
     is_frugal: bool,
 }
@@ -45,19 +45,19 @@ impl Losses {
     pub fn new(team: &Team, tempo: &Tempo) -> Self {
         // A radio repeats a frame that has one addressee.
         let (share, frames) = if team.radio.broadcast { (0.1, SHARE_FRAMES) } else { (0.002, FIRST_FRAMES) };
-        let radio = Tally { share, frames, shorter: 0.0, longer: 0.0, wariness: 1.0 };
-        let speed = WARY_ROUND
+        let radio = Tally { share, frames, shorter: 0.0, longer: 0.0, caution: 1.0 };
+        let speed = PRIOR_ROUND
             .div_duration_f64(tempo.beacon_round)
-            .min(WARY_FRAME.div_duration_f64(tempo.full_frame));
-        let is_frugal = !team.radio.broadcast && tempo.beacon_round > WARY_ROUND * 2;
-        let wary_persistence = if is_frugal { 0.0 } else { WARY_PERSISTENCE * speed.min(1.0) };
-        Self { radio, links: vec![radio; team.nodes.len()], wary_persistence, is_frugal }
+            .min(PRIOR_FRAME.div_duration_f64(tempo.full_frame));
+        let is_frugal = !team.radio.broadcast && tempo.beacon_round > PRIOR_ROUND * 2;
+        let prior_persistence = if is_frugal { 0.0 } else { PRIOR_PERSISTENCE * speed.min(1.0) };
+        Self { radio, links: vec![radio; team.nodes.len()], prior_persistence, is_frugal }
     }
 
     /// Notes a frame of `node` that came after `missed` lost ones.
     pub fn note(&mut self, node: NodeId, missed: u8) {
-        self.radio.note(missed, WARY_RADIO_FRAMES);
-        self.links[node.index()].note(missed, WARY_LINK_FRAMES);
+        self.radio.note(missed, PRIOR_RADIO_FRAMES);
+        self.links[node.index()].note(missed, PRIOR_LINK_FRAMES);
     }
 
     /// The share of `node`'s frames that are lost.
@@ -70,16 +70,16 @@ impl Losses {
         if self.is_frugal && self.radio.share < RARE_SHARE {
             return self.radio.share;
         }
-        let wary = self.radio.wariness * WARY_LOSSES;
-        let weight = wary + SHARE_LOSSES;
-        let guess = (self.wary_persistence * wary + self.radio.share * SHARE_LOSSES) / weight;
+        let prior = self.radio.caution * PRIOR_LOSSES;
+        let weight = prior + SHARE_LOSSES;
+        let guess = (self.prior_persistence * prior + self.radio.share * SHARE_LOSSES) / weight;
         self.radio.persistence(guess, weight).min(MOST_RISK)
     }
 
     /// The same on the link to `node`.
     pub fn risk(&self, node: NodeId) -> f64 {
         let link = &self.links[node.index()];
-        self.radio_risk().max(self.wary_persistence * link.wariness).max(link.share).min(MOST_RISK)
+        self.radio_risk().max(self.prior_persistence * link.caution).max(link.share).min(MOST_RISK)
     }
 }
 
@@ -93,12 +93,12 @@ struct Tally {
     shorter: f64,
     longer: f64,
     /// How much of the first caution is left.
-    wariness: f64,
+    caution: f64,
 }
 
 impl Tally {
-    fn note(&mut self, missed: u8, wary_frames: f64) {
-        self.wariness -= self.wariness / wary_frames;
+    fn note(&mut self, missed: u8, prior_frames: f64) {
+        self.caution -= self.caution / prior_frames;
         let kept = 1.0 - 1.0 / self.frames;
         self.frames = (self.frames + 1.0 + f64::from(missed)).min(SHARE_FRAMES);
         self.share = (1.0 - (1.0 - self.share) * kept.powi(missed.into())) * kept;
@@ -119,7 +119,7 @@ mod tests {
 
     use super::*;
 
-    const FRESH: Tally = Tally { share: 0.1, frames: SHARE_FRAMES, shorter: 0.0, longer: 0.0, wariness: 0.0 };
+    const FRESH: Tally = Tally { share: 0.1, frames: SHARE_FRAMES, shorter: 0.0, longer: 0.0, caution: 0.0 };
 
     #[test]
     fn the_chance_that_a_burst_goes_on_is_measured_between_outages_and_then_forgotten() {

@@ -10,19 +10,24 @@ use crate::store::Current;
 use crate::store::{PAGE_BYTES, PAGE_KEYS};
 use crate::subscription::{Subscription, cursors};
 use crate::{
-    CallId, Deletion, Event, Floor, Giants, Keys, Notice, Read, Record, RecordId, Refusal, Start, Subscribe,
-    SubscriptionId, Token, Values,
+    CallId, Deferred, Deletion, Event, Floor, Keys, Notice, Read, Record, RecordId, Refusal, Start,
+    Subscribe, SubscriptionId, Token, Values,
 };
 
 impl Node {
     /// Reads current values.
     pub fn read(&mut self, now: Time, read: &Read) -> Result<Values, Refusal> {
-        let mut giants = Giants::default();
-        self.read_deferring(now, read, &mut giants).map(|values| giants.fill_values(values))
+        let mut deferred = Deferred::default();
+        self.read_deferring(now, read, &mut deferred).map(|values| deferred.fill_values(values))
     }
 
-    /// The same, but payloads that are slow to inflate are left in `giants`.
-    pub fn read_deferring(&mut self, now: Time, read: &Read, giants: &mut Giants) -> Result<Values, Refusal> {
+    /// The same, but payloads that are slow to inflate are left in `deferred`.
+    pub fn read_deferring(
+        &mut self,
+        now: Time,
+        read: &Read,
+        deferred: &mut Deferred,
+    ) -> Result<Values, Refusal> {
         let def = self.type_def(read.kind)?;
         if def.policy == Policy::All {
             return Err(Refusal::Invalid(format!(
@@ -43,7 +48,7 @@ impl Node {
         let values = if is_urgent {
             Ok(self.read_board(now, read, first, wanted))
         } else {
-            self.read_table(read, first, wanted, giants)
+            self.read_table(read, first, wanted, deferred)
         };
         self.follow_store(now);
         values
@@ -84,7 +89,7 @@ impl Node {
         read: &Read,
         first: &str,
         wanted: impl Fn(&str) -> bool,
-        giants: &mut Giants,
+        deferred: &mut Deferred,
     ) -> Result<Values, Refusal> {
         let name = &self.schema[read.kind].name;
         if self.bulk.level.catching_up().contains(&read.kind) {
@@ -132,14 +137,14 @@ impl Node {
             match self.store.fetch(value) {
                 // The page was cut by its stored size, and may inflate to a thousand times that.
                 Some(content)
-                    if bytes + giants.bytes() as u64 >= PAGE_BYTES
+                    if bytes + deferred.bytes() as u64 >= PAGE_BYTES
                         && records.last().is_some_and(|last| last.key != content.key) =>
                 {
                     next = Some(content.key);
                     break;
                 }
                 Some(content) => {
-                    let record = giants.record(id, content);
+                    let record = deferred.record(id, content);
                     bytes += record.payload.len() as u64;
                     records.push(record);
                 }
@@ -242,18 +247,18 @@ impl Node {
 
     /// The subscription's next event. After a `None`, [`Notice::Readable`] says when to ask again.
     pub fn next_event(&mut self, now: Time, subscription: SubscriptionId) -> Option<Event> {
-        let mut giants = Giants::default();
-        self.next_event_deferring(now, subscription, &mut giants).map(|event| giants.fill_event(event))
+        let mut deferred = Deferred::default();
+        self.next_event_deferring(now, subscription, &mut deferred).map(|event| deferred.fill_event(event))
     }
 
-    /// The same, but a payload that is slow to inflate is left in `giants`.
+    /// The same, but a payload that is slow to inflate is left in `deferred`.
     pub fn next_event_deferring(
         &mut self,
         now: Time,
         subscription: SubscriptionId,
-        giants: &mut Giants,
+        deferred: &mut Deferred,
     ) -> Option<Event> {
-        self.subscriptions.get_mut(&subscription)?.next(now, &mut self.store, &self.urgent.board, giants)
+        self.subscriptions.get_mut(&subscription)?.next(now, &mut self.store, &self.urgent.board, deferred)
     }
 
     /// Closes a subscription.

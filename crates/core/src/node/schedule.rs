@@ -121,7 +121,7 @@ impl Node {
         let (mut report, mut bulk) = (Time::NEVER, Time::NEVER);
         if !(waiting.audience & self.links.neighbours).is_empty() {
             let (summary, claims_summary) = self.bulk.due(index);
-            let summary = summary.max(self.scheduler.after(index, self.tempo.brisk_beacon));
+            let summary = summary.max(self.scheduler.after(index, self.tempo.fast_beacon));
             report = if waiting.has_claims { Time::ZERO } else { summary.min(claims_summary) };
             bulk = if waiting.has_more_reports { Time::ZERO } else { waiting.quiet_until };
         }
@@ -159,7 +159,7 @@ impl Node {
         let is_plenty = reports > 0 || size >= frame * if now < writes_end { GATHER_FRAMES } else { 1 };
         let gathered_at = (last_bulk + GATHER_TIME).min(writes_end);
         let due = match size {
-            0 => now + self.tempo.brisk_beacon,
+            0 => now + self.tempo.fast_beacon,
             _ if is_plenty => now,
             _ if grant.reason == Reason::Bulk => gathered_at.max(last_bulk + SCRAP_GAP),
             _ => gathered_at,
@@ -181,8 +181,8 @@ impl Node {
     fn pace(&self, now: Time) -> Duration {
         // With nobody in range the air is free, and the first warning after the outage must get through.
         let is_alone = self.links.heard.is_empty() && self.schema.has_urgent();
-        if is_alone || self.urgent.is_brisk(now) {
-            self.tempo.brisk_beacon
+        if is_alone || self.urgent.is_active(now) {
+            self.tempo.fast_beacon
         } else if self.bulk.is_receiving(now) {
             self.tempo.receiving_beacon
         } else {

@@ -110,7 +110,7 @@ impl Node {
             // A frame that is not full is worth less for its air, but not by all of the room that it leaves.
             self.scheduler.note_value(value / room.min(draft.bytes.bulk as f32 * 1.5), &self.links);
         }
-        self.bulk.due(grant.outlet).0 + self.tempo.brisk_beacon <= now
+        self.bulk.due(grant.outlet).0 + self.tempo.fast_beacon <= now
     }
 
     fn seal(&mut self, now: Time, draft: Draft) -> Vec<u8> {

@@ -164,7 +164,7 @@ impl Node {
                         next = if (run, new_end) < (no, end) { next.min(run) } else { next };
                     }
                     Verdict::Open => {}
-                    Verdict::Unvouched => break,
+                    Verdict::Unconfirmed => break,
                 }
             }
         }
@@ -173,16 +173,17 @@ impl Node {
     /// What has become of an `all` record whose place a peer has acknowledged. A peer acknowledges a void too.
     fn judge_record(&mut self, no: RunNo, end: u64) -> Verdict {
         let store = &mut self.store;
-        let voucher = needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end));
+        let confirmation =
+            needs_confirmation(store, no, end).then(|| self.bulk.confirmations.verdict(no, end));
         // A neighbour may know what has become of a record that this disk has skipped as pruned.
         let is_kept = match store.is_kept(no, end) {
             Some(true) => store.has_lost_base(no, end).map(|is_lost| !is_lost),
             other => other,
         };
-        match (is_kept.or(voucher.flatten()), voucher) {
-            (None, _) | (Some(true), Some(None)) => Verdict::Unvouched,
+        match (is_kept.or(confirmation.flatten()), confirmation) {
+            (None, _) | (Some(true), Some(None)) => Verdict::Unconfirmed,
             (Some(false), _) | (_, Some(Some(false))) => Verdict::Lost,
-            (_, Some(_)) if store.loss(no).is_forfeit(end) => Verdict::AfterGap,
+            (_, Some(_)) if store.given_up(no).is_forfeit(end) => Verdict::AfterGap,
             _ => Verdict::Replicated,
         }
     }
@@ -198,7 +199,7 @@ impl Node {
         let (store, RecordId { kind, origin, .. }) = (&mut self.store, *id);
         // Until the lost past is in the table, nothing says whether it has overtaken the value.
         let is_known = !self.bulk.level.awaits_past(kind) && store.hold_stage().is_none();
-        let Some(is_kept) = store.is_kept(no, end).filter(|_| is_known) else { return Verdict::Unvouched };
+        let Some(is_kept) = store.is_kept(no, end).filter(|_| is_known) else { return Verdict::Unconfirmed };
         let written = store.locate(*id).unwrap_or((no, end));
         let tombstone = store.tombstone(kind, key).filter(|value| store.rank(*value) >= (*version, origin));
         // The teammate that has deleted the value has a newer version. A named one may not have that yet.
@@ -216,11 +217,11 @@ impl Node {
                 Verdict::Lost
             };
         };
-        match needs_voucher(store, no, end).then(|| self.bulk.vouch.verdict(no, end)) {
+        match needs_confirmation(store, no, end).then(|| self.bulk.confirmations.verdict(no, end)) {
             // A relay that has the successor may have told the node to skip this place.
             _ if is_named && (value.run, value.end) != (no, end) => Verdict::Moved(value.run, value.end),
             None | Some(Some(true)) if is_kept => Verdict::Replicated,
-            Some(None) if is_kept => Verdict::Unvouched,
+            Some(None) if is_kept => Verdict::Unconfirmed,
             _ if (value.run, value.end) != (no, end) => Verdict::Moved(value.run, value.end),
             // The neighbour has skipped this place, so repair sends it a copy.
             _ if self.bulk.repair.is_agreed(store, kind, origin) => Verdict::Replicated,
@@ -241,17 +242,18 @@ impl Node {
     }
 
     /// Asks neighbours about the first record of each run that waits only for their word.
-    pub(super) fn ask_vouchers(&mut self) {
+    pub(super) fn ask_for_confirmations(&mut self) {
         let mut next = 0;
         while let Some(no) = self.waits.first_run(next) {
             next = no + 1;
             let acknowledged = (no, 0, CallId(0))..=(no, replicated(&self.store, no), CallId(u64::MAX));
             let mut ends = self.waits.receipts.range(acknowledged).map(|(&(_, end, _), _)| end);
             let is_open = |end: &u64| {
-                needs_voucher(&self.store, no, *end) && self.bulk.vouch.verdict(no, *end).is_none()
+                needs_confirmation(&self.store, no, *end)
+                    && self.bulk.confirmations.verdict(no, *end).is_none()
             };
             if let Some(end) = ends.find(is_open) {
-                self.bulk.vouch.ask(no, end, self.links.neighbours);
+                self.bulk.confirmations.ask(no, end, self.links.neighbours);
             }
         }
     }
@@ -267,11 +269,11 @@ enum Verdict {
     /// A successor or a copy is on its way.
     Open,
     /// No neighbour has said yet whether it holds the bytes, or has returned those that are lacking here.
-    Unvouched,
+    Unconfirmed,
 }
 
-fn needs_voucher(store: &Store, no: RunNo, end: u64) -> bool {
-    store.loss(no).is_forfeit(end)
+fn needs_confirmation(store: &Store, no: RunNo, end: u64) -> bool {
+    store.given_up(no).is_forfeit(end)
         || !store.is_of_this_boot(no, end) && !store.known_replicated(no).contains(&(end - 1))
 }
 

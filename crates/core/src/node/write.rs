@@ -19,7 +19,7 @@ use crate::urgent;
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
 
 /// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.
-const BRISK_COMMIT_BYTES: usize = 1 << 20;
+const SHORT_COMMIT_BYTES: usize = 1 << 20;
 const QUIET_COMMIT_BYTES: usize = 8 << 20;
 /// A write this small joins the next commit whatever else is in it.
 const SMALL_WRITE_BYTES: usize = 64 << 10;
@@ -130,8 +130,8 @@ impl Writer {
     }
 
     /// Stages a commit's worth, each run in order. Returns the writes that this completes.
-    pub fn stage(&mut self, store: &mut Store, brisk: bool) -> Vec<Accepted> {
-        let mut left = if brisk { BRISK_COMMIT_BYTES } else { QUIET_COMMIT_BYTES };
+    pub fn stage(&mut self, store: &mut Store, is_urgent_active: bool) -> Vec<Accepted> {
+        let mut left = if is_urgent_active { SHORT_COMMIT_BYTES } else { QUIET_COMMIT_BYTES };
         let (mut held_up, mut complete) = (Vec::new(), Vec::new());
         for mut write in std::mem::take(&mut self.queue) {
             if !write.receipts.iter().any(|receipt| held_up.contains(&receipt.id.kind)) {

@@ -139,8 +139,8 @@ impl Probes {
 
     /// Notes that a node has been heard, so that its last probe was not in vain.
     pub fn refund(&mut self, node: NodeId) {
-        let (purse, deposit) = std::mem::take(&mut self.deposits[node.index()]);
-        self.paid_at[purse] = self.paid_at[purse] - deposit;
+        let (budget, deposit) = std::mem::take(&mut self.deposits[node.index()]);
+        self.paid_at[budget] = self.paid_at[budget] - deposit;
     }
 }
 

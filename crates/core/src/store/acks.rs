@@ -24,7 +24,7 @@ impl Store {
             self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &acked);
             self.repeat_run(no);
             if self.is_current(no) {
-                let prefix = self.acked_by_any(no).min(self.loss(no).forfeit.unwrap_or(u64::MAX));
+                let prefix = self.acked_by_any(no).min(self.given_up(no).forfeit.unwrap_or(u64::MAX));
                 // A bare prefix says nothing of an earlier boot's records.
                 let (known, own) = (self.known_replicated(no), self[no].last_span().start);
                 if prefix > own {
@@ -48,8 +48,9 @@ impl Store {
 
     /// The highest position in a run that teammates have acknowledged or given up.
     pub(super) fn furthest_said(&self, no: RunNo) -> u64 {
-        let (acked, loss) = (self[no].acked.iter().copied().filter(|acked| *acked < u64::MAX), self.loss(no));
-        acked.chain(loss.edges()).chain(loss.forfeit).max().unwrap_or(0)
+        let (acked, given_up) =
+            (self[no].acked.iter().copied().filter(|acked| *acked < u64::MAX), self.given_up(no));
+        acked.chain(given_up.edges()).chain(given_up.forfeit).max().unwrap_or(0)
     }
 
     /// The prefix of a run that every keeper has acknowledged.

@@ -96,7 +96,7 @@ impl Store {
             Err(NoBase::NotYet) => None,
             Err(NoBase::Gone(None)) => Some(true),
             // A void that is not lost was skipped as pruned.
-            Err(NoBase::Gone(Some((run, position)))) => self.loss(run).cuts(position + 1),
+            Err(NoBase::Gone(Some((run, position)))) => self.given_up(run).cuts(position + 1),
         }
     }
 

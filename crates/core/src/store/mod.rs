@@ -22,10 +22,10 @@ mod deltas;
 pub mod digest;
 mod enter;
 mod event;
+mod given_up;
 mod hold;
 mod invariants;
 mod living;
-mod loss;
 mod open;
 mod pages;
 pub mod payload;
@@ -70,9 +70,9 @@ pub use versions::{Standing, epoch_of};
 
 use self::birth::NotedFile;
 use self::digest::Digests;
+use self::given_up::GivenUpByRun;
 use self::hold::Hold;
 use self::living::Living;
-use self::loss::Losses;
 use self::pledge::Pledges;
 use self::versions::Versions;
 use self::wounds::Wounds;
@@ -113,7 +113,7 @@ pub struct Store {
     pledges: Pledges,
     transit: Option<Transit>,
     obstacles: room::Obstacles,
-    losses: Losses,
+    given_up: GivenUpByRun,
     living: BTreeMap<RunNo, Living>,
     sweeps: BTreeMap<RunNo, prune::Sweep>,
     pub versions: Versions,

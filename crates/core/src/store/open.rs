@@ -8,8 +8,8 @@ use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
 use super::birth::{self, NotedFile};
 use super::digest::Digests;
+use super::given_up::GivenUpByRun;
 use super::hold::Hold;
-use super::loss::Losses;
 use super::pledge::Pledges;
 use super::table::{self, Identity, StoredRun, StoredType};
 use super::versions::Versions;
@@ -45,7 +45,7 @@ impl Store {
             pledges: Pledges::load(&log),
             transit: table::load(&log, &[table::TRANSIT]),
             obstacles: Default::default(),
-            losses: Losses::default(),
+            given_up: GivenUpByRun::default(),
             living: BTreeMap::new(),
             sweeps: BTreeMap::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
@@ -134,7 +134,7 @@ impl Store {
             let run = &mut self[no];
             (run.settled, run.done) = (done.clone(), done);
             run.end = run.top().max(stored.applied).max(run.last_span().start);
-            self.load_loss(no);
+            self.load_given_up(no);
             // Otherwise a next boot could start below what teammates have said, which would then count for its bytes.
             self[no].end = self[no].end.max(self.furthest_said(no));
             // A crash may have come between the two commits that write a page.

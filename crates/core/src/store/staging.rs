@@ -7,7 +7,7 @@ use rille_log::RunNo;
 
 use super::{Event, Run, Staged, Store, table};
 use crate::tempo::Class;
-use crate::wire::Loss;
+use crate::wire::GivenUp;
 
 impl Store {
     /// Stores bytes that this node needs.
@@ -28,7 +28,7 @@ impl Store {
             self.void_dependants(no, range);
             if self.is_ordered(no) {
                 // Without an entry, a restart would take these bytes for lost.
-                self.learn_loss(no, &Loss::default());
+                self.learn_given_up(no, &GivenUp::default());
             }
         }
         !needed.is_empty()

@@ -48,8 +48,8 @@ pub const REPLICATED: u8 = b'P';
 pub const PLEDGE: u8 = b'G';
 /// The newest [`Transit`](super::Transit) that this node has signed.
 pub const TRANSIT: u8 = b't';
-/// Run number: what the team has given up of it, as a [`Loss`](crate::wire::Loss).
-pub const LOSS: u8 = b'Z';
+/// Run number: what the team has given up of it, as a [`GivenUp`](crate::wire::GivenUp).
+pub const GIVEN_UP: u8 = b'Z';
 /// Run number and start of a hole that has been given up, until every teammate is past it.
 pub const OUTCOME: u8 = b'M';
 /// The first boot that inquired into a hole, since this disk last turned out to be behind.

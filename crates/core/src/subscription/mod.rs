@@ -16,7 +16,7 @@ use crate::store::Current;
 use crate::store::Store;
 use crate::store::tombstone::plain_key;
 use crate::urgent::Board;
-use crate::{Event, Floor, Giants, Mark, Record, Token};
+use crate::{Deferred, Event, Floor, Mark, Record, Token};
 
 pub struct Subscription {
     runs: RunCursor,
@@ -102,11 +102,11 @@ impl Subscription {
         now: Time,
         store: &mut Store,
         board: &Board,
-        giants: &mut Giants,
+        deferred: &mut Deferred,
     ) -> Option<Event> {
         let is_new = |record: &Record| is_new(&self.floors, record);
         let event =
-            self.posts.next(now, store, board, is_new).or_else(|| self.runs.next(store, giants, is_new));
+            self.posts.next(now, store, board, is_new).or_else(|| self.runs.next(store, deferred, is_new));
         self.dry = event.is_none();
         self.was_dry |= self.dry;
         event

@@ -18,7 +18,7 @@ use crate::store::reader::{Reader, Step};
 use crate::store::record::Content;
 use crate::store::{Current, Span, Store, epoch_of};
 use crate::wire::{Ancestry, RunName};
-use crate::{Event, Giants, Mark, Record, RecordId, Token};
+use crate::{Deferred, Event, Mark, Record, RecordId, Token};
 
 /// How many steps one run gets before the others have a turn.
 const TURN_STEPS: u32 = 256;
@@ -171,14 +171,14 @@ impl RunCursor {
     pub fn next(
         &mut self,
         store: &mut Store,
-        giants: &mut Giants,
+        deferred: &mut Deferred,
         is_new: impl Fn(&Record) -> bool,
     ) -> Option<Event> {
         while let Some((place, value)) = self.repeats.pop() {
             let RecordId { kind, origin, .. } = store[value.run].id_at(value.end);
             let content =
                 store.fetch(value).filter(|content| store.current(kind, &content.key, origin) == Some(value));
-            let record = content.map(|content| giants.record(store[value.run].id_at(value.end), content));
+            let record = content.map(|content| deferred.record(store[value.run].id_at(value.end), content));
             if record.as_ref().is_some_and(&is_new) {
                 return Some(Event::new(place, Vec::new(), record));
             }
@@ -226,7 +226,7 @@ impl RunCursor {
             let place = store[no].id_at(end);
             let record = content
                 .filter(|content| !is_latest || self.shows_value(store, no, end, content))
-                .map(|content| giants.record(place, content));
+                .map(|content| deferred.record(place, content));
             if !is_latest
                 || record
                     .as_ref()

@@ -64,7 +64,7 @@ impl Budget {
             paused_until: Time::ZERO,
             jammed_until: Time::ZERO,
             channel: Channel {
-                round: tempo.brisk_beacon,
+                round: tempo.fast_beacon,
                 latency: tempo.full_frame,
                 queue: Duration::ZERO,
                 capacity: 1.0,

@@ -19,7 +19,7 @@ use crate::wire::Coding;
 
 /// A listener knows a part's age only within bounds. It gives the part up no sooner than when this share of its life
 /// may still be left.
-const FORFEIT_DIVISOR: u32 = 4;
+const EXPIRY_MARGIN_DIVISOR: u32 = 4;
 
 pub struct Feed {
     pub kind: TypeId,
@@ -28,7 +28,7 @@ pub struct Feed {
     pub is_latest: bool,
     /// Whether it is of its origin's youngest boot, which alone is acknowledged and relayed.
     pub is_current: bool,
-    forfeit: Duration,
+    expiry_margin: Duration,
     /// In order. Superseded parts stay a moment, because they show how long a neighbour has gone without.
     pub parts: VecDeque<Held>,
     /// The parts that have arrived or are dead.
@@ -108,7 +108,7 @@ impl Feed {
             boot,
             is_latest: def.policy == Policy::Latest,
             is_current: false,
-            forfeit: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / FORFEIT_DIVISOR),
+            expiry_margin: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / EXPIRY_MARGIN_DIVISOR),
             parts: VecDeque::new(),
             done: RangeSet::new(),
             newest: BTreeMap::new(),
@@ -253,7 +253,7 @@ impl Feed {
 
     /// Whether a part has expired, and no better bound on its age would make it worth having.
     pub fn is_past_hope(&self, now: Time, part: &Held) -> bool {
-        now >= part.expires + part.doubt.saturating_sub(self.forfeit)
+        now >= part.expires + part.doubt.saturating_sub(self.expiry_margin)
     }
 
     /// Takes the next whole `all` record that nothing living precedes, and gives its first part.

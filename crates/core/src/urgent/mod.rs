@@ -140,7 +140,7 @@ impl Urgent {
     }
 
     /// Whether any time-sensitive record is young enough to need prompt acknowledgements.
-    pub fn is_brisk(&self, now: Time) -> bool {
+    pub fn is_active(&self, now: Time) -> bool {
         self.feeds.iter().any(|feed| !feed.parts.is_empty() && now - feed.updated < Duration::from_secs(2))
     }
 

@@ -56,7 +56,7 @@ impl Urgent {
                 }
                 // A node that has just come into range may not have heard the origin yet.
                 if !session.hears.contains(feed.origin)
-                    && now >= session.since + self.tempo.brisk_beacon.max(self.tempo.greeting_gap)
+                    && now >= session.since + self.tempo.fast_beacon.max(self.tempo.greeting_gap)
                 {
                     self.pick_far(now, links, index, node, pick);
                 } else if self.schema.team.radio.broadcast {

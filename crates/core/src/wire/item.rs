@@ -9,7 +9,7 @@ use rille_types::{BootId, NodeId, NodeSet, Radio, TypeId};
 
 use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_offset, take_range};
 use super::said::Said;
-use super::{Boots, Echo, Feedback, Label, Loss, Mix, Part, Schedule, Summary, ValueItem};
+use super::{Boots, Echo, Feedback, GivenUp, Label, Mix, Part, Schedule, Summary, ValueItem};
 use crate::codec::{Put, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,9 +54,9 @@ pub enum Item<'a> {
         range: Range<u64>,
     },
     /// Goes ahead of each other item about a run of which something has been given up, except a mix.
-    Loss {
+    GivenUp {
         run: Label,
-        loss: Loss,
+        given_up: GivenUp,
     },
     /// The sender does not know what `node` means by `alias`.
     Unknown {
@@ -163,10 +163,10 @@ impl<'a> Item<'a> {
                 run.encode(out, said);
                 put_range(out, 0, range);
             }
-            Self::Loss { run, loss } => {
+            Self::GivenUp { run, given_up } => {
                 out.push(tagged(tag::VOID, &[false, false, true]));
                 run.encode(out, said);
-                loss.encode(out);
+                given_up.encode(out);
             }
             Self::Unknown { node, alias } => {
                 out.extend([tag::UNKNOWN, node.0]);
@@ -254,7 +254,7 @@ impl<'a> Item<'a> {
                 Self::Dropped { run: Label::decode(input, said)?, range: take_range(input, 0)? }
             }
             tag::VOID if flags[2] => {
-                Self::Loss { run: Label::decode(input, said)?, loss: Loss::decode(input)? }
+                Self::GivenUp { run: Label::decode(input, said)?, given_up: GivenUp::decode(input)? }
             }
             tag::VOID => Self::Void {
                 run: Label::decode(input, said)?,

@@ -2,9 +2,9 @@
 
 mod boots;
 mod fields;
+mod given_up;
 mod item;
 mod label;
-mod loss;
 mod preamble;
 mod runs;
 mod said;
@@ -14,9 +14,9 @@ mod urgent;
 mod values;
 
 pub use boots::Boots;
+pub use given_up::GivenUp;
 pub use item::{Item, Terms};
 pub use label::{Ancestry, Label, Meaning, RunName};
-pub use loss::Loss;
 pub use preamble::{Congestion, Preamble};
 pub use runs::*;
 pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, Schedule, TableEntry};

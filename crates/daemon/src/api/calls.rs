@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rille_claims::{self as claims, Outcome, TaskState, TaskView};
 use rille_client::proto::{self, Empty, TaskRequest, node_server};
-use rille_core::{CallId, Giants, Node, Notice, Read, Refusal, Token};
+use rille_core::{CallId, Deferred, Node, Notice, Read, Refusal, Token};
 use rille_types::{BootId, Team, Time};
 use tokio_stream::Stream;
 use tonic::{Request, Response, Result, Streaming};
@@ -81,19 +81,19 @@ impl Calls {
     }
 
     async fn read(&self, read: &Read) -> Reply<proto::Values> {
-        let mut giants = Giants::default();
+        let mut deferred = Deferred::default();
         let mut fetch = |shared: &Shared| {
-            let values = shared.give_input(|boot, now| boot.node.read_deferring(now, read, &mut giants));
+            let values = shared.give_input(|boot, now| boot.node.read_deferring(now, read, &mut deferred));
             let records = values.iter().flatten().flat_map(|values| &values.records);
             let bytes = records.map(|record| record.payload.len()).sum();
-            (values, if giants.is_empty() { bytes } else { usize::MAX })
+            (values, if deferred.is_empty() { bytes } else { usize::MAX })
         };
         let (share, values) = match self.team().types[read.kind.index()].limits {
             Some(_) => (None, fetch(&self.shared).0),
             None => (Some(self.outbox.reserve().await), self.turns.take(fetch).await),
         };
         let values =
-            packing::inflate(values?.map_err(replies::refusal)?, giants, Giants::fill_values).await?;
+            packing::inflate(values?.map_err(replies::refusal)?, deferred, Deferred::fill_values).await?;
         Ok(self.outbox.reply(replies::values(&self.shared, values), share))
     }
 

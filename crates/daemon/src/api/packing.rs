@@ -1,13 +1,13 @@
 //! Codes and decodes payloads on threads of their own, so that a pose never waits for that.
 
-use rille_core::{Batch, Giants};
+use rille_core::{Batch, Deferred};
 use tokio::sync::Semaphore;
 use tonic::{Result, Status};
 
 /// Work on up to this much takes some tens of milliseconds at most.
 const LIGHT_BYTES: usize = 256 << 10;
 
-/// Light work has threads apart, so that a tile or a finding need not wait behind other clients' giant maps.
+/// Light work has threads apart, so that a tile or a finding need not wait behind other clients' large maps.
 static LIGHT_THREADS: Semaphore = Semaphore::const_new(2);
 static HEAVY_THREADS: Semaphore = Semaphore::const_new(2);
 
@@ -26,8 +26,12 @@ pub async fn compress(mut batch: Batch) -> Result<Batch> {
 }
 
 /// Completes what a read has returned, by `fill`.
-pub async fn inflate<T: Send + 'static>(read: T, giants: Giants, fill: fn(&Giants, T) -> T) -> Result<T> {
-    if giants.is_empty() { Ok(read) } else { aside(giants.bytes(), move || fill(&giants, read)).await }
+pub async fn inflate<T: Send + 'static>(
+    read: T,
+    deferred: Deferred,
+    fill: fn(&Deferred, T) -> T,
+) -> Result<T> {
+    if deferred.is_empty() { Ok(read) } else { aside(deferred.bytes(), move || fill(&deferred, read)).await }
 }
 
 async fn aside<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use rille_client::proto::{self, Events};
-use rille_core::{Event, Giants, Node, Subscribe, SubscriptionId};
+use rille_core::{Deferred, Event, Node, Subscribe, SubscriptionId};
 use rille_types::{BootId, Time};
 use tokio::sync::broadcast::error::RecvError;
 use tonic::{Response, Result};
@@ -34,8 +34,8 @@ struct Subscription {
 #[derive(Default)]
 struct Batch {
     events: Vec<Event>,
-    giants: Giants,
-    /// Without the giants.
+    deferred: Deferred,
+    /// Without the deferred payloads.
     bytes: usize,
     /// Whether the node has no more for now.
     dry: bool,
@@ -45,7 +45,7 @@ impl Batch {
     fn read(node: &mut Node, now: Time, id: SubscriptionId) -> Self {
         let mut batch = Self::default();
         while batch.bytes() < BATCH_BYTES {
-            let Some(event) = node.next_event_deferring(now, id, &mut batch.giants) else {
+            let Some(event) = node.next_event_deferring(now, id, &mut batch.deferred) else {
                 return Self { dry: true, ..batch };
             };
             let content = event.record.as_ref().map_or(0, |record| record.key.len() + record.payload.len());
@@ -56,7 +56,7 @@ impl Batch {
     }
 
     fn bytes(&self) -> usize {
-        self.bytes + self.giants.bytes()
+        self.bytes + self.deferred.bytes()
     }
 }
 
@@ -75,11 +75,11 @@ impl Subscription {
             let bytes = batch.as_ref().map_or(0, Batch::bytes);
             (batch, bytes)
         };
-        let Batch { events, giants, dry, .. } = self.turns.take(read).await?;
-        let fill = |giants: &Giants, events: Vec<_>| {
-            events.into_iter().map(|each| giants.fill_event(each)).collect()
+        let Batch { events, deferred, dry, .. } = self.turns.take(read).await?;
+        let fill = |deferred: &Deferred, events: Vec<_>| {
+            events.into_iter().map(|each| deferred.fill_event(each)).collect()
         };
-        let events = packing::inflate(events, giants, fill).await?;
+        let events = packing::inflate(events, deferred, fill).await?;
         Ok((events.into_iter().map(|event| replies::event(&self.shared, event)).collect(), dry))
     }
 }

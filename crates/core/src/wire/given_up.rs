@@ -7,12 +7,12 @@ use rangemap::RangeSet;
 use super::fields::{put_range, take_offset, take_range};
 use crate::codec::{Put, Take};
 
-/// How many holes are told exactly. A loss goes with every item about its run, so it must be short.
+/// How many holes are told exactly. This goes with every item about its run, so it must be short.
 const TOLD_HOLES: usize = 3;
 
 /// What the team has given up of a run, as far as one node knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Loss {
+pub struct GivenUp {
     /// Of an `all` run: bytes that have been given up, in order.
     pub holes: Vec<Range<u64>>,
     /// Where there may be more: a teammate had no room to tell, or this disk does not say why its voids are there.
@@ -21,7 +21,7 @@ pub struct Loss {
     pub forfeit: Option<u64>,
 }
 
-impl Loss {
+impl GivenUp {
     /// Whether the byte before `end` has been given up. `None` if this does not say.
     pub fn cuts(&self, end: u64) -> Option<bool> {
         let cuts = |bytes: &Range<u64>| bytes.start < end && end <= bytes.end;

@@ -14,12 +14,12 @@ const INLINE_BYTES: usize = 256 << 10;
 
 /// The payloads that a read has left out. Its records are not fit to hand over until they are filled in.
 #[derive(Debug, Default)]
-pub struct Giants {
+pub struct Deferred {
     payloads: BTreeMap<RecordId, Payload>,
     bytes: usize,
 }
 
-impl Giants {
+impl Deferred {
     /// Whether the read's records are complete as they are.
     pub fn is_empty(&self) -> bool {
         self.payloads.is_empty()
@@ -30,7 +30,7 @@ impl Giants {
         self.bytes
     }
 
-    /// The record, with an empty payload if it is a giant.
+    /// The record, with an empty payload if its decoding is deferred.
     pub(crate) fn record(&mut self, id: RecordId, Content { key, version, payload }: Content) -> Record {
         let opened = payload.open_quickly(INLINE_BYTES).unwrap_or_else(|| {
             self.bytes += payload.written_len().unwrap_or(MAX_RECORD_BYTES);

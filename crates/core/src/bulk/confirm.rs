@@ -18,7 +18,7 @@ use crate::wire::{Draft, Item};
 const MOST_ANSWERS: usize = 64;
 
 #[derive(Default)]
-pub struct Vouch {
+pub struct Confirmations {
     /// For each run, the end of a record to ask about, and who has yet to be asked.
     questions: BTreeMap<RunNo, (u64, NodeSet)>,
     /// Each with the nodes that wait for it.
@@ -27,7 +27,7 @@ pub struct Vouch {
     said: BTreeMap<RunNo, RangeMap<u64, bool>>,
 }
 
-impl Vouch {
+impl Confirmations {
     /// Whether a neighbour holds the record that ends at `end` or has pruned it, if one has said.
     pub fn verdict(&self, no: RunNo, end: u64) -> Option<bool> {
         self.said.get(&no)?.get(&(end - 1)).copied()
@@ -52,7 +52,7 @@ impl Vouch {
             None if is_whole => durable,
             _ => end,
         };
-        let until = cx.store.loss(no).edges().filter(|edge| *edge >= end).fold(until, u64::min);
+        let until = cx.store.given_up(no).edges().filter(|edge| *edge >= end).fold(until, u64::min);
         self.answers.insert(no, (end - 1..until, is_kept, NodeSet::of(origin)));
     }
 }
@@ -60,13 +60,13 @@ impl Vouch {
 impl Bulk {
     pub(super) fn take_verdict(&mut self, cx: &Context, no: RunNo, range: Range<u64>, whole: bool) {
         if cx.store[no].name.origin == cx.store.me {
-            self.vouch.said.entry(no).or_default().insert(range, whole);
+            self.confirmations.said.entry(no).or_default().insert(range, whole);
             self.hearsay.note_own(no);
         }
     }
 
-    pub(super) fn fill_vouches(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
-        self.vouch.questions.retain(|&no, &mut (end, ref mut unasked)| {
+    pub(super) fn fill_confirmations(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+        self.confirmations.questions.retain(|&no, &mut (end, ref mut unasked)| {
             if !(*unasked & listeners).is_empty()
                 && self.names.push(cx.store, no, listeners, draft, |run| Item::AskWhole { run, end })
             {
@@ -74,7 +74,7 @@ impl Bulk {
             }
             !unasked.is_empty()
         });
-        self.vouch.answers.retain(|&no, (range, whole, asker)| {
+        self.confirmations.answers.retain(|&no, (range, whole, asker)| {
             let answer = |run| Item::Whole { run, range: range.clone(), whole: *whole };
             !listeners.covers(*asker) || !self.names.push(cx.store, no, listeners, draft, answer)
         });

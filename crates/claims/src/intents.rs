@@ -1,6 +1,6 @@
 //! Granting a free task in three one-way trips instead of four.
 //!
-//! A claimant's bid says what it will propose if the task turns out to be free. Everybody overhears the promises, so
+//! A claimant's intent says what it will propose if the task turns out to be free. Everybody overhears the promises, so
 //! each node can count them and vote at once, without waiting to be asked. This is for speed only: a node that misses
 //! something here is asked by the claimant one trip later.
 
@@ -14,7 +14,7 @@ use crate::peers::Votes;
 use crate::register::{Ballot, Owner, Proposal, Value};
 use crate::wire::Fact;
 
-/// The promises for a task's highest ballot, which may be heard before the bid itself.
+/// The promises for a task's highest ballot, which may be heard before the intent itself.
 #[derive(Clone, Debug, Hash)]
 struct Count {
     ballot: Ballot,
@@ -23,12 +23,12 @@ struct Count {
 }
 
 #[derive(Clone, Debug, Default, Hash)]
-pub struct Bids {
+pub struct Intents {
     counts: BTreeMap<String, Count>,
     stirred: BTreeSet<String>,
 }
 
-impl Bids {
+impl Intents {
     /// Takes a fact that a recovered teammate said in an unbroken chain.
     pub fn hear_vote(&mut self, task: &str, from: NodeId, boot: BootId, fact: &Fact) {
         let fresh = Count { ballot: fact.ballot(), fence: None, promises: Votes::default() };
@@ -38,7 +38,7 @@ impl Bids {
         }
         if count.ballot == fact.ballot() {
             count.promises.insert(from, boot);
-            if let Fact::Bid(_, fence) = fact {
+            if let Fact::Intent(_, fence) = fact {
                 count.fence = Some(*fence);
             }
         }
@@ -47,18 +47,18 @@ impl Bids {
 }
 
 impl Claims {
-    /// Votes for each bid that has a majority's promises, if the task is as free as its claimant thought.
-    pub(crate) fn accept_bids(&mut self) {
-        for task in take(&mut self.bids.stirred) {
+    /// Votes for each intent that has a majority's promises, if the task is as free as its claimant thought.
+    pub(crate) fn accept_intents(&mut self) {
+        for task in take(&mut self.intents.stirred) {
             let register = self.tasks.get(&task);
-            let Count { ballot, fence, ref promises } = self.bids.counts[&task];
+            let Count { ballot, fence, ref promises } = self.intents.counts[&task];
             if register.promised != Some(ballot) || register.accepted_ballot() == Some(ballot) {
-                self.bids.counts.remove(&task);
+                self.intents.counts.remove(&task);
                 continue;
             }
             let Some(fence) = fence else { continue };
             // The claimant's next boot relies on finding every claim of this one that can still succeed. A promise
-            // that it has not seen comes after the news of that next boot, and then the bid is dropped here.
+            // that it has not seen comes after the news of that next boot, and then the intent is dropped here.
             if self.recovered
                 && self.is_open()
                 && ballot.roster() == self.roster.number
@@ -69,7 +69,7 @@ impl Claims {
                 let value = register.accepted_value().granted_to(ballot.node);
                 self.learn(&task, &Fact::Accepted(Proposal { ballot, value }));
                 self.tasks.mark_due(&task);
-                self.bids.counts.remove(&task);
+                self.intents.counts.remove(&task);
             }
         }
     }

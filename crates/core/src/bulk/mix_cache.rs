@@ -1,7 +1,7 @@
 //! Keeps the mixes of which this node lacked more than one lane.
 //!
-//! When one of the two arrives, as it must anyway, the mix gives the other for nothing. The shelf is only a shortcut:
-//! whatever falls off it, or is lost with the power, is still missing in the summaries and is sent again.
+//! When one of the two arrives, as it must anyway, the mix gives the other for nothing. The cache is only a shortcut:
+//! whatever falls out of it, or is lost with the power, is still missing in the summaries and is sent again.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -45,7 +45,7 @@ pub fn resolved(terms: &[Term]) -> impl Iterator<Item = (RunNo, &Range<u64>)> {
     terms.iter().filter_map(|term| Some((term.run?, &term.range)))
 }
 
-pub struct Shelved {
+pub struct PendingMix {
     pub from: NodeId,
     pub terms: Vec<Term>,
     pub body: Vec<u8>,
@@ -55,7 +55,7 @@ pub struct Shelved {
 
 /// Each mix has the [`sketch`] of its terms beside it, so that a search passes over most without fetching them.
 #[derive(Default)]
-pub struct Shelf(VecDeque<(u64, Shelved)>);
+pub struct MixCache(VecDeque<(u64, PendingMix)>);
 
 /// Bits of which two ranges of a run have one in common if they overlap, and seldom otherwise.
 fn sketch(no: RunNo, range: &Range<u64>) -> u64 {
@@ -63,21 +63,21 @@ fn sketch(no: RunNo, range: &Range<u64>) -> u64 {
     cells.fold(0u64, |bits, cell| bits | 1 << (cell % 64)).rotate_left(no.wrapping_mul(23))
 }
 
-impl Shelf {
+impl MixCache {
     /// Adds a mix. Returns the oldest, if that has to make room.
-    pub fn put(&mut self, mix: Shelved) -> Option<Shelved> {
+    pub fn put(&mut self, mix: PendingMix) -> Option<PendingMix> {
         let bits = resolved(&mix.terms).fold(0, |bits, (no, range)| bits | sketch(no, range));
         self.0.push_back((bits, mix));
         (self.0.len() > MOST_MIXES).then(|| self.0.pop_front()).flatten().map(|(_, oldest)| oldest)
     }
 
     /// Takes out the mixes that have any of `range` in them.
-    pub fn take(&mut self, no: RunNo, range: &Range<u64>) -> Vec<Shelved> {
+    pub fn take(&mut self, no: RunNo, range: &Range<u64>) -> Vec<PendingMix> {
         let overlaps = |term: &Term| {
             term.run == Some(no) && term.range.start < range.end && range.start < term.range.end
         };
         let (wanted, mut taken) = (sketch(no, range), Vec::new());
-        let has_any = |(bits, mix): &(u64, Shelved)| bits & wanted != 0 && mix.terms.iter().any(overlaps);
+        let has_any = |(bits, mix): &(u64, PendingMix)| bits & wanted != 0 && mix.terms.iter().any(overlaps);
         while let Some(index) = self.0.iter().position(has_any) {
             taken.extend(self.0.remove(index).map(|(_, mix)| mix));
         }
@@ -89,18 +89,19 @@ impl Shelf {
 mod tests {
     use super::*;
 
-    fn mix(start: u64) -> Shelved {
+    fn mix(start: u64) -> PendingMix {
         let terms = [1, 2].map(|no| Term { run: Some(no), range: start..start + 10, at: 0 }).into();
-        Shelved { from: NodeId(0), terms, body: vec![0; 10], blocked: 10 }
+        PendingMix { from: NodeId(0), terms, body: vec![0; 10], blocked: 10 }
     }
 
     #[test]
     fn new_bytes_take_out_the_mixes_that_have_any_of_them_and_the_oldest_makes_room() {
-        let mut shelf = Shelf::default();
-        let dropped: Vec<_> = (0..=MOST_MIXES as u64).filter_map(|n| shelf.put(mix(n * 10))).collect();
-        let starts = |mixes: &[Shelved]| mixes.iter().map(|mix| mix.terms[0].range.start).collect::<Vec<_>>();
+        let mut mix_cache = MixCache::default();
+        let dropped: Vec<_> = (0..=MOST_MIXES as u64).filter_map(|n| mix_cache.put(mix(n * 10))).collect();
+        let starts =
+            |mixes: &[PendingMix]| mixes.iter().map(|mix| mix.terms[0].range.start).collect::<Vec<_>>();
         assert_eq!(starts(&dropped), [0]);
-        assert_eq!(starts(&shelf.take(2, &(19..30))), [10, 20]);
-        assert!(shelf.take(1, &(19..30)).is_empty() && shelf.take(3, &(30..40)).is_empty());
+        assert_eq!(starts(&mix_cache.take(2, &(19..30))), [10, 20]);
+        assert!(mix_cache.take(1, &(19..30)).is_empty() && mix_cache.take(3, &(30..40)).is_empty());
     }
 }
