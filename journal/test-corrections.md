@@ -24,7 +24,7 @@ The two changes to the checker raised no violation in disk seeds 772001 to 77400
 | 00fdf34, not marked | P6 is not enforced in any swarm case with a newcomer, even between founders or long after the join. The promise has no such exception. It should exempt only the newcomer, until its teammates have heard of it. |
 | 3eb8458 | The disk swarm's own test wanted over half of the faults to hit disks. It now wants a third, and leaves the clients' faults out of the count. The commit does not say so. |
 | 3eb8458 and later | The swarm draws other cases from the same seeds, so the old seeds in `swarm_regressions.rs` no longer replay the failures that they were kept for. |
-| ecf5cb5 | The repeated deletion is excused for any client that has lost its floors, also on an intact disk and without a named cursor. `docs/report.md` allows going back only after a lost disk or an expiry. |
+| ecf5cb5 | The repeated deletion is excused for any client that has lost its floors, also on an intact disk and without a named cursor. `docs/report.md` allows going back only after a lost disk or an expiry. With the excuse limited to cursors, one of disk seeds 775001 to 777500 fails by it: in 775245 a client with a token and an intact disk gets a deletion after the same origin's later value. |
 | cea4eaa, not marked | Without `--deadline`, the audit accepts `OverRate` for any time-sensitive write. `scripts/test` runs it without. |
 
 ## Accepted
@@ -37,6 +37,7 @@ The two changes to the checker raised no violation in disk seeds 772001 to 77400
 | 0e52656, 6565277 | Those subscribers were not owed the records. |
 | 82a06b5, 15ec98d, c058c3e | The pruning is promised, and each covered record must still qualify for a gap. |
 | 6aeddca | P2 promises a write or a newer version. ecf5cb5 narrowed the excuse. |
+| 347c404 | It asks which write was seen, where it had guessed from the version. |
 | 0d5450e | The excuse needs a revocation from that node during its claim, and a test shows that it does. |
 | 1b9c18f | The majority does shrink. It counts from the call to retire, the earliest time that the audit can know. |
 | f470b16, 158ea16 | The first gave up the lost disk. The second put it back with a fourth node. |
