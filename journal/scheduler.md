@@ -84,6 +84,36 @@ This design takes the election, since it needs no handshake and a lost frame cha
   tables taking the same bodies, and the queue that this made kept the spoke's entry from arriving. A node now tells its own entry
   in every round. Another showed that retransmissions out of turn kept the record out of the safe home frame.
 
+## The last round of fixes
+
+- **Poses at 2 Hz left a fifth of the air idle** (3.89 Mbit/s against 4.77 in 0.3.0), which no scenario showed. A pose that one
+  neighbour had missed for 250 ms made the whole team pause its bulk. Among neighbours that gains only the short queue, so it now
+  happens only with hidden nodes, without broadcast, or behind a long queue: 4.86 Mbit/s, and `alarms` 85.6 to 89.4. Dropping the
+  pause on poor links too made 3 of 43,000 late there, so that one stays.
+- **`chain` on the radio without collisions** delivers 90% of 0.3.0's. Tables take 4.6% more of the air there, frames 4.7% more,
+  and 3.3% more is idle. Three ways of relaxing the slots while the radio is seen to queue all failed (seeds 11 to 14):
+
+  | | `chain` | `patchy-short` | `patchy-wifi`, late | `star-wifi`, late |
+  | --- | --- | --- | --- | --- |
+  | As it is | 47.5 | 81.8 | 89.1, 11 | 1,996 kbit/s, 54 |
+  | A home frame only in every third round | 47.5 | 81.9 | 89.3, 0 | 2,007, 50 |
+  | Bulk frames always full | 47.8 | 84.7 | 84.2, 111 | 1,978, 132 |
+  | Both, and bulk at any time | 46.7 | 83.0 | 71.8, 1,806 | 1,176, 2,648 |
+
+  Frames that overlap make the queue that is then taken for a sign that they may. A round of 150 ms gives `chain` 52.0 of 0.3.0's
+  52.6, but 15 late of 33,000. A round that follows the rate of poses is the next thing to try.
+- **Probes without broadcast,** as late deliveries in 64 new seeds of three tests. 0.3.0 has none in any of them.
+
+  | step | a burst of loss (159,000) | the mesh is down (70,000) | links flap (120,000) |
+  | --- | --- | --- | --- |
+  | Every probe carries the parts that are known to be missing | 25 | 18 | 3 |
+  | Chasing a node that was just heard every 10 ms | 3 | 32 | 41 |
+  | Chasing by its losses instead, asking on an idle channel, and less air for nodes without records | 18 | 24 | 0 |
+  | More of that air for writers (0.6, and 0.1 to spare) | 13 | 13 | 0 |
+
+  Letting the chase borrow from the writers' share made thousands late, since the debt then stopped the search for new links. Most of
+  what is left is a team's first meeting, where 110 greetings take 600 ms of air, and bursts of over nine lost frames.
+
 ## Halving and doubling
 
 Each constant was halved and doubled, on seeds 31 to 33 of `kestrel-wifi`, `patchy-wifi`, `tube-wifi`, `star-wifi`, `patchy-short`,

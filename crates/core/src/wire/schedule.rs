@@ -65,7 +65,7 @@ impl Schedule {
         match self {
             Self::Clock(Clock { micros, slowness, sees_hidden }) => {
                 out.push(tagged(tag::SCHEDULE, &[false, false, *sees_hidden]));
-                out.extend(&(micros / CLOCK_TICK_MICROS << 3 | i64::from(*slowness)).to_le_bytes()[..6]);
+                out.extend(&((micros / CLOCK_TICK_MICROS) << 3 | i64::from(*slowness)).to_le_bytes()[..6]);
             }
             Self::Table(entries) => {
                 let widest = entries.iter().fold(1, |nodes, entry| nodes | entry.hears.0).ilog2() as u8 / 8;
