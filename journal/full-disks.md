@@ -34,6 +34,9 @@ The two rooms take 11/32 of the budget and at most 22 MiB, whatever the team's s
 for each node, so budgets above 176 MiB hold more than before, and smaller ones less. A record above a quarter of the
 budget is refused, where it used to be accepted and could block its stream.
 
+Halving the room for moving in step would give a small disk 3% more for records. It cost a fifth of the speed: 1,179 kbit/s for
+1,469, and `full-budgets` settled in 18.8 minutes for 15.7.
+
 Senders used to keep trying a full node's first hole, to learn that it had room again. Now the node says so.
 
 ## Result
