@@ -68,10 +68,10 @@ that the audit looked for, and it reported each.
 
 ## The run on ff26829
 
-Hosts could be had only at the third request of this round, so the run was cut to the first 106 s of the 176 s plan of faults, before
+The run was cut to the first 106 s of the 176 s plan of faults, before
 its outcome was known. That left out the third cut of the whole team, the retirement and the replaced host. Both the
 build and the cores a host changed, so the run does not show which of them ended the late deliveries. A run of 1,000 teams
-was not made: 32 hosts of 8 cores could not be had.
+was not made.
 
 The hosts had 18 power cuts and 38,419 saved writes, broke no promise, and had none of 62,518 deliveries late. On one
 machine, seed 3 and a run with 16 MiB records were clean. Seed 21, at a load average of 40 to 57, missed P6 in 34 of
@@ -92,7 +92,7 @@ Ten runs on one machine, over three builds up to `27b9d7b`, broke no promise. On
 `--seed 38 --seconds 100 --rate 20000000 --budget 128 --bytes-a-second 250000`. A node was wiped, and rolled back nine
 seconds later. Its teammates then took 160 s to send it the last 670 kB over an idle radio, and two of them said that
 large frames were being lost, which the radio did not do. [coding.md](coding.md) has the likely cause.
-No separate machines could be had.
+None of these ran on separate machines.
 
 ## Waits on a retired node
 
@@ -142,7 +142,7 @@ cause at all. Now both need a retirement that succeeded, and for a wait a bulk `
 kept. The time is that of the call, because a retirement takes effect before its caller has the answer.
 
 Seeds 51 to 54 ran once each with `--seconds 110 --deadline`, at a load average of 23 to 34, the first two without the
-last two fixes of that round. All passed, with none of 77,457 deliveries late. Only seed 51 had a wait that failed with
+last two fixes. All passed, with none of 77,457 deliveries late. Only seed 51 had a wait that failed with
 "retired", and it had its cause.
 
 ## The second run on 0.2.0
