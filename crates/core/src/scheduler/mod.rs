@@ -73,6 +73,8 @@ pub struct Scheduler {
     /// Whether this node or one that it knows of has bulk to send.
     is_busy: bool,
     is_alone: bool,
+    /// Whether any node is known to write time-sensitive records.
+    has_writers: bool,
     /// Until when the radio is taken to queue frames that overlap, and not to let them collide.
     serial_until: Time,
     /// When the radio will have sent this node's frames, if it has the channel to itself.
@@ -108,6 +110,7 @@ impl Scheduler {
             pressed_until: Time::ZERO,
             is_busy: false,
             is_alone: true,
+            has_writers: false,
             serial_until: Time::ZERO,
             drained_at: now,
             served_at: now,
@@ -125,6 +128,7 @@ impl Scheduler {
 
     /// The frame to send now, if any. `demands` has one entry for each outlet.
     pub fn poll(&mut self, now: Time, links: &Links, demands: &[Demand], traffic: &Traffic) -> Option<Grant> {
+        self.has_writers = traffic.origins > 1 || traffic.last_written.is_some();
         self.advance(now, links);
         // A home frame that a late wake-up has missed leaves all the same: a collision costs less than a lost round.
         let missed = self.timer.filter(|timer| timer.is_home && timer.at <= now);
@@ -191,8 +195,8 @@ impl Scheduler {
     fn queue_target(&self) -> f64 {
         let frames = match self.broadcast {
             true if self.is_guarded() => self.tuning.hidden_target,
-            true => self.tuning.queue_target,
-            false => self.tuning.unicast_target,
+            false if self.has_writers => self.tuning.unicast_target,
+            _ => self.tuning.queue_target,
         };
         frames * self.tempo.full_frame.as_secs_f64().clamp(QUEUE_UNIT[0], QUEUE_UNIT[1])
     }
