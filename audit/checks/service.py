@@ -114,8 +114,10 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
                 count > 2 * team.max_rate(kind) for kind, count in Counter(kind for kind, _ in urgent).items()
             ):
                 return {"OverRate", "DiskFull", _UNKNOWN}
-            # Whether the air was short is a matter of timing, which `timing.check_deadline` judges.
-            return {None, "DiskFull", _UNKNOWN, *(["OverRate"] if urgent else [])}
+            # Poses and warnings fit a broadcast radio, so only the flood is refused for want of air.
+            is_unicast = not history.all["start"][0].get("broadcast", True)
+            may_lack_air = any(kind == team.FLOOD or is_unicast for kind, _ in urgent)
+            return {None, "DiskFull", _UNKNOWN, *(["OverRate"] if may_lack_air else [])}
         case "delete":
             return {None, "DiskFull", _UNKNOWN}
         case "read" if history.may_be_behind(call["node"], answered(call)):

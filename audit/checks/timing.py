@@ -39,7 +39,6 @@ def check_deadline(history: History) -> Iterator[Finding]:
     calm = _Calm(history)
     yield from _deliveries(history, calm)
     yield from _waits(history, calm)
-    yield from _overload(history)
     yield from _shares(history, calm)
 
 
@@ -54,18 +53,6 @@ def _waits(history: History, calm: "_Calm") -> Iterator[Finding]:
             history.counts["time-sensitive waits with a neighbour at hand"] += 1
             if answer.get("replicated") is False:
                 yield Finding("wait", f"the wait for {write} expired, with a neighbour at hand")
-
-
-def _overload(history: History) -> Iterator[Finding]:
-    """Poses and warnings fit a broadcast radio, so only the flood is refused for want of air."""
-    for call in history.all["write"] if history.all["start"][0].get("broadcast", True) else []:
-        kinds = [kind for _, kind, *_ in call["records"]]
-        if call.get("answer", {}).get("error") != "OverRate" or len(kinds) > team.URGENT_MAX_RATE:
-            continue
-        if team.FLOOD not in kinds:
-            yield Finding(
-                "overload", f"{call['node']} at {call['t']:.3f} refused {kinds}: {call['answer'].get('text')}"
-            )
 
 
 def _shares(history: History, calm: "_Calm") -> Iterator[Finding]:

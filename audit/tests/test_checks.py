@@ -348,11 +348,11 @@ def test_a_refused_write_changes_nothing(story: Story) -> None:
 
 @pytest.mark.parametrize(
     ("size", "error", "broken"),
-    [(601, "TooLarge", set()), (601, "", {"refusal"}), (9, "OverRate", {"overload"})],
+    [(601, "TooLarge", set()), (601, "", {"refusal"}), (9, "OverRate", {"refusal"})],
 )
 def test_just_what_is_past_a_limit_is_refused(story: Story, size: int, error: str, broken: set[str]) -> None:
     story.write("a", POSE, size=size, error=error)
-    assert story.broken(deadline=True) == broken
+    assert story.broken() == broken
 
 
 def test_crashes_overruns_and_hangs_are_violations(story: Story) -> None:
