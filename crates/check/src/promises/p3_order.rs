@@ -298,8 +298,9 @@ impl Step<'_> {
 
     fn may_be_pruned(&self, entry: &Entry) -> bool {
         // The subscriptions that started at the beginning show whether anything is pruned too early.
-        if self.start != Start::Beginning {
-            return self.facts.setup.team.disk_budget.is_some();
+        let is_late = self.start != Start::Beginning;
+        if is_late && self.facts.setup.team.disk_budget.is_some() {
+            return true;
         }
         let those = |test: &dyn Fn(Cursor) -> bool| {
             let cursor = |node: NodeId| self.readers[node.index()].cursors.get(entry.run).copied();
@@ -313,7 +314,7 @@ impl Step<'_> {
         };
         let progress = Progress {
             begun: those(&|cursor| cursor.had_record),
-            passed: those(&|cursor| cursor.next > entry.write.seq),
+            passed: those(&|cursor| is_late || cursor.next > entry.write.seq),
         };
         pruning::may_be_pruned(self.facts, self.at, self.node, entry, progress)
     }

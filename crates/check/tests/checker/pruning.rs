@@ -35,6 +35,27 @@ fn nothing_is_pruned_without_a_budget() {
 }
 
 #[test]
+fn a_full_disk_may_overtake_a_later_subscriber_only_while_it_stalls() {
+    let with_gap = |may_prune, stalls| {
+        let mut story = Story::with(Setup { may_prune, ..setup() });
+        story.observe(Observation::Joined(B));
+        if stalls {
+            story.at(1.0).change(B, NodeChange::Pause);
+        }
+        let record = story.at(2.0).write(A, FINDING);
+        if stalls {
+            story.at(5.0).change(B, NodeChange::Resume);
+        }
+        story.deliver(&record, &[A, B, C]);
+        story.observe(Observation::JoinerGap { node: B, place: record.id });
+        story
+    };
+    with_gap(true, true).keeps_all();
+    with_gap(true, false).breaks(Promise::P3, "needless gap");
+    with_gap(false, true).breaks(Promise::P3, "needless gap");
+}
+
+#[test]
 fn a_named_cursor_holds_pruning_back() {
     let story = Story::with(Setup { named_cursors: NodeSet::of(B), ..budgeted() });
     with_gap_at_b(stalled(story, &[A, C])).breaks(Promise::P3, "needless gap");
