@@ -23,5 +23,7 @@ change. The last commit deletes the marks of all the write's runs, and a commit 
 still marked. A write that fits in its commit has no mark, and costs what it did.
 
 Damage can take the entry that deleted a mark. Discarding then would turn one flipped bit into the loss of a saved batch,
-so a log that opens damaged keeps the bytes. A crash in the middle of a batch together with damage to the same segment
-can therefore leave a part of it, as damage alone can.
+so the bytes stay if a damaged commit follows the mark. A crash in the middle of a batch together with such damage can
+therefore leave a part of it, as damage alone can. At first any damage kept the bytes, and seed 3000101 tore a batch with
+a flipped bit that was 12 s older than the batch. The log now says which entries were put after the last commit that it
+skipped, and those marks hold.

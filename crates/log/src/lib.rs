@@ -89,6 +89,8 @@ pub struct Log {
     covered: SegmentNo,
     seal_soon: bool,
     opened_damaged: bool,
+    /// The keys that opening found put after the last commit that it had to skip.
+    put_since_damage: BTreeSet<Vec<u8>>,
     damaged_runs: BTreeSet<RunNo>,
 }
 
@@ -97,6 +99,11 @@ impl Log {
     /// lack bytes. Each open says so until a commit has followed.
     pub fn opened_damaged(&self) -> bool {
         self.opened_damaged
+    }
+
+    /// Whether a commit that opening had to skip may have changed or deleted the entry that it found for `key`.
+    pub fn may_be_outdated(&self, key: &[u8]) -> bool {
+        self.opened_damaged && !self.put_since_damage.contains(key)
     }
 
     /// The name of the segment that the next commit goes to. It may not exist yet.

@@ -72,9 +72,9 @@ impl Log {
         let mut tail_exists = false;
         let mut uncovered = segments.range(covered..).map(|(_, &name)| name).peekable();
         // The tail is created before the checkpoint that names it.
-        log.opened_damaged = covered > 0 && uncovered.peek().is_none();
+        log.note_skipped(covered > 0 && uncovered.peek().is_none());
         while let Some(name) = uncovered.next() {
-            log.opened_damaged |= name.number != log.store.tail.name.number;
+            log.note_skipped(name.number != log.store.tail.name.number);
             let bytes = read_durable(&**disk, &name.file(), access)?;
             tail_exists = log.replay(name, &bytes, uncovered.peek().is_none())?;
         }
@@ -131,6 +131,7 @@ impl Log {
             covered: checkpoint.covered(),
             seal_soon: false,
             opened_damaged: false,
+            put_since_damage: BTreeSet::new(),
             damaged_runs: BTreeSet::new(),
         };
         Ok((log, checkpoint))
@@ -142,28 +143,44 @@ impl Log {
         let scan = if is_last { Scan::growing(name.salt, bytes) } else { Scan::closed(name.salt, bytes) };
         if is_last && !header_intact && scan.end == FIRST_FRAME {
             // Its creation was cut short, unless the checkpoint that follows a creation says otherwise.
-            self.opened_damaged |= self.covered > 0 && name.number == self.covered;
+            self.note_skipped(self.covered > 0 && name.number == self.covered);
             self.store.tail = Tail::new(name);
             return Ok(false);
         }
 
-        self.opened_damaged |= !scan.damage.is_empty();
+        self.note_skipped(!scan.damage.is_empty());
+        let intact_from = scan.damage.last().map_or(0, |span| span.end);
         self.store.tail = Tail::new(name);
         let mut sealed = false;
         for frame in &scan.frames {
             for entry in self.store.tail.entries_of(frame) {
                 sealed |= matches!(entry, Entry::Sealed);
+                if let Entry::Put { key, .. } = entry
+                    && self.opened_damaged
+                    && frame.span.start >= intact_from
+                {
+                    self.put_since_damage.insert(key.to_vec());
+                }
                 self.apply(entry, &frame.span);
             }
         }
-        let lost_commits = !scan.damage.is_empty() || !is_last && !sealed;
-        self.opened_damaged |= lost_commits;
+        let lost_end = !is_last && !sealed;
+        self.note_skipped(lost_end);
+        let lost_commits = !scan.damage.is_empty() || lost_end;
         (self.store.tail.end, self.store.tail.damaged) = (scan.end, lost_commits || !header_intact);
         let growing = is_last && !sealed;
         if !growing {
             self.store.seal_tail(Salt(self.disk.random()));
         }
         Ok(growing)
+    }
+
+    /// Notes whether commits are missing that came after all that have been applied.
+    fn note_skipped(&mut self, are_missing: bool) {
+        if are_missing {
+            self.opened_damaged = true;
+            self.put_since_damage.clear();
+        }
     }
 
     fn apply(&mut self, entry: Entry, frame: &Span) {

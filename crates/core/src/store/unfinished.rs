@@ -14,13 +14,14 @@ fn key(no: RunNo) -> Vec<u8> {
     table::key(table::UNFINISHED, &no.to_be_bytes())
 }
 
-/// Drops the writes that a crash cut short. After damage a mark may be that of a saved write, so its bytes stay.
+/// Drops the writes that a crash cut short. If a commit after a mark is damaged, the mark may be that of a saved
+/// write, so its bytes stay.
 pub(super) fn discard(log: &mut Log) {
     let mark =
         |(key, value): (&[u8], _)| Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode(value)));
     for (no, range) in table::tagged(log, table::UNFINISHED).filter_map(mark).collect::<Vec<_>>() {
         log.delete(&key(no));
-        if !log.opened_damaged() {
+        if !log.may_be_outdated(&key(no)) {
             log.discard(no, range);
         }
     }

@@ -224,6 +224,27 @@ fn a_payload_that_is_a_copy_of_a_log_is_not_taken_for_commits() {
 }
 
 #[test]
+fn only_entries_from_before_the_last_damage_may_be_outdated() {
+    let keys = [b"a", b"b", b"c"];
+    for (flips, outdated) in [(&[][..], 0), (&[1000], 1), (&[3000], 2), (&[1000, 3000], 2)] {
+        let disk = SimDisk::new(0);
+        let mut log = open(&disk, None);
+        for (run, key) in (0..).zip(keys) {
+            log.put(key, b"");
+            log.commit(0).unwrap();
+            log.insert(run, 0, &[1; 2000]);
+            log.commit(0).unwrap();
+        }
+        flips.iter().for_each(|&at| disk.flip_bits(&files(&disk, ".log")[0], at, 1).unwrap());
+        let log = open(&disk, None);
+        for (index, key) in keys.into_iter().enumerate() {
+            assert!(log.get(key).is_some());
+            assert_eq!(log.may_be_outdated(key), index < outdated, "{flips:?}, {index}");
+        }
+    }
+}
+
+#[test]
 fn heavy_damage_never_panics_or_stops_the_log() {
     let (base, _) = aged(0);
     for seed in 0..300 {
