@@ -200,7 +200,7 @@ impl Checker {
             Ok(found) => {
                 let entry = self.admit(at, found);
                 if self.is_latest(call.kind) {
-                    self.latest.deletions.note(&self.facts, &entry, version);
+                    self.latest.deletions.note(&self.facts, at, entry.origin, &entry, version);
                     self.latest.saved(&self.facts, &mut self.violations, at, &call, &entry);
                 } else {
                     self.order.saved(&self.facts, &mut self.violations, at, &entry);
@@ -255,7 +255,7 @@ impl Checker {
             Ok(found) => {
                 let entry = self.admit(at, found);
                 if self.is_latest(kind) {
-                    self.latest.deletions.note(&self.facts, &entry, record.version);
+                    self.latest.deletions.note(&self.facts, at, node, &entry, record.version);
                 }
                 p5_expiry::handed_over(&self.facts, &mut self.violations, at, node, &entry);
                 return Some(entry);

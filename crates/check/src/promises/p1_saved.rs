@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, Time};
 
 use crate::NodeChange;
 use crate::facts::Facts;
@@ -17,11 +17,16 @@ const COPYING: Duration = Duration::from_secs(1);
 
 /// Whether the origin has lost a disk with this write on it, which is more than P1 covers.
 pub fn left_origin(facts: &Facts, entry: &Entry) -> bool {
-    facts.world.losses.iter().any(|loss| {
-        loss.node == entry.origin
-            && loss.at >= entry.write.called
-            && loss.back_to < entry.write.saved() + COPYING
-    })
+    left_disk(facts, entry.origin, entry.write.called, entry.write.saved())
+}
+
+/// Whether a disk fault of `node` after `since` has taken what the node had saved by `saved`.
+pub fn left_disk(facts: &Facts, node: NodeId, since: Time, saved: Time) -> bool {
+    facts
+        .world
+        .losses
+        .iter()
+        .any(|loss| loss.node == node && loss.at >= since && loss.back_to < saved + COPYING)
 }
 
 /// Given that `node` never got `entry`, whether that points at the origin's own disk.

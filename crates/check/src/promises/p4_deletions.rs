@@ -1,31 +1,58 @@
 //! P4: a deleted key stays deleted.
 //!
 //! A deletion is a write like any other. It also *covers* every origin's lower versions of its key: those are owed to
-//! nobody any more, and no node may hold them in the end unless the deletion was lost with a disk.
+//! nobody any more, and no node may hold them in the end unless the deletion was lost with a disk. A copy of
+//! it under a higher version can be lost by itself, and the deletion then covers only what its first version does.
 
-use rille_types::{NodeId, TypeId};
+use rille_types::{NodeId, Time, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::may_be_lost;
+use super::p1_saved::left_disk;
 use crate::facts::Facts;
 use crate::history::{Entry, Slot};
+
+/// A deletion under one of its versions.
+struct Deletion {
+    version: u64,
+    entry: Entry,
+    /// When each node's application last saw it.
+    seen: FxHashMap<NodeId, Time>,
+}
+
+impl Deletion {
+    /// Whether this is a copy that every disk known to have had it has lost. Within the conditions that is no excuse.
+    fn is_lost_copy(&self, facts: &Facts) -> bool {
+        let Entry { origin, write, .. } = &self.entry;
+        self.version > write.version
+            && !facts.history.conditions.are_met()
+            && facts.world.lost_disks(write.called).contains(*origin)
+            && self.seen.iter().all(|(&node, &at)| left_disk(facts, node, at, at))
+    }
+}
 
 #[derive(Default)]
 pub struct Deletions {
     /// For each type and key, its deletions under each version that has been seen.
-    by_key: FxHashMap<(TypeId, String), Vec<(u64, Entry)>>,
+    by_key: FxHashMap<(TypeId, String), Vec<Deletion>>,
     /// The slots whose deletions were reported as replicated before any later write.
     replicated: FxHashSet<u32>,
 }
 
 impl Deletions {
-    /// Notes that an application has seen a write under this version. Any but a deletion is ignored.
-    pub fn note(&mut self, facts: &Facts, entry: &Entry, version: u64) {
+    /// Notes that `node`'s application has seen a write under this version. Any but a deletion is ignored.
+    pub fn note(&mut self, facts: &Facts, at: Time, node: NodeId, entry: &Entry, version: u64) {
         if facts.history.is_deletion(entry) {
             let key = facts.history.slots[entry.write.slot as usize].key.clone();
             let known = self.by_key.entry((entry.kind, key)).or_default();
-            if known.iter().all(|(other, of)| (*other, of.origin) != (version, entry.origin)) {
-                known.push((version, *entry));
+            match known
+                .iter_mut()
+                .find(|other| (other.version, other.entry.origin) == (version, entry.origin))
+            {
+                Some(deletion) => drop(deletion.seen.insert(node, at)),
+                None => {
+                    known.push(Deletion { version, entry: *entry, seen: FxHashMap::from_iter([(node, at)]) })
+                }
             }
         }
     }
@@ -41,10 +68,10 @@ impl Deletions {
     }
 
     /// The deletions of a slot's key, each with its rank among the key's writes.
-    fn of(&self, facts: &Facts, slot: usize) -> impl Iterator<Item = ((u64, NodeId), &Entry)> {
+    fn of(&self, facts: &Facts, slot: usize) -> impl Iterator<Item = ((u64, NodeId), &Deletion)> {
         let Slot { kind, key, .. } = &facts.history.slots[slot];
         let known = (!self.by_key.is_empty()).then(|| self.by_key.get(&(*kind, key.clone()))).flatten();
-        known.into_iter().flatten().map(|(version, entry)| ((*version, entry.origin), entry))
+        known.into_iter().flatten().map(|deletion| ((deletion.version, deletion.entry.origin), deletion))
     }
 
     pub fn may_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {
@@ -54,7 +81,9 @@ impl Deletions {
     /// The same, by a deletion that no lost disk excuses.
     pub fn must_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {
         let origin = facts.history.slots[slot].origin;
-        self.of(facts, slot).any(|(rank, entry)| rank > (version, origin) && self.survives(facts, entry))
+        self.of(facts, slot).any(|(rank, deletion)| {
+            rank > (version, origin) && self.survives(facts, &deletion.entry) && !deletion.is_lost_copy(facts)
+        })
     }
 
     fn survives(&self, facts: &Facts, Entry { write, run, .. }: &Entry) -> bool {

@@ -1,4 +1,5 @@
-use rille_check::{Digest, Observation, Phase, Promise, Record};
+use rille_check::{Digest, NodeChange, Observation, Phase, Promise, Record, RecordId};
+use rille_types::{BootId, Time};
 
 use crate::story::*;
 
@@ -55,5 +56,35 @@ fn a_deletion_that_is_repeated_must_be_followed_by_the_value_that_undid_it() {
         } else {
             story.breaks(Promise::P4, "did not end with");
         }
+    }
+}
+
+#[test]
+fn a_copy_of_a_deletion_covers_a_value_unless_it_was_lost_with_every_disk_that_had_it() {
+    // The time of B's backup, who saw the copy at 20 s, whether B is cut off, and whether the copy's loss is excused.
+    let cases = [
+        (10, &[B][..], true, true),
+        (10, &[B, C], true, false),
+        (30, &[B], true, false),
+        (10, &[B], false, false),
+    ];
+    for (backup, seen_by, is_cut_off, is_lost) in cases {
+        let mut story = Story::new();
+        let value = story.write_version(A, 900);
+        story.deliver(&value, &[A, C]);
+        if is_cut_off {
+            story.link(&[(A, C)]);
+        }
+        story.at(1.0).wipe(B);
+        let deletion = story.at(2.0).begin(B, TILE, "key", Digest::DELETION, Phase::Run);
+        let deletion = Record { version: 5, ..deletion };
+        story.save(&deletion);
+        let id = RecordId { boot: BootId::from_u64(901), ..deletion.id };
+        story.at(20.0).deliver(&Record { id, version: 901, ..deletion }, seen_by);
+        story.at(40.0).restart(B, Some(NodeChange::Restore(Time(backup * 1_000_000))));
+        story.at(50.0).observe(Observation::Holds { node: A, records: vec![value] });
+        let violations = story.finish().violations;
+        let objects = violations.iter().any(|violation| violation.evidence.contains("holds the deleted"));
+        assert_eq!(objects, !is_lost, "{backup} {seen_by:?}: {violations:?}");
     }
 }
