@@ -92,7 +92,8 @@ The change removed 1,388 lines from the core and added 1,895, with their tests. 
   which was then lost. Holding the token back at each skip would stall `sub --count 1`. A node that has been behind now drops
   the token's places in its `latest` streams instead, at the price of repeats.
 - **A hold that began within a boot** let held bytes leave, in offers from just before. An assertion found that in 2 of 1,500
-  seeds, with no wrong answer yet.
+  seeds, with no wrong answer yet. It came back in disk seeds 772991 and 3009399: a read for one part of a frame found damage,
+  and the next part came from an older survey. The hold is now checked where bytes enter the frame, after the last read.
 - **A wait for a named node** stayed open if that node's summary was lost and the writer left the bytes to a relay. The writer
   now asks.
 - **A time-sensitive value** that was put above a lost past during its commit had its first version in the receipt. As a floor,
@@ -117,5 +118,10 @@ The swarm and the audit found these mistakes in it:
   has had another log, or has undone it in a later epoch.
 - A neighbour whose budget was full of values never learned that the run had grown, so it proposed no transit for the
   deletions that would have freed it. Full neighbours are now told each run's length.
+
+The checker had a mistake too (disk seeds 371936 and 777499, and seed 781033). A hold copied a deletion to a new epoch, and
+a backup from within that hold came back before any teammate had the copy. The checker demanded the copy's version because
+the original survived. That is outside the third condition, where a held write may keep its first version. It now excuses a
+copy only there, and only if every disk known to have had it has lost it.
 
 Tombstones are never dropped, because a backup of any age can bring a value back.

@@ -1,4 +1,7 @@
 //! Turns the chosen offers into the bytes of a frame.
+//!
+//! Invariant: no held byte or void enters a frame. Offers cannot promise that, because any read may find damage and so
+//! begin a hold after they were made.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -58,6 +61,9 @@ impl Bulk {
         let Offers { bytes: offers, voids, .. } = offers;
         let mut frame = Frame { draft, listeners, flown: cx.now + latency };
         for (no, range) in voids.drain(..) {
+            if range.end > cx.store.held_from(no) {
+                continue;
+            }
             let written = cx.store[no].durable();
             let void =
                 |run| Item::Void { run, range: range.clone(), beyond: written.saturating_sub(range.end) };
@@ -105,7 +111,7 @@ impl Bulk {
         None
     }
 
-    /// Adds a mix, unless its bytes cannot be read, and takes them off the offers. Returns what it counts for.
+    /// Adds a mix, unless its bytes are unreadable or held, and takes them off the offers. Returns what it counts for.
     fn add_mix(
         &mut self,
         cx: &mut Context,
@@ -122,6 +128,12 @@ impl Bulk {
             xor(&mut body[piece.place.clone()], &cx.store.read(offer.run, range.clone())?);
             let run = self.names.label(cx.store, offer.run, frame.listeners);
             segments.push(Segment { run, range, at: piece.place.start });
+        }
+        let is_held = |(piece, segment): (&Piece, &Segment)| {
+            segment.range.end > cx.store.held_from(offers[piece.offer].run)
+        };
+        if pieces.iter().zip(&segments).any(is_held) {
+            return None;
         }
         segments.iter().for_each(|segment| self.names.told(&segment.run, frame.listeners));
         assert!(frame.draft.push(&Item::Mix(Mix { segments, body: &body })), "the labels were counted");
