@@ -47,6 +47,26 @@ What did not help:
 - **A first rule for leaving a listener to a neighbour** would have left each of two listeners behind faint links to the
   other. A faint link now counts only on a shortest way.
 
+## What only a whole shift showed
+
+All of the above was judged on runs of six minutes. The first eight-hour `kestrel` then delivered 0.73 where 0.3.0 has 0.81, with 16%
+of the air in duplicates for 9%. No constant of the scheduler moved that. These are 100 minutes of it, seed 1:
+
+| | delivered | duplicates | `weak` worst |
+| --- | --- | --- | --- |
+| 0.3.0 | 0.786 | 9.0% | 0.09 |
+| As above | 0.750 | 14.0% | 0.64 |
+| With the offer of the newest bytes, the tie-break or the extra bytes back | 0.751 to 0.753 | 13.8% | |
+| No deficit | 0.767 | 8.3% | 0.08 |
+| Due by the median progress; due 0.6 | 0.760; 0.774 | | 0.63; 0.47 |
+| A deficit only below 0.9 of the mean reception (0.8 loses `weak`) | 0.767 | | 0.63 |
+| That, and far bytes worth 0.5 for 0.7 | 0.778 | | 0.62 |
+| That, and far bytes worth 0.3 (chosen) | 0.795 | | 0.63 |
+
+A rover that catches up raises the mean progress, so all the others ran up deficits, and were sent bytes one by one that a mix would
+have carried. And the discount for a run whose predecessor is incomplete had been deleted as idle, since a run now spans restarts. But
+it was what made a sleeper's old bytes go before new ones that it cannot use yet. The worth of far bytes now does that.
+
 ## Which constants matter
 
 58 constants were each halved, kept or doubled at random in 324 runs of the three short shifts, and the figures were

@@ -1,6 +1,6 @@
 //! Keeps a listener from starving because it is dear to serve: on a weak link, at a far end, or behind a hub.
 //!
-//! The most bytes are delivered by serving those who are cheap to serve. So each listener is due a part of the mean
+//! The most bytes are delivered by serving those who are cheap to serve. So each dear one is due a part of the mean
 //! progress around here, and what it has missed of that, its *deficit*, raises its worth until it gets that part.
 //! A listener that keeps up, or to which this node has nothing to give, has no deficit.
 
@@ -8,6 +8,9 @@ use rille_types::{MAX_NODES, NodeId, NodeSet};
 
 /// The part of the mean progress that each listener is due. A listener that loses 30% can keep in step with 0.78.
 const DUE: f32 = 0.8;
+/// A listener is dear to serve below this part of the mean reception. Among equals progress differs with the mixes that
+/// there are, and evening it out cost an eight-hour shift a tenth of its delivery.
+const POOR_RECEPTION: f64 = 0.9;
 /// Each step of deficit, in seconds of the radio's rate, counts for one more listener.
 const STEP_SECONDS: f32 = 0.5;
 /// The steps that count for nothing. Summaries come in lumps, which cost `patchy-short` 0.013 without them.
@@ -33,11 +36,19 @@ impl Fairness {
         self.progress[node.index()] += bytes as f32;
     }
 
-    /// `lag`: the bytes that this node could give a neighbour.
-    pub fn update(&mut self, me: NodeId, neighbours: NodeSet, lag: impl Fn(NodeId) -> u64) {
+    /// `lag`: the bytes that this node could give a neighbour. `reception`: the deliveries of a node's links, added up.
+    pub fn update(
+        &mut self,
+        me: NodeId,
+        neighbours: NodeSet,
+        lag: impl Fn(NodeId) -> u64,
+        reception: impl Fn(NodeId) -> f64,
+    ) {
         let (progress, around) = (std::mem::take(&mut self.progress), neighbours | NodeSet::of(me));
         let due = DUE * around.iter().map(|node| progress[node.index()]).sum::<f32>() / around.len() as f32;
+        let poor = POOR_RECEPTION * around.iter().map(&reception).sum::<f64>() / around.len() as f64;
         for node in neighbours.iter() {
+            let due = if reception(node) <= poor { due } else { 0.0 };
             let deficit = &mut self.deficits[node.index()];
             let most = (lag(node) as f32).min(self.step * (FREE_STEPS + MOST_WEIGHT - 1.0));
             *deficit = (*deficit + due - progress[node.index()]).clamp(0.0, most);

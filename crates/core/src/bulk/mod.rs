@@ -306,7 +306,10 @@ impl Bulk {
             let lag = |node| {
                 self.active.iter().flatten().map(|no| self.views[*no as usize].lag(cx, *no, node)).sum()
             };
-            self.fairness.update(cx.store.me, cx.links.neighbours, lag);
+            let team = cx.store.schema.team.everyone();
+            let reception =
+                |node| (team - NodeSet::of(node)).iter().map(|from| cx.links.delivery(from, node)).sum();
+            self.fairness.update(cx.store.me, cx.links.neighbours, lag, reception);
         }
         self.tend_carried(cx);
         self.tend_transit(cx);
