@@ -116,8 +116,8 @@ fn refresh(dir: &Path, text: &str, team: &Team) -> Result<Vec<String>> {
         let (_, before) = read_team_file(&node_dir.team_file())?;
         ensure!(
             before.team.nodes == team.nodes,
-            "the nodes differ from those in {}, and a team's nodes cannot change\n  \
-             fix: undo the change, or make a new team with `rille init NEW_DIR --from FILE`",
+            "the nodes differ from those in {}, and a team file's nodes cannot change\n  \
+             fix: undo the change, and add a node with `rille team change --add NAME` or remove one with `rille retire`",
             node_dir.team_file().display()
         );
     }
