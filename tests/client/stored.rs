@@ -27,6 +27,11 @@ fn tar(mode: &str, archive: &Path, node: &Node, members: &[&str]) {
     assert!(status.unwrap().success());
 }
 
+/// From 0.4.0 on a log knows its files, so an unpacked one waits for a teammate, as a restored backup does.
+fn notices_copies(fixture: &Path) -> bool {
+    !["0.1.0", "0.2.0", "0.3.0", "0.3.0-faults"].iter().any(|old| fixture.starts_with(fixtures().join(old)))
+}
+
 /// All that a node shows of its directory.
 fn contents(node: &Node) -> String {
     let questions: [&[&str]; 5] = [
@@ -55,6 +60,9 @@ fn open(archive: &Path) -> String {
     tar("-xzf", archive, &lander, &[]);
     assert!(team::rille().arg("check").arg(&lander.path).output().unwrap().status.success());
     lander.start();
+    if notices_copies(archive) {
+        text(&lander, &["resume"], 0);
+    }
     contents(&lander)
 }
 
@@ -69,12 +77,16 @@ fn every_released_directory_opens_whole() {
 }
 
 /// Starts a boot on a simulated disk, and makes its first commits as far as the disk lets it. Returns every value.
-fn boot(Identity { team, me, key, .. }: &Identity, disk: &SimDisk, boot: u64) -> Option<Vec<Record>> {
+fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Option<Vec<Record>> {
+    let Identity { team, me, key, .. } = identity;
     let config = Config { team: team.clone(), key: key.clone(), me: *me, boot: BootId::from_u64(boot) };
     let (mut node, later) =
         (rille_core::Node::open(config, Arc::new(disk.clone()), Time::ZERO).ok()?, Time(1 << 30));
     while let Some(commit) = node.poll_commit(later, 1) {
         node.handle_commit(later, commit.run()).ok()?;
+    }
+    if is_noticed {
+        node.resume(later);
     }
     let (kind, keys) =
         (team.type_id("map.coarse").unwrap(), Keys::Prefix { prefix: String::new(), from: None });
@@ -94,6 +106,7 @@ fn a_power_cut_at_any_step_of_an_upgrade_loses_no_value() {
             file.sync().unwrap();
         }
         old.sync_names().unwrap();
+        let boot = |identity, disk: &SimDisk, number| boot(identity, disk, number, notices_copies(&version));
         let values = boot(&identity, &old.snapshot(), 1).unwrap();
         assert!(values.len() >= 6);
         let is_cut_short = |steps: &u64| {
