@@ -128,7 +128,7 @@ async def record(arguments: argparse.Namespace) -> None:
     recorder = Recorder(arguments.file, members.me)
     hosts = {team.name(index): address for index, address in enumerate(arguments.hosts)}
     peers = {name: address for name, address in hosts.items() if name != members.me}
-    parts = [beacons.exchange(peers, recorder, _BEACON_PORT)] if peers else []
+    parts = [asyncio.create_task(beacons.exchange(peers, recorder, _BEACON_PORT))] if peers else []
     # A full collection of the imported modules would stall the subscriber that P6 is timed by.
     gc.freeze()
     try:
@@ -138,7 +138,7 @@ async def record(arguments: argparse.Namespace) -> None:
         if arguments.start:
             machine = Machine(arguments.start.absolute(), arguments.dir, recorder)
             await machine.start(arguments.disk)
-            parts.append(machine.watch())
+            parts.append(asyncio.create_task(machine.watch()))
         await asyncio.gather(
             load.play(Application(arguments.dir, recorder, arguments.bytes_a_second)), *parts
         )

@@ -9,7 +9,8 @@ from ..history import Finding, History, Write, answered
 from ..record import Event
 
 _UNKNOWN = "OutcomeUnknown"
-_BEACON_START = 0.1
+_IN_FLIGHT = 0.1
+"""Frames may come this long before the beacon that ends a silence."""
 _STATUS_DELAY = 10.0
 """A frozen application notes an answer late."""
 _SHORTEST_LIFE = 0.99 * team.EXPIRY
@@ -197,12 +198,8 @@ def _reads_alone(history: History) -> Iterator[Finding]:
         node = boot["node"]
         silent = dict.fromkeys(set(history.members(boot["t"])) - {node}, 0.0)
         for each in history.all["silence"]:
-            if (
-                each["node"] == node
-                and each["sender"] in silent
-                and each["since"] < boot["t"] + _BEACON_START
-            ):
-                silent[each["sender"]] = max(silent[each["sender"]], each["t"] - _BEACON_START)
+            if each["node"] == node and each["sender"] in silent and each["since"] < boot["t"]:
+                silent[each["sender"]] = max(silent[each["sender"]], each["t"] - _IN_FLIGHT)
         for call in history.all["read"]:
             is_alone = (
                 call["node"] == node and boot["t"] < call["t"] and answered(call) < min(silent.values())

@@ -445,14 +445,14 @@ def test_a_retired_node_still_answers_reads(story: Story, what: str, sound: bool
 
 
 @pytest.mark.parametrize("in_step", [True, False])
-@pytest.mark.parametrize("silent", ["b", "bc"])
-def test_a_node_that_wakes_alone_says_so(story: Story, silent: str, in_step: bool) -> None:
-    story.note("a", "boot")
+@pytest.mark.parametrize(("silent", "after"), [("b", -1), ("bc", -1), ("bc", 0.005)])
+def test_a_node_that_wakes_alone_says_so(story: Story, silent: str, after: float, in_step: bool) -> None:
+    booted = story.note("a", "boot")["t"]
     story.read("a", in_step=in_step)
     story.now += 1
     for sender in silent:
-        story.note("a", "silence", sender=sender, since=0.0)
-    assert story.broken() == ({"alone"} if in_step and silent == "bc" else set())
+        story.note("a", "silence", sender=sender, since=booted + after)
+    assert story.broken() == ({"alone"} if in_step and silent == "bc" and after < 0 else set())
 
 
 @pytest.mark.parametrize("cause", ["", "disk", "forgery"])
