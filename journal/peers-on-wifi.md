@@ -90,6 +90,16 @@ Our first guess for the burst in `patchy-short` was that slots were not yet guar
 guarded two seconds earlier, and had no burst, so its cause is not known. With 9dfba39, seed 24 had a like burst of 8, a
 second after links first began to fail.
 
+The final build, 130e6cc, is in [Performance](../docs/performance.md). Its layouts ran on quieter hosts than 9dfba39's
+tube and chain, so their further gain of 4 to 7% may be the host's.
+
+## What the clock costs
+
+With 37 teams on 8 cores, three runs each, 130e6cc was never late on a quiet host. Beside 16 busy loops it had 2 late
+deliveries in 1.4 million, and with slow fsyncs 39, of which 37 were in one run. 0.3.0 had none, and nor had 5f39221 in its
+one run of each. Most came in the first five seconds, and the cause was not traced. The urgent p99 is 35 to 50 ms above
+0.3.0's. The aim of half the processor time was missed: a node takes 3 to 8% more.
+
 ## The host's part
 
 Some hosts took back 5 to 20% of the processor time, and woke processes late. Where the bridge's lag had a p99 of 6 ms
