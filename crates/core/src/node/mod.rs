@@ -276,6 +276,7 @@ impl Node {
             self.store.drop_stale();
         }
         if self.ticks.is_multiple_of(SLOW_TICKS) {
+            self.ask_about_stalled_waits(now);
             self.store.drop_deleted();
             self.store.trace_runs();
         }

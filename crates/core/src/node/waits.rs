@@ -19,6 +19,10 @@ pub struct Waits {
     named: BTreeMap<CallId, NodeId>,
     /// The receipts whose records this disk does not know, by boot.
     unplaced: BTreeMap<RunName, BTreeMap<CallId, Receipt>>,
+    /// At the last search for stalled waits: when that was, and each run's first wait that no keeper had acknowledged.
+    unacknowledged: (Time, BTreeSet<CallId>),
+    /// Counts those searches, so that keepers are asked in turn.
+    searches: usize,
 }
 
 impl Waits {
@@ -236,6 +240,29 @@ impl Node {
         {
             let Some(&(no, end)) = self.waits.places.get(call) else { continue };
             if self.store[no].acked[node.index()] < end {
+                self.bulk.seek_word(now, no, node);
+            }
+        }
+    }
+
+    /// Asks one keeper about each run whose first open wait has had no acknowledgement since the last call.
+    ///
+    /// Sending bytes again does not always make a node that has them repeat a summary that was lost. Only one keeper is
+    /// asked at a time, because it is sent nothing of the run until it answers.
+    pub(super) fn ask_about_stalled_waits(&mut self, now: Time) {
+        let (since, before) = std::mem::replace(&mut self.waits.unacknowledged, (now, BTreeSet::new()));
+        let stayed: NodeSet =
+            self.links.neighbours.iter().filter(|node| self.links.session(*node).since <= since).collect();
+        self.waits.searches += 1;
+        let mut next = 0;
+        while let Some(no) = self.waits.first_run(next) {
+            next = no + 1;
+            let beyond = (no, replicated(&self.store, no), CallId(u64::MAX))..(next, 0, CallId(0));
+            let Some((&(.., call), _)) = self.waits.receipts.range(beyond).next() else { continue };
+            self.waits.unacknowledged.1.insert(call);
+            let keepers = self.store.keepers(no) & stayed;
+            let asked = keepers.iter().nth(self.waits.searches % keepers.len().max(1));
+            if let Some(node) = asked.filter(|_| before.contains(&call)) {
                 self.bulk.seek_word(now, no, node);
             }
         }
