@@ -45,8 +45,9 @@ impl Scenario {
         1.0 + ((self.nodes.len() as f64 - 1.0).ln() + 0.6) / -self.failure(self.worst_loss()).ln().min(-1e-9)
     }
 
-    /// Whether a write of `kind` may be refused as over the rate: the scenario itself limits the type, or the
-    /// time-sensitive types of its priority and above need more air than thinning can save.
+    /// Whether a write of `kind` may be refused as over the rate: the scenario itself limits the type, a node's
+    /// loads exceed its default `max_rate`, or the time-sensitive types of its priority and above need more air than
+    /// thinning can save.
     pub fn may_be_over_rate(&self, kind: TypeId) -> bool {
         let is_urgent = |kind: TypeId| {
             let definition = &self.team.types[kind.index()];
@@ -64,16 +65,31 @@ impl Scenario {
             longest = longest.max(cost);
         }
         let is_overloaded = mean + DEVIATIONS * f64::sqrt(variance) + longest > URGENT_SHARE * WINDOW;
-        self.sets_limits(kind) || is_urgent(kind) && is_overloaded
+        self.sets_limits(kind) || self.exceeds_max_rate(kind) || is_urgent(kind) && is_overloaded
+    }
+
+    /// Whether the loads that run together at some time have one node write `kind` more often than the type allows.
+    fn exceeds_max_rate(&self, kind: TypeId) -> bool {
+        let Some(limits) = self.team.types[kind.index()].limits else { return false };
+        let loads = || self.loads.iter().filter(|load| load.kind == kind);
+        let rate = |node, at| {
+            let running = loads().filter(|load| load.nodes.contains(node) && load.window.contains(&at));
+            running.map(written_rate).sum::<f64>()
+        };
+        loads().any(|load| load.nodes.iter().any(|node| rate(node, load.window.start) > limits.max_rate))
     }
 
     /// The records a second that all writers of `load` have to send.
     fn thinned_rate(&self, load: &Load) -> f64 {
-        let written = load.every.map_or(0.0, |every| 1.0 / every.as_secs_f64());
         let is_latest = self.team.types[load.kind.index()].policy == Policy::Latest;
         let most = if is_latest { load.keys as f64 / THINNED_GAP } else { f64::INFINITY };
-        written.min(most) * load.nodes.len() as f64
+        written_rate(load).min(most) * load.nodes.len() as f64
     }
+}
+
+/// The records a second that one writer of `load` writes.
+fn written_rate(load: &Load) -> f64 {
+    load.every.map_or(0.0, |every| 1.0 / every.as_secs_f64())
 }
 
 #[cfg(test)]
@@ -91,5 +107,23 @@ mod tests {
         assert_eq!(refusable("kestrel-short"), [""; 0]);
         assert!(!refusable("overload").contains(&"warning".to_owned()));
         assert!(!refusable("overload").is_empty());
+    }
+
+    #[test]
+    fn a_thinned_load_may_be_refused_only_beyond_the_default_max_rate() {
+        let may_be_refused = |every: &str| {
+            let text = format!(
+                r#"
+                name = "poses"
+                duration = "20s"
+                node = [{{ name = "a" }}, {{ name = "b" }}]
+                type = [{{ name = "pose", policy = "latest", urgency = "time-sensitive", expiry = "2s" }}]
+                load = [{{ type = "pose", nodes = ["a", "b"], every = "{every}", bytes = [8, 8], keys = 1 }}]
+                "#
+            );
+            Scenario::parse(&text).unwrap().may_be_over_rate(TypeId(0))
+        };
+        assert!(!may_be_refused("10ms"));
+        assert!(may_be_refused("9ms"));
     }
 }
