@@ -13,6 +13,7 @@ audit) by their rules and test names, not case by case.
 | 2c3bd19 | Where pruning was possible, any `none` record could be missing from a batch, a current value too. | Only one that a later record of its type follows. The checker keeps no keys of `none` records, so a later record of another key still excuses it. |
 | 3a659f9 | The test was wrong, but waiting for a status left out SIGTERM while the log opens. | The audit waits only until the signal is caught. 40 starts that were stopped so all ended cleanly. |
 | 8178db0, not marked as a correction | The random test of claims went from 1,000 seeds to 600. | 1,000, which pass. |
+| cea4eaa, not marked | Without `--deadline`, the audit accepted `OverRate` for any time-sensitive write. | cd505c1 allows it only for the flood, or without broadcast. |
 | 2b66067 | A newcomer could be told of a gap for any record. | b797828 had tightened it already. |
 
 The two changes to the checker raised no violation in disk seeds 772001 to 774000.
@@ -25,7 +26,8 @@ The two changes to the checker raised no violation in disk seeds 772001 to 77400
 | 3eb8458 | The disk swarm's own test wanted over half of the faults to hit disks. It now wants a third, and leaves the clients' faults out of the count. The commit does not say so. |
 | 3eb8458 and later | The swarm draws other cases from the same seeds, so the old seeds in `swarm_regressions.rs` no longer replay the failures that they were kept for. |
 | ecf5cb5 | The repeated deletion is excused for any client that has lost its floors, also on an intact disk and without a named cursor. `docs/report.md` allows going back only after a lost disk or an expiry. With the excuse limited to cursors, one of disk seeds 775001 to 777500 fails by it: in 775245 a client with a token and an intact disk gets a deletion after the same origin's later value. |
-| cea4eaa, not marked | Without `--deadline`, the audit accepts `OverRate` for any time-sensitive write. `scripts/test` runs it without. |
+| d5ec5a2 | The test was not wrong: a 48 MiB disk now holds fewer tiles than in 0.3.0, and the disk was enlarged to suit. No promise names that figure, and [the trade-off](full-disks.md) is measured and documented. Against the documented room the test is tighter. |
+| 60a5684 | The refusals were right. But one node's excess for a while excuses refusals of that type on every node, for the whole run. |
 
 ## Accepted
 
@@ -38,6 +40,9 @@ The two changes to the checker raised no violation in disk seeds 772001 to 77400
 | 82a06b5, 15ec98d, c058c3e | The pruning is promised, and each covered record must still qualify for a gap. |
 | 6aeddca | P2 promises a write or a newer version. ecf5cb5 narrowed the excuse. |
 | 347c404 | It asks which write was seen, where it had guessed from the version. |
+| 67c899c | The copy is excused only outside the three conditions, and if every disk that had it has lost it. The original must still cover. |
+| 6da0ff9 | A later subscriber that keeps up must still not be overtaken, and a test shows that. |
+| 9ba8b94 | A node whose links are cut just after its boot was not alone. |
 | 0d5450e | The excuse needs a revocation from that node during its claim, and a test shows that it does. |
 | 1b9c18f | The majority does shrink. It counts from the call to retire, the earliest time that the audit can know. |
 | f470b16, 158ea16 | The first gave up the lost disk. The second put it back with a fourth node. |
