@@ -278,7 +278,8 @@ the Python client, without reading the core.
   what it hears at the team's rate. It has no collisions.
 - **Values are ranked by the highest version that they ever have.** Receipts would miss a held write that is later raised above
   the reply to it.
-- **A refusal for want of air is judged only with `--deadline`.** It was an error before, but it now depends on timing.
+- **Only the flood may be refused for want of air.** At first any time-sensitive write could be, unless with `--deadline`, for fear of
+  busy machines. A review called that too lax, and no run had needed it. On unicast it is still allowed.
 - **Large batches are mostly `none` records.** They fill the budget and take several commits, but no air.
 
 ### What it found
@@ -290,7 +291,8 @@ the Python client, without reading the core.
 - **A subscriber that mirrors every origin kept deleted values,** when the deleting node wrote the key again before the subscriber had
   read. The documents allowed that, but also recommended such a mirror. The deletion is now delivered.
 - **A crawl after a restore,** in seed 4 on `cea4eaa`: the last 1,574 bytes took 83 s over an idle radio, while the retired node sent
-  30 kB. The run failed the check that a level team falls quiet.
+  30 kB. The run failed the check that a level team falls quiet. The cause was not established. That check's last two samples were then
+  15 s apart, and are now two, so a crawl as thin as that may pass.
 
 ### Wrong guesses
 
@@ -302,3 +304,22 @@ the Python client, without reading the core.
 - Two runs called it a crash when SIGTERM came within a millisecond of a node's start.
 - The first check of the hosts' record had not ended after four minutes. Beacons note a lasting silence twice a second, and each claim was compared
   with every note.
+- Seed 4 on `d5ec5a2` said six times that a node was in step though alone. Its links had been cut 55 ms after its boot, within a slack
+  that was meant for beacons.
+- The longer run of `d5ec5a2` on the hosts first showed 11,534 findings of P5, 3 of P3 and 1,188 late records outside floods. Some records
+  had arrived 134 ms before they were written: the hosts' clocks had drifted past the 0.1 s that was allowed. With each host shifted by half
+  the difference of its least delays to and from `rover-0`, none was left at an error of 50 ms. That was done by a script of its own, and
+  `check` should do it.
+
+### The runs
+
+| commit | where | result |
+| --- | --- | --- |
+| `491bd42` | nine hosts | 172,005 writes. Only the findings about overload above. |
+| `2c3bd19` | nine hosts, Rille's unicast at 6 Mbit/s, no loss | 64,428 writes, no finding, none of 172,446 deliveries late. |
+| `6565277`, after a fix for floods | nine hosts | 55,801 writes. 2,255 of 161,900 late, 94% of them in a flood's first second, and 39 outside floods, just after a pause. Clocks were not shifted. |
+| `6565277` | one machine each, seeds 10, 11 and 112 to 120 | No finding, without `--deadline`. |
+| `d5ec5a2` | one machine | Seeds 1 and 23 passed, as did seed 22 on unicast with `--deadline`. Seed 21 had 20 of 38,607 late, all in floods. |
+| `1d1c2d6` | one machine | Seed 1 passed. [The audit's page](../docs/audit.md#results) has the other runs of these two commits. |
+
+The three runs of 0.3.0 that the page used to show had 150,905 saved writes and no finding, at 8 to 40 Mbit/s.
