@@ -31,8 +31,8 @@ models of carrier sense, so each is given as a ratio to 0.3.0 in its own study.
 | `kestrel`, with collisions | 0.93 | 0.88 | 0.98 |
 | `patchy`, without | 0.89 | 0.83 | 0.97 |
 | `tube`, without | 0.85 | 0.81 | 0.95 |
-| MTU 250 | 0.64 | 0.38 | see `docs/performance.md` |
-| Other teams and rates, and unicast | not built | 0.35 to 0.8 | 0.95 or more |
+| MTU 250 | 0.64 | 0.38 | 1.03 |
+| Other teams and rates, and unicast | not built | 0.35 to 0.8 | 0.85 to 1.06 |
 
 This design takes the election, since it needs no handshake and a lost frame changes only a few cells. It differs in four ways:
 
