@@ -32,6 +32,8 @@ impl Node {
                 || matches!(grant.reason, Reason::LastCall | Reason::Repeat)
                     && self.urgent.due(now, &self.links, grant.audience).repeat <= now);
         let has_more_urgent = self.fill_pressing(now, grant, asks, &mut draft);
+        // The rest of a large record must not wait for the answer, or be paid for as probes.
+        let asks = asks && (grant.is_doubtful || !has_more_urgent);
 
         // All the rest is limited, or the links' return would bring a storm that makes warnings late.
         let essential = draft.bytes.total() as usize;

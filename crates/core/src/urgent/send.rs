@@ -9,6 +9,7 @@ use rille_types::{NodeSet, Time};
 use super::feed::Held;
 use super::{DEADLINE, Urgent};
 use crate::link::Links;
+use crate::tempo::Tempo;
 use crate::wire::{Draft, Feedback, Item, Part};
 
 /// The room that parts leave for a question, and for saying that the acknowledgements did not fit.
@@ -192,6 +193,23 @@ impl Urgent {
         }
     }
 
+    /// Finds the small new records that a probe takes along. Its addressee can use them at once if it has a session,
+    /// which saves the two frames of a greeting. They add half of a frame's overhead at most, and do not count as sent.
+    fn pick_for_probe(&self, now: Time, links: &Links, audience: NodeSet, pick: &mut impl FnMut(Pick)) {
+        let Some(node) = audience.iter().next() else { return };
+        let Some(session) = &links.peer(node).session else { return };
+        let mut room = self.tempo.bytes_in(Tempo::FRAME_OVERHEAD / 2);
+        for (feed, own) in self.own_feeds().filter(|(_, own)| session.kinds.shares(own.kind)) {
+            let young = own.lacking(node).rev().take_while(|(_, part)| part.is_young(now));
+            for (index, part) in young.filter(|(_, part)| part.count == 1 && part.is_live(now)) {
+                if let Some(left) = room.checked_sub(part.bytes.len() + PART_HEADER_BYTES) {
+                    room = left;
+                    pick(Pick::new(Reason::Guess, feed, index, now));
+                }
+            }
+        }
+    }
+
     /// The neighbours that will probably miss a part of a new record, if this is its last and it has enough parts to
     /// be worth their answers.
     fn asked_at_once(links: &Links, audience: NodeSet, part: &Held) -> NodeSet {
@@ -223,6 +241,9 @@ impl Urgent {
         let mut keep = |pick| picks.extend(Some(pick).filter(is_due));
         self.pick_own(now, links, audience, &mut keep);
         self.pick_relays(now, links, audience, &mut keep);
+        if reach.is_empty() {
+            self.pick_for_probe(now, links, audience, &mut keep);
+        }
         picks.sort_by_key(|pick| {
             let feed = &self.feeds[pick.feed];
             let priority = Reverse(self.schema[feed.kind].priority);
@@ -293,7 +314,7 @@ impl Urgent {
         if needs_way {
             draft.push(&Item::Feedback(Feedback::More));
         }
-        if left != Some(Reason::Repeat) {
+        if insists || left != Some(Reason::Repeat) {
             self.questions.ask(now, asked, left == Some(Reason::Backlog), draft);
         }
         self.fill_bases(links, audience, draft);
