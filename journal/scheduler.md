@@ -113,6 +113,25 @@ This design takes the election, since it needs no handshake and a lost frame cha
 
   Letting the chase borrow from the writers' share made thousands late, since the debt then stopped the search for new links. Most of
   what is left is a team's first meeting, where 110 greetings take 600 ms of air, and bursts of over nine lost frames.
+- **Swarm seeds 12 and 45 (meetings without broadcast) and 53 (a slow fsync) are still late.** The first two were replayed as scenarios
+  on seeds 101 to 116 or 124. The table gives late deliveries a run, which vary by a quarter or more between like variants.
+
+  | step | case 12 | case 45 |
+  | --- | --- | --- |
+  | Before | 2.3 | 10.5 |
+  | Kept: a probe carries small new records to a node that has a session | 1.6 | 6.4 |
+  | Kept too: the rest of a large record does not wait for an answer, and a frame that counts as asking does ask | 0.5 | 7.0 |
+  | Those, and bulk pauses for 250 ms at each meeting (18% less goodput in case 45) | | 6.2 |
+  | Those kept, and waits over 500 ms are not taken for a queue | 0.5 | 15 |
+
+  The two that were kept took swarm seeds 3000000 to 3000400 from 9 late seeds to 6, and from 76 late deliveries to 74. Goodput is the same
+  in `unicast` and `unicast-outages`, and 2% lower in one test with outages. No clear gain came from forgiving the probes' debt when links
+  return, sending writers' probes first, delaying other nodes' answers, or charging each frame for the queue. Case 45 is late in about
+  nine seeds of ten with all of them: its meetings fill the air, and a node cannot see its own radio's queue.
+
+  In 53 a record waits for two fsyncs, and has 54 ms left for tries that come 17 ms apart. Closer tries for a record that leaves late
+  cleared that seed, but showed no gain on other seeds (6 late against 6) and failed deadline tests, so they were dropped. In its second
+  case two hidden nodes send bulk at once for half a second, and their listener hears only one. Why they do was not found.
 
 ## Halving and doubling
 
