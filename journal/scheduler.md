@@ -133,6 +133,26 @@ This design takes the election, since it needs no handshake and a lost frame cha
   cleared that seed, but showed no gain on other seeds (6 late against 6) and failed deadline tests, so they were dropped. In its second
   case two hidden nodes send bulk at once for half a second, and their listener hears only one. Why they do was not found.
 
+## Two tests that fail
+
+`the_first_hundred_seeds_keep_every_promise` and `new_warnings_behind_those_that_outlived_a_one_way_cut` have late records. Neither
+test is wrong, so both stay as they are. The swarm now draws harder cases, but that is not the whole cause: of the hundred cases that
+0.3.0 prints for those seeds, 45 and 95 are late too. Both are without broadcast, and in both a writer's air for probes was used up.
+
+The second test has 45 late of 3.0 million on seeds 101 to 400, where 0.3.0 has 2. About one seed in 20 fails, and seed 1 became one of
+them with an unrelated change to bulk. The queue reaches 100 ms when the groups meet. None of these helped beyond the noise:
+
+| change | late |
+| --- | --- |
+| Eight constants, up and down | 47 to 118; a round of 80 ms, 29 |
+| A denial counts only after twice the wait of its own frame | 45 |
+| A backlog's window shared among the origins | 39 |
+| Bulk pauses when two nodes are heard that are not yet neighbours | 34, and no fewer in four other scenarios |
+| Bulk pauses for every frame of such a node | 28, but a one-way link would then stop bulk for good |
+
+Other constants would make these seeds pass by chance, and leave the rate as it is. What is missing is a bound on the air that a meeting
+takes, with the writers' young records first.
+
 ## Halving and doubling
 
 Each constant was halved and doubled, on seeds 31 to 33 of `kestrel-wifi`, `patchy-wifi`, `tube-wifi`, `star-wifi`, `patchy-short`,
