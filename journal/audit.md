@@ -322,4 +322,6 @@ the Python client, without reading the core.
 | `d5ec5a2` | one machine | Seeds 1 and 23 passed, as did seed 22 on unicast with `--deadline`. Seed 21 had 20 of 38,607 late, all in floods. |
 | `1d1c2d6` | one machine | Seed 1 passed. [The audit's page](../docs/audit.md#results) has the other runs of these two commits. |
 
+Seed 1 also passed on `a115e22`, without `--deadline`. No run has `f9a5a9e`, which changed the core after that.
+
 The three runs of 0.3.0 that the page used to show had 150,905 saved writes and no finding, at 8 to 40 Mbit/s.
