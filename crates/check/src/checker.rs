@@ -159,6 +159,7 @@ impl Checker {
             }
             Observation::ClaimCutOff { call } => self.claims.cut_off(at, call),
             Observation::Node(node, change) => self.node_changed(at, node, change),
+            Observation::TeamGrew(node, size) => self.deadline.team_grew(at, node, size),
             Observation::Links(links) => self.facts.world.set_links(at, links),
             Observation::Frame(frame) => self.air.frame(&self.facts, at, &frame),
             Observation::QueueDrop => self.air.queue_drop(),

@@ -233,6 +233,9 @@ pub enum Observation {
     },
     /// Something happened to a node.
     Node(NodeId, NodeChange),
+    /// A node has heard of newcomers, and lists this many nodes from now on. At first it lists the founders, itself, and
+    /// those who join before it.
+    TeamGrew(NodeId, usize),
     /// The links changed. Entry `n` holds the nodes that node `n`'s frames can reach, whether or not they
     /// have power. A node whose radio is cut reaches nobody, and nobody reaches it.
     Links(Vec<NodeSet>),

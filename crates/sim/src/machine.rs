@@ -215,6 +215,7 @@ impl Machine {
                 self.team.founders().iter().chain(newcomers.iter().map(|node| &node.name)).cloned().collect();
             self.team = Arc::new(Team { nodes, newcomers: newcomers.len(), ..(*self.team).clone() });
             self.recorder.count(Path::ReopenedForNewcomer);
+            self.recorder.observe(now, Observation::TeamGrew(me, self.team.nodes.len()));
             self.reopen(now);
             return true;
         }

@@ -1,4 +1,4 @@
-use rille_check::{NodeChange, Promise, Setup};
+use rille_check::{NodeChange, Observation, Promise, Setup};
 
 use crate::story::*;
 
@@ -67,4 +67,18 @@ fn relayed_teammates_have_a_delay_and_no_deadline() {
     let urgent = story.finish().urgent;
     assert_eq!((urgent.count, urgent.late), (2, 0));
     assert_eq!((urgent.relayed_delay_ms.count, urgent.relayed_delay_ms.p99), (1, Some(900.0)));
+}
+
+#[test]
+fn a_newcomer_is_a_neighbour_of_those_who_have_heard_of_it() {
+    let mut setup = setup();
+    setup.team.newcomers = 1;
+    let mut story = Story::with(setup);
+    let early = story.at(1.0).write(A, WARNING);
+    story.deliver(&early, &[B]);
+    story.write(C, WARNING);
+    story.at(2.0).observe(Observation::TeamGrew(B, 3));
+    story.at(3.0).write(C, WARNING);
+    let report = story.breaks(Promise::P6, "written at 3.000 s");
+    assert_eq!((report.urgent.count, report.urgent.late, report.violations[0].node.as_str()), (2, 1, "b"));
 }

@@ -14,10 +14,6 @@ const BAD_LUCK: f64 = 1e-9;
 /// Adds up the worst case of one record: its fsync, the frames ahead of it, and as many tries as the losses
 /// need, on what the other urgent records leave of the channel. No node's behaviour enters into it.
 pub fn deadline_is_possible(scenario: &Scenario) -> bool {
-    // A teammate that has yet to hear of a newcomer ignores it.
-    if scenario.team.newcomers > 0 {
-        return false;
-    }
     let radio = &scenario.radio;
     let room = radio.mtu as f64 - HEADER_BYTES;
     let airtime = |bytes| scenario.airtime(bytes);
