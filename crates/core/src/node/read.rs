@@ -225,8 +225,14 @@ impl Node {
         }
         let mut subscription =
             Subscription::new(now, &self.store, &self.urgent.board, &kinds, &token, floors);
-        if matches!(start, Start::Now) {
-            subscription.skip_posts();
+        match start {
+            Start::Now => subscription.skip_posts(),
+            Start::Token(presented) => {
+                let is_dropped =
+                    |mark: &RecordId| !token.0.contains_key(&(mark.kind, mark.origin, mark.boot));
+                subscription.note_rewound(presented.places().filter(is_dropped).collect());
+            }
+            Start::Cursor(_) => {}
         }
         let id = SubscriptionId(self.next_call().0);
         self.subscriptions.insert(id, subscription);

@@ -16,7 +16,7 @@ use crate::store::Current;
 use crate::store::Store;
 use crate::store::tombstone::plain_key;
 use crate::urgent::Board;
-use crate::{Deferred, Event, Floor, Mark, Record, Token};
+use crate::{Deferred, Event, Floor, Mark, Record, RecordId, Token};
 
 pub struct Subscription {
     runs: RunCursor,
@@ -87,6 +87,11 @@ impl Subscription {
     /// Passes over the time-sensitive records that are here already.
     pub fn skip_posts(&mut self) {
         self.posts.skip_old();
+    }
+
+    /// Notes the marks that were taken out of its reader's token. Nothing below what those imply is given.
+    pub fn note_rewound(&mut self, marks: Vec<RecordId>) {
+        self.runs.note_rewound(marks);
     }
 
     /// Notes what has changed. Returns whether the reader must be told.

@@ -46,6 +46,8 @@ pub struct RunCursor {
     reader: Reader,
     /// Values to give once more, each with the place of the older deletion that has just followed it.
     repeats: Vec<(RecordId, Current)>,
+    /// The marks that were taken out of the subscriber's token, so that it gets current values again.
+    rewound: Vec<RecordId>,
 }
 
 impl RunCursor {
@@ -67,6 +69,11 @@ impl RunCursor {
     pub fn with_local_token(mut self) -> Self {
         self.marks.is_local = true;
         self
+    }
+
+    /// Notes places that the subscriber has passed, although this cursor starts before them.
+    pub fn note_rewound(&mut self, marks: Vec<RecordId>) {
+        self.rewound = marks;
     }
 
     /// The marks of a subscriber that has read all that it can. What waits here behind a hole is still to come.
@@ -250,8 +257,16 @@ impl RunCursor {
             epoch_of(value.version) == epoch_of(*version)
                 && store.stream(id.kind, id.origin).filter(|no| store[*no].parent.is_none()).count() == 1
         };
-        let is_to_come =
-            |value: &Current| store.precedes(place, (value.run, value.end)) && has_one_past(value);
+        // Before its token was rewound, the subscriber may have read any value that follows.
+        let has_passed = |mark: &RecordId| {
+            let reached = store.nearest((*mark).into(), mark.seq);
+            reached.is_some_and(|(no, span)| store.precedes(place, (no, span.position(mark.seq))))
+        };
+        let is_to_come = |value: &Current| {
+            store.precedes(place, (value.run, value.end))
+                && has_one_past(value)
+                && !self.rewound.iter().any(has_passed)
+        };
         let may_follow =
             later.iter().filter(|value| store[value.run].name.origin == id.origin).all(is_to_come);
         let read = later.into_iter().filter(|value| may_follow && self.passed(store, value.run) >= value.end);

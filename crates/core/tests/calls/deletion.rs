@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_core::{Floor, Keys, Notice, Read, Receipt, Refusal, Start, Token};
 use rille_log::SimDisk;
-use rille_types::Policy;
+use rille_types::{NodeId, Policy};
 
 use crate::team::*;
 
@@ -197,6 +197,35 @@ fn a_subscriber_gets_no_undone_deletion_below_what_it_has_seen_of_a_lost_past() 
     let events = team.drain(1, subscription);
     assert!(events.iter().all(|event| event.deletion.is_none()), "{events:?}");
     assert!(events.last().unwrap().record.as_ref().unwrap().version > old.version);
+}
+
+#[test]
+fn a_rewound_token_gets_no_deletion_below_a_value_that_it_has_passed() {
+    for is_written_again in [false, true] {
+        let mut team = Script::new(2, None);
+        let (subscription, mut token) = team.subscribe(0, LATEST, Start::Now);
+        team.run(2);
+        delete(&mut team, 1, "key");
+        let seen = team.write(1, LATEST, "key", b"new");
+        team.run(3);
+        team.drain(0, subscription).iter().for_each(|event| token.advance(event));
+        if is_written_again {
+            team.write(1, LATEST, "key", b"newer");
+        }
+        delete(&mut team, 1, "unread");
+        team.write(1, LATEST, "unread", b"new");
+        team.run(3);
+        // Another client's floor has the node catch up, which rewinds tokens.
+        let floors = vec![Floor { kind: LATEST, key: "key".into(), origin: NodeId(0), version: 1 << 40 }];
+        let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors };
+        assert!(matches!(team.nodes[0].read(team.now, &read), Err(Refusal::CatchingUp(_))));
+
+        let (subscription, _) = team.subscribe(0, LATEST, Start::Token(token));
+        let events = team.drain(0, subscription);
+        let deleted = events.iter().filter_map(|event| Some(event.deletion.as_ref()?.key.as_str()));
+        assert_eq!(deleted.collect::<Vec<_>>(), ["unread"]);
+        assert!(events[0].record.as_ref().is_some_and(|value| value.version >= seen.version), "{events:?}");
+    }
 }
 
 #[test]
