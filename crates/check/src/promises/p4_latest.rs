@@ -208,6 +208,7 @@ impl Latest {
         // A cursor may repeat a deletion ahead of the value that undid it, and only floors can leave it out.
         let is_repeat = |before: &Sight| {
             facts.history.is_deletion(entry)
+                && facts.setup.named_cursors.contains(node)
                 && self.floors_lost.get(&node).is_some_and(|lost| *lost >= before.at)
         };
         let passed: Vec<_> = seen.filter(|before| sight.goes_back(facts, slot, before)).collect();

@@ -1,5 +1,5 @@
-use rille_check::{Digest, NodeChange, Observation, Phase, Promise, Record, RecordId};
-use rille_types::{BootId, Time};
+use rille_check::{Digest, NodeChange, Observation, Phase, Promise, Record, RecordId, Setup};
+use rille_types::{BootId, NodeSet, Time};
 
 use crate::story::*;
 
@@ -42,9 +42,10 @@ fn objects_to_a_deleted_value_that_is_held_in_the_end() {
 }
 
 #[test]
-fn a_deletion_that_is_repeated_must_be_followed_by_the_value_that_undid_it() {
-    for is_followed in [true, false] {
-        let (mut story, _, deletion) = deleted(Story::new());
+fn only_a_cursor_may_repeat_a_deletion_and_the_value_that_undid_it_must_follow() {
+    for (cursor, is_followed) in [(C, true), (C, false), (A, true)] {
+        let (mut story, _, deletion) =
+            deleted(Story::with(Setup { named_cursors: NodeSet::of(cursor), ..setup() }));
         story.deliver(&deletion, &[A, B, C]);
         let later = story.at(2.0).write(B, TILE);
         story.deliver(&later, &[A, B, C]);
@@ -52,9 +53,11 @@ fn a_deletion_that_is_repeated_must_be_followed_by_the_value_that_undid_it() {
         story.at(4.0).deliver(&deletion, &[C]);
         if is_followed {
             story.deliver(&later, &[C]);
-            story.keeps_all();
-        } else {
-            story.breaks(Promise::P4, "did not end with");
+        }
+        match (cursor == C, is_followed) {
+            (true, true) => story.keeps_all(),
+            (true, false) => drop(story.breaks(Promise::P4, "did not end with")),
+            (false, _) => drop(story.breaks(Promise::P4, "after it had seen a newer value")),
         }
     }
 }
