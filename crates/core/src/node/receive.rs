@@ -74,7 +74,7 @@ impl Node {
         let (first, wait) = match arrival {
             Arrival::Fresh { first, wait } => (first, wait),
             Arrival::Stranger => {
-                tracing::trace!(from = from.0, "stranger");
+                tracing::trace!(from = from.0, stamp = envelope.stamp.0, "stranger");
                 self.scheduler.hear_stranger(now, &heard);
                 if items.iter().any(|item| matches!(item, Item::Part(part) if part.relayed.is_none())) {
                     self.links.press(now, from);
@@ -87,7 +87,7 @@ impl Node {
             }
         };
         self.counters.frames_received += 1;
-        tracing::trace!(from = from.0, ?wait, queued = ?(now - arrived), "heard");
+        tracing::trace!(from = from.0, ?wait, queued = ?(now - arrived), stamp = envelope.stamp.0, "heard");
         self.scheduler.hear(now, &self.links, &heard, wait);
         let (bulk, cx) = self.bulk(now);
         if first {

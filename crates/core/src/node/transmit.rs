@@ -56,7 +56,7 @@ impl Node {
         let is_bulk = is_full && (grant.reason == Reason::Bulk || bytes.bulk > 0);
         let sent = Sent { frame: &frame, optional_bytes, is_bulk, has_overflow: has_more_urgent, asks };
         self.scheduler.sent(now, &self.links, grant, traffic, &sent);
-        tracing::trace!(to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links.neighbours, scheduler = self.scheduler.describe(now), "frame");
+        tracing::trace!(to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links.neighbours, scheduler = self.scheduler.describe(now), stamp = self.stamp.0, "frame");
 
         self.counters.frames_sent += 1;
         self.counters.sent += bytes;
