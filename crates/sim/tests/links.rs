@@ -142,3 +142,29 @@ fn acknowledgements_cross_a_hub_as_fast_without_broadcast() {
     let (with, without) = (settled_after(true).unwrap(), settled_after(false));
     assert!(without.is_some_and(|seconds| seconds <= 2 * with), "{without:?} s against {with} s");
 }
+
+#[test]
+fn an_emptied_node_goes_on_if_only_a_faint_neighbour_has_what_the_others_have_pruned() {
+    // Their notes make a and b prune the findings. c keeps them, and leaves d to those two, whom d hears better.
+    let text = r#"
+        name = "faint-holder"
+        duration = "60s"
+        settle = "2m"
+        disk_budget = "8 MiB"
+        radio = { rate_bps = 5_000_000, loss = 0.0 }
+        node = [{ name = "a" }, { name = "b" }, { name = "c" }, { name = "d" }]
+        type = [
+          { name = "finding", policy = "all", urgency = "mission-critical" },
+          { name = "note", policy = "none", urgency = "key" },
+        ]
+        topology = [{ at = "0s", loss = [{ between = ["c", "d"], loss = 0.6 }] }]
+        load = [
+          { type = "finding", nodes = ["a"], every = "1s", arrivals = "periodic", bytes = 40000, until = "20s" },
+          { type = "finding", nodes = ["a"], every = "1s", arrivals = "periodic", bytes = 100, from = "50s" },
+          { type = "note", nodes = ["a", "b"], every = "250ms", bytes = 40000, keys = 1, until = "35s" },
+        ]
+        fault = [{ at = "40s", node = "d", kind = "wipe", for = "1s" }]"#;
+    let outcome = start(&rille_scenario::Scenario::parse(text).unwrap()).finish();
+    assert!(outcome.report.violations.is_empty(), "{}", outcome.report);
+    assert!(outcome.paths.contains_key(&rille_sim::Path::GapInBulkStream), "nothing was pruned");
+}

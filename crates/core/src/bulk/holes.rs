@@ -77,6 +77,7 @@ impl Bulk {
     ///
     /// This node had acknowledged those bytes before its disk lost them, so they are owed to nobody. An inquiry
     /// could stand for ever: a node beyond the neighbours may still hold them, and no neighbour would pass them on.
+    /// So in the end only those count who would send them. A holder on a faint link leaves that to the well heard.
     fn skip_pruned(&mut self, cx: &mut Context, no: RunNo) -> bool {
         let (view, run) = (&self.views[no as usize], &cx.store[no]);
         let is_patient = cx.now < self.holes.stuck[&no].since + ABSENCE;
@@ -85,6 +86,8 @@ impl Bulk {
             false => (cx.store.teammates() & cx.links.neighbours, cx.suppliers(no)),
         };
         let holders = view.spread.at(run.prefix()).done & asked;
+        let near = holders & cx.links.well_heard(cx.store.me);
+        let holders = if is_patient || near.is_empty() { holders } else { near };
         let pruned = holders.iter().map(|node| view.nodes[node.index()].pruned).min().unwrap_or(0);
         let gone = run.prefix()..pruned;
         let skips = !gone.is_empty() && view.known.covers(awaited) && run.ancestry != Ancestry::Unknown;
