@@ -220,6 +220,8 @@ pub struct SubscriptionId(pub u64);
 pub enum Notice {
     /// Every record of the write is fsynced.
     Saved(CallId, Vec<Receipt>),
+    /// A write that has waited for air is refused after all.
+    Refused(CallId, Refusal),
     /// Another node has fsynced the record.
     Replicated(CallId),
     /// The record expired, or was lost with this node's disk, before another node acknowledged it.
@@ -237,7 +239,7 @@ pub enum Notice {
 }
 
 /// Why a call was refused. A refused call has changed nothing.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     /// The call can never work as it stands.
     #[error("{0}")]

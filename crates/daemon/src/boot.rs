@@ -68,6 +68,7 @@ impl Boot {
         while let Some(notice) = self.node.poll_notice() {
             match notice {
                 Notice::Saved(call, _)
+                | Notice::Refused(call, _)
                 | Notice::Replicated(call)
                 | Notice::Expired(call)
                 | Notice::Retired(call)

@@ -1,5 +1,6 @@
 //! The state machine that drivers run.
 
+mod admission;
 mod claims;
 mod commit;
 mod invariants;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use rille_log::{Disk, Log, RunNo};
 use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 
+use self::admission::Admission;
 use self::claims::ClaimsHost;
 use self::commit::Commits;
 pub use self::receive::Sender;
@@ -99,6 +101,7 @@ pub struct Node {
     urgent: Urgent,
     bulk: Bulk,
     claims: ClaimsHost,
+    admission: Admission,
     writer: Writer,
     commits: Commits,
     waits: Waits,
@@ -139,7 +142,8 @@ impl Node {
             urgent: Urgent::new(&store, tempo.clone(), now),
             bulk: Bulk::new(&store, tempo.clone(), &audiences),
             claims: ClaimsHost::new(&mut store, now),
-            writer: Writer::new(&store, now),
+            admission: Admission::new(&schema.types, now),
+            writer: Writer::new(&store),
             commits: Commits::default(),
             waits: Waits::default(),
             outbox: Outbox::new(&audiences),
@@ -175,7 +179,11 @@ impl Node {
 
     /// When to poll again if nothing else happens.
     pub fn poll_at(&self) -> Time {
-        self.frame_at().min(self.tick_at).min(self.commits.due()).min(self.claims.poll_at())
+        self.frame_at()
+            .min(self.tick_at)
+            .min(self.commits.due())
+            .min(self.claims.poll_at())
+            .min(self.admission.due)
     }
 
     fn next_call(&mut self) -> CallId {
@@ -241,6 +249,7 @@ impl Node {
 
     fn run_timers(&mut self, now: Time) {
         self.links.expire(now);
+        self.decide_waiting_writes(now);
         let (bulk, cx) = self.bulk(now);
         bulk.follow_links(&cx);
         if self.claims.poll_at() <= now {

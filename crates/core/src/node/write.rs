@@ -1,6 +1,6 @@
 //! Takes applications' writes: checks them, gives them identities, and feeds them to commits.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,7 +9,6 @@ use rille_log::RunNo;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId};
 
 use super::Node;
-use crate::bucket::Bucket;
 use crate::store::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
 use crate::store::tombstone::{deleted_key, tombstone_key};
@@ -23,13 +22,9 @@ const SHORT_COMMIT_BYTES: usize = 1 << 20;
 const QUIET_COMMIT_BYTES: usize = 8 << 20;
 /// A write this small joins the next commit whatever else is in it.
 const SMALL_WRITE_BYTES: usize = 64 << 10;
-/// A time-sensitive type may use this many seconds of its budget at once.
-const BURST_SECONDS: f64 = 2.0;
 
 pub struct Writer {
     queue: VecDeque<Accepted>,
-    /// For each time-sensitive type, its budget of records.
-    budgets: Vec<Option<Bucket>>,
     /// For each time-sensitive type that numbers its records, the last number.
     counts: Vec<u64>,
     /// For each type, without what time-sensitive records take on the air.
@@ -104,11 +99,7 @@ impl Accepted {
 }
 
 impl Writer {
-    pub fn new(store: &Store, now: Time) -> Self {
-        let budgets = |def: &TypeDef| {
-            let rate = def.limits?.max_rate;
-            Some(Bucket::new(rate, rate * BURST_SECONDS + 1.0, now))
-        };
+    pub fn new(store: &Store) -> Self {
         let count = |kind| {
             let version = store.load(Section::UrgentLast, &store.type_prefix(kind)).unwrap_or(0);
             urgent::seq_after(
@@ -118,7 +109,6 @@ impl Writer {
         };
         Self {
             queue: VecDeque::new(),
-            budgets: store.schema.types.iter().map(budgets).collect(),
             counts: store.schema.ids().map(count).collect(),
             type_bytes: vec![TypeBytes::default(); store.schema.types.len()],
             refused_bytes: 0,
@@ -153,7 +143,7 @@ impl Writer {
 }
 
 impl Node {
-    /// Accepts all of `records` or none. Answered by [`Notice::Saved`].
+    /// Accepts all of `records` or none. Answered by [`Notice::Saved`], or by [`Notice::Refused`] if it had to wait for air.
     pub fn write(&mut self, now: Time, wall_ms: u64, records: Vec<Write>) -> Result<CallId, Refusal> {
         let mut batch = Batch::new(&self.schema.team, records);
         self.find_bases(now, &mut batch);
@@ -196,15 +186,12 @@ impl Node {
         )
     }
 
-    fn admit(&mut self, now: Time, wall_ms: u64, batch: Batch) -> Result<CallId, Refusal> {
+    /// Refuses records that this node cannot store at present.
+    pub(super) fn check_storable(&mut self, records: &[Write]) -> Result<(), Refusal> {
         if self.store.retired.contains(self.store.me) {
             return Err(Refusal::Retired);
         }
-        self.check_room(batch.records())?;
-        self.spend_budgets(now, batch.records())?;
-        let call = self.next_call();
-        self.accept(now, wall_ms, call, batch);
-        Ok(call)
+        self.check_room(records)
     }
 
     /// The definition of a type that an application has named.
@@ -272,27 +259,7 @@ impl Node {
         }
     }
 
-    fn spend_budgets(&mut self, now: Time, records: &[Write]) -> Result<(), Refusal> {
-        let mut spent = BTreeMap::new();
-        for Write { kind, .. } in records {
-            let Some(budget) = self.writer.budgets[kind.index()] else { continue };
-            if !spent.entry(*kind).or_insert(budget).spend(now, 1.0) {
-                let def = &self.schema[*kind];
-                let limits = def.limits.expect("only time-sensitive types have budgets");
-                return Err(Refusal::OverRate(format!(
-                    "a node may write {} {:?} records a second; write less often, or set `max_rate` in the team file",
-                    limits.max_rate, def.name
-                )));
-            }
-        }
-        self.urgent.admit(now, records)?;
-        for (kind, budget) in spent {
-            self.writer.budgets[kind.index()] = Some(budget);
-        }
-        Ok(())
-    }
-
-    fn accept(&mut self, now: Time, wall_ms: u64, call: CallId, batch: Batch) {
+    pub(super) fn accept(&mut self, now: Time, wall_ms: u64, call: CallId, batch: Batch) {
         let born = now - batch.age;
         let mut write = Accepted::new(Some(call), born);
         write.receipts.reserve_exact(batch.records().len());

@@ -7,14 +7,19 @@
 //! - Optional versions get what the needs leave of that.
 //! - Both go to higher priorities first, and max-min fairly within one. Every node works out the same allowances from
 //!   the team's [`Reports`].
-//! - Reports lag, and a node that is alone gets none. So a flow's optional share has a slow start: it doubles with
-//!   each deadline's time in which the flow is busy and has neighbours.
+//! - Reports lag. So a node's need exceeds what its neighbours know of it by no more than its part of
+//!   [`UNANNOUNCED_SHARE`]. A write beyond that waits until it has been announced, and is then judged beside the writes
+//!   that others have announced meanwhile.
+//! - For the same reason a flow's optional share has a slow start: it doubles with each deadline's time in which the
+//!   flow is busy and has neighbours.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{DEADLINE, Policy, Time, TypeId};
+use rille_types::{DEADLINE, NodeSet, Policy, Time, TypeId, UrgentLimits};
 
+use super::announcements::{Announcements, Ticket};
+use super::budget::Channel;
 use super::reports::Reports;
 use super::thinning::VERSION_GAP;
 use crate::link::Links;
@@ -26,6 +31,8 @@ use crate::{Refusal, Write};
 /// The most of the air that time-sensitive records are given. At 70% their retransmissions came too late, and other
 /// records hardly moved.
 pub const MOST_SHARE: f64 = 0.5;
+/// What the nodes on one channel may together take before they have heard of each other.
+const UNANNOUNCED_SHARE: f64 = 0.125;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
 /// A link that loses more is too poor for P6, and costs no more than this one.
@@ -48,16 +55,17 @@ pub struct Load {
     pub capacity: f64,
     /// What every node may take at once.
     equal_share: f64,
+    /// The largest record of a type that states no limit.
+    usual_bytes: usize,
+    pub announcements: Announcements,
 }
 
 #[derive(Default)]
 struct Flow {
     priority: i32,
-    /// The air for one copy of each record.
-    needed: Meter,
-    optional: Meter,
-    /// For each busy key, when its last needed version leaves.
-    slots: BTreeMap<String, Time>,
+    accepted: Usage,
+    /// While writes wait: what that would be with them.
+    wanted: Option<Usage>,
     /// The share of their bytes that coding has lately saved.
     saved: f64,
     /// The share of the rest that deltas have.
@@ -70,7 +78,27 @@ struct Flow {
     thinned_at: Option<Time>,
 }
 
+/// The air for one copy of each record.
+#[derive(Clone, Default)]
+struct Usage {
+    needed: Meter,
+    optional: Meter,
+    /// For each busy key, when its last needed version leaves.
+    slots: BTreeMap<String, Time>,
+}
+
+impl Usage {
+    fn take(&mut self, Charge { needed, optional, slots }: Charge) {
+        (self.needed, self.optional) = (needed, optional);
+        self.slots.extend(slots.into_iter().map(|(key, slot)| (key.to_owned(), slot)));
+    }
+}
+
 impl Flow {
+    fn wanted(&self) -> &Usage {
+        self.wanted.as_ref().unwrap_or(&self.accepted)
+    }
+
     /// The share of the flow's rate that its meters show as yet.
     fn filled(&self, now: Time) -> f64 {
         let age = (now - self.quiet_at).div_duration_f64(DEADLINE);
@@ -102,6 +130,23 @@ struct Charge<'a> {
     slots: BTreeMap<&'a str, Time>,
 }
 
+/// What accepting a write would add to the flows.
+#[derive(Default)]
+struct Bill<'a> {
+    charges: BTreeMap<TypeId, Charge<'a>>,
+    /// Whether it needs more than neighbours know of, and than may be taken without their knowing.
+    is_unannounced: bool,
+}
+
+/// What a write is judged by.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub now: Time,
+    pub schema: &'a Schema,
+    pub links: &'a Links,
+    pub reports: &'a Reports,
+}
+
 impl Load {
     pub fn new(schema: &Schema, tempo: Tempo) -> Self {
         Self {
@@ -112,6 +157,8 @@ impl Load {
             tries: 1.0,
             capacity: 1.0,
             equal_share: MOST_SHARE / schema.team.nodes.len() as f64,
+            usual_bytes: UrgentLimits::new(DEADLINE, None, None, &schema.team.radio).max_bytes,
+            announcements: Announcements::default(),
         }
     }
 
@@ -141,7 +188,8 @@ impl Load {
     pub fn follow_links(&mut self, now: Time, links: &Links) {
         let listeners = links.neighbours;
         for flow in self.flows.values_mut() {
-            if listeners.is_empty() || flow.optional.read(now) * self.copies < self.equal_share / 2.0 {
+            if listeners.is_empty() || flow.accepted.optional.read(now) * self.copies < self.equal_share / 2.0
+            {
                 flow.slow_start = now;
             }
         }
@@ -157,15 +205,57 @@ impl Load {
         };
     }
 
-    /// Counts all of `records` against their flows, or none. A flow within its allowance takes one record of any size.
+    /// Counts all of `records` against their flows, or none. Returns a ticket if they must wait, as they do if
+    /// `is_behind` a write that waits.
     pub fn admit(
         &mut self,
-        now: Time,
-        schema: &Schema,
-        reports: &Reports,
+        cx: Context,
         records: &[Write],
-    ) -> Result<(), Refusal> {
-        let mut charges = BTreeMap::<TypeId, Charge>::new();
+        is_behind: bool,
+    ) -> Result<Option<Ticket>, Refusal> {
+        let Bill { charges, is_unannounced } = self.bill(cx, records, Flow::wanted)?;
+        let must_wait = is_behind || is_unannounced;
+        for (kind, charge) in charges {
+            let flow = self.flows.entry(kind).or_default();
+            if flow.wanted().needed.read(cx.now) < Demand::UNIT {
+                (flow.quiet_at, flow.writes) = (cx.now, 0);
+            }
+            flow.writes += 1;
+            match must_wait {
+                true => flow.wanted.get_or_insert_with(|| flow.accepted.clone()).take(charge),
+                false => flow.accepted.take(charge),
+            }
+        }
+        Ok(must_wait.then(|| self.announcements.ticket(is_unannounced)))
+    }
+
+    /// Judges the first waiting write of its types again. Returns whether it is accepted, or else waits on.
+    pub fn admit_waiting(&mut self, cx: Context, records: &[Write], is_due: bool) -> Result<bool, Refusal> {
+        let Bill { charges, is_unannounced } = self.bill(cx, records, |flow| &flow.accepted)?;
+        let is_accepted = is_due || !is_unannounced;
+        for (kind, charge) in charges.into_iter().filter(|_| is_accepted) {
+            self.flows.entry(kind).or_default().accepted.take(charge);
+        }
+        Ok(is_accepted)
+    }
+
+    /// Notes the types of which no write waits.
+    pub fn end_waits(&mut self, has_none: impl Fn(TypeId) -> bool) {
+        self.flows.iter_mut().filter(|(kind, _)| has_none(**kind)).for_each(|(_, flow)| flow.wanted = None);
+    }
+
+    /// Adds `records` to the `usage` of their flows.
+    ///
+    /// A flow within a limit takes one more record of the usual size, so that no share is too small for a record. The
+    /// one flow that may have most of the air takes a record of any size.
+    fn bill<'a>(
+        &mut self,
+        cx: Context,
+        records: &'a [Write],
+        usage: fn(&Flow) -> &Usage,
+    ) -> Result<Bill<'a>, Refusal> {
+        let Context { now, schema, reports, .. } = cx;
+        let mut bill = Bill::default();
         for Write { kind, key, payload, .. } in records {
             let def = &schema[*kind];
             if !schema.is_urgent(*kind) || def.policy == Policy::None {
@@ -177,15 +267,19 @@ impl Load {
                 ..Flow::default()
             });
             let (flow, air) = (&self.flows[kind], self.air(*kind, key, payload.len()));
-            let empty = Charge { needed: flow.needed, optional: flow.optional, slots: BTreeMap::new() };
-            let charge = charges.entry(*kind).or_insert(empty);
-            let slot = charge.slots.get(key.as_str()).or(flow.slots.get(key)).copied();
+            let before = usage(flow);
+            let empty = Charge { needed: before.needed, optional: before.optional, slots: BTreeMap::new() };
+            let charge = bill.charges.entry(*kind).or_insert(empty);
+            let slot = charge.slots.get(key.as_str()).or(before.slots.get(key)).copied();
             if slot > Some(now) {
                 charge.optional.add(now, air.mul_f64(1.0 - flow.saved_by_deltas));
                 continue;
             }
+            let need = charge.needed.read(now) * self.tries;
+            let excess = air.saturating_sub(self.air(*kind, key, self.usual_bytes));
+            let excess = excess.div_duration_f64(DEADLINE) * self.tries;
             let allowance = self.need_allowance(now, reports, *kind);
-            if charge.needed.read(now) * self.tries >= allowance {
+            if need + if allowance > MOST_SHARE / 2.0 { 0.0 } else { excess } >= allowance {
                 self.flows.entry(*kind).or_default().refused_at = Some(now);
                 return Err(Refusal::OverRate(format!(
                     "the team's time-sensitive records need more air than the radio has, and this node's {:?} has \
@@ -194,21 +288,23 @@ impl Load {
                     allowance * 100.0
                 )));
             }
+            bill.is_unannounced |= need + excess > self.unannounced_allowance(cx, *kind);
             charge.needed.add(now, air);
             if def.policy == Policy::Latest {
                 charge.slots.insert(key, slot.map_or(now, |slot| now.max(slot + VERSION_GAP)));
             }
         }
-        for (kind, Charge { needed, optional, slots }) in charges {
-            let flow = self.flows.entry(kind).or_default();
-            if flow.needed.read(now) < Demand::UNIT {
-                (flow.quiet_at, flow.writes) = (now, 0);
-            }
-            flow.writes += 1;
-            (flow.needed, flow.optional) = (needed, optional);
-            flow.slots.extend(slots.into_iter().map(|(key, slot)| (key.to_owned(), slot)));
-        }
-        Ok(())
+        Ok(bill)
+    }
+
+    /// Notes a frame for `audience`. Returns whether its report must be told as news, since a write waits for that.
+    pub fn announce(&mut self, now: Time, links: &Links, audience: NodeSet, channel: Channel) -> bool {
+        // Every node may be announcing at once, and a hidden one is heard of through a neighbour's home frame.
+        let relay = if links.has_hidden(now) { channel.round } else { Duration::ZERO };
+        let round_trip = channel.latency * 2 + self.tempo.beacon_round + relay;
+        let needs =
+            self.flows.iter().map(|(kind, flow)| (*kind, flow.wanted().needed.read(now) * self.tries));
+        self.announcements.note_frame(now, (audience, links.neighbours), round_trip, needs)
     }
 
     /// The share of the air for one copy of each version that a `latest` type sends, if it must be thinned.
@@ -220,8 +316,8 @@ impl Load {
         let fair = allowance(MOST_SHARE - needs, flow.priority, wants);
         let started = self.equal_share / 2.0 * (now - flow.slow_start).div_duration_f64(DEADLINE).exp2();
         let allowed = fair.min(started) / self.copies;
-        let thinned = (flow.optional.read(now) / flow.filled(now) > allowed)
-            .then(|| flow.needed.read(now) + allowed)?;
+        let thinned = (flow.accepted.optional.read(now) / flow.filled(now) > allowed)
+            .then(|| flow.accepted.needed.read(now) + allowed)?;
         if fair <= started {
             self.flows.entry(kind).or_default().thinned_at = Some(now);
         }
@@ -256,7 +352,11 @@ impl Load {
     }
 
     pub fn sweep(&mut self, now: Time) {
-        self.flows.values_mut().for_each(|flow| flow.slots.retain(|_, slot| *slot + VERSION_GAP > now));
+        for usage in
+            self.flows.values_mut().flat_map(|flow| flow.wanted.iter_mut().chain([&mut flow.accepted]))
+        {
+            usage.slots.retain(|_, slot| *slot + VERSION_GAP > now);
+        }
     }
 
     fn need_allowance(&self, now: Time, reports: &Reports, kind: TypeId) -> f64 {
@@ -264,8 +364,22 @@ impl Load {
         allowance(MOST_SHARE, self.flows[&kind].priority, needs)
     }
 
+    /// The need up to which a flow takes writes at once.
+    fn unannounced_allowance(&self, Context { now, links, .. }: Context, kind: TypeId) -> f64 {
+        if links.neighbours.is_empty() {
+            return f64::INFINITY;
+        }
+        let part = UNANNOUNCED_SHARE / ((links.heard | links.layout.beyond).len() + 1) as f64;
+        let others = self.flows.iter().filter(|(other, _)| **other != kind).map(|(other, flow)| {
+            let need = flow.accepted.needed.read(now) * self.tries;
+            (flow.priority, (need - self.announcements.known(now, *other)).max(0.0))
+        });
+        self.announcements.known(now, kind) + allowance(part, self.flows[&kind].priority, others)
+    }
+
     fn demand(&self, now: Time, flow: &Flow) -> Demand {
-        let (need, optional) = (flow.needed.read(now) * self.tries, flow.optional.read(now) * self.copies);
+        let Usage { needed, optional, .. } = flow.wanted();
+        let (need, optional) = (needed.read(now) * self.tries, optional.read(now) * self.copies);
         Demand { priority: flow.priority, need, optional }
     }
 

@@ -6,6 +6,7 @@
 //! and then as `repeat` and `relay` ask, going by the listeners' `feedback` and within the `budget`.
 //! `receive` joins them again and puts the records on the [`Board`], which applications read.
 
+mod announcements;
 mod bases;
 mod board;
 mod budget;
@@ -33,6 +34,7 @@ use std::time::Duration;
 
 use rille_types::{BootId, DEADLINE, NodeId, NodeSet, Time, TypeId, UrgentLimits};
 
+pub use self::announcements::Ticket;
 pub use self::board::Board;
 use self::budget::Budget;
 pub use self::budget::Channel;

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_types::{Policy, Time, TypeId};
+use rille_types::{NodeSet, Policy, Time, TypeId};
 
 use super::feed::Held;
+use super::load::Context;
 use super::thinning::Outgoing;
-use super::{Urgent, coding};
+use super::{Ticket, Urgent, coding};
 use crate::codec::Put;
+use crate::link::Links;
 use crate::store::Store;
-use crate::wire::{Coding, Part, SEAL_BYTES};
+use crate::wire::{Coding, Draft, Part, SEAL_BYTES};
 use crate::{Record, RecordId, Refusal, Write};
 
 /// The room that a frame keeps for its preamble and acknowledgements beside one part.
@@ -19,9 +21,52 @@ const FRAME_RESERVE_BYTES: usize = 24;
 const SMALL_FRAME_BYTES: usize = 1000;
 
 impl Urgent {
-    /// Counts the time-sensitive ones among `records` against the air that they may take, or refuses all.
-    pub fn admit(&mut self, now: Time, records: &[Write]) -> Result<(), Refusal> {
-        self.load.admit(now, &self.schema, &self.reports, records)
+    /// Counts the time-sensitive ones among `records` against the air that they may take, or refuses all. Returns a
+    /// ticket if they must wait, as they do if `is_behind` a write that waits.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        links: &Links,
+        records: &[Write],
+        is_behind: bool,
+    ) -> Result<Option<Ticket>, Refusal> {
+        self.load.admit(
+            Context { now, schema: &self.schema, links, reports: &self.reports },
+            records,
+            is_behind,
+        )
+    }
+
+    /// Judges the first waiting write of its types again. Returns whether it is accepted, or else waits on, which it
+    /// does not if it `is_due`.
+    pub fn admit_waiting(
+        &mut self,
+        now: Time,
+        links: &Links,
+        records: &[Write],
+        is_due: bool,
+    ) -> Result<bool, Refusal> {
+        let cx = Context { now, schema: &self.schema, links, reports: &self.reports };
+        self.load.admit_waiting(cx, records, is_due)
+    }
+
+    /// When neighbours will know of a waiting write, as far as that can be said yet.
+    pub fn known_at(&self, ticket: Ticket) -> Time {
+        self.load.announcements.known_at(ticket)
+    }
+
+    /// Notes the types of which no write waits.
+    pub fn end_waits(&mut self, has_none: impl Fn(TypeId) -> bool) {
+        self.load.end_waits(has_none);
+    }
+
+    /// Moves the held versions whose time has come into their feeds, and adds this node's report if that is due.
+    pub(super) fn fill_report(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
+        self.load.follow_links(now, links);
+        self.release_all(now);
+        let is_news = self.load.announce(now, links, audience, self.budget.channel);
+        self.reports.set_demands(now, self.load.demands(now), is_news);
+        self.reports.fill_own(now, links, audience, draft);
     }
 
     /// Takes a durable record of this node's, written at `born`. A `latest` one gets its version as its sequence.
@@ -46,8 +91,7 @@ impl Urgent {
         self.thinning.values().map(|thinning| thinning.due()).min().unwrap_or(Time::NEVER)
     }
 
-    /// Moves the held versions whose time has come into their feeds.
-    pub(super) fn release_all(&mut self, now: Time) {
+    fn release_all(&mut self, now: Time) {
         let due = self.thinning.iter().filter(|(_, thinning)| thinning.due() <= now);
         for kind in due.map(|(kind, _)| *kind).collect::<Vec<_>>() {
             self.release(now, kind, true);

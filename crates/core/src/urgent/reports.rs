@@ -72,7 +72,11 @@ impl Reports {
         (own.waiting, own.made_at) = (Owed { most, each }, now.0 as i64);
     }
 
-    pub fn set_demands(&mut self, now: Time, demands: Vec<Demand>) {
+    /// `is_news`: whether to tell them at once, however little they have changed.
+    pub fn set_demands(&mut self, now: Time, demands: Vec<Demand>, is_news: bool) {
+        if is_news {
+            self.entry(self.me).news = (demands.iter().map(Demand::total).sum(), now);
+        }
         self.update(now, self.me, now.0 as i64, demands);
     }
 

@@ -104,6 +104,7 @@ impl Urgent {
         let mut due =
             Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked, bytes: 0 };
         due.bytes = self.confirmation_bytes(now, links, audience);
+        due.hasty = self.load.announcements.due(audience & links.neighbours);
         // An origin that has asked waits to be told of a hole before it can fill it.
         let askers = self.questions.askers(audience);
         if self.schema.team.radio.broadcast
@@ -230,10 +231,7 @@ impl Urgent {
         insists: bool,
         draft: &mut Draft,
     ) -> Filled {
-        self.load.follow_links(now, links);
-        self.release_all(now);
-        self.reports.set_demands(now, self.load.demands(now));
-        self.reports.fill_own(now, links, audience, draft);
+        self.fill_report(now, links, audience, draft);
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
         let is_due =

@@ -146,6 +146,7 @@ impl node_server::Node for Calls {
             Notice::Saved(_, mut receipts) if receipts.len() == 1 => {
                 Ok(replies::receipt(self.team(), receipts.remove(0)).into())
             }
+            Notice::Refused(_, refusal) => Err(replies::refusal(refusal)),
             other => Err(replies::mismatch(other)),
         }
     }

@@ -124,6 +124,7 @@ impl Writer {
         let Accepted { answer, form } = submitted?;
         match answer.await.map_err(|_| self.shared.why_ended())? {
             Notice::Saved(_, receipts) => Ok(replies::saved(self.shared.team(), receipts, form)),
+            Notice::Refused(_, refusal) => Err(replies::refusal(refusal)),
             other => Err(replies::mismatch(other)),
         }
     }

@@ -87,7 +87,7 @@ pub struct Application {
     memory: Memory,
     subscriber: Subscriber,
     /// The open calls, with the checker's numbers for them.
-    open_writes: BTreeMap<CallId, Vec<u64>>,
+    open_writes: BTreeMap<CallId, (TypeId, Vec<u64>)>,
     open_claims: BTreeMap<CallId, (u64, Request)>,
     open_waits: BTreeMap<CallId, Receipt>,
     /// The nodes that are in the team throughout, for which it may wait by name.
@@ -173,7 +173,7 @@ impl Application {
     }
 
     fn open_batches(&self) -> usize {
-        self.open_writes.values().filter(|calls| calls.len() > 1).count()
+        self.open_writes.values().filter(|(_, calls)| calls.len() > 1).count()
     }
 
     /// Whether a crash that is due should take the commit that is ending. With batches, it waits for one.
@@ -301,6 +301,10 @@ impl Application {
             Notice::Expired(call) => wait_ended(call, Path::WaitExpired, Observation::Expired),
             Notice::Retired(call) => drop(self.open_waits.remove(&call)),
             Notice::Saved(call, receipts) => self.saved(call, receipts, cx),
+            Notice::Refused(call, refusal) => match self.open_writes.remove(&call) {
+                Some((kind, calls)) => self.follow_write(kind, calls, Err(refusal), cx),
+                None => cx.fail(format!("refused the write {call:?}, which is not open")),
+            },
             Notice::Claim(call, outcome) => self.answered(call, outcome, cx),
             Notice::CursorSaved(call) => self.subscriber.cursor_saved(call),
             Notice::Readable(_) => self.subscriber.readable = true,
@@ -347,7 +351,7 @@ impl Application {
         cx: &mut Context,
     ) {
         let refusal = match outcome {
-            Ok(id) => return drop(self.open_writes.insert(id, calls)),
+            Ok(id) => return drop(self.open_writes.insert(id, (kind, calls))),
             Err(refusal) => refusal,
         };
         let kind = kind.index();
@@ -371,7 +375,9 @@ impl Application {
     }
 
     fn saved(&mut self, id: CallId, receipts: Vec<Receipt>, cx: &mut Context) {
-        let Some(calls) = self.open_writes.remove(&id).filter(|calls| calls.len() == receipts.len()) else {
+        let Some((_, calls)) =
+            self.open_writes.remove(&id).filter(|(_, calls)| calls.len() == receipts.len())
+        else {
             return cx.fail(format!("the receipts for {id:?} match no open write"));
         };
         cx.recorder.add(Path::BatchSaved, u64::from(calls.len() > 1));

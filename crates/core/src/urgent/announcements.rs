@@ -1,0 +1,93 @@
+//! Tracks how much of this node's need for air its neighbours have heard of.
+//!
+//! An announcement is the need of each flow at one moment. It is *known* once every neighbour has been sent a report
+//! since, and a report that crossed it on the way has had time to arrive here. So of two nodes that announce, at least
+//! one has heard the other before it relies on its own announcement.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rille_types::{NodeSet, Time, TypeId};
+
+/// A write's place in the order of those that have had to wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+#[derive(Default)]
+pub struct Announcements {
+    /// Oldest first. Only the last can have neighbours left to tell, and only the first can have been known for long.
+    made: VecDeque<Announcement>,
+    untold: NodeSet,
+    last_ticket: Ticket,
+    /// The last ticket that is worth a frame of its own, and from when the next such frame may leave.
+    pressing: Ticket,
+    next_at: Time,
+}
+
+struct Announcement {
+    needs: Vec<(TypeId, f64)>,
+    covers: Ticket,
+    known_at: Time,
+}
+
+impl Announcements {
+    /// Gives a waiting write its ticket. One that only waits behind others is not `pressing`.
+    pub fn ticket(&mut self, is_pressing: bool) -> Ticket {
+        self.last_ticket.0 += 1;
+        if is_pressing {
+            self.pressing = self.last_ticket;
+        }
+        self.last_ticket
+    }
+
+    /// When the need of a waiting write is known, as far as that can be said yet.
+    pub fn known_at(&self, ticket: Ticket) -> Time {
+        self.made.iter().find(|made| made.covers >= ticket).map_or(Time::NEVER, |made| made.known_at)
+    }
+
+    /// The need that every neighbour grants a flow: the least that it may have heard last.
+    pub fn known(&self, now: Time, kind: TypeId) -> f64 {
+        let Some(first) = self.made.iter().rposition(|made| made.known_at <= now) else { return 0.0 };
+        let need = |made: &Announcement| {
+            made.needs.iter().find(|(other, _)| *other == kind).map_or(0.0, |(_, need)| *need)
+        };
+        self.made.range(first..).map(need).fold(f64::INFINITY, f64::min)
+    }
+
+    /// When `listeners` should be sent a frame for the sake of a waiting write.
+    pub fn due(&self, listeners: NodeSet) -> Time {
+        match () {
+            () if listeners.is_empty() || self.known_at(self.pressing) < Time::NEVER => Time::NEVER,
+            () if self.pressing == Ticket::default() => Time::NEVER,
+            () if self.untold.is_empty() => self.next_at,
+            () if (self.untold & listeners).is_empty() => Time::NEVER,
+            () => Time::ZERO,
+        }
+    }
+
+    /// Notes a frame for `audience`, whose answers would be back within `round_trip`. Returns whether it is the first to
+    /// tell of a pressing ticket.
+    pub fn note_frame(
+        &mut self,
+        now: Time,
+        (audience, neighbours): (NodeSet, NodeSet),
+        round_trip: Duration,
+        needs: impl Iterator<Item = (TypeId, f64)>,
+    ) -> bool {
+        let mut is_news = false;
+        if self.made.back().is_none_or(|last| last.known_at < Time::NEVER) {
+            is_news = self.pressing > self.made.back().map_or(Ticket::default(), |last| last.covers);
+            let (needs, covers) = (needs.collect(), self.last_ticket);
+            self.made.push_back(Announcement { needs, covers, known_at: Time::NEVER });
+            (self.untold, self.next_at) = (neighbours, if is_news { now + round_trip / 2 } else { now });
+        }
+        self.untold = (self.untold & neighbours) - audience;
+        if let Some(last) = self.made.back_mut().filter(|_| self.untold.is_empty()) {
+            last.known_at = now + round_trip;
+        }
+        while self.made.get(1).is_some_and(|next| next.known_at <= now) {
+            self.made.pop_front();
+        }
+        is_news
+    }
+}
