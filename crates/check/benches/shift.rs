@@ -75,6 +75,7 @@ fn setup() -> Setup {
         duration: DURATION,
         settle: DURATION,
         deadline_is_possible: true,
+        overloads: Vec::new(),
         is_calm: true,
         clocks_are_right: true,
         may_prune: false,

@@ -8,6 +8,7 @@ use crate::facts::Facts;
 use crate::figures::{self, Air, Shares, Tally, Usage};
 use crate::history::{Call, Entry, Match};
 use crate::promises::needless::{self, Refusals};
+use crate::promises::over_rate::Rates;
 use crate::promises::p3_order::{Order, Start};
 use crate::promises::p4_holdings::Holdings;
 use crate::promises::p4_latest::{Latest, Read};
@@ -35,6 +36,7 @@ pub struct Checker {
     deadline: Deadline,
     claims: Claims,
     refusals: Refusals,
+    rates: Rates,
     shares: Shares,
     air: Air,
     usage: Usage,
@@ -55,6 +57,7 @@ impl Checker {
             deadline: Deadline::default(),
             claims: Claims::default(),
             refusals: Refusals::default(),
+            rates: Rates::default(),
             shares: Shares::new(&facts),
             air: Air::default(),
             usage: Usage::default(),
@@ -74,6 +77,7 @@ impl Checker {
             Observation::Batch(calls) => self.facts.history.join(&calls),
             Observation::WriteSaved { call, id, version } => self.write_saved(at, call, id, version),
             Observation::NoRoom(node) => self.refusals.no_room(&self.facts, &mut self.violations, at, node),
+            Observation::OverRate(call) => self.over_rate(at, call),
             Observation::WriteRefused { call, reason, expected } => {
                 self.write_refused(at, call, &reason, expected)
             }
@@ -189,6 +193,7 @@ impl Checker {
         if self.is_latest(call.kind) {
             self.latest.called(&self.facts, call);
         }
+        self.rates.called(&self.facts, call);
         let shared = self.facts.def(call.kind).policy != Policy::None;
         if shared && self.is_urgent(call.kind) && call.write.phase == Phase::Run {
             self.deadline.called(&self.facts, &mut self.violations, call);
@@ -211,9 +216,18 @@ impl Checker {
         }
     }
 
+    fn over_rate(&mut self, at: Time, name: u64) {
+        let Some(call) = self.facts.history.open.get(&name).cloned() else { return };
+        if !self.rates.may_refuse(&self.facts, at, &call) {
+            let objection = "it was refused as over the rate, within its `max_rate` and with air to spare";
+            self.object_to_call(Promise::Service, at, &call, objection);
+        }
+    }
+
     fn write_refused(&mut self, at: Time, name: u64, reason: &str, expected: bool) {
         let Some(call) = self.facts.history.close(name) else { return };
         self.deadline.refused(&call);
+        self.rates.refused(&call);
         if call.has_turned_up() {
             self.object_to_call(Promise::Integrity, at, &call, "it was refused, and delivered all the same");
         }

@@ -1,5 +1,6 @@
 //! All that the checker is ever told: what applications sent and got, and the radio's truth.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::TypeBytes;
@@ -27,6 +28,8 @@ pub struct Setup {
     pub settle: Duration,
     /// False if the radio makes 500 ms physically impossible. Late records are then only counted.
     pub deadline_is_possible: bool,
+    /// The times at which a type may be refused because the team's time-sensitive records need too much air.
+    pub overloads: Vec<(TypeId, Range<Time>)>,
     /// Whether the radio and the disks leave no excuse for a slow answer between awake neighbours.
     pub is_calm: bool,
     /// Whether every node's wall clock tells the true time, all through the run.
@@ -48,6 +51,7 @@ impl Setup {
             duration: scenario.duration,
             settle: scenario.settle,
             deadline_is_possible: scenario.check_deadline,
+            overloads: scenario.overloads(),
             is_calm: is_calm(scenario),
             clocks_are_right: clocks_are_right(scenario),
             named_cursors: scenario.node_ids().filter(|node| scenario.nodes[node.index()].cursor).collect(),
@@ -114,13 +118,15 @@ pub enum Observation {
     },
     /// A node lacks the room for a write. [`WriteRefused`](Self::WriteRefused) follows.
     NoRoom(NodeId),
+    /// A call is being refused as over the rate, which the checker judges. [`WriteRefused`](Self::WriteRefused) follows.
+    OverRate(u64),
     /// The write was refused, so its record must never turn up.
     WriteRefused {
         /// The call.
         call: u64,
         /// The node's words.
         reason: String,
-        /// Whether the scenario itself set the limit that the write broke. If not, this is a violation.
+        /// Whether it is over the rate, or broke a limit that the scenario set. If not, this is a violation.
         expected: bool,
     },
     /// The write ended without an answer, as in a crash, so its record may or may not turn up.

@@ -1,6 +1,10 @@
 //! How much of the air a scenario's records need, by arithmetic alone. No node's behaviour enters into it.
 
-use rille_types::{Policy, TypeId};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use rille_types::{Policy, Time, TypeId};
 
 use crate::{Load, Scenario};
 
@@ -14,6 +18,8 @@ const THINNED_GAP: f64 = 0.15;
 const WINDOW: f64 = 0.5;
 /// A Poisson load is taken at this many standard deviations above its mean.
 const DEVIATIONS: f64 = 4.0;
+/// A load still counts for this long after its end. An average over [`WINDOW`] has then fallen to a fiftieth.
+const AFTERMATH: Duration = Duration::from_secs(2);
 
 impl Scenario {
     /// The seconds that `bytes` of records hold the channel at its slowest, in one try.
@@ -45,17 +51,29 @@ impl Scenario {
         1.0 + ((self.nodes.len() as f64 - 1.0).ln() + 0.6) / -self.failure(self.worst_loss()).ln().min(-1e-9)
     }
 
-    /// Whether a write of `kind` may be refused as over the rate: the scenario itself limits the type, a node's
-    /// loads exceed its default `max_rate`, or the time-sensitive types of its priority and above need more air than
-    /// thinning can save.
-    pub fn may_be_over_rate(&self, kind: TypeId) -> bool {
+    /// The times at which a type may be refused for want of air.
+    pub fn overloads(&self) -> Vec<(TypeId, Range<Time>)> {
+        let felt = |load: &Load| load.window.start..load.window.end + AFTERMATH;
+        let edges: BTreeSet<_> =
+            self.loads.iter().map(felt).flat_map(|times| [times.start, times.end]).collect();
+        let mut overloads = Vec::new();
+        for (&from, &until) in edges.iter().zip(edges.iter().skip(1)) {
+            let loads: Vec<_> = self.loads.iter().filter(|load| felt(load).contains(&from)).collect();
+            let kinds = self.team.type_ids().filter(|kind| self.is_overloaded(*kind, &loads));
+            overloads.extend(kinds.map(|kind| (kind, from..until)));
+        }
+        overloads
+    }
+
+    /// Whether `kind` is time-sensitive, and the `loads` of its priority and above need more air than thinning can save.
+    fn is_overloaded(&self, kind: TypeId, loads: &[&Load]) -> bool {
         let is_urgent = |kind: TypeId| {
             let definition = &self.team.types[kind.index()];
             definition.limits.is_some() && definition.policy != Policy::None
         };
         let priority = |kind: TypeId| self.team.types[kind.index()].priority;
         let rivals =
-            self.loads.iter().filter(|load| is_urgent(load.kind) && priority(load.kind) >= priority(kind));
+            loads.iter().filter(|load| is_urgent(load.kind) && priority(load.kind) >= priority(kind));
         let (mut mean, mut variance, mut longest) = (0.0, 0.0, 0.0f64);
         for load in rivals {
             let cost = self.airtime(*load.bytes.end() as f64) * self.copies() * self.usual_tries();
@@ -64,32 +82,16 @@ impl Scenario {
             variance += if load.periodic { load.nodes.len() as f64 / 4.0 } else { records } * cost * cost;
             longest = longest.max(cost);
         }
-        let is_overloaded = mean + DEVIATIONS * f64::sqrt(variance) + longest > URGENT_SHARE * WINDOW;
-        self.sets_limits(kind) || self.exceeds_max_rate(kind) || is_urgent(kind) && is_overloaded
-    }
-
-    /// Whether the loads that run together at some time have one node write `kind` more often than the type allows.
-    fn exceeds_max_rate(&self, kind: TypeId) -> bool {
-        let Some(limits) = self.team.types[kind.index()].limits else { return false };
-        let loads = || self.loads.iter().filter(|load| load.kind == kind);
-        let rate = |node, at| {
-            let running = loads().filter(|load| load.nodes.contains(node) && load.window.contains(&at));
-            running.map(written_rate).sum::<f64>()
-        };
-        loads().any(|load| load.nodes.iter().any(|node| rate(node, load.window.start) > limits.max_rate))
+        is_urgent(kind) && mean + DEVIATIONS * f64::sqrt(variance) + longest > URGENT_SHARE * WINDOW
     }
 
     /// The records a second that all writers of `load` have to send.
     fn thinned_rate(&self, load: &Load) -> f64 {
+        let written = load.every.map_or(0.0, |every| 1.0 / every.as_secs_f64());
         let is_latest = self.team.types[load.kind.index()].policy == Policy::Latest;
         let most = if is_latest { load.keys as f64 / THINNED_GAP } else { f64::INFINITY };
-        written_rate(load).min(most) * load.nodes.len() as f64
+        written.min(most) * load.nodes.len() as f64
     }
-}
-
-/// The records a second that one writer of `load` writes.
-fn written_rate(load: &Load) -> f64 {
-    load.every.map_or(0.0, |every| 1.0 / every.as_secs_f64())
 }
 
 #[cfg(test)]
@@ -98,7 +100,7 @@ mod tests {
 
     fn refusable(name: &str) -> Vec<String> {
         let scenario = Scenario::load(name).unwrap();
-        let kinds = scenario.team.type_ids().filter(|&kind| scenario.may_be_over_rate(kind));
+        let kinds = scenario.overloads().into_iter().map(|(kind, _)| kind);
         kinds.map(|kind| scenario.team.types[kind.index()].name.clone()).collect()
     }
 
@@ -110,20 +112,17 @@ mod tests {
     }
 
     #[test]
-    fn a_thinned_load_may_be_refused_only_beyond_the_default_max_rate() {
-        let may_be_refused = |every: &str| {
-            let text = format!(
-                r#"
-                name = "poses"
-                duration = "20s"
-                node = [{{ name = "a" }}, {{ name = "b" }}]
-                type = [{{ name = "pose", policy = "latest", urgency = "time-sensitive", expiry = "2s" }}]
-                load = [{{ type = "pose", nodes = ["a", "b"], every = "{every}", bytes = [8, 8], keys = 1 }}]
-                "#
-            );
-            Scenario::parse(&text).unwrap().may_be_over_rate(TypeId(0))
-        };
-        assert!(!may_be_refused("10ms"));
-        assert!(may_be_refused("9ms"));
+    fn a_flood_excuses_refusals_only_while_it_lasts() {
+        let text = r#"
+            name = "flood"
+            duration = "60s"
+            node = [{ name = "a" }, { name = "b" }]
+            type = [{ name = "scan", policy = "all", urgency = "time-sensitive", expiry = "2s" }]
+            load = [
+              { type = "scan", nodes = ["a"], every = "1s", bytes = 100 },
+              { type = "scan", nodes = ["b"], every = "10ms", bytes = 1000, from = "10s", until = "20s" },
+            ]"#;
+        let seconds = |seconds| Time::ZERO + Duration::from_secs(seconds);
+        assert_eq!(Scenario::parse(text).unwrap().overloads(), [(TypeId(0), seconds(10)..seconds(22))]);
     }
 }

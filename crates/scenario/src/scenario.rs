@@ -73,10 +73,9 @@ impl Scenario {
         TeamKey(self.rng("key", 0).random())
     }
 
-    /// Whether the scenario itself limits the size or rate of a type's records, so that refusals are fair.
-    pub fn sets_limits(&self, kind: TypeId) -> bool {
-        let table = &self.team_file.types[kind.index()];
-        table.max_bytes.is_some() || table.max_rate.is_some()
+    /// Whether the scenario itself limits the size of a type's records, so that refusals are fair.
+    pub fn sets_max_bytes(&self, kind: TypeId) -> bool {
+        self.team_file.types[kind.index()].max_bytes.is_some()
     }
 
     /// The first thing that this scenario asks for and that only the simulator can play, if any.

@@ -1,6 +1,7 @@
 //! The promises, what may be pruned, and what a working node never does: starve a class, or refuse needlessly.
 
 pub mod needless;
+pub mod over_rate;
 pub mod p1_batches;
 pub mod p1_saved;
 pub mod p2_replicated;

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use rille_check::{Observation, Outcome, Phase, Promise, Request, Setup};
+use rille_types::{NodeId, Time};
 
 use crate::story::*;
 
@@ -89,4 +90,36 @@ fn objects_to_a_class_that_stands_still_between_neighbours() {
         story.at(delay).deliver(&record, &[B]);
         assert_eq!(story.checker.violation_count(), u64::from(delay > 20.0 && is_linked));
     }
+}
+
+/// Has `node` write a warning, which is refused as over the rate.
+fn refuse(story: &mut Story, node: NodeId) {
+    let call = story.call(node, WARNING).id.seq;
+    story.observe(Observation::OverRate(call));
+    story.observe(Observation::WriteRefused { call, reason: String::new(), expected: true });
+}
+
+#[test]
+fn only_the_node_that_exceeds_the_max_rate_may_be_refused_and_only_then() {
+    let after_a_burst = |node, at| {
+        let mut story = Story::with(Setup { deadline_is_possible: false, settle: Duration::ZERO, ..setup() });
+        (0..110).for_each(|_| _ = story.at(1.0).write(A, WARNING));
+        refuse(story.at(at), node);
+        story
+    };
+    after_a_burst(A, 1.0).keeps_all();
+    after_a_burst(B, 1.0).breaks(Promise::Service, "within its `max_rate`");
+    after_a_burst(A, 1.2).breaks(Promise::Service, "within its `max_rate`");
+}
+
+#[test]
+fn an_overload_excuses_refusals_only_while_it_lasts() {
+    let refused_at = |at| {
+        let mut story =
+            Story::with(Setup { overloads: vec![(WARNING, Time::ZERO..Time(5_000_000))], ..setup() });
+        refuse(story.at(at), A);
+        story
+    };
+    refused_at(4.9).keeps_all();
+    refused_at(5.0).breaks(Promise::Service, "air to spare");
 }

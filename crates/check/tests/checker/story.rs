@@ -50,6 +50,7 @@ pub fn setup() -> Setup {
         duration,
         settle: duration,
         deadline_is_possible: true,
+        overloads: Vec::new(),
         is_calm: true,
         clocks_are_right: false,
         may_prune: false,

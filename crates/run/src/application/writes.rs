@@ -68,8 +68,10 @@ impl Session<'_> {
             Ok(receipt) => return self.saved(call, &receipt).map(|()| Some((kind, receipt))),
             Err(Error::OutcomeUnknown(_)) => self.recorder.observe(Observation::WriteCutOff { call }),
             Err(refusal) => {
-                if matches!(refusal, Error::DiskFull(_)) {
-                    self.recorder.observe(Observation::NoRoom(self.node));
+                match refusal {
+                    Error::DiskFull(_) => self.recorder.observe(Observation::NoRoom(self.node)),
+                    Error::OverRate(_) => self.recorder.observe(Observation::OverRate(call)),
+                    _ => {}
                 }
                 let expected = self.scenario_sets_limit(kind, &refusal);
                 self.recorder.observe(Observation::WriteRefused {
@@ -100,8 +102,8 @@ impl Session<'_> {
 
     fn scenario_sets_limit(&self, kind: TypeId, refusal: &Error) -> bool {
         match refusal {
-            Error::TooLarge(_) => self.scenario.sets_limits(kind),
-            Error::OverRate(_) => self.scenario.may_be_over_rate(kind),
+            Error::TooLarge(_) => self.scenario.sets_max_bytes(kind),
+            Error::OverRate(_) => true,
             Error::DiskFull(_) => self.scenario.team.disk_budget.is_some(),
             _ => false,
         }

@@ -68,10 +68,8 @@ type Plan<T> = Peekable<Box<dyn Iterator<Item = T> + Send>>;
 pub struct Application {
     writes: Plan<PlannedWrite>,
     claims: Plan<PlannedClaim>,
-    /// For each type, whether the scenario limits it.
+    /// For each type, whether the scenario limits its size.
     limited: Vec<bool>,
-    /// For each type, whether the scenario gives cause to refuse it as over the rate.
-    may_be_over_rate: Vec<bool>,
     batch_every: Option<Duration>,
     /// The bulk records for the next batches.
     gathered: Vec<PlannedWrite>,
@@ -111,8 +109,7 @@ impl Application {
         Self {
             writes: writes.peekable(),
             claims: claims.peekable(),
-            limited: scenario.team.type_ids().map(|kind| scenario.sets_limits(kind)).collect(),
-            may_be_over_rate: scenario.team.type_ids().map(|kind| scenario.may_be_over_rate(kind)).collect(),
+            limited: scenario.team.type_ids().map(|kind| scenario.sets_max_bytes(kind)).collect(),
             batch_every: scenario.nodes[me.index()].batch_every,
             gathered: Vec::new(),
             deleted: BTreeSet::new(),
@@ -357,7 +354,7 @@ impl Application {
         let kind = kind.index();
         let fair = match refusal {
             Refusal::TooLarge(_) if self.limited[kind] => Some(Path::WriteRefusedForSize),
-            Refusal::OverRate(_) if self.may_be_over_rate[kind] => Some(Path::WriteRefusedForRate),
+            Refusal::OverRate(_) => Some(Path::WriteRefusedForRate),
             Refusal::DiskFull(_) if cx.may_be_full => Some(Path::WriteRefusedForRoom),
             _ => None,
         };
@@ -366,6 +363,9 @@ impl Application {
         }
         fair.into_iter().for_each(|path| cx.recorder.count(path));
         for call in calls {
+            if matches!(refusal, Refusal::OverRate(_)) {
+                cx.observe(Observation::OverRate(call));
+            }
             cx.observe(Observation::WriteRefused {
                 call,
                 reason: refusal.to_string(),

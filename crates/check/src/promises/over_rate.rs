@@ -1,0 +1,37 @@
+//! A write is refused as over the rate only for its own node's excess, or while the team's load exceeds the air.
+
+use std::collections::BTreeMap;
+
+use rille_types::{NodeId, Time, TypeId};
+
+use crate::facts::Facts;
+use crate::history::Call;
+
+/// A writer may get this many seconds ahead of its type's `max_rate`, and one record more.
+const BURST_SECONDS: f64 = 1.0;
+
+/// For each node and time-sensitive type, the records by which its last write was ahead of the `max_rate`, and when.
+#[derive(Default)]
+pub struct Rates(BTreeMap<(NodeId, TypeId), (f64, Time)>);
+
+impl Rates {
+    pub fn called(&mut self, facts: &Facts, call: &Call) {
+        let Some(limits) = facts.def(call.kind).limits else { return };
+        let (ahead, at) = self.0.entry((call.origin, call.kind)).or_default();
+        *ahead = (*ahead - (call.write.called - *at).as_secs_f64() * limits.max_rate).max(0.0) + 1.0;
+        *at = call.write.called.max(*at);
+    }
+
+    /// A refused write does not count against later ones.
+    pub fn refused(&mut self, call: &Call) {
+        self.0.entry((call.origin, call.kind)).and_modify(|(ahead, _)| *ahead -= 1.0);
+    }
+
+    /// Whether there is cause to refuse an open call at `at`.
+    pub fn may_refuse(&self, facts: &Facts, at: Time, call: &Call) -> bool {
+        let ahead = self.0.get(&(call.origin, call.kind)).map_or(0.0, |(ahead, _)| *ahead);
+        let mut overloads = facts.setup.overloads.iter().filter(|(kind, _)| *kind == call.kind);
+        facts.def(call.kind).limits.is_some_and(|limits| ahead > limits.max_rate * BURST_SECONDS + 1.0)
+            || overloads.any(|(_, times)| times.start <= at && call.write.called < times.end)
+    }
+}
