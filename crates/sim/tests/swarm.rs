@@ -25,7 +25,7 @@ fn the_cases_are_valid_and_span_what_rille_is_designed_for() {
 }
 
 #[test]
-fn the_disk_cases_are_small_and_many_of_their_faults_hit_disks() {
+fn the_disk_cases_are_small_and_most_of_their_faults_hit_disks() {
     let draw = |seed| swarm_case(Focus::Disks, seed);
     let cases: Vec<_> = (1..=500).map(|seed| Scenario::parse(&draw(seed)).unwrap()).collect();
     assert_eq!(cases.iter().map(|case| case.nodes.len()).collect::<BTreeSet<_>>(), (2..=6).collect());
@@ -34,8 +34,12 @@ fn the_disk_cases_are_small_and_many_of_their_faults_hit_disks() {
     let of_disks = ["wipe", "new-log", "rollback", "restore", "copy-back", "damage"].map(count);
     let of_clients = ["subscribe-now", "lose-floors", "foreign-token", "absurd-floor", "delete"].map(count);
     assert!(of_disks.iter().chain(&of_clients).all(|&times| times > 20));
-    let others = text.matches("[[fault]]").count() - of_clients.iter().sum::<usize>();
-    assert!(3 * of_disks.iter().sum::<usize>() > others);
+    // Calls of clients and operators are listed with the faults, but take nothing from a node.
+    let calls =
+        of_clients.into_iter().chain(["revoke", "join", "change-disk-faults"].map(count)).sum::<usize>();
+    let of_disks: usize = of_disks.iter().sum();
+    assert!(2 * of_disks > text.matches("[[fault]]").count() - calls);
+    assert!(of_disks > 7 * cases.len(), "only {of_disks} disk faults");
     assert!(count("retire") > 0 && cases.iter().any(|case| case.team.disk_budget.is_some()));
 }
 

@@ -90,10 +90,10 @@ impl Draw {
     pub fn disk_faults(&mut self) {
         let frail = self.some_nodes(self.disk_faults);
         let mut at = 0.0;
-        for _ in 0..self.rng.random_range(3..=20) {
+        for _ in 0..self.rng.random_range(3..=27) {
             let kind = match self.rng.random_range(0..10) {
-                0..6 => self.one_of(DISK_KINDS),
-                6..9 => self.one_of(ABSENCES),
+                0..7 => self.one_of(DISK_KINDS),
+                7..9 => self.one_of(ABSENCES),
                 _ => self.one_of(KINDS),
             };
             let is_frail = DISK_KINDS.contains(&kind) || self.chance(0.5);
@@ -116,11 +116,11 @@ impl Draw {
                 let (from, length) = (at + self.uniform(-3.0..=2.0), self.uniform(0.1..=5.0));
                 self.lasting_fault(from, absent, kind, length);
             }
-            // Nothing is promised after a silent restore or damage and another fault, so those come last.
-            let is_last = at + SPACING >= self.duration;
-            let kind = match is_last && self.chance(0.5) {
-                true => self.one_of(["damage", "rollback"]),
-                false => self.one_of(["wipe", "wipe", "new-log", "restore", "copy-back"]),
+            // The order of values is promised after a silent restore only if that is the first fault.
+            let is_first = at < SPACING;
+            let kind = match is_first && self.chance(if self.clocks_are_right { 0.6 } else { 0.1 }) {
+                true => "rollback",
+                false => self.one_of(["wipe", "wipe", "new-log", "restore", "copy-back", "damage", "damage"]),
             };
             let length = self.any_scale(0.01..=2.0);
             self.lasting_fault(at, node, kind, length);
