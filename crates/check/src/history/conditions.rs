@@ -53,8 +53,6 @@ impl Conditions {
         let is_covered = match (self.faults.last(), fault) {
             (None, NodeChange::Rollback(taken)) => setup.clocks_are_right && is_sound_backup(taken),
             (None, _) => is_known,
-            // Damage comes to light when the block is read, which may be at any later time.
-            (Some((_, _, NodeChange::Rollback(_) | NodeChange::Damage)), _) => false,
             (Some(last), NodeChange::Restore(taken)) => connected(last.0, at) && is_sound_backup(taken),
             (Some(last), _) => is_known && connected(last.0, at),
         };

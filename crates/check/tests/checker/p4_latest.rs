@@ -96,14 +96,14 @@ fn the_newer_value_must_win_within_the_conditions_and_is_only_counted_outside() 
         (&[(20.0, known(second(8)))], false, true),
         (&[(20.0, silent(second(8)))], true, true),
         (&[(20.0, wipe), (40.0, known(second(30))), (60.0, NodeChange::Damage)], false, true),
+        (&[(20.0, NodeChange::Damage), (40.0, wipe)], false, true),
+        (&[(20.0, silent(second(8))), (40.0, wipe)], true, true),
         // A silent restore with wrong clocks, from before the team met, or as the second fault.
         (&[(20.0, silent(second(8)))], false, false),
         (&[(20.0, silent(second(1)))], true, false),
         (&[(20.0, wipe), (40.0, silent(second(30)))], true, false),
-        // A fault that follows too soon, or follows one that may not have come to light.
+        // A fault that follows too soon.
         (&[(20.0, wipe), (23.0, wipe)], true, false),
-        (&[(20.0, NodeChange::Damage), (40.0, wipe)], true, false),
-        (&[(20.0, silent(second(8))), (40.0, wipe)], true, false),
         // A backup from just after a fault.
         (&[(20.0, wipe), (40.0, known(second(22)))], true, false),
     ];
