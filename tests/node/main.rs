@@ -8,3 +8,4 @@ mod hosts;
 mod init;
 mod lifecycle;
 mod network;
+mod restore;

@@ -78,6 +78,7 @@ async fn serve_team(
 ) -> anyhow::Result<Exit> {
     let identity = Identity::read(dir)?;
     let _lock = directory::lock(dir)?;
+    directory::notice_move(dir)?;
     // Bound before the log is opened, so that an early client waits its turn and is not turned away.
     let sockets: Vec<_> = [dir.socket()].into_iter().chain(options.socket.clone()).collect();
     let (listeners, _socket_files): (Vec<_>, Vec<_>) =

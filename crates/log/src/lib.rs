@@ -30,6 +30,7 @@ mod runs;
 mod staged;
 mod store;
 mod table;
+mod witness;
 mod write;
 
 use std::collections::BTreeSet;
@@ -38,10 +39,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use check::{Damage, Loss, Report, check};
-pub use disk::{Archive, Disk, DiskFile, FsDisk, SimDisk};
+pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, SimDisk};
 use format::{Entry, SegmentNo};
 use rangemap::RangeSet;
 use store::Chunk;
+pub use witness::{Witness, remove_witnesses};
 pub use write::{Commit, Committed};
 
 /// The caller's number for a sparse sequence of bytes. Numbers are small and dense.
@@ -104,16 +106,6 @@ impl Log {
     /// Whether a commit that opening had to skip may have changed or deleted the entry that it found for `key`.
     pub fn may_be_outdated(&self, key: &[u8]) -> bool {
         self.opened_damaged && !self.put_since_damage.contains(key)
-    }
-
-    /// The name of the segment that the next commit goes to. It may not exist yet.
-    pub fn newest_file(&self) -> String {
-        self.store.tail.name.file()
-    }
-
-    /// See [`Disk::birth`].
-    pub fn birth(&self, file: &str) -> Option<u64> {
-        self.disk.birth(file)
     }
 
     /// Stores bytes of a run, none of which is held yet.

@@ -13,7 +13,7 @@ use crate::runs::Runs;
 use crate::staged::Staged;
 use crate::store::{Catalog, Store, Tail};
 use crate::write::{Checkpoint, CheckpointCopy, Reserve, TailFile, Writer};
-use crate::{Disk, Log, OpenError};
+use crate::{Disk, Log, OpenError, witness};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Access {
@@ -30,6 +30,7 @@ impl Log {
         let (mut log, checkpoint, tail_exists) =
             Self::load(&disk, &files, Limits::new(budget), Access::Write)?;
         log.drop_lost();
+        witness::remove_witnesses_if_handled(&*disk, &files)?;
         log.remove_leftovers(&files);
         let tail = tail_exists.then(|| log.cut_tail()).transpose()?;
         let (reserve, zeros_ahead, free) =
@@ -43,6 +44,7 @@ impl Log {
             free,
             seal: None,
             stepped: false,
+            old_witnesses: Vec::new(),
         });
         Ok(log)
     }

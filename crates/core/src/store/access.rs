@@ -99,7 +99,6 @@ impl Store {
         self.wall_ms = wall_ms;
         table::save(&mut self.log, &[table::CLOCK], &self.clock);
         self.versions.save(&mut self.log, self.me);
-        self.noted_file.refresh(&mut self.log);
         self.begin_hold_commit();
         self.log.begin_commit(wall_ms)
     }

@@ -77,10 +77,9 @@ impl Store {
     pub fn start_hold(&mut self) {
         match self.first_stage.take() {
             Some(Stage::Behind) => {
-                // Damage may have brought back a hold that had ended, with an epoch that has been used since.
-                if let Some(hold) = self.hold.as_mut().filter(|hold| matches!(hold.stage, Stage::Copying(_)))
-                {
-                    hold.stage = Stage::Behind;
+                // Damage or a backup may have brought back a hold that had ended, with an epoch that has been used since.
+                if matches!(self.hold_stage(), Some(Stage::Copying(_))) {
+                    self.set_stage(Stage::Behind);
                 }
                 self.fall_behind();
             }

@@ -13,7 +13,6 @@
 
 mod access;
 mod acks;
-mod birth;
 mod carry;
 mod chain;
 mod chains;
@@ -34,6 +33,7 @@ mod pledge;
 mod prune;
 pub mod reader;
 pub mod record;
+mod restore;
 mod room;
 mod run;
 mod seek;
@@ -56,11 +56,11 @@ use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
 pub use access::Section;
-pub use birth::mark_restored;
 pub use current::{PAGE_BYTES, PAGE_KEYS};
 pub use event::Event;
 pub use hold::{Answer, Stage};
 pub use open::{check_identity, format};
+pub use restore::mark_restored;
 pub use run::Run;
 pub use seek::Presence;
 pub use spans::Span;
@@ -68,7 +68,6 @@ pub use table::Current;
 pub use transit::Transit;
 pub use versions::{Standing, epoch_of};
 
-use self::birth::NotedFile;
 use self::digest::Digests;
 use self::given_up::GivenUpByRun;
 use self::hold::Hold;
@@ -121,7 +120,6 @@ pub struct Store {
     hold: Option<Hold>,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,
-    noted_file: NotedFile,
     wounds: Wounds,
     chains: chains::Chains,
     pins: pins::Pins,

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
-use super::birth::{self, NotedFile};
 use super::digest::Digests;
 use super::given_up::GivenUpByRun;
 use super::hold::Hold;
@@ -14,7 +13,7 @@ use super::pledge::Pledges;
 use super::table::{self, Identity, StoredRun, StoredType};
 use super::versions::Versions;
 use super::wounds::Wounds;
-use super::{Run, Stage, Store, pages};
+use super::{Run, Stage, Store, pages, restore};
 use crate::OpenError;
 use crate::schema::Schema;
 use crate::wire::{Ancestry, RunName};
@@ -35,7 +34,7 @@ impl Store {
         if blank {
             format(&mut log, &schema.team, me);
         }
-        let (damaged, restored) = (log.opened_damaged(), birth::take_restored(&mut log));
+        let (damaged, restored) = (log.opened_damaged(), restore::is_restored(&log));
         let size = schema.team.nodes.len();
         super::unfinished::discard(&mut log);
         let mut store = Self {
@@ -53,7 +52,6 @@ impl Store {
             digests: Digests::new(schema.types.len(), size),
             hold: Hold::load(&log),
             first_stage: None,
-            noted_file: NotedFile::default(),
             wounds: Wounds::default(),
             chains: Default::default(),
             pins: Default::default(),

@@ -18,8 +18,8 @@ pub const BEHIND: u8 = b'B';
 pub const STANDING: u8 = b'e';
 /// The [hold](super::hold), if it must last through a restart.
 pub const HOLD: u8 = b'h';
-/// The [birth time](super::birth) of a file of the log, or that the log is a backup.
-pub const BIRTH: u8 = b'b';
+/// The last boot's [witness](super::restore), or that the log is a backup.
+pub const WITNESS: u8 = b'b';
 /// The highest version that this node has given out, of time-sensitive and `none` types.
 pub const CLOCK: u8 = b'V';
 /// Type name: [`StoredType`].

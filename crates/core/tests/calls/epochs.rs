@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use rille_core::{Floor, Keys, MAX_VERSION, Node, Notice, Read, Receipt, Refusal, Start, Token, Write};
+use rille_core::{
+    Config, Floor, Keys, MAX_VERSION, Node, Notice, Read, Receipt, Refusal, Start, Token, Write,
+};
 use rille_log::SimDisk;
-use rille_types::{NodeId, Policy, TypeId};
+use rille_types::{BootId, NodeId, Policy, TeamKey, TypeId};
 
 use crate::team::*;
 
@@ -108,6 +110,50 @@ fn a_write_after_a_known_fault_beats_the_lost_past_and_loses_to_a_reply() {
         assert_ends_with(&mut team, "reply");
         let each = Read { each_origin: true, ..read_key(LATEST, Vec::new()) };
         assert_eq!(team.nodes[2].read(team.now, &each).unwrap().records[0].payload, "new", "{fault:?}");
+    }
+}
+
+#[test]
+fn a_false_alarm_of_a_restore_keeps_the_writes_of_a_hold_above_the_lost_past() {
+    // It comes at each step of the hold's end in turn.
+    for steps in 0..60 {
+        let (mut team, backup) = met(2);
+        put(&mut team, 0, HOUR_MS, "old");
+        team.run(2);
+        team.in_range[0] = false;
+        strike(&mut team, Fault::Emptied, &backup);
+        put(&mut team, 0, 0, "new");
+        team.in_range[0] = true;
+        (0..steps).for_each(|_| team.step());
+        team.replace_disk(0, team.disks[0].copy_files());
+        assert_ends_with(&mut team, "new");
+    }
+}
+
+#[test]
+fn a_power_cut_during_a_start_neither_hides_a_restore_nor_passes_for_one() {
+    for seed in 0.. {
+        let (is_copied, operations) = (seed % 2 == 0, seed / 12);
+        let mut team = Script::new(2, BUDGET);
+        team.run(1);
+        team.in_range[0] = false;
+        let disk = if is_copied { team.disks[0].copy_files() } else { team.disks[0].snapshot() };
+        disk.halt_after(operations);
+        let boot = BootId::from_u64(1000);
+        let config = Config { team: Arc::new(team.team.clone()), key: TeamKey([7; 32]), me: NodeId(0), boot };
+        if let Ok(mut node) = Node::open(config, Arc::new(disk.clone()), team.now) {
+            let write = Write { kind: ALL, key: String::new(), payload: "record".into(), after: 0 };
+            node.write(team.now, 1, vec![write]).unwrap();
+            node.poll_commit(team.now, 1).unwrap().run();
+        }
+        let is_past_first_commit = !disk.halted();
+        disk.crash(seed);
+        team.replace_disk(0, disk);
+        let is_behind = !team.nodes[0].status(team.now).catching_up.is_empty();
+        assert_eq!(is_behind, is_copied, "after {operations} operations");
+        if is_past_first_commit && !is_copied {
+            return;
+        }
     }
 }
 

@@ -5,11 +5,10 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use rustix::fs::{Advice, FallocateFlags};
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, FileTimes};
 
 /// A real directory, locked against other processes until this is dropped.
 #[derive(Debug)]
@@ -83,6 +82,18 @@ impl FsDisk {
     }
 }
 
+impl FileTimes {
+    /// Those of a real file or directory.
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let found = fs::metadata(path).map_err(|error| name(path, error))?;
+        let time = |seconds: i64, nanos| seconds.wrapping_mul(1_000_000_000).wrapping_add(nanos) as u64;
+        Ok(Self {
+            modified: time(found.mtime(), found.mtime_nsec()),
+            changed: time(found.ctime(), found.ctime_nsec()),
+        })
+    }
+}
+
 fn name(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
@@ -127,9 +138,8 @@ impl Disk for FsDisk {
         self.directory.check_name()
     }
 
-    fn birth(&self, file: &str) -> Option<u64> {
-        let created = fs::metadata(self.directory.path.join(file)).ok()?.created().ok()?;
-        created.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok()
+    fn times(&self, file: &str) -> io::Result<FileTimes> {
+        FileTimes::of(&self.directory.path.join(file))
     }
 
     fn free_space(&self) -> io::Result<u64> {

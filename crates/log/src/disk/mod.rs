@@ -25,12 +25,28 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes every earlier create, rename and remove durable.
     fn sync_names(&self) -> io::Result<()>;
-    /// When a file was made, in Unix nanoseconds, if it exists and the file system knows. A copy has its own.
-    fn birth(&self, name: &str) -> Option<u64>;
+    /// The times of a file, or with `.` those of the directory.
+    fn times(&self, name: &str) -> io::Result<FileTimes>;
     /// The bytes by which files can still grow.
     fn free_space(&self) -> io::Result<u64>;
     /// Bits that no writer of payloads can guess. They come from here so that a simulation can seed them.
     fn random(&self) -> u64;
+}
+
+/// When a file last changed, in Unix nanoseconds modulo 2^64.
+#[derive(Clone, Copy, Debug)]
+pub struct FileTimes {
+    /// Its contents, or a directory's names. Tools can set this.
+    pub modified: u64,
+    /// Those, or its name, owner, mode or times. No tool can set this.
+    pub changed: u64,
+}
+
+impl FileTimes {
+    /// Whether the last change was one of its contents, and nothing has moved it or set its times since.
+    pub fn are_from_a_write(self) -> bool {
+        self.modified == self.changed
+    }
 }
 
 /// An open file of a [`Disk`]. Changes are durable only after [`sync`](Self::sync).

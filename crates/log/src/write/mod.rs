@@ -39,6 +39,8 @@ pub struct Writer {
     pub seal: Option<Seal>,
     /// Whether the last commit took a step of the seal.
     pub stepped: bool,
+    /// The files to remove once the next commit has noted their [successor](crate::Witness).
+    pub old_witnesses: Vec<String>,
 }
 
 /// What one commit does.
@@ -101,6 +103,9 @@ impl Writer {
         for name in &plan.removed {
             self.disk.remove(&name.file()).ok();
             self.disk.remove(&name.index_file()).ok();
+        }
+        for name in std::mem::take(&mut self.old_witnesses) {
+            self.disk.remove(&name).ok();
         }
         if let Some(seal) = plan.seal.take() {
             self.close_tail(plan);

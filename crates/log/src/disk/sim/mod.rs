@@ -14,7 +14,7 @@ use std::thread::JoinHandle;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, FileTimes};
 pub use archive::Archive;
 use file::{BLOCK, SimFile};
 use handle::Handle;
@@ -61,8 +61,8 @@ struct State {
     unsynced: Vec<NameChange>,
     /// Counts power cuts, so that files opened before one are dead after it.
     boot: u64,
-    /// Stands for every file's birth time. It counts how often the files have been copied.
-    birth: u64,
+    /// How often the files have been copied, which stands for all their times.
+    copies: u64,
     capacity: Option<u64>,
     faults: Faults,
     random: Pcg64Mcg,
@@ -148,7 +148,7 @@ impl SimDisk {
             names,
             unsynced: Vec::new(),
             boot: 0,
-            birth: 0,
+            copies: 0,
             capacity,
             faults: Faults::default(),
             random,
@@ -185,14 +185,14 @@ impl SimDisk {
         let copy = |file: &Mutex<SimFile>| Arc::new(Mutex::new(lock(file).snapshot()));
         let names = state.durable_names.iter().map(|(name, file)| (name.clone(), copy(file))).collect();
         let image = Self::holding(names, state.capacity, state.random.clone(), &state.archive);
-        lock(&image.state).birth = state.birth;
+        lock(&image.state).copies = state.copies;
         image
     }
 
-    /// A [`snapshot`](Self::snapshot) that is made file by file, so that each has a new birth time.
+    /// A [`snapshot`](Self::snapshot) that is made file by file, so that each has new times.
     pub fn copy_files(&self) -> Self {
         let copy = self.snapshot();
-        lock(&copy.state).birth += 1;
+        lock(&copy.state).copies += 1;
         copy
     }
 
@@ -327,9 +327,12 @@ impl Disk for SimDisk {
         Ok(())
     }
 
-    fn birth(&self, name: &str) -> Option<u64> {
+    fn times(&self, name: &str) -> io::Result<FileTimes> {
         let state = lock(&self.state);
-        state.names.contains_key(name).then_some(state.birth)
+        if name != "." {
+            state.file(name)?;
+        }
+        Ok(FileTimes { modified: state.copies, changed: state.copies })
     }
 
     fn free_space(&self) -> io::Result<u64> {

@@ -1,0 +1,135 @@
+//! Each usual way of putting a backup back is noticed, and nothing that a node goes through by itself passes for one.
+
+use std::process::Command;
+
+use rille_client::Error;
+
+use crate::harness::*;
+
+/// Runs a line of shell beside the node's directory `a`.
+fn shell(team: &Team, line: &str) {
+    let output = Command::new("sh").args(["-ec", line]).current_dir(team.path()).output().unwrap();
+    assert!(output.status.success(), "{line}: {output:?}");
+}
+
+async fn is_behind(node: &Node) -> bool {
+    match node.client.get("map.coarse", "key").await {
+        Err(Error::CatchingUp(_)) => true,
+        other => other.map(|_| false).unwrap(),
+    }
+}
+
+/// Whether a node that is alone notices. It is backed up while it runs, or else between two boots.
+async fn notices(back_up: &str, restore: &str, is_running: bool) -> bool {
+    let team = Team::pair();
+    let mut node = team.start("a").await;
+    node.client.write("map.coarse", "key", "old").await.unwrap();
+    if is_running {
+        shell(&team, back_up);
+    } else {
+        node.stop().await;
+        shell(&team, back_up);
+        node = team.start("a").await;
+    }
+    if restore.starts_with("rsync") {
+        // It skips a file of the same size that was modified in the same second.
+        tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    }
+    node.client.write("map.coarse", "key", "new").await.unwrap();
+    drop(node);
+    shell(&team, restore);
+    is_behind(&team.start("a").await).await
+}
+
+async fn assert_noticed(ways: &[(&str, &str)], is_running: bool) {
+    for (back_up, restore) in ways {
+        assert!(notices(back_up, restore, is_running).await, "{restore}; taken while running: {is_running}");
+    }
+}
+
+const COPY: &str = "cp -a a/log backup";
+
+#[tokio::test]
+async fn copies_that_cp_tar_or_mv_put_back_are_noticed() {
+    let ways = [
+        (COPY, "cp -a backup/. a/log"),
+        (COPY, "cp backup/* a/log"),
+        (COPY, "cp -a backup/*.log a/log"),
+        (COPY, "rm -r a/log; cp -a backup a/log"),
+        (COPY, "rm -r a/log; mv backup a/log"),
+        ("cp -a a backup", "rm -r a; mv backup a"),
+        ("tar cf backup.tar a/log", "tar xf backup.tar"),
+        ("tar cf backup.tar a/log", "tar xmf backup.tar --overwrite"),
+    ];
+    assert_noticed(&ways, false).await;
+    assert_noticed(&ways, true).await;
+}
+
+#[tokio::test]
+async fn copies_that_rsync_puts_back_are_noticed() {
+    if let Err(reason) = system(&["rsync", "--version"]) {
+        return skip("installing rsync", &reason);
+    }
+    let ways = [
+        (COPY, "rsync -a backup/ a/log"),
+        (COPY, "rsync -a --delete backup/ a/log"),
+        (COPY, "rsync -a --inplace backup/ a/log"),
+        (COPY, "rsync -a --inplace --checksum --delete backup/ a/log"),
+        (COPY, "rsync -r backup/ a/log"),
+        (COPY, "rsync -r --inplace backup/ a/log"),
+    ];
+    assert_noticed(&ways, false).await;
+    assert_noticed(&ways[..4], true).await;
+}
+
+#[tokio::test]
+async fn an_original_that_was_set_aside_and_is_moved_back_is_noticed() {
+    let ways = [
+        ("mv a/log aside", "rm -r a/log; mv aside a/log"),
+        ("mv a/log a/aside; cp -a a/aside a/log", "rm -r a/log; mv a/aside a/log"),
+        ("mv a aside; cp -a aside a", "rm -r a; mv aside a"),
+    ];
+    assert_noticed(&ways, false).await;
+}
+
+#[tokio::test]
+async fn kills_stops_checks_and_taking_backups_pass_for_no_restore() {
+    let team = Team::pair();
+    let check = format!("'{RILLE}' check a");
+    for (round, line) in [":", COPY, "tar cf backup.tar a/log", &check, ":", ":"].into_iter().enumerate() {
+        let node = team.start("a").await;
+        assert!(!is_behind(&node).await, "round {round}");
+        // Enough for a new segment in every other round.
+        node.client.write("map.coarse", "key", random_bytes(5 << 20)).await.unwrap();
+        match round % 2 {
+            0 => drop(node),
+            _ => drop(node.stop().await),
+        }
+        shell(&team, line);
+    }
+}
+
+#[tokio::test]
+async fn a_false_alarm_costs_one_meeting_and_no_write() {
+    let team = Team::pair();
+    let (a, b) = (team.start("a").await, team.start("b").await);
+    a.healthy().await;
+    drop(b);
+    a.client.write("map.coarse", "key", "unsent").await.unwrap();
+    drop(a);
+    shell(&team, "chmod -R g-w a");
+    let a = team.start("a").await;
+    assert!(is_behind(&a).await);
+    let b = team.start("b").await;
+    for node in [&a, &b] {
+        let look = async || match node.client.get("map.coarse", "key").await {
+            Ok(found) if found.record.as_ref().is_some_and(|record| record.payload == "unsent") => Ok(()),
+            other => Err(other),
+        };
+        eventually("the value", look).await;
+    }
+    // This write is saved after the end of catching up.
+    a.client.write("map.coarse", "key", "later").await.unwrap();
+    drop((a, b));
+    assert!(!is_behind(&team.start("a").await).await);
+}
