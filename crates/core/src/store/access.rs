@@ -99,12 +99,14 @@ impl Store {
         self.wall_ms = wall_ms;
         table::save(&mut self.log, &[table::CLOCK], &self.clock);
         self.versions.save(&mut self.log, self.me);
+        self.ceiling.begin_commit(&mut self.log, wall_ms);
         self.begin_hold_commit();
         self.log.begin_commit(wall_ms)
     }
 
     pub fn finish_commit(&mut self, outcome: Committed) -> io::Result<()> {
         self.log.finish_commit(outcome)?;
+        self.ceiling.finish_commit();
         self.finish_hold_commit();
         Ok(())
     }

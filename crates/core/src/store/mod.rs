@@ -14,6 +14,7 @@
 mod access;
 mod acks;
 mod carry;
+mod ceiling;
 mod chain;
 mod chains;
 mod current;
@@ -68,6 +69,7 @@ pub use table::Current;
 pub use transit::Transit;
 pub use versions::{Standing, epoch_of};
 
+use self::ceiling::Ceiling;
 use self::digest::Digests;
 use self::given_up::GivenUpByRun;
 use self::hold::Hold;
@@ -127,6 +129,7 @@ pub struct Store {
     pub values_overtaken: u64,
     /// The highest version given out or seen, of time-sensitive and `none` types. Every commit saves it.
     clock: u64,
+    pub ceiling: Ceiling,
     /// The Unix time at the start of the last commit.
     wall_ms: u64,
     events: BTreeSet<Event>,

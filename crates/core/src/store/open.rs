@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
+use super::ceiling::Ceiling;
 use super::digest::Digests;
 use super::given_up::GivenUpByRun;
 use super::hold::Hold;
@@ -37,9 +38,11 @@ impl Store {
         let (damaged, restored) = (log.opened_damaged(), restore::is_restored(&log));
         let size = schema.team.nodes.len();
         super::unfinished::discard(&mut log);
+        let ceiling = Ceiling::load(&log, &schema);
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
-            clock: table::load(&log, &[table::CLOCK]).unwrap_or(0),
+            clock: table::load(&log, &[table::CLOCK]).unwrap_or(0).max(ceiling.durable()),
+            ceiling,
             wall_ms: 0,
             pledges: Pledges::load(&log),
             transit: table::load(&log, &[table::TRANSIT]),

@@ -22,6 +22,8 @@ pub const HOLD: u8 = b'h';
 pub const WITNESS: u8 = b'b';
 /// The highest version that this node has given out, of time-sensitive and `none` types.
 pub const CLOCK: u8 = b'V';
+/// The [ceiling](super::ceiling) of the time-sensitive versions that have been shown.
+pub const CEILING: u8 = b'c';
 /// Type name: [`StoredType`].
 pub const TYPE: u8 = b'T';
 /// Type number: the [`RunNo`] that this disk last wrote to.

@@ -149,7 +149,10 @@ impl Urgent {
             // or its origin has just said that it is the newest.
             let written_since = record.expires >= Some(self.expires(kind, self.born.0 as i64));
             if written_since || part.relayed.is_none() && !part.superseded {
-                self.post(now, record);
+                match store.ceiling.admit(record.version) {
+                    true => self.post(now, record),
+                    false => self.staged.push(record),
+                }
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Which `latest` value wins after a disk was emptied, damaged or restored.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rille_core::{
     Config, Floor, Keys, MAX_VERSION, Node, Notice, Read, Receipt, Refusal, Start, Token, Write,
@@ -154,6 +155,33 @@ fn a_power_cut_during_a_start_neither_hides_a_restore_nor_passes_for_one() {
         if is_past_first_commit && !is_copied {
             return;
         }
+    }
+}
+
+#[test]
+fn a_time_sensitive_write_beats_what_was_shown_just_before_a_crash() {
+    // The first value, one after a silence, and one among many. The reader's clock is far behind.
+    for (earlier, gap_ms) in [(0, 0), (1, 20_000), (73, 100)] {
+        let mut team = Script::new(2, None);
+        let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+        team.run(7);
+        let mut delays = Vec::new();
+        for round in 0..=earlier {
+            (0..gap_ms / 2).for_each(|_| team.step());
+            let payload = round.to_string();
+            let write = Write { kind: pose, key: "key".into(), payload: payload.clone().into(), after: 0 };
+            team.nodes[1].write(team.now, TODAY_MS + team.now.0 / 1000, vec![write]).unwrap();
+            let commits = team.nodes[0].counters().commits;
+            while team.get(0, pose, "key").is_none_or(|shown| shown != payload.as_bytes()) {
+                team.step();
+            }
+            delays.push(team.nodes[0].counters().commits - commits);
+        }
+        assert!(delays.iter().sum::<u64>() <= 5, "few values wait for a commit: {delays:?}");
+        let seen = team.read(0, pose, Keys::One("key".into())).records[0].version;
+        team.in_range[0] = false;
+        team.restart(0);
+        assert!(team.write(0, pose, "key", b"reply").version > seen, "after {earlier} values");
     }
 }
 
