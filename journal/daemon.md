@@ -72,8 +72,12 @@ The alarm rang 0.11 to 0.12 ms late at the median, 0.15 to 0.18 at p90 and 0.3 t
 
 **Arrival times** come from `SO_TIMESTAMP`, which is on the wall clock. Subtracting the stamp from the present wall time would turn
 a step forwards into an arrival before the frame was sent, and echoes would then make records look young. So the stamp is converted
-twice, by the clocks' offset when the socket was last empty and by the offset now, and the later result counts. Only a step back and
-one forwards between two reads can make it early, and then not before the socket was last empty.
+twice, by the clocks' offset when the socket was last empty and by the offset now, and the later result counts.
+
+That was not enough. A step back and one forwards between two reads cancel out, and so do two slews, which put the arrival early by up to
+the time that the socket had been idle. No reading of the clocks can show that. The kernel can, by a timerfd that every step cancels. After
+a step no waiting datagram's stamp counts, and otherwise four fifths of the wait do, which leaves room for twice the longest tick that
+adjtimex allows. It costs one `read` for each datagram. The tests feed the conversion its readings, and do not step the host's clock.
 
 ## Crowds of clients
 

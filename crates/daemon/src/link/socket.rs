@@ -13,7 +13,7 @@ use rustix::net::sockopt::{Ipv4PathMtuDiscovery, ip_mtu, set_ip_mtu_discover};
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 use tokio::net::unix::pipe;
 
-use super::arrival::Arrivals;
+use super::arrival::{Arrivals, Steps};
 use super::route::Route;
 use crate::clock::Clock;
 
@@ -27,6 +27,7 @@ pub struct RadioSocket {
     /// The same socket. To epoll it is like a pipe: it becomes readable.
     watched: pipe::Receiver,
     clock: Clock,
+    steps: Steps,
     arrivals: Arrivals,
     /// Room for a datagram's timestamp.
     control: Vec<u8>,
@@ -45,10 +46,10 @@ pub struct Datagram {
 impl RadioSocket {
     /// Listens on the `interface` of this name and index, or else on all.
     pub fn open(route: &Route, interface: Option<(&str, u32)>, clock: Clock) -> io::Result<Self> {
-        let arrivals = Arrivals::new(clock.instant());
+        let (steps, arrivals) = (Steps::watch()?, Arrivals::since(clock.instant()));
         let socket = bound(route, interface)?;
         let watched = pipe::Receiver::from_owned_fd_unchecked(socket.try_clone()?.into())?;
-        Ok(Self { socket, watched, clock, arrivals, control: nix::cmsg_space!(TimeVal) })
+        Ok(Self { socket, watched, clock, steps, arrivals, control: nix::cmsg_space!(TimeVal) })
     }
 
     /// Ready when a datagram may be waiting.
@@ -58,17 +59,17 @@ impl RadioSocket {
 
     /// Takes a waiting datagram, or fails at once.
     pub fn receive(&mut self, buffer: &mut [u8]) -> io::Result<Datagram> {
-        let Self { socket, watched, clock, arrivals, control } = self;
+        let Self { socket, watched, clock, steps, arrivals, control } = self;
         watched.try_io(|| {
             let (before, parts) = (clock.instant(), &mut [IoSliceMut::new(buffer)]);
             let message =
                 recvmsg::<SockaddrStorage>(socket.as_raw_fd(), parts, Some(control), MsgFlags::empty())
-                    .inspect_err(|_| arrivals.emptied(before))?;
+                    .inspect_err(|_| *arrivals = Arrivals::since(before))?;
             let now = clock.instant();
             // The kernel rounds its stamp down.
             let arrived = match message.cmsgs()?.next() {
                 Some(ControlMessageOwned::ScmTimestamp(stamp)) => {
-                    arrivals.of(stamp.num_microseconds() + 1, now)
+                    arrivals.of(stamp.num_microseconds() + 1, now, steps.take())
                 }
                 _ => now.time,
             };
