@@ -107,8 +107,7 @@ class Conductor:
             await self._settle()
             await asyncio.gather(*(self._kill(rover, "blackout", "back-up") for rover in self._living))
             await asyncio.sleep(4)
-            # The promises cover a restore that nobody knows of only as the first fault, with right clocks.
-            await self._play_event("silent-restore")
+            await self._play_event("in-place-restore")
             for event in [*rounds, "two disks"]:
                 await self._settle()
                 self._are_clocks_right = False

@@ -3,10 +3,9 @@
 import os
 import random
 import shutil
-import subprocess
 from pathlib import Path
 
-FAULTS = ("wipe", "damage", "copied-restore", "announced-restore", "silent-restore")
+FAULTS = ("wipe", "damage", "copied-restore", "in-place-restore", "announced-restore", "silent-restore")
 _BLOCK_BYTES = 4096
 
 
@@ -19,20 +18,13 @@ def _copy_durably(source: Path, target: Path) -> None:
 class Disk:
     def __init__(self, directory: Path) -> None:
         self.log = directory / "log"
-        self._contents = directory / "backup" / "contents"
-        self._files = directory / "backup" / "files"
-        """Hard links to the files of the backup, which keep their birth times as a disk image would."""
-
-    def has_birth_times(self) -> bool:
-        return int(subprocess.check_output(["stat", "--format=%W", self.log.parent])) != 0
+        self._backup = directory / "backup"
 
     def back_up(self) -> None:
-        shutil.rmtree(self._contents.parent, ignore_errors=True)
-        self._contents.mkdir(parents=True)
-        self._files.mkdir()
+        shutil.rmtree(self._backup, ignore_errors=True)
+        self._backup.mkdir()
         for file in self.log.iterdir():
-            os.link(file, self._files / file.name)
-            _copy_durably(file, self._contents / file.name)
+            _copy_durably(file, self._backup / file.name)
 
     def wipe(self) -> None:
         shutil.rmtree(self.log)
@@ -40,14 +32,13 @@ class Disk:
     def restore_copies(self) -> None:
         self.wipe()
         self.log.mkdir()
-        for file in self._contents.iterdir():
-            _copy_durably(file, self.log / file.name)
+        self.restore_in_place()
 
-    def restore_image(self) -> None:
+    def restore_in_place(self) -> None:
         for file in self.log.iterdir():
-            file.unlink()
-        for file in self._contents.iterdir():
-            os.link(self._files / file.name, self.log / file.name)
+            if not (self._backup / file.name).exists():
+                file.unlink()
+        for file in self._backup.iterdir():
             _copy_durably(file, self.log / file.name)
 
     def damage(self) -> None:

@@ -54,8 +54,6 @@ class Machine:
             self._recorder.note("disk", action="join" if action == "join" else "wipe")
             return
         self._inspect()
-        if action == "copied-restore" and not disk.has_birth_times():
-            action = "announced-restore"
         if action in FAULTS:
             self._recorder.note("disk", action=action)
         match action:
@@ -68,10 +66,12 @@ class Machine:
                 disk.damage()
             case "copied-restore":
                 disk.restore_copies()
+            case "in-place-restore":
+                disk.restore_in_place()
             case "silent-restore":
-                disk.restore_image()
+                pass  # It takes a disk image, which the operator has put back.
             case "announced-restore":
-                disk.restore_image()
+                disk.restore_in_place()
                 self._examine("restored")
 
     def signal(self, number: signal.Signals) -> None:

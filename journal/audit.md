@@ -272,7 +272,8 @@ the Python client, without reading the core.
   With `fsync` stubbed out, one power cut of eight hosts gave 790 findings of P1 in the 1,453 writes looked for. Waking alone,
   which the copy also showed, is now a fault of its own.
 - **A silent restore keeps hard links** to the backup's files, and writes the old bytes back into them. That keeps birth times, as
-  a disk image does, without a loop device or root.
+  a disk image does, without a loop device or root. [Change times](epochs.md#noticing-a-restore) have since replaced birth times, so
+  the node notices that too. The audit now demands that it does, and only the simulator plays restores that stay silent.
 - **A broadcast radio between hosts.** The hosts have only unicast, where seven copies of each pose alone would overload 1 Mbps. One
   radio process on one host would have made partitions between the others impossible. So each host passes frames to all, and queues
   what it hears at the team's rate. It has no collisions.
