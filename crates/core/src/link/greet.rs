@@ -35,6 +35,14 @@ impl Links {
         self.peers[node.index()].pressed_until = now + PRESSED_TIME;
     }
 
+    /// Whether a record of `node` waits for a frame of this node's to reach it.
+    pub fn is_pressed(&self, now: Time, node: NodeId) -> bool {
+        let peer = self.peer(node);
+        now < peer.pressed_until
+            && !peer.other_roster
+            && (!self.neighbours.contains(node) || self.is_calling(now, node))
+    }
+
     /// The nodes for whose echo such a part waits.
     fn pressed(&self, now: Time, audience: NodeSet) -> NodeSet {
         let is_pressed = |&node: &NodeId| {
@@ -128,7 +136,8 @@ impl Links {
                 peer.echo_sent = now;
                 // On a poor link its next question may be long in getting through, so it is answered until it hears.
                 // A large team has air for that only where a record waits.
-                let persists = self.echo_round <= LONG_ROUND || is_racing && self.schema.team.radio.broadcast;
+                let persists =
+                    self.echo_round <= LONG_ROUND || is_racing || !self.schema.team.radio.broadcast;
                 if now >= peer.asked_until || self.neighbours.contains(node) || !persists {
                     self.unanswered.remove(node);
                 }

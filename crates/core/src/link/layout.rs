@@ -42,12 +42,6 @@ impl Layout {
 }
 
 impl Links {
-    /// The teammates that this boot has never heard.
-    pub fn unmet(&self) -> NodeSet {
-        let teammates = self.schema.team.everyone() - NodeSet::of(self.me);
-        teammates.iter().filter(|node| self.last_heard(*node).is_none()).collect()
-    }
-
     /// The teammates that are in range now and then, as far as this boot can tell.
     pub fn usual(&self, now: Time) -> NodeSet {
         let teammates = self.schema.team.everyone() - NodeSet::of(self.me);

@@ -25,7 +25,7 @@ use self::loss::Losses;
 pub use self::session::Session;
 use crate::schema::Schema;
 use crate::tempo::{Class, Tempo, ms};
-use crate::wire::{Echo, Envelope, Preamble};
+use crate::wire::{Echo, Envelope, Item, Preamble, Receipt, Schedule};
 
 pub struct Links {
     schema: Arc<Schema>,
@@ -128,6 +128,22 @@ impl Links {
 
     pub fn last_heard(&self, node: NodeId) -> Option<Time> {
         self.peer(node).newest.map(|(_, at)| at)
+    }
+
+    /// A receipt for the newest frame of `node`.
+    pub fn receipt(&self, now: Time, node: NodeId) -> Option<Receipt> {
+        self.peer(node).newest.and_then(|(envelope, at)| Receipt::new(envelope.stamp, now - at))
+    }
+
+    /// The receipt among a frame's items, and when this node made the frame that it names.
+    pub fn receipt_in(&self, now: Time, items: &[Item]) -> Option<(Receipt, Time)> {
+        let newest = Time::ZERO + (now + ms(5) - self.born);
+        items.iter().find_map(|item| match item {
+            Item::Schedule(Schedule::Receipt(receipt)) => {
+                Some((*receipt, self.born + (receipt.stamp(newest) - Time::ZERO)))
+            }
+            _ => None,
+        })
     }
 
     /// The neighbours that have a type in common with this node, and room for it.

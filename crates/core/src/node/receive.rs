@@ -71,12 +71,17 @@ impl Node {
         let heard = Heard { from, arrived, bytes: size, preamble, items };
         let arrival =
             self.links.receive(now, arrived, envelope, preamble, echo, self.tempo.packet_time(size));
+        // Without broadcast, a node that does not hear this one asks only while it has a record for it.
+        let is_question = !self.schema.team.radio.broadcast
+            && items.iter().any(|item| matches!(item, Item::Feedback(Feedback::Ask(_))));
         let (first, wait) = match arrival {
             Arrival::Fresh { first, wait } => (first, wait),
             Arrival::Stranger => {
                 tracing::trace!(from = from.0, stamp = envelope.stamp.0, "stranger");
-                self.scheduler.hear_stranger(now, &heard);
-                if items.iter().any(|item| matches!(item, Item::Part(part) if part.relayed.is_none())) {
+                self.scheduler.hear_stranger(now, &self.links, &heard);
+                if is_question
+                    || items.iter().any(|item| matches!(item, Item::Part(part) if part.relayed.is_none()))
+                {
                     self.links.press(now, from);
                 }
                 return Some(Sender::Unproved(from));
@@ -86,6 +91,9 @@ impl Node {
                 return None;
             }
         };
+        if is_question && !preamble.hears.contains(me) {
+            self.links.press(now, from);
+        }
         self.counters.frames_received += 1;
         tracing::trace!(from = from.0, ?wait, queued = ?(now - arrived), stamp = envelope.stamp.0, "heard");
         self.scheduler.hear(now, &self.links, &heard, wait);

@@ -115,6 +115,7 @@ impl Node {
     fn demand(&self, now: Time, index: usize) -> Demand {
         let waiting = self.outbox.outlets[index];
         let urgent = self.urgent.due(now, &self.links, waiting.audience);
+        let to = waiting.audience.iter().next().filter(|_| !self.schema.team.radio.broadcast);
         let greeting = self.links.due(now, waiting.audience, self.greeting_gap(now));
         let answer =
             if urgent.is_asked { self.scheduler.after(index, self.tempo.answer_gap) } else { Time::NEVER };
@@ -126,7 +127,11 @@ impl Node {
             bulk = if waiting.has_more_reports { Time::ZERO } else { waiting.quiet_until };
         }
         let left = if waiting.has_more_urgent {
-            urgent.fresh.min(urgent.soon).min(urgent.repeat)
+            urgent.fresh.min(urgent.soon).min(urgent.repeat).min(if to.is_some() {
+                urgent.hasty
+            } else {
+                Time::NEVER
+            })
         } else {
             Time::NEVER
         };
@@ -138,6 +143,8 @@ impl Node {
             value: urgent.soon,
             report,
             bulk,
+            is_asked: urgent.is_asked,
+            unacknowledged: to.and_then(|node| self.urgent.unacknowledged(now, &self.links, node)),
         }
     }
 

@@ -25,15 +25,11 @@ impl Node {
         offers: Option<Offers>,
     ) -> Transmit {
         let mut draft = self.scheduler.draft(now, &self.links, grant, traffic);
-        // Without broadcast, a frame for a node that may have left asks it what it has.
-        let asks = grant.to.is_some_and(|node| self.links.heard.contains(node))
-            && (grant.is_doubtful
-                || grant.reason == Reason::Record && self.scheduler.may_ask(now, grant)
-                || matches!(grant.reason, Reason::LastCall | Reason::Repeat)
-                    && self.urgent.due(now, &self.links, grant.audience).repeat <= now);
-        let has_more_urgent = self.fill_pressing(now, grant, asks, &mut draft);
-        // The rest of a large record must not wait for the answer, or be paid for as probes.
-        let asks = asks && (grant.is_doubtful || !has_more_urgent);
+        let has_more_urgent = self.fill_pressing(now, grant, &mut draft);
+        if grant.needs_way && self.urgent.ask_for_way(now, &mut draft) {
+            self.make_way(now);
+        }
+        let asks = grant.asks && self.urgent.ask(now, grant.audience, &mut draft);
 
         // All the rest is limited, or the links' return would bring a storm that makes warnings late.
         let essential = draft.bytes.total() as usize;
@@ -54,7 +50,14 @@ impl Node {
         let frame = self.seal(now, draft);
         let optional_bytes = frame.len() - essential;
         let is_bulk = is_full && (grant.reason == Reason::Bulk || bytes.bulk > 0);
-        let sent = Sent { frame: &frame, optional_bytes, is_bulk, has_overflow: has_more_urgent, asks };
+        let sent = Sent {
+            frame: &frame,
+            stamp: self.stamp,
+            optional_bytes,
+            is_bulk,
+            has_overflow: has_more_urgent,
+            asks,
+        };
         self.scheduler.sent(now, &self.links, grant, traffic, &sent);
         tracing::trace!(to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links.neighbours, scheduler = self.scheduler.describe(now), stamp = self.stamp.0, "frame");
 
@@ -64,7 +67,7 @@ impl Node {
     }
 
     /// Adds greetings and time-sensitive parts. Returns whether parts that are due did not fit.
-    fn fill_pressing(&mut self, now: Time, grant: &Grant, asks: bool, draft: &mut Draft) -> bool {
+    fn fill_pressing(&mut self, now: Time, grant: &Grant, draft: &mut Draft) -> bool {
         // A frame with one addressee holds one echo at most, which is cheap enough to send each time.
         let echo_gap = if grant.to.is_some() { Duration::ZERO } else { self.greeting_gap(now) };
         self.links.fill(now, grant.audience, echo_gap, self.urgent.is_racing(now), draft, |node, boot| {
@@ -80,7 +83,7 @@ impl Node {
                 if is_pressing { self.urgent.due(now, &self.links, grant.audience).bytes } else { 0 };
             draft.limit_room(room.max(needed + FEEDBACK_BYTES));
         }
-        let filled = self.urgent.fill(now, &self.links, grant.audience, asks, draft);
+        let filled = self.urgent.fill(now, &self.links, grant.audience, grant.insists, draft);
         if filled.needs_way {
             self.make_way(now);
         }

@@ -22,6 +22,21 @@ pub struct Demand {
     /// Summaries and claim messages, which can too.
     pub report: Time,
     pub bulk: Time,
+    /// Whether a listener waits to be told what this node has.
+    pub is_asked: bool,
+    /// Only without broadcast.
+    pub unacknowledged: Option<Unacknowledged>,
+}
+
+/// The records that one addressee has not acknowledged, and can still get in time.
+#[derive(Clone, Copy, Debug)]
+pub struct Unacknowledged {
+    /// When the newest was written.
+    pub born: Time,
+    /// The last copy of the part that has gone longest without one. [`Time::NEVER`] if none has been sent.
+    pub sent: Time,
+    /// The frames that the parts fill which have not been sent.
+    pub unsent_frames: f64,
 }
 
 /// What the node knows of the time-sensitive traffic.
@@ -43,11 +58,11 @@ pub enum Reason {
     LastCall,
     Repeat,
     Value,
+    /// Its one addressee may be out of range.
+    Probe,
     Report,
     /// The outlet has been silent for as long as it promised.
     Beacon,
-    /// Its one addressee may be out of range.
-    Probe,
     Bulk,
 }
 
@@ -70,6 +85,17 @@ pub struct Grant {
     pub takes_bulk: bool,
     /// Whether its one addressee may be out of range.
     pub is_doubtful: bool,
+    /// Whether a record waits for the link to that node, at either end.
+    pub is_awaited: bool,
+    /// Whether that is one of this node's.
+    pub is_writer: bool,
+    /// Whether bulk should make way for this node's records.
+    pub needs_way: bool,
+    /// Whether it asks that node for an answer, and whether it repeats what is unacknowledged.
+    pub asks: bool,
+    pub insists: bool,
+    /// Whether a new time-sensitive record waits for it.
+    pub has_record: bool,
 }
 
 /// The room for summaries and claim messages in a frame.
@@ -85,6 +111,7 @@ pub enum Reports {
 /// A frame that has left.
 pub struct Sent<'a> {
     pub frame: &'a [u8],
+    pub stamp: Time,
     /// Its bytes that could have waited.
     pub optional_bytes: usize,
     /// Whether it is paid for from the share of bulk.

@@ -24,7 +24,7 @@ impl Scheduler {
             load: self.pacer.wire_load(),
             is_limited: self.pacer.is_limited(now),
             slowness: self.slowdown.own_step(),
-            queue: (self.delay.report() * 1000.0) as u8,
+            queue: (self.delay.report().max(self.radio.standing(now)) * 1000.0) as u8,
         });
         let (count, pace) = (self.outlets[grant.outlet].count, self.pace(traffic));
         let mut draft =
@@ -37,6 +37,7 @@ impl Scheduler {
             self.has_bid = bid.backlog > 0;
         }
         self.fill_lag(now, links, grant.audience, &mut draft);
+        self.fill_receipt(now, links, grant, &mut draft);
         draft
     }
 
@@ -59,25 +60,18 @@ impl Scheduler {
         let (air, own_air) =
             (self.airtime(sent.frame.len()), self.airtime(sent.frame.len() - sent.optional_bytes));
         let (pace, queue) = (self.pace(traffic), self.queue(now));
-        let crowding = queue.as_secs_f64() / self.queue_target();
-        let outlet = &mut self.outlets[grant.outlet];
-        let tries =
-            if grant.is_doubtful { self.probes.pay(now, links, outlet, air, crowding, traffic) } else { 1 };
-        // The radio serves the nodes in turn, so each try may wait for another node's frame.
-        let wait = queue.min(self.tempo.full_frame * 2);
-        // The frames of one burst wait together, and the retransmission that follows must not wait for each again.
-        let waits = if grant.to.is_some() {
-            tries - 1
+        if self.broadcast {
+            // The radio serves the nodes in turn, so a frame may wait for another node's. The frames of one burst wait
+            // together, and the retransmission that follows must not wait for each again.
+            let waits = u32::from(!grant.is_home && !sent.is_bulk && grant.reason != Reason::Overflow);
+            self.drained_at = self.drained_at.max(now) + air;
+            self.served_at = self.served_at.max(now) + air + queue.min(self.tempo.full_frame * 2) * waits;
         } else {
-            u32::from(!grant.is_home && !sent.is_bulk && grant.reason != Reason::Overflow)
-        };
-        self.drained_at = self.drained_at.max(now) + air * tries;
-        self.served_at = self.served_at.max(now) + air * tries + wait * waits;
-        outlet.sent(now, sent.frame, pace);
-        (outlet.own_air, outlet.is_asked) = (own_air, outlet.is_asked || sent.asks);
-        if grant.reason == Reason::Record {
-            outlet.last_record = now;
+            self.sent_addressed(now, links, grant, sent, air);
         }
+        let outlet = &mut self.outlets[grant.outlet];
+        outlet.sent(now, sent.frame, pace);
+        outlet.own_air = own_air;
         if sent.is_bulk {
             (outlet.last_bulk, outlet.unanswered) = (now, outlet.unanswered + air);
         }
@@ -88,8 +82,8 @@ impl Scheduler {
     }
 
     /// Notes a frame of a boot that has no session. It may be a replay.
-    pub fn hear_stranger(&mut self, now: Time, heard: &Heard) {
-        self.probes.refund(heard.from);
+    pub fn hear_stranger(&mut self, now: Time, links: &Links, heard: &Heard) {
+        self.hear_addressed(now, links, heard, None);
         if let Some((_, lead)) = self.clock_in(heard) {
             self.slots.hear_foreign(now, lead);
         }
@@ -99,17 +93,8 @@ impl Scheduler {
     pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Duration) {
         let Heard { from, bytes, items, .. } = *heard;
         self.hear_congestion(now, heard, wait);
-        self.probes.refund(from);
         let (air, has_bulk) = (self.airtime(bytes), items.iter().any(|item| matches!(item, Item::Mix(_))));
-        if let Some(outlet) = self.outlets.iter_mut().find(|outlet| outlet.to == Some(from)) {
-            // A probe that is answered has left the radio, and was not sent again and again.
-            if std::mem::take(&mut outlet.is_asked) || !links.neighbours.contains(from) {
-                self.drained_at = self.drained_at.min(now + outlet.own_air);
-                self.served_at = self.served_at.min(now + outlet.own_air);
-            }
-            outlet.unanswered = Duration::ZERO;
-            outlet.unacknowledged += if has_bulk { air } else { Duration::ZERO };
-        }
+        self.hear_addressed(now, links, heard, Some(wait));
 
         let (clock, mut entries) = (self.clock_in(heard), &[][..]);
         self.slots.note_air(

@@ -6,10 +6,11 @@
 //! | --- | --- | --- |
 //! | `slots` | Whose turn is it on a broadcast radio? | A shared `clock`, an `election` by the bids, `hidden` nodes |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
-//! | `probes` | Without broadcast, is a frame that may be in vain worth its air? | Silence |
+//! | `addressed` | Without broadcast, when is each teammate tried, and are `probes` worth their air? | Losses, and silence |
 //!
 //! `timing` puts their answers together, and `frames` tells them of each frame that is sent or heard.
 
+mod addressed;
 mod clock;
 mod delay;
 mod demand;
@@ -21,6 +22,7 @@ mod outlet;
 mod pacer;
 mod plan;
 mod probes;
+mod radio;
 mod share;
 mod slots;
 mod slowdown;
@@ -35,10 +37,11 @@ use std::time::Duration;
 use rille_types::{MAX_NODES, NodeId, NodeSet, Team, Time};
 
 use self::delay::Delay;
-pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic};
+pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
 use self::outlet::Outlet;
 use self::pacer::{Conditions, Pacer};
 use self::probes::Probes;
+use self::radio::RadioQueue;
 use self::share::Worth;
 use self::slots::Slots;
 use self::slowdown::Slowdown;
@@ -67,6 +70,7 @@ pub struct Scheduler {
     slowdown: Slowdown,
     slots: Slots,
     probes: Probes,
+    radio: RadioQueue,
     worth: Worth,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
     pressed_until: Time,
@@ -105,7 +109,8 @@ impl Scheduler {
             delay: Delay::new(tuning, now),
             slowdown: Slowdown::new(tempo.packet_time(tempo.frame_bytes)),
             slots: Slots::new(me, size, tempo, tuning, now),
-            probes: Probes::new(size, tuning),
+            probes: Probes::new(me, size, tuning, now),
+            radio: RadioQueue::new(now),
             worth: Worth::default(),
             pressed_until: Time::ZERO,
             is_busy: false,
@@ -129,12 +134,15 @@ impl Scheduler {
     /// The frame to send now, if any. `demands` has one entry for each outlet.
     pub fn poll(&mut self, now: Time, links: &Links, demands: &[Demand], traffic: &Traffic) -> Option<Grant> {
         self.has_writers = traffic.origins > 1 || traffic.last_written.is_some();
+        if !self.broadcast {
+            self.probes.watch(now, self.me, traffic.last_written);
+        }
         self.advance(now, links);
         // A home frame that a late wake-up has missed leaves all the same: a collision costs less than a lost round.
         let missed = self.timer.filter(|timer| timer.is_home && timer.at <= now);
         self.timer = missed.or_else(|| self.next_frame(now, links, demands, traffic));
         let timer = self.timer.take_if(|timer| timer.at <= now)?;
-        let grant = self.grant(now, links, timer, &demands[timer.outlet]);
+        let grant = self.grant(now, links, timer, demands, traffic);
         if grant.is_home {
             self.home_at = now;
         }
@@ -283,13 +291,6 @@ impl Scheduler {
         self.outlets[outlet].after(silence)
     }
 
-    /// Whether a new record for one addressee should ask for an answer. That costs a frame, and brings a retransmission
-    /// far sooner, so it is done unless frames queue. Where records come thick, any queue rules it out.
-    pub fn may_ask(&self, now: Time, grant: &Grant) -> bool {
-        let is_sparse = self.outlets[grant.outlet].last_record + self.round() < now;
-        self.delay.queue(now) < self.queue_target() * if is_sparse { 2.0 } else { 0.25 }
-    }
-
     /// When an outlet last sent bulk.
     pub fn last_bulk(&self, outlet: usize) -> Time {
         self.outlets[outlet].last_bulk
@@ -300,7 +301,8 @@ impl Scheduler {
         let (guarded, load, rate) = (self.is_guarded(), self.pacer.wire_load(), self.pacer.rate());
         let (queue, slowdown, clock) = (self.queue(now), self.slots.slowdown(), self.slots.clock.read(now));
         format!(
-            "guarded={guarded} load={load} rate={rate:.3} queue={queue:.1?} slowdown={slowdown} clock={clock}"
+            "guarded={guarded} load={load} rate={rate:.3} queue={queue:.1?} slowdown={slowdown} clock={clock} {}",
+            self.radio.describe(now)
         )
     }
 }

@@ -4,47 +4,82 @@
 //! The sender is told of neither. So a frame for a node that has fallen silent is a *probe*, and pays for every try.
 //!
 //! P6 covers only the links that are up when a record is written, so it is the record's origin that probes most, for
-//! as long as the record can arrive in time.
+//! as long as the record can arrive in time. The origins that do so at the same time share one part of the air.
 
 use std::time::Duration;
 
 use rille_types::{DEADLINE, MAX_NODES, NodeId, Time};
 
+use super::Tuning;
 use super::outlet::Outlet;
-use super::{Demand, Reason, Traffic, Tuning};
-use crate::link::Links;
 
-/// A guess at how often the radio sends a frame in vain. One that makes fewer only leaves air unused.
+/// A guess at how often the radio sends a frame in vain.
 const VAIN_TRIES: u32 = 4;
-/// The tries that an answered probe still pays for: its own, and the answer.
-const ANSWERED_TRIES: u32 = 2;
-
-/// A record is tried often enough to fail this seldom.
-const FAILURE: f64 = 1e-6;
-/// No answer could come sooner, in seconds.
-const LEAST_GAP: f64 = 0.01;
+/// A node's duty covers about this many seconds in which it was heard.
+const DUTY_MEMORY: f64 = 10.0;
+/// Until a node has been watched for about this many seconds, it is taken to be like this one.
+const DUTY_PRIOR: f64 = 2.0;
 
 pub struct Probes {
-    team_size: usize,
+    me: NodeId,
     tuning: Tuning,
-    /// When the probes so far are paid for: those that a record waits for, and the others.
+    duties: Vec<Duty>,
+    writers: f64,
+    /// When the probes so far are paid for: those that no record waits for, and the others.
     paid_at: [Time; 2],
     /// For each node, which of those its last probe was paid from, and what an answer would give back.
     deposits: [(usize, Duration); MAX_NODES],
 }
 
-impl Probes {
-    pub fn new(team_size: usize, tuning: Tuning) -> Self {
-        Self { team_size, tuning, paid_at: [Time::ZERO; 2], deposits: Default::default() }
+/// The share of the time in which a node has a record that can still arrive in time.
+#[derive(Clone, Copy)]
+struct Duty {
+    /// Fading sums of seconds: with such a record, in all, and of the prior.
+    busy: f64,
+    watched: f64,
+    prior: f64,
+    watched_at: Time,
+    busy_until: Time,
+}
+
+impl Duty {
+    fn watch(&mut self, now: Time, written: Option<Time>) {
+        let elapsed = (now - self.watched_at).as_secs_f64().min(DUTY_PRIOR);
+        let (kept, until) = (1.0 - elapsed / DUTY_MEMORY, written.map_or(Time::ZERO, |at| at + DEADLINE));
+        self.busy = self.busy * kept + (until - self.busy_until.max(now)).as_secs_f64();
+        (self.watched, self.prior) = (self.watched * kept + elapsed, self.prior * kept);
+        (self.watched_at, self.busy_until) = (now, self.busy_until.max(until));
     }
 
-    /// Whether the outlet has one addressee, which may be out of range.
-    pub fn is_doubtful(&self, now: Time, links: &Links, outlet: &Outlet, latency: Duration) -> bool {
-        outlet.to.is_some_and(|node| {
-            !links.neighbours.contains(node)
-                || outlet.is_asked
-                || links.session(node).is_overdue(now - latency)
-        })
+    fn share(&self, guess: f64) -> f64 {
+        ((self.busy + guess * self.prior) / (self.watched + self.prior)).min(1.0)
+    }
+}
+
+impl Probes {
+    pub fn new(me: NodeId, team_size: usize, tuning: Tuning, now: Time) -> Self {
+        let duty = Duty { busy: 0.0, watched: 0.0, prior: DUTY_PRIOR, watched_at: now, busy_until: now };
+        let (paid_at, deposits) = Default::default();
+        Self { me, tuning, duties: vec![duty; team_size], writers: 1.0, paid_at, deposits }
+    }
+
+    /// Notes that a node is there, and when it wrote its newest record if that is known.
+    pub fn watch(&mut self, now: Time, node: NodeId, written: Option<Time>) {
+        self.duties[node.index()].watch(now, written);
+        let own = self.duties[self.me.index()];
+        let unmet = (own.prior / DUTY_PRIOR).max(0.3);
+        let guess = own.share(0.0);
+        self.writers = 1.0 - own.share(guess)
+            + self
+                .duties
+                .iter()
+                .map(|duty| duty.share(if duty.watched == 0.0 { guess * unmet } else { guess }))
+                .sum::<f64>();
+    }
+
+    /// How many nodes can be expected to have a young record while this one has.
+    pub fn writers(&self) -> f64 {
+        self.writers
     }
 
     /// Whether more bulk may go to the outlet before its addressee is heard again.
@@ -63,78 +98,24 @@ impl Probes {
         outlet.unacknowledged.as_secs_f64() >= self.tuning.window / 2.0
     }
 
-    /// When a doubtful outlet gets its next frame.
-    pub fn next(
-        &self,
-        now: Time,
-        links: &Links,
-        outlet: &Outlet,
-        demand: &Demand,
-        traffic: &Traffic,
-        queue: Duration,
-    ) -> (Time, Reason) {
-        let last_heard = outlet.to.and_then(|node| links.last_heard(node));
-        let needed =
-            demand.overflow.min(demand.record).min(demand.last_call).min(demand.repeat).min(demand.value);
-        if last_heard > outlet.last_sent {
-            // It has just called, so the answer is hardly in vain.
-            return (outlet.after((outlet.own_air * 3).max(queue)), Reason::Repeat);
-        }
-        let is_racing = is_racing(now, traffic);
-        let is_near = last_heard.is_some_and(|at| now < at + DEADLINE);
-        // Links tend to return together.
-        let is_hinted = outlet.last_sent.is_some_and(|sent| sent < links.met_at);
-        let usual = self.tuning.probe_gap;
-        let gap = match is_racing {
-            // As many tries as the losses call for, and more while they cost next to nothing.
-            true => {
-                let absent = (self.team_size - 1 - links.neighbours.len()).max(1) * traffic.origins;
-                let cost = (outlet.own_air * VAIN_TRIES * absent as u32).as_secs_f64();
-                (usual * 2.0 / tries(links, outlet)).min(cost / self.tuning.spare_share)
-            }
-            false => usual * 2.0,
-        };
-        let is_chased = is_near && needed <= now + DEADLINE;
-        let gap = if is_hinted || is_near && !is_racing { gap.min(usual / 4.0) } else { gap };
-        // Half of the time may be gone before a loss shows, and a burst of loss takes more tries than the mean loss.
-        let gap = if is_chased { gap.min(usual / 2.0 / tries(links, outlet)) } else { gap };
-        let due = outlet
-            .about(Duration::from_secs_f64(gap.max(LEAST_GAP)).max(queue))
-            .max(self.paid_at[usize::from(!is_racing)]);
-        (due, Reason::Probe)
+    /// From when there is air for another probe. `is_awaited`: whether a record waits for it.
+    pub fn open_at(&self, is_awaited: bool, last_sent: Time, weight: f64) -> Time {
+        let (paid_at, credit) = (self.paid_at[usize::from(is_awaited)], weight * 1.5);
+        paid_at - (paid_at - last_sent).div_f64(1.0 + credit).min(DEADLINE).mul_f64(credit)
     }
 
-    /// Pays for a frame to a doubtful outlet, and the more the higher the `crowding`, which is the queue over its target.
-    /// Returns how many tries to allow for.
-    pub fn pay(
-        &mut self,
-        now: Time,
-        links: &Links,
-        outlet: &Outlet,
-        air: Duration,
-        crowding: f64,
-        traffic: &Traffic,
-    ) -> u32 {
-        if outlet.to.and_then(|node| links.last_heard(node)) > outlet.last_sent {
-            return 1;
-        }
-        let is_racing = is_racing(now, traffic);
-        // A node that has never been met may be an origin too.
-        let (share, sharers) = match is_racing {
-            true => {
-                (self.tuning.probe_share, (traffic.origins + links.unmet().len() / 2).min(self.team_size))
-            }
-            false => (self.tuning.idle_probe_share, self.team_size),
+    /// Pays for a probe that takes `air` if it is in vain.
+    pub fn pay(&mut self, now: Time, node: NodeId, air: Duration, is_awaited: bool, is_writer: bool) {
+        let Tuning { probe_share, probe_burst, idle_probe_share, idle_probe_burst, .. } = self.tuning;
+        let sharers = if is_writer { self.writers } else { self.duties.len() as f64 };
+        let (share, burst, refund) = match is_awaited {
+            true => (probe_share * 0.85, probe_burst * 0.0, 0.6),
+            false => (idle_probe_share, idle_probe_burst, 0.8),
         };
-        let paid_at = &mut self.paid_at[usize::from(!is_racing)];
-        let burst = if is_racing { self.tuning.probe_burst } else { self.tuning.idle_probe_burst };
-        let saved = Duration::from_secs_f64(burst / share);
-        let price = (air * sharers as u32).mul_f64((1.0 + crowding) / share);
-        *paid_at = (*paid_at).max(now - saved) + price * VAIN_TRIES;
-        if let Some(node) = outlet.to {
-            self.deposits[node.index()] = (usize::from(!is_racing), price * (VAIN_TRIES - ANSWERED_TRIES));
-        }
-        VAIN_TRIES
+        let (price, paid_at) = (air.mul_f64(sharers / share), &mut self.paid_at[usize::from(is_awaited)]);
+        *paid_at = (*paid_at).max(now - Duration::from_secs_f64(burst / share)) + price;
+        // An answered probe still pays for its own try and the answer.
+        self.deposits[node.index()] = (usize::from(is_awaited), price.mul_f64(refund));
     }
 
     /// Notes that a node has been heard, so that its last probe was not in vain.
@@ -142,15 +123,4 @@ impl Probes {
         let (budget, deposit) = std::mem::take(&mut self.deposits[node.index()]);
         self.paid_at[budget] = self.paid_at[budget] - deposit;
     }
-}
-
-/// How many frames for the outlet it takes for one to arrive. The radio retransmits each, so two are enough as a rule.
-pub fn tries(links: &Links, outlet: &Outlet) -> f64 {
-    let risk = outlet.audience.iter().map(|node| links.losses.risk(node)).fold(FAILURE.sqrt(), f64::max);
-    FAILURE.ln() / risk.ln()
-}
-
-/// Whether this node has written a record that can still arrive in time.
-fn is_racing(now: Time, traffic: &Traffic) -> bool {
-    traffic.last_written.is_some_and(|written| now < written + DEADLINE)
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use rille_types::Time;
 
+use super::addressed::Addressing;
 use super::outlet::Outlet;
-use super::{Demand, Grant, Reason, Reports, Scheduler, Traffic, probes};
+use super::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
 use crate::link::Links;
 use crate::tempo::ms;
 
@@ -22,8 +23,6 @@ const LEAST_CUT_BYTES: usize = 400;
 const SHORT_BYTES: usize = 150;
 /// A frame that leaves anyway takes bulk if that is due within this share of a full frame's airtime.
 const EARLY: f64 = 0.3;
-/// Without broadcast, a value's tries are spread over this many seconds.
-const TRY_TIME: f64 = 0.45;
 
 /// When to send next, and why. The order is that in which frames leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,20 +61,33 @@ impl Scheduler {
                     if reason == Reason::Bulk { outlet.last_bulk } else { outlet.after(Duration::ZERO) };
                 Timer { at: at.max(now), reason, last_turn, outlet: index, is_home }
             };
-            if self.broadcast {
-                timer(asking.at_home(), true).min(timer(asking.in_slots(), false))
-            } else if self.probes.is_doubtful(now, links, outlet, self.latency()) {
-                let (at, reason) = self.probes.next(now, links, outlet, demand, traffic, self.queue(now) * 2);
-                timer((at.max(self.served_at), reason), false)
-            } else {
-                timer(asking.addressed(), false)
+            match outlet.to {
+                None => timer(asking.at_home(), true).min(timer(asking.in_slots(), false)),
+                Some(node) => {
+                    let addressing =
+                        Addressing { scheduler: self, now, links, node, outlet, demand, traffic };
+                    match timer(addressing.next(), false) {
+                        probe @ Timer { at, reason: Reason::Probe, .. } => {
+                            Timer { last_turn: addressing.probe_turn(at), ..probe }
+                        }
+                        timer => timer,
+                    }
+                }
             }
         });
         timers.min().filter(|timer| timer.at < Time::NEVER)
     }
 
     /// The frame of a timer that has run out.
-    pub(super) fn grant(&self, now: Time, links: &Links, timer: Timer, demand: &Demand) -> Grant {
+    pub(super) fn grant(
+        &self,
+        now: Time,
+        links: &Links,
+        timer: Timer,
+        demands: &[Demand],
+        traffic: &Traffic,
+    ) -> Grant {
+        let demand = &demands[timer.outlet];
         let (outlet, is_guarded, reason) = (&self.outlets[timer.outlet], self.is_guarded(), timer.reason);
         // Bulk that starts with the home slot makes the home frame.
         let is_home = timer.is_home
@@ -98,6 +110,10 @@ impl Scheduler {
             false if now < self.pacer.paused_until() => Reports::None,
             _ => Reports::InSlot,
         };
+        let addressing =
+            outlet.to.map(|node| Addressing { scheduler: self, now, links, node, outlet, demand, traffic });
+        let (asks, insists) =
+            addressing.as_ref().map_or((false, false), |addressing| addressing.asks(reason));
         Grant {
             outlet: timer.outlet,
             to: outlet.to,
@@ -108,7 +124,13 @@ impl Scheduler {
             is_home,
             reports,
             takes_bulk: reason == Reason::Bulk || may_ride && self.bulk_at(now, links, outlet, EARLY) <= now,
-            is_doubtful: self.probes.is_doubtful(now, links, outlet, self.latency()),
+            is_doubtful: self.is_doubtful(now, links, outlet),
+            is_awaited: addressing.is_some_and(|addressing| addressing.is_awaited()),
+            is_writer: demand.unacknowledged.is_some(),
+            needs_way: outlet.to.is_some() && self.needs_way(now, links, demands),
+            asks,
+            insists,
+            has_record: demand.record.min(demand.value) <= now,
         }
     }
 
@@ -123,7 +145,7 @@ impl Scheduler {
     }
 
     /// When the pacer lets bulk leave, if `debt` full frames of it may be sent ahead of time.
-    fn bulk_at(&self, now: Time, links: &Links, outlet: &Outlet, debt: f64) -> Time {
+    pub(super) fn bulk_at(&self, now: Time, links: &Links, outlet: &Outlet, debt: f64) -> Time {
         let is_there = |node| !links.session(node).is_overdue(now - self.latency());
         let is_open =
             (outlet.audience & links.neighbours).iter().any(is_there) && self.probes.has_window(outlet);
@@ -210,33 +232,6 @@ impl Asking<'_> {
         soonest(now, pressing.into_iter().chain([(bulk, Reason::Bulk), (greeting, Reason::Repeat)]))
     }
 
-    /// The next frame for the one addressee, which is known to be in range.
-    fn addressed(&self) -> (Time, Reason) {
-        let Self { scheduler, now, links, outlet, demand, traffic } = *self;
-        // Frames come as often as the losses call for, and more often while they are cheap.
-        let round = outlet.own_air.as_secs_f64() * (traffic.origins * scheduler.outlets.len()) as f64;
-        let gap = (round / scheduler.tuning.value_share).min(TRY_TIME / probes::tries(links, outlet));
-        let (spaced, backed_off) = (outlet.about(Duration::from_secs_f64(gap)), self.backed_off());
-        let report = match scheduler.probes.owes_acknowledgement(outlet) {
-            true => now,
-            false => demand
-                .report
-                .max(outlet.after(scheduler.tempo.claims_gap))
-                .max(backed_off)
-                .max(scheduler.pacer.paused_until()),
-        };
-        let others = [
-            (demand.value.max(spaced), Reason::Value),
-            (report, Reason::Report),
-            (self.beacon().max(backed_off), Reason::Beacon),
-            (demand.bulk.max(scheduler.bulk_at(now, links, outlet, 0.0)), Reason::Bulk),
-        ];
-        let pressing = self
-            .pressing()
-            .map(|(at, reason)| (if reason == Reason::Repeat { at.max(spaced) } else { at }, reason));
-        soonest(now, pressing.into_iter().chain(others))
-    }
-
     /// When each demand that cannot be held may have a frame, as far as the radio's queue goes.
     fn pressing(&self) -> [(Time, Reason); 4] {
         let Self { scheduler, now, outlet, demand, traffic, .. } = *self;
@@ -271,7 +266,7 @@ impl Asking<'_> {
     /// When the outlet's silence must end.
     fn beacon(&self) -> Time {
         let (outlet, pace) = (self.outlet, self.scheduler.pace(self.traffic));
-        outlet.promised.min(if outlet.to.is_some() { outlet.about(pace) } else { outlet.after(pace) })
+        outlet.promised.min(outlet.after(pace))
     }
 }
 

@@ -83,6 +83,11 @@ impl Urgent {
             latency
         };
         let (mut covers, mut is_whole) = (session.spoke_at - latency, session.kinds.is_known());
+        if !self.schema.team.radio.broadcast {
+            // Frames leave in order, so a receipt shows exactly which have had their turn.
+            let named = links.receipt_in(session.heard_at, items);
+            covers = named.map_or(Time::ZERO, |(_, sent)| Time(sent.0 + TICK_MICROS).min(session.heard_at));
+        }
         let mut is_answer = false;
         for item in feedback.clone() {
             match *item {

@@ -6,6 +6,7 @@
 //! and then as `repeat` and `relay` ask, going by the listeners' `feedback` and within the `budget`.
 //! `receive` joins them again and puts the records on the [`Board`], which applications read.
 
+mod addressed;
 mod announcements;
 mod bases;
 mod board;

@@ -167,15 +167,15 @@ impl Urgent {
 
     fn pick_own(&self, now: Time, links: &Links, audience: NodeSet, pick: &mut impl FnMut(Pick)) {
         let Some(first) = self.reach(now, links, audience).iter().next() else { return };
+        if !self.schema.team.radio.broadcast {
+            return self.pick_addressed(now, links, first, pick);
+        }
         for (feed, own) in self.own_feeds() {
             let recent = own.parts.iter().enumerate().rev();
             for (index, part) in recent.take_while(|(_, part)| now < part.arrived + DEADLINE) {
                 // The old copy of an `all` record that is sent again would call the living ones before it dead.
-                // Without broadcast each version costs a copy for every neighbour, so only the newest is sent.
-                // Nor is a replaced version that has missed a home slot, or the newest would wait behind ever more of them.
-                let is_free = own.is_latest
-                    && self.schema.team.radio.broadcast
-                    && now < part.arrived + self.budget.channel.round * 9 / 8;
+                // A replaced version that has missed a home slot is not sent, or the newest would wait behind ever more.
+                let is_free = own.is_latest && now < part.arrived + self.budget.channel.round * 9 / 8;
                 let is_wanted = if is_free { part.expires > now } else { part.is_live(now) };
                 if part.sent[first.index()] == Time::ZERO && is_wanted {
                     let asks = Self::asked_at_once(links, audience, part);
@@ -222,7 +222,7 @@ impl Urgent {
     }
 
     /// Adds feedback, and the parts that `audience` should get now.
-    /// `insists`: whether to repeat all that is in doubt, and ask for an answer.
+    /// `insists`: whether to repeat all that is in doubt.
     pub fn fill(
         &mut self,
         now: Time,
@@ -263,8 +263,7 @@ impl Urgent {
         }
         let confirmation_bytes = self.confirmation_bytes(now, links, audience);
         let needs_way = self.budget.may_pause(now) && picks.iter().any(|pick| pick.needs_way);
-        let (mut sent, mut asked, mut left) =
-            (Vec::new(), if insists { audience } else { NodeSet::EMPTY }, None);
+        let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
         for Pick { reason, feed, part, worth_at, asks, .. } in picks {
             let pressed = worth_at <= now;
             if let Some(holdings) = holdings.take_if(|_| reason == Reason::Spare && !sent.is_empty()) {
@@ -312,7 +311,7 @@ impl Urgent {
         if needs_way {
             draft.push(&Item::Feedback(Feedback::More));
         }
-        if insists || left != Some(Reason::Repeat) {
+        if left != Some(Reason::Repeat) {
             self.questions.ask(now, asked, left == Some(Reason::Backlog), draft);
         }
         self.fill_bases(links, audience, draft);

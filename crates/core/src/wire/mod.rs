@@ -19,7 +19,7 @@ pub use item::{Item, Terms};
 pub use label::{Ancestry, Label, Meaning, RunName};
 pub use preamble::{Congestion, Preamble};
 pub use runs::*;
-pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, Schedule, TableEntry};
+pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, Receipt, Schedule, TableEntry};
 pub use seal::{Envelope, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use urgent::*;
 pub use values::*;

@@ -1,7 +1,10 @@
 //! What the [scheduler](crate::scheduler) tells its neighbours, beyond the preamble.
 
-use rille_types::{NodeId, NodeSet};
+use std::time::Duration;
 
+use rille_types::{NodeId, NodeSet, Time};
+
+use super::TICK_MICROS;
 use super::fields::{tag, tagged, take_node, take_nodes};
 use crate::codec::{Put, Take};
 
@@ -19,6 +22,34 @@ pub enum Schedule {
         node: NodeId,
         ticks: u32,
     },
+    Receipt(Receipt),
+}
+
+/// Without broadcast, names the newest frame that has come from the addressee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The low bits of its stamp, which last for eight seconds.
+    ticks: u16,
+    held_millis: u8,
+}
+
+impl Receipt {
+    /// For a frame that came `held` ago, unless that is too long to name it.
+    pub fn new(stamp: Time, held: Duration) -> Option<Self> {
+        let held_millis = held.as_millis().try_into().unwrap_or(u8::MAX);
+        (held < Duration::from_secs(6)).then_some(Self { ticks: (stamp.0 / TICK_MICROS) as u16, held_millis })
+    }
+
+    /// The frame's stamp, given the `newest` that its sender can have made.
+    pub fn stamp(self, newest: Time) -> Time {
+        let newest = newest.0 / TICK_MICROS;
+        Time(newest.saturating_sub((newest as u16).wrapping_sub(self.ticks).into()) * TICK_MICROS)
+    }
+
+    /// The time from the frame's arrival to this receipt, unless it is too long to tell.
+    pub fn held(self) -> Option<Duration> {
+        (self.held_millis < u8::MAX).then(|| Duration::from_millis(self.held_millis.into()))
+    }
 }
 
 /// What a frame in its sender's home slot says of the slots.
@@ -80,6 +111,11 @@ impl Schedule {
                 out.extend([tagged(tag::SCHEDULE, &[false, true]), node.0]);
                 out.extend(&ticks.to_le_bytes()[..3]);
             }
+            Self::Receipt(Receipt { ticks, held_millis }) => {
+                out.push(tagged(tag::SCHEDULE, &[false, true, true]));
+                out.extend(ticks.to_le_bytes());
+                out.push(*held_millis);
+            }
         }
     }
 
@@ -93,6 +129,11 @@ impl Schedule {
                 Some(TableEntry { node, age: first >> 4, bid: Bid { worth, backlog: first & 15 }, hears })
             });
             entries.collect::<Option<_>>().map(Self::Table)
+        } else if flags[1] && flags[2] {
+            Some(Self::Receipt(Receipt {
+                ticks: u16::from_le_bytes(input.array()?),
+                held_millis: input.byte()?,
+            }))
         } else if flags[1] {
             Some(Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 })
         } else {
