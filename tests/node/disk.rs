@@ -78,7 +78,7 @@ async fn a_full_disk_refuses_bulk_first_and_recovers() {
     }
     let disk = Tmpfs(log);
     let ballast = disk.0.join("ballast");
-    fs::write(&ballast, vec![1; 44 << 20]).unwrap();
+    fs::write(&ballast, vec![1; 48 << 20]).unwrap();
     let a = team.start("a").await;
     let boot = a.client.status().await.unwrap().boot;
 

@@ -109,8 +109,10 @@ impl Log {
         Ok(())
     }
 
-    pub(crate) fn take_back(&mut self, writer: Writer) {
+    pub(crate) fn take_back(&mut self, mut writer: Writer) {
         self.usage = self.usage_with(&writer);
+        self.limits.follow(&self.usage);
+        writer.zeros_ahead = self.limits.zeros_ahead();
         self.covered = writer.checkpoint.covered();
         self.writer = Some(writer);
     }

@@ -21,8 +21,15 @@ pub struct Limits {
 impl Limits {
     pub fn new(budget: Option<u64>) -> Self {
         let budget = budget.unwrap_or(u64::MAX);
-        let segment = (budget / 32).clamp(SMALLEST_SEGMENT, LARGEST_SEGMENT);
-        Self { budget, segment, reserve: (budget / 16).min(LARGEST_RESERVE) }
+        Self { budget, segment: segment_for(budget), reserve: (budget / 16).min(LARGEST_RESERVE) }
+    }
+
+    /// Without a budget, segments are as for one of half the room that other files leave. The reserve stays, for when
+    /// those take more.
+    pub fn follow(&mut self, usage: &Usage) {
+        if self.budget == u64::MAX {
+            self.segment = segment_for(usage.free.saturating_add(usage.files + usage.reserve) / 2);
+        }
     }
 
     /// How much of the table one commit adds to a checkpoint that is being rewritten.
@@ -33,6 +40,10 @@ impl Limits {
     pub fn zeros_ahead(&self) -> u64 {
         self.segment / 32
     }
+}
+
+fn segment_for(budget: u64) -> u64 {
+    (budget / 32).clamp(SMALLEST_SEGMENT, LARGEST_SEGMENT)
 }
 
 /// The state of the files after the last commit, which stays known while the next one runs.
@@ -46,6 +57,8 @@ pub struct Usage {
     pub free_is_stale: bool,
     /// The part of the budget that compaction and checkpoints need, and that callers are not offered.
     headroom: u64,
+    /// The most that compacting one segment is given.
+    largest_segment: u64,
     /// The size of the running commit.
     pub in_flight: u64,
 }
@@ -60,8 +73,14 @@ impl Log {
         room.saturating_sub(self.staged_bytes() as u64 + self.usage.in_flight)
     }
 
-    /// The level of [`room`](Self::room) below which the caller should stop bulk writes.
+    /// The level of [`room`](Self::room) below which the caller should stop bulk writes. It rises while there is a
+    /// segment above the usual size, after a large commit or from when the disk had more room.
     pub fn reserve(&self) -> u64 {
+        self.least_reserve() + self.usage.largest_segment.saturating_sub(self.limits.segment)
+    }
+
+    /// The same for bytes that will soon be discarded. Compacting a large segment may have to wait for that.
+    pub fn least_reserve(&self) -> u64 {
         self.limits.reserve + self.limits.segment
     }
 
@@ -73,6 +92,7 @@ impl Log {
     /// Looks at the disk's free space again.
     pub fn refresh_room(&mut self) {
         self.usage.free = self.disk.free_space().unwrap_or(self.usage.free);
+        self.limits.follow(&self.usage);
         match &mut self.writer {
             Some(writer) => writer.free = self.usage.free,
             None => self.usage.free_is_stale = true,
@@ -107,13 +127,14 @@ impl Log {
 
     pub(crate) fn usage_with(&self, writer: &Writer) -> Usage {
         let Limits { budget, segment, .. } = self.limits;
-        let one_compaction = self.store.catalog.largest_footprint().min(budget / 4).max(segment);
+        let most = if budget == u64::MAX { LARGEST_SEGMENT } else { budget / 4 };
         Usage {
             files: self.store.catalog.footprint() + writer.footprint(),
             reserve: writer.reserve.size(),
             free: writer.free,
             free_is_stale: false,
-            headroom: one_compaction + segment / 2 + 4 * BLOCK + writer.checkpoint.headroom(),
+            headroom: segment + segment / 2 + 4 * BLOCK + writer.checkpoint.headroom(),
+            largest_segment: self.store.catalog.largest_footprint().min(most),
             in_flight: 0,
         }
     }

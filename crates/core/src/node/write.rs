@@ -252,7 +252,8 @@ impl Node {
         let largest = self.store.largest_record();
         match self.schema.is_bulk(*kind) && payload.len() as u64 > largest {
             true => Err(Refusal::DiskFull(format!(
-                "a shared record may take a quarter of the disk or its budget, which is {largest} bytes, and this has {}",
+                "a shared record may take {largest} bytes, and this has {}: a quarter of the `disk_budget`, or without \
+                 one an eighth of the disk",
                 payload.len()
             ))),
             false => Ok(()),

@@ -2,6 +2,7 @@
 //!
 //! From the top down, the room is for: own records; teammates' records in step; the [`Transit`](super::Transit), which
 //! lets full nodes drain; time-sensitive records; claims. Nothing takes room from a part below its own.
+//! A large segment raises the log's reserve after its write was accepted, so only the two upper parts allow for that.
 
 use rille_log::RunNo;
 use rille_types::{MAX_RECORD_BYTES, NodeSet};
@@ -33,18 +34,21 @@ impl Store {
         match class {
             Class::Claims => 0,
             Class::MissionCritical => self.log.reserve() + transit,
-            Class::Key => self.log.reserve() * 5 / 4 + transit,
+            Class::Key => self.log.reserve() + self.log.least_reserve() / 4 + transit,
         }
     }
 
     /// The room that time-sensitive records must leave, for claims.
     pub fn room_kept_from_urgent(&self) -> u64 {
-        self.log.reserve() / 8
+        self.log.least_reserve() / 8
     }
 
     /// The largest payload that a full teammate with a disk like this one can still take.
+    ///
+    /// Without a budget nobody has agreed to set much room aside, so a small disk keeps half as much.
     pub fn largest_record(&self) -> u64 {
-        (self.capacity() / 4).min(MAX_RECORD_BYTES as u64)
+        let of_disk = || self.log.room().saturating_add(self.log.used()) / 8;
+        self.schema.team.disk_budget.map_or_else(of_disk, |budget| budget / 4).min(MAX_RECORD_BYTES as u64)
     }
 
     /// Whether records of a class may be written.
@@ -54,7 +58,7 @@ impl Store {
 
     /// Whether no records of a class may be received, not even in transit.
     pub fn is_full(&self, class: Class) -> bool {
-        self.log.room() <= if class == Class::Claims { 0 } else { self.log.reserve() }
+        self.log.room() <= if class == Class::Claims { 0 } else { self.log.least_reserve() }
     }
 
     /// Whether to prune. `refused`: the largest write that has just been refused.
@@ -62,7 +66,7 @@ impl Store {
     /// Without a budget, history is kept until it is in the way.
     pub fn is_tight(&self, refused: u64) -> bool {
         let budget = self.schema.team.disk_budget;
-        let headroom = budget.map_or(self.log.reserve(), |budget| (budget / 4).min(MOST_HEADROOM));
+        let headroom = budget.map_or(self.log.least_reserve(), |budget| (budget / 4).min(MOST_HEADROOM));
         self.log.room() < self.room_kept_from(Class::Key) + headroom.max(refused)
     }
 
@@ -79,7 +83,7 @@ impl Store {
             0
         };
         // The holes before any byte that is taken must still fit.
-        let fitting = self[no].prefix() + self.log.room().saturating_sub(self.log.reserve());
+        let fitting = self[no].prefix() + self.log.room().saturating_sub(self.log.least_reserve());
         Some(self.transit_end(no).max(step).min(fitting))
     }
 
@@ -113,10 +117,5 @@ impl Store {
     /// origins at once, which mixes better than one transit. Parts of large ones can jam it, and the transit clears that.
     fn step_room(&self) -> u64 {
         self.largest_record() / 4
-    }
-
-    /// The budget, or else all of the disk that other files leave.
-    fn capacity(&self) -> u64 {
-        self.schema.team.disk_budget.unwrap_or_else(|| self.log.room().saturating_add(self.log.used()))
     }
 }

@@ -138,6 +138,46 @@ fn full_nodes_drain_the_largest_records_that_their_budget_takes() {
     drain_after_filling(&mut Script::new(3, Some(70_000_000)), 16 << 20, |_, _| {});
 }
 
+/// A team without a budget.
+fn on_disks_of(nodes: usize, bytes: u64) -> Script {
+    let mut team = Script::new(nodes, None);
+    for node in 0..nodes {
+        team.disks[node].set_capacity(Some(bytes));
+        team.restart(node);
+    }
+    team
+}
+
+/// Has two nodes fill their disks with values that stay, and last with one record of `size` bytes, which must cross.
+fn drain_a_last_write(team: impl Fn() -> Script, size: usize) {
+    let keep =
+        |team: &mut Script, node, key: usize| team.write_all(node, NONE, &[(&key.to_string(), &[1; 50_000])]);
+    let mut trial = team();
+    let fitting = (0..).take_while(|key| keep(&mut trial, 0, *key).is_ok()).count();
+    let mut team = team();
+    team.in_range.fill(false);
+    for node in 0..2 {
+        (0..fitting - size / 50_000 - 4).for_each(|key| drop(keep(&mut team, node, key).unwrap()));
+        team.write(node, ALL, "", &vec![1; size]);
+    }
+    team.in_range.fill(true);
+    team.run(90);
+    assert_eq!([0, 1].map(|node| team.nodes[node].status(team.now).peers[0].owed_key), [0, 0]);
+}
+
+#[test]
+fn the_largest_record_leaves_the_room_to_drain_if_it_is_the_last_that_fits() {
+    drain_a_last_write(|| Script::new(2, Some(16_000_000)), 4_000_000);
+    drain_a_last_write(|| on_disks_of(2, 32 << 20), 4_500_000);
+}
+
+#[test]
+fn full_disks_without_a_budget_drain_the_largest_records_that_they_take() {
+    let mut team = on_disks_of(3, 48 << 20);
+    assert!(team.call_write(0, ALL, &[("", &vec![1; 7 << 20])]).is_err());
+    drain_after_filling(&mut team, 6_700_000, |_, _| {});
+}
+
 #[test]
 fn full_nodes_drain_although_they_restart_and_are_never_all_together() {
     drain_after_filling(&mut Script::new(4, BUDGET), 900_000, |team, second| {
