@@ -212,7 +212,7 @@ fn a_full_disk_without_a_budget_says_why_and_frees_what_nobody_is_owed() {
 
     team.events(0, ALL, Start::Cursor("slow".into()));
     team.in_range[1] = true;
-    team.run(30);
+    team.run(45);
     let why = team.call_write(0, ALL, &[("", &[1; 1_000_000])]).unwrap_err().to_string();
     assert!(why.contains("named cursors") && !why.contains("owed"), "{why}");
 
