@@ -33,6 +33,11 @@ impl Log {
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
         let mut writer = self.writer.take().expect("the log is writable, and its last commit succeeded");
         let compaction = self.compact();
+        if let Some(tag) = self.run_tag {
+            for moved in &compaction.moved {
+                self.repeat(&[&[tag][..], &moved.run.to_be_bytes()].concat());
+            }
+        }
         let (segment, position) = (self.store.tail.name, self.store.tail.end);
         // The copy outpaces the table's growth, so a rewrite always ends.
         let piece_bytes = self.limits.checkpoint_piece().max(2 * self.table.staged_bytes());
@@ -109,10 +114,9 @@ impl Log {
         Ok(())
     }
 
-    pub(crate) fn take_back(&mut self, mut writer: Writer) {
+    pub(crate) fn take_back(&mut self, writer: Writer) {
         self.usage = self.usage_with(&writer);
         self.limits.follow(&self.usage);
-        writer.zeros_ahead = self.limits.zeros_ahead();
         self.covered = writer.checkpoint.covered();
         self.writer = Some(writer);
     }

@@ -94,6 +94,8 @@ pub struct Log {
     /// The keys that opening found put after the last commit that it had to skip.
     put_since_damage: BTreeSet<Vec<u8>>,
     damaged_runs: BTreeSet<RunNo>,
+    /// See [`describe_runs_by`](Self::describe_runs_by).
+    run_tag: Option<u8>,
 }
 
 impl Log {
@@ -244,6 +246,12 @@ impl Log {
             self.table.delete(key);
             self.table.put(key, &value);
         }
+    }
+
+    /// Says that the entry whose key is `tag` and a run's big-endian number tells what that run's bytes are. Compaction
+    /// then [repeats](Self::repeat) it with the bytes that it moves, or those could outlive every copy of it.
+    pub fn describe_runs_by(&mut self, tag: u8) {
+        self.run_tag = Some(tag);
     }
 
     /// Removes an entry of the table.

@@ -135,6 +135,7 @@ impl Log {
             opened_damaged: false,
             put_since_damage: BTreeSet::new(),
             damaged_runs: BTreeSet::new(),
+            run_tag: None,
         };
         Ok((log, checkpoint))
     }

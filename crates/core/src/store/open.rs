@@ -31,6 +31,7 @@ pub fn format(log: &mut Log, team: &Team, me: NodeId) {
 impl Store {
     pub fn open(mut log: Log, schema: Arc<Schema>, me: NodeId, boot: BootId) -> Result<Self, OpenError> {
         let stored_format = check_identity(&log, &schema.team, me)?;
+        log.describe_runs_by(table::RUN);
         let blank = stored_format.is_none();
         if blank {
             format(&mut log, &schema.team, me);

@@ -1,8 +1,9 @@
 //! Keeps the boots of each run in the table, a page at a time.
 //!
 //! A page is written in two commits in a row, so that one may be damaged. A run's entry says how many boots it has,
-//! and goes with every commit of its bytes. If its pages have fewer, nothing says whose bytes those are, and the run is
-//! dropped as one without an entry is.
+//! and goes with every commit of its pages or bytes, compaction's too. An older entry would take a later boot's bytes for
+//! an earlier one's. If its pages have fewer, nothing says whose bytes those are, and the run is dropped as one without
+//! an entry is.
 
 use std::collections::BTreeMap;
 
@@ -61,6 +62,7 @@ impl Store {
                 table::save(&mut self.log, &key(no, page), &distances);
                 self.log.repeat(&key(no, page));
             }
+            self.repeat_run(no);
         }
     }
 }

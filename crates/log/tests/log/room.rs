@@ -1,7 +1,7 @@
 //! Budgets, compaction and full disks.
 
 use rand::Rng;
-use rille_log::{Log, SimDisk};
+use rille_log::{Disk, Log, RunNo, SimDisk};
 
 use crate::model::{open, random, read};
 
@@ -177,4 +177,28 @@ fn compaction_keeps_the_times_of_commits() {
     let expected: Vec<_> =
         (0..100).map(|commit| (commit * 3000..(commit + 1) * 3000, 1000 + commit)).collect();
     assert_eq!(log.commit_times(0, 0..300_000).unwrap(), expected);
+}
+
+#[test]
+fn the_entry_that_describes_a_run_moves_with_its_bytes() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, Some(4 << 20));
+    log.describe_runs_by(b'R');
+    let key = [&b"R"[..], &RunNo::to_be_bytes(7)].concat();
+    log.put(&key, b"its name");
+    log.put(b"other", b"entry");
+    log.insert(7, 0, b"kept");
+    for start in (0..600_000).step_by(20_000) {
+        log.insert(0, start, &[1; 20_000]);
+        log.commit(0).unwrap();
+    }
+    log.discard(0, 0..600_000);
+    while log.wants_upkeep() {
+        log.commit(0).unwrap();
+    }
+    drop(log);
+    ["checkpoint-a", "checkpoint-b"].into_iter().for_each(|name| disk.remove(name).unwrap());
+    let mut log = open(&disk, Some(4 << 20));
+    assert_eq!(read(&mut log, 7, 0..4), Some(b"kept".to_vec()));
+    assert_eq!((log.get(&key), log.get(b"other")), (Some(&b"its name"[..]), None));
 }
