@@ -51,6 +51,23 @@ bulk for good, and the error blamed teammates that were owed nothing. Now the di
 always said, but pruning starts only 12 MiB before writes would be refused. The price is that another program which fills
 the disk makes the node drop history that nobody is owed. A named cursor still holds it.
 
+At first a small disk held much less than in 0.3.0: of 48 MiB, 15 went to the log's reserve and its segments of 8 MiB, and
+16.5 to draining. Both cannot be had with records of a quarter of the disk, since 33 MiB of tiles and 13.5 for one record leave
+nothing for the log. So segments now follow the disk (1/64 of it), and without a budget a shared record may take an eighth.
+That disk takes 130 tiles of 256 KiB, as with 0.3.0's binary, and three full ones drain records of 6.7 MB. The price is a lower
+limit on records where Rille has under 128 MiB of disk. Larger disks still keep up to 22 MiB more than 0.3.0 did.
+
+The zeros that are laid ahead of the tail do not follow the disk. When they did, a process that took every free byte used the
+reserve up after 10,047 poses instead of over 30,000.
+
+## A large last write
+
+The log kept room to compact its largest segment, and a large commit makes a large segment. So that room grew *after* the
+write had been accepted, and came out of the transit's. Two nodes with 16 MB, whose last write was their only record of 4 MB,
+never drained. Cutting writes into commits of one segment mended that case, but received bytes make large segments too: eight
+nodes then stood still, two of them with a segment of 498 KB in place of 128. Now the excess counts only against writes and
+moving in step. A transit may borrow it, because its bytes are pruned soon after.
+
 ## What is left
 
 Current `latest` values are never pruned, so enough of them use the transit's room up. A cursor that nobody reads on one
