@@ -15,19 +15,20 @@ audit) by their rules and test names, not case by case.
 | 8178db0, not marked as a correction | The random test of claims went from 1,000 seeds to 600. | 1,000, which pass. |
 | cea4eaa, not marked | Without `--deadline`, the audit accepted `OverRate` for any time-sensitive write. | cd505c1 allows it only for the flood, or without broadcast. |
 | 2b66067 | A newcomer could be told of a gap for any record. | b797828 had tightened it already. |
+| 00fdf34, not marked | P6 was not enforced in any swarm case with a newcomer. | c01a3a1 exempts only the link to a teammate that has yet to hear of it, and the promise says so. Of the 43 such cases in seeds 1 to 700, 49 and 323 were late. |
+| 3eb8458 | The disk swarm's test wanted a third of the faults to hit disks, where 0.3.0 wanted over half. | 3a77d65 wants over half, and seven in a case, as 0.3.0 drew. Calls of clients and operators are still not counted: 0.3.0 drew none, and they take nothing from a node. |
+| 3eb8458 | Any fault after damage or a silent restore counted as outside the conditions for `latest` values. | 7ffd640 covers them once the team has been connected in between, and the swarm draws them. |
+| 3eb8458 and later | The old seeds in `swarm_regressions.rs` drew other cases than those that had failed. | 47edd48 replays them from files, as 0.3.0 prints them. |
+| d5ec5a2 | A full disk was enlarged by 4 MiB, although its test was not wrong. | bd79ea3 puts it back. The disk takes [130 tiles, as in 0.3.0](full-disks.md#without-a-budget). |
+| 60a5684 | One node's excess for a while excused refusals of that type on every node, for the whole run. So did a stated `max_rate`, and a short flood. | 753523c judges each refusal by its own node's writes, and by the loads of the last 2 s. |
 
-The two changes to the checker raised no violation in disk seeds 772001 to 774000.
+The first two changes to the checker raised no violation in disk seeds 772001 to 774000.
 
 ## Laxer, and still so
 
 | commit | what is laxer |
 | --- | --- |
-| 00fdf34, not marked | P6 is not enforced in any swarm case with a newcomer, even between founders or long after the join. The promise has no such exception. It should exempt only the newcomer, until its teammates have heard of it. |
-| 3eb8458 | The disk swarm's own test wanted over half of the faults to hit disks. It now wants a third, and leaves the clients' faults out of the count. The commit does not say so. |
-| 3eb8458 and later | The swarm draws other cases from the same seeds, so the old seeds in `swarm_regressions.rs` no longer replay the failures that they were kept for. |
 | ecf5cb5 | The repeated deletion is excused for any client that has lost its floors, also on an intact disk and without a named cursor. `docs/report.md` allows going back only after a lost disk or an expiry. With the excuse limited to cursors, one of disk seeds 775001 to 777500 fails by it: in 775245 a client with a token and an intact disk gets a deletion after the same origin's later value. |
-| d5ec5a2 | The test was not wrong: a 48 MiB disk now holds fewer tiles than in 0.3.0, and the disk was enlarged to suit. No promise names that figure, and [the trade-off](full-disks.md) is measured and documented. Against the documented room the test is tighter. |
-| 60a5684 | The refusals were right. But one node's excess for a while excuses refusals of that type on every node, for the whole run. |
 
 ## Accepted
 
