@@ -356,7 +356,7 @@ impl Checker {
             && self.order.is_settled(&self.facts)
             && self.joiners.is_settled(&self.facts)
             && self.latest.is_settled(&self.facts, now)
-            && p1_batches::is_settled(&self.facts)
+            && p1_batches::is_settled(&self.facts, &self.latest.deletions)
     }
 
     /// Whether the nodes held the same `latest` values, the highest, when each was [last asked](Observation::Holds).
@@ -383,7 +383,7 @@ impl Checker {
             self.joiners.demand_all(&self.facts, &mut self.violations, end);
             latest = self.latest.demand_all(&self.facts, &mut self.violations, end);
             self.holdings.demand_all(&self.facts, &self.latest, &mut self.violations, end);
-            p1_batches::demand_all(&self.facts, &mut self.violations, end);
+            p1_batches::demand_all(&self.facts, &self.latest.deletions, &mut self.violations, end);
             self.claims.demand_all(&mut self.violations, end);
             self.refusals.demand_all(&self.facts, &mut self.violations, end);
             for call in std::mem::take(&mut self.facts.history.open).values() {

@@ -16,8 +16,8 @@ use crate::history::{Entry, Slot};
 struct Deletion {
     version: u64,
     entry: Entry,
-    /// When each node's application last saw it.
-    seen: FxHashMap<NodeId, Time>,
+    /// When each node's application first and last saw it.
+    seen: FxHashMap<NodeId, (Time, Time)>,
 }
 
 impl Deletion {
@@ -27,7 +27,7 @@ impl Deletion {
         self.version > write.version
             && !facts.history.conditions.are_met()
             && facts.world.lost_disks(write.called).contains(*origin)
-            && self.seen.iter().all(|(&node, &at)| left_disk(facts, node, at, at))
+            && self.seen.iter().all(|(&node, &(_, at))| left_disk(facts, node, at, at))
     }
 }
 
@@ -49,10 +49,12 @@ impl Deletions {
                 .iter_mut()
                 .find(|other| (other.version, other.entry.origin) == (version, entry.origin))
             {
-                Some(deletion) => drop(deletion.seen.insert(node, at)),
-                None => {
-                    known.push(Deletion { version, entry: *entry, seen: FxHashMap::from_iter([(node, at)]) })
-                }
+                Some(deletion) => deletion.seen.entry(node).or_insert((at, at)).1 = at,
+                None => known.push(Deletion {
+                    version,
+                    entry: *entry,
+                    seen: FxHashMap::from_iter([(node, (at, at))]),
+                }),
             }
         }
     }
@@ -78,7 +80,14 @@ impl Deletions {
         self.of(facts, slot).any(|(rank, _)| rank > (version, facts.history.slots[slot].origin))
     }
 
-    /// The same, by a deletion that no lost disk excuses.
+    /// The same for a write whose version is unknown. It beats every deletion that its writer had seen by `called`.
+    pub fn may_cover_call(&self, facts: &Facts, slot: usize, called: Time) -> bool {
+        let writer = facts.history.slots[slot].origin;
+        self.of(facts, slot)
+            .any(|(_, deletion)| deletion.seen.get(&writer).is_none_or(|seen| seen.0 > called))
+    }
+
+    /// The same as `may_cover`, by a deletion that no lost disk excuses.
     pub fn must_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {
         let origin = facts.history.slots[slot].origin;
         self.of(facts, slot).any(|(rank, deletion)| {

@@ -85,3 +85,27 @@ fn pruning_excuses_a_none_record_of_a_batch_only_if_it_is_superseded() {
         }
     }
 }
+
+#[test]
+fn a_deletion_excuses_a_value_of_a_batch_only_if_its_writer_had_not_seen_it() {
+    let story = |seen_at: f64| {
+        let mut story = Story::new();
+        let deletion =
+            story.at(1.0).begin(B, TILE, "key", rille_check::Digest::DELETION, rille_check::Phase::Run);
+        story.save(&deletion);
+        story.deliver(&deletion, &[B, C]);
+        if seen_at < 2.0 {
+            story.at(seen_at).deliver(&deletion, &[A]);
+        }
+        let batch = [FINDING, TILE].map(|kind| story.at(2.0).call(A, kind));
+        story.observe(rille_check::Observation::Batch(batch.iter().map(|record| record.id.seq).collect()));
+        story.restart(A, None);
+        story.deliver(&batch[0], &[A, B, C]);
+        if seen_at > 2.0 {
+            story.at(seen_at).deliver(&deletion, &[A]);
+        }
+        story
+    };
+    story(3.0).keeps_all();
+    story(1.5).breaks(Promise::P1, "saved in part");
+}
