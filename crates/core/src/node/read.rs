@@ -182,6 +182,10 @@ impl Node {
         token.0.iter().try_for_each(|(&(kind, origin, _), mark)| {
             self.check_stream(kind, origin)?;
             match mark.seq >> 46 {
+                // The sequence of a time-sensitive value is its version.
+                _ if self.schema.is_urgent(kind) && self.schema[kind].policy == Policy::Latest => {
+                    self.check_version(mark.seq.max(mark.version))
+                }
                 0 => self.check_version(mark.version),
                 _ => Err(Refusal::Invalid(format!(
                     "{} is not a sequence number that a node has given out",

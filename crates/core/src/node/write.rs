@@ -12,7 +12,7 @@ use super::Node;
 use crate::store::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
 use crate::store::tombstone::{deleted_key, tombstone_key};
-use crate::store::{MAX_CLOCK, Section, Store};
+use crate::store::{Section, Store};
 use crate::tempo::Class;
 use crate::urgent;
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
@@ -271,7 +271,7 @@ impl Node {
             let version = if self.schema.is_bulk_latest(kind) {
                 store.stamp(kind, &key, after, wall_ms)
             } else if is_urgent || def.policy != Policy::All {
-                store.raise_clock(after.min(MAX_CLOCK));
+                store.raise_clock(after.min(MAX_VERSION));
                 store.next_version(wall_ms)
             } else {
                 0

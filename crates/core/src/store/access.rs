@@ -99,7 +99,7 @@ impl Store {
         self.wall_ms = wall_ms;
         table::save(&mut self.log, &[table::CLOCK], &self.clock);
         self.versions.save(&mut self.log, self.me);
-        self.ceiling.begin_commit(&mut self.log, wall_ms);
+        self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
         self.begin_hold_commit();
         self.log.begin_commit(wall_ms)
     }

@@ -8,7 +8,7 @@
 use rille_log::Log;
 use rille_types::Policy;
 
-use super::{MAX_CLOCK, table};
+use super::table;
 use crate::schema::Schema;
 
 /// How far a commit puts the ceiling ahead, in milliseconds of versions. A node that only listens commits this often,
@@ -50,9 +50,10 @@ impl Ceiling {
         self.received > self.committing.saturating_sub(STEP)
     }
 
-    /// Following the wall clock too spares a value the wait after a silence, if the node makes other commits.
-    pub(super) fn begin_commit(&mut self, log: &mut Log, wall_ms: u64) {
-        let wanted = self.received.max(wall_ms.min(MAX_CLOCK)).saturating_add(HEADROOM) / STEP * STEP;
+    /// `now` is the wall clock as a version. Following that too spares a value the wait after a silence, if the node makes
+    /// other commits.
+    pub(super) fn begin_commit(&mut self, log: &mut Log, now: u64) {
+        let wanted = self.received.max(now).saturating_add(HEADROOM) / STEP * STEP;
         if self.is_needed && wanted > self.committing {
             self.committing = wanted;
             table::save(log, &[table::CEILING], &wanted);

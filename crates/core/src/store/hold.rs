@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use super::table::{self, Current};
 use super::tombstone::{deleted_key, tombstone_key};
 use super::versions::{Standing, moved_to_epoch};
-use super::{Event, MAX_CLOCK, Store};
+use super::{Event, Store};
+use crate::MAX_VERSION;
 use crate::wire::RunName;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,7 +194,7 @@ impl Store {
         });
         Answer {
             top: self.versions.top(asker),
-            clock: self.clock.max(self.wall_ms),
+            clock: self.clock.max(self.versions.at(self.wall_ms)),
             knows_boot: descendants.any(|(no, start)| self[no].top() > start),
             is_behind: self.hold_stage() == Some(Stage::Behind),
         }
@@ -212,8 +213,8 @@ impl Store {
             Stage::Behind => {}
             _ => return,
         }
-        // Otherwise a node with a slow clock could stay below the floors that clients have from its lost past.
-        self.raise_clock(answer.clock.min(MAX_CLOCK));
+        // Time-sensitive writes are not held, and no epoch is above a version that a client has made up.
+        self.raise_clock(answer.clock.min(MAX_VERSION));
         let (teammates, Some(mut hold)) = (self.teammates(), self.hold.take()) else { return };
         if answer.knows_boot {
             // The earlier boots' writes have had their turn, and may have been replaced since.

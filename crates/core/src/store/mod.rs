@@ -81,9 +81,6 @@ use crate::RecordId;
 use crate::schema::Schema;
 use crate::wire::{Ancestry, RunName};
 
-/// A wall clock or a client moves the store's clock only this far, which leaves room above it for ever.
-pub const MAX_CLOCK: u64 = 1 << 52;
-
 /// Ranges that became done, and are durable once their commit is.
 pub type Staged = Vec<(RunNo, Range<u64>)>;
 
@@ -223,9 +220,9 @@ impl Store {
         self.put(no, place.start, &bytes);
     }
 
-    /// A version above every one that this node has given out or seen.
+    /// A version of the present epoch, above every one that this node has given out or seen.
     pub fn next_version(&mut self, wall_ms: u64) -> u64 {
-        self.clock = (self.clock + 1).max(wall_ms.min(MAX_CLOCK));
+        self.clock = (self.clock + 1).max(self.versions.at(wall_ms));
         self.clock
     }
 

@@ -1,10 +1,10 @@
-//! Gives bulk `latest` writes their versions (P4).
+//! Gives `latest` writes their versions (P4).
 //!
 //! A version is an *epoch* and a time. The team stays in epoch 0 until a disk fails. The node that has lost its past
 //! then starts a new one, in which its writes beat all that it has forgotten: see [`hold`](super::hold).
 //!
 //! Invariants:
-//! - A record's version never changes. A write that needs a higher one is written again.
+//! - A bulk record's version never changes. A write that needs a higher one is written again.
 //! - A write's version is above every version of its key that is in the table or on its way there.
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
@@ -70,6 +70,11 @@ impl Versions {
         self.standing = self.standing.join(standing);
     }
 
+    /// The version that stands for a Unix time in the present epoch.
+    pub(super) fn at(&self, wall_ms: u64) -> u64 {
+        self.standing.epoch * EPOCH_SPAN + wall_ms.min(EPOCH_SPAN / 2)
+    }
+
     pub fn top(&self, origin: NodeId) -> u64 {
         self.tops[origin.index()]
     }
@@ -125,13 +130,12 @@ pub fn moved_to_epoch(version: u64, start: u64) -> u64 {
 }
 
 impl Store {
-    /// The version of a new write, whose client has seen `after`. The caller must reserve its place next.
+    /// The version of a new bulk write, whose client has seen `after`. The caller must reserve its place next.
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
         let key = plain_key(key);
         let pending = self.versions.pending[kind.index()].get(key).copied();
         let known = self.entries_of_key(kind, key).map(|(_, value)| value.version).chain(pending).max();
-        let now = self.versions.standing.epoch * EPOCH_SPAN + wall_ms.min(EPOCH_SPAN / 2);
-        let version = now.max(known.unwrap_or(0).max(after.min(MAX_VERSION)) + 1);
+        let version = self.versions.at(wall_ms).max(known.unwrap_or(0).max(after.min(MAX_VERSION)) + 1);
         self.begin_write(kind, key, version);
         version
     }

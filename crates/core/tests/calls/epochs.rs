@@ -186,6 +186,30 @@ fn a_time_sensitive_write_beats_what_was_shown_just_before_a_crash() {
 }
 
 #[test]
+fn a_time_sensitive_write_beats_a_lost_past_that_only_an_absent_teammates_client_remembers() {
+    let (mut team, backup) = met(3);
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    let mut token = Token::default();
+    // Tokens must still be taken once the versions have passed every offset.
+    for round in 0..10 {
+        team.in_range = vec![true, false, true];
+        team.run(2);
+        let (subscription, _) = team.subscribe(2, pose, Start::Token(token.clone()));
+        let write = Write { kind: pose, key: "key".into(), payload: round.to_string().into(), after: 0 };
+        team.nodes[0].write(team.now, TODAY_MS - round * HOUR_MS, vec![write]).unwrap();
+        team.run(1);
+        let [event] = &team.drain(2, subscription)[..] else { panic!("not one event in round {round}") };
+        assert_eq!(event.record.as_ref().unwrap().payload, round.to_string());
+        token.advance(event);
+        team.run(3);
+        team.restart(2);
+        team.in_range = vec![true, true, false];
+        strike(&mut team, Fault::Emptied, &backup);
+        team.run(2);
+    }
+}
+
+#[test]
 fn each_of_many_known_faults_starts_an_epoch_whatever_the_clock_says() {
     let (mut team, backup) = met(3);
     for (round, fault) in (1..).zip(KNOWN_FAULTS.repeat(2)) {
