@@ -118,6 +118,10 @@ The swarm and the audit found these mistakes in it:
   has had another log, or has undone it in a later epoch.
 - A neighbour whose budget was full of values never learned that the run had grown, so it proposed no transit for the
   deletions that would have freed it. Full neighbours are now told each run's length.
+- A node that is catching up rewinds tokens, so that current values come again. That also repeated a deletion below its origin's later
+  value, on an intact disk whose node another client's token had misled (disks 775245). The subscription now keeps the marks that it
+  dropped, and leaves out an undone deletion that they have passed. A client that saves its token halfway through the repeats, and then
+  loses its floors, has an earlier token like any other.
 
 The checker had a mistake too (disk seeds 371936 and 777499, and seed 781033). A hold copied a deletion to a new epoch, and
 a backup from within that hold came back before any teammate had the copy. The checker demanded the copy's version because
@@ -125,3 +129,49 @@ the original survived. That is outside the third condition, where a held write m
 copy only there, and only if every disk known to have had it has lost it.
 
 Tombstones are never dropped, because a backup of any age can bring a value back.
+
+## Time-sensitive values
+
+These are never held, and a teammate shows them without an fsync. Two cases showed that their one clock was not enough.
+
+**A crash took the clock** that a pose had just raised, and the next write lost to that pose (disks 4002985).
+
+| option | why not |
+| --- | --- |
+| Save each version before it is shown, as for types that live over 10 s | An fsync for every pose at every listener. |
+| Save how far teammates' versions lead the wall clock | Wrong if the clock goes back across the crash, as on any robot without a battery for it. |
+| Jump by a day at each boot | Concurrent writes would no longer go by the wall clock. |
+| Ask a neighbour | The failing node was cut off, and a neighbour need not have heard the value. |
+| **A durable ceiling, 4 s ahead** | Chosen. Only a value above it waits for a commit. |
+
+The other options were not built. A node that only listens now commits every 2 to 3 s, and a boot that follows within 4 s starts that much
+ahead. On disk seeds 5,100,000 to 5,102,499, late deliveries without and with the ceiling were 23 and 21 of 241,000 where 500 ms is possible,
+in 9 and 11 seeds, and 1,748 and 1,791 of 96,000 where it is not.
+
+**An emptied node took its clock from the first teammate to answer.** Another teammate's client had a floor from days ahead, and its node had
+restarted and forgotten that. The client got no more poses (seed 4690, which the checker could only call late). Taking every teammate's clock
+would have needed a saved list of those not yet met. Believing the floor would let one client change what others get. The epoch is already
+above the whole lost past, so these versions now carry it too. That showed a second fault: a pose's sequence is its version, and tokens were
+refused from 2^46 on.
+
+## Noticing a restore
+
+The log first noted the birth time of its newest segment. That missed `cp` over the existing files, `rsync --inplace`, an original that
+was moved back, and file systems without birth times.
+
+| option | what it misses, or costs |
+| --- | --- |
+| The tail's change time against the time of the last commit | A clock step, or a commit that a power cut tore, passes for a restore. |
+| A mark written at a clean stop | Rovers lose power. |
+| One file with a noted change time, for good | `rsync` skips it, because it has not changed. |
+| A new file for each boot, with its birth time | `cp` over it, of a backup from the same boot. A directory that is moved back. |
+| **A new file for each boot, with its change time, and change times that differ from modification times** | Chosen. `chown`, `chmod` and `mv` pass for a restore. |
+
+Only the last was built. `cp -a` over a file and `chmod` leave the same inode, so the false alarm cannot be avoided, and it had to be cheap.
+A detected restore used to drop a saved hold. After a false alarm that would have let held writes lose to the lost past, so now only
+`rille restored` drops one. A true backup of a hold is outside the conditions either way. The hold of a log that has never met a teammate is
+still dropped: keeping it could lift old writes in a team's first fault, which the promise covers.
+
+Real nodes noticed 17 ways of restoring with `cp`, `rsync`, `tar` and `mv`, 12 of them also with a backup of the running node, on ext4, XFS,
+Btrfs and tmpfs. On each of the first three, 14 starts on a copy of the mounted device, which is what a power cut leaves, raised no false
+alarm. The rename's effect on a directory's change time is not in the man pages, so it rests on those tests.
