@@ -14,6 +14,9 @@ use super::{Demand, Grant, Heard, Reason, Scheduler, Sent, Traffic};
 use crate::link::Links;
 use crate::wire::{Draft, Item, Schedule};
 
+/// How much a probe that no record waits for counts, beside one that a record does.
+const IDLE_WEIGHT: f64 = 0.01;
+
 /// What the next frame for one teammate is worked out from.
 pub(super) struct Addressing<'a> {
     pub scheduler: &'a Scheduler,
@@ -121,10 +124,9 @@ impl Addressing<'_> {
         (self.outlet.about(self.probe_gap()).max(open_at), Reason::Probe)
     }
 
-    /// Orders the probes that are due at `at`. When air is short, all gaps grow by the same factor.
+    /// Orders the probes that are due at `at`. Each rises for as long as it waits, so none starves.
     pub fn probe_turn(&self, at: Time) -> Time {
-        let factor = (at - self.outlet.after(Duration::ZERO)).as_secs_f64().min(5.0) * self.weight();
-        Time((1e9 / (factor + 1e-3)) as u64)
+        Time::NEVER - (at - self.outlet.after(Duration::ZERO)).mul_f64(self.weight().max(IDLE_WEIGHT))
     }
 
     fn is_near(&self) -> bool {

@@ -90,3 +90,19 @@ fn a_claim_does_not_wait_seconds_for_each_boot_that_a_teammate_had_out_of_range(
     team.run(3);
     assert!(team.notices[0].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
 }
+
+#[test]
+fn probes_for_a_teammate_that_never_answers_leave_turns_for_the_others() {
+    for gone in 0..6 {
+        let mut team = Script::new(6, None).without_broadcast();
+        team.in_range.fill(false);
+        team.run(30);
+        let present: Vec<_> = (0..6).filter(|node| *node != gone).collect();
+        for &node in &present {
+            team.in_range[node] = true;
+            team.write(node, ALL, "", b"record");
+        }
+        team.run(10);
+        assert!(present.iter().all(|&node| team.history(node, ALL).len() == 5), "without node {gone}");
+    }
+}
