@@ -51,6 +51,11 @@ impl Links {
         (audience & self.unanswered).iter().filter(is_pressed).collect()
     }
 
+    /// Whether any such part waits.
+    pub fn is_holding_up(&self, now: Time) -> bool {
+        !self.pressed(now, self.schema.team.everyone()).is_empty()
+    }
+
     /// When the next echo may leave for a node that is pressed.
     fn pressed_at(&self, node: NodeId) -> Time {
         let sent = self.peer(node).echo_sent;
@@ -73,6 +78,12 @@ impl Links {
                 && self.peer(node).session.as_ref().is_none_or(|session| session.boot != newest.boot)
         };
         self.peer(node).newest.is_some_and(without_session)
+    }
+
+    /// Whether `node` has just come into range, and may have a session before this node does.
+    pub fn is_new_caller(&self, now: Time, node: NodeId) -> bool {
+        let peer = self.peer(node);
+        now < peer.called_at + PRESSED_TIME * 2 && !peer.other_roster && self.is_calling(now, node)
     }
 
     /// Whether a node has just been heard that is not known to hear this one.

@@ -61,6 +61,8 @@ pub struct Peer {
     /// Its newest frame, and when that came. It may be of a boot without a session.
     newest: Option<(Envelope, Time)>,
     reports: quality::Reports,
+    /// When its frames began to come, after a silence or from another boot.
+    pub called_at: Time,
     greetings_left: u8,
     /// When an echo is worth a frame of its own.
     greet_at: Option<Time>,
@@ -178,7 +180,7 @@ impl Links {
             .newest
             .is_none_or(|(before, at)| before.boot != envelope.boot || now - at > Duration::from_secs(6))
         {
-            (peer.greetings_left, self.met_at) = (GREETINGS, now);
+            (peer.greetings_left, peer.called_at, self.met_at) = (GREETINGS, now, now);
         }
         peer.newest = Some((envelope, now));
         if let Some(echo) = echo {

@@ -35,6 +35,8 @@ struct Waiting {
     /// Whether the last frame had no room for some time-sensitive parts that were due, and for some summaries.
     has_more_urgent: bool,
     has_more_reports: bool,
+    /// The room that the next frame keeps for a part which other items crowded out of the last.
+    crowded_out: usize,
     /// Until then there is too little bulk for a frame of its own, unless more comes.
     quiet_until: Time,
 }
@@ -46,6 +48,7 @@ impl Outbox {
             has_claims: false,
             has_more_urgent: false,
             has_more_reports: false,
+            crowded_out: 0,
             quiet_until: Time::ZERO,
         };
         Self { outlets: audiences.iter().map(waiting).collect(), wrote_at: Time::ZERO }
@@ -61,10 +64,14 @@ impl Outbox {
         self.wrote_at = now;
     }
 
+    pub fn crowded_out(&self, outlet: usize) -> usize {
+        self.outlets[outlet].crowded_out
+    }
+
     /// Notes what a frame has left behind.
-    pub fn note_frame(&mut self, outlet: usize, has_more_urgent: bool, has_more_reports: Option<bool>) {
+    pub fn note_frame(&mut self, outlet: usize, urgent: (bool, usize), has_more_reports: Option<bool>) {
         let waiting = &mut self.outlets[outlet];
-        waiting.has_more_urgent = has_more_urgent;
+        (waiting.has_more_urgent, waiting.crowded_out) = urgent;
         if let Some(has_more_reports) = has_more_reports {
             (waiting.has_claims, waiting.has_more_reports) = (false, has_more_reports);
         }
@@ -127,11 +134,7 @@ impl Node {
             bulk = if waiting.has_more_reports { Time::ZERO } else { waiting.quiet_until };
         }
         let left = if waiting.has_more_urgent {
-            urgent.fresh.min(urgent.soon).min(urgent.repeat).min(if to.is_some() {
-                urgent.hasty
-            } else {
-                Time::NEVER
-            })
+            urgent.fresh.min(urgent.soon).min(urgent.repeat).min(urgent.hasty)
         } else {
             Time::NEVER
         };

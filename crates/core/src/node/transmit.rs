@@ -25,8 +25,15 @@ impl Node {
         offers: Option<Offers>,
     ) -> Transmit {
         let mut draft = self.scheduler.draft(now, &self.links, grant, traffic);
-        let has_more_urgent = self.fill_pressing(now, grant, &mut draft);
-        if grant.needs_way && self.urgent.ask_for_way(now, &mut draft) {
+        if self.store.is_full(Class::Key) {
+            draft.push(&Item::Full { mission_critical: self.store.is_full(Class::MissionCritical) });
+        }
+        draft.reserve(self.outbox.crowded_out(grant.outlet));
+        self.scheduler.fill(now, &self.links, grant, &mut draft);
+        let (has_more_urgent, crowded_out) = self.fill_pressing(now, grant, &mut draft);
+        // A first meeting needs the air for its greetings.
+        let needs_way = grant.needs_way || grant.to.is_none() && self.links.is_holding_up(now);
+        if needs_way && self.urgent.ask_for_way(now, &mut draft) {
             self.make_way(now);
         }
         let asks = grant.asks && self.urgent.ask(now, grant.audience, &mut draft);
@@ -44,7 +51,7 @@ impl Node {
         });
         self.links.fill_types(grant.audience, &mut draft);
         let has_more_reports = (!grant.is_doubtful).then(|| self.fill_bulk(now, grant, offers, &mut draft));
-        self.outbox.note_frame(grant.outlet, has_more_urgent, has_more_reports);
+        self.outbox.note_frame(grant.outlet, (has_more_urgent, crowded_out), has_more_reports);
 
         let bytes = draft.bytes;
         let frame = self.seal(now, draft);
@@ -66,16 +73,13 @@ impl Node {
         Transmit { to: grant.to, frame, bytes }
     }
 
-    /// Adds greetings and time-sensitive parts. Returns whether parts that are due did not fit.
-    fn fill_pressing(&mut self, now: Time, grant: &Grant, draft: &mut Draft) -> bool {
+    /// Adds greetings and time-sensitive parts. Returns whether parts that are due did not fit, and the room that one lacked.
+    fn fill_pressing(&mut self, now: Time, grant: &Grant, draft: &mut Draft) -> (bool, usize) {
         // A frame with one addressee holds one echo at most, which is cheap enough to send each time.
         let echo_gap = if grant.to.is_some() { Duration::ZERO } else { self.greeting_gap(now) };
         self.links.fill(now, grant.audience, echo_gap, self.urgent.is_racing(now), draft, |node, boot| {
             self.urgent.past_version(node, boot)
         });
-        if self.store.is_full(Class::Key) {
-            draft.push(&Item::Full { mission_critical: self.store.is_full(Class::MissionCritical) });
-        }
         if grant.is_guarded {
             let room = grant.bytes.saturating_sub(draft.bytes.total() as usize);
             let is_pressing = grant.is_home || grant.reason != Reason::Bulk;
@@ -87,7 +91,7 @@ impl Node {
         if filled.needs_way {
             self.make_way(now);
         }
-        filled.has_more
+        (filled.has_more, filled.crowded_out)
     }
 
     /// Adds summaries, and `offers` or else claim messages. Returns whether summaries that are due did not fit.

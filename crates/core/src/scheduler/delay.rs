@@ -23,7 +23,7 @@ pub struct Delay {
     /// For each node, the wait of its last frame.
     last_waits: [f64; MAX_NODES],
     /// The longest wait that two frames in a row of one sender have had, since this node last reported.
-    standing: f64,
+    standing: (f64, NodeId),
     heard_at: Time,
     /// The mean wait of the last few frames, and of many.
     wait: f64,
@@ -43,7 +43,7 @@ impl Delay {
         Self {
             tuning,
             last_waits,
-            standing: 0.0,
+            standing: (0.0, NodeId(0)),
             heard_at: now,
             wait: 0.0,
             usual_wait: 0.0,
@@ -63,7 +63,9 @@ impl Delay {
 
         // One frame that is held up on its way shows no queue.
         let before = std::mem::replace(&mut self.last_waits[from.index()], wait);
-        self.standing = self.standing.max(wait.min(before));
+        if wait.min(before) > self.standing.0 {
+            self.standing = (wait.min(before), from);
+        }
         let wait = wait.min(before.max(self.wait) * 2.0 + 0.025);
         let gain = self.tuning.mean_frames.recip().max(elapsed / QUEUE_MEMORY).min(1.0);
         self.wait += (wait - self.wait) * gain;
@@ -77,11 +79,10 @@ impl Delay {
         (self.wait - self.jitter.max(self.floor)).max(0.0)
     }
 
-    /// What to tell the neighbours. One sender's queue may be far longer than the mean, and it cannot see its own.
-    pub fn report(&mut self) -> f64 {
-        self.seen().max(
-            (std::mem::take(&mut self.standing) - self.jitter.max(self.floor * 2.0)) * self.tuning.standing,
-        )
+    /// What to tell the neighbours: the queue, and the longest of any one sender with that sender. One sender's queue may be far longer than the mean, and it cannot see its own.
+    pub fn report(&mut self) -> (f64, (f64, NodeId)) {
+        let standing = std::mem::take(&mut self.standing.0) - self.jitter.max(self.floor * 2.0);
+        (self.seen().max(standing * self.tuning.standing), (standing, self.standing.1))
     }
 
     /// The queue that this node or its neighbours see.

@@ -1,5 +1,6 @@
 //! Puts the scheduler's news in each frame that leaves, and takes it from each that arrives.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
@@ -14,31 +15,63 @@ use crate::wire::{Clock, Congestion, Draft, Item, Preamble, Schedule};
 const PRESSED_TIME: Duration = ms(1000);
 /// How often a neighbour is told the lag of its frames.
 const LAG_GAP: Duration = ms(1000);
+/// A neighbour whose promised frame is this late may be drowned out. One that is later has left.
+const DROWNED: Range<Duration> = ms(60)..ms(400);
+/// In seconds: the wait that takes a frame out of its slot, and what a pause adds to the wait that it is to drain.
+const SLOT_ERROR: f64 = 0.003;
+const DRAIN_MARGIN: f64 = 0.02;
 
 impl Scheduler {
     /// Starts the frame of a grant.
     pub fn draft(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic) -> Draft {
         let bid = self.bid(now, links);
-        let congestion = self.is_busy.then(|| Congestion {
-            bid,
-            load: self.pacer.wire_load(),
-            is_limited: self.pacer.is_limited(now),
-            slowness: self.slowdown.own_step(),
-            queue: (self.delay.report().max(self.radio.standing(now)) * 1000.0) as u8,
-        });
+        let (queue, (standing, node)) = self.delay.report();
+        let congestion =
+            (self.is_busy || self.broadcast && queue > self.queue_target()).then(|| Congestion {
+                bid,
+                load: self.pacer.wire_load(),
+                is_limited: self.pacer.is_limited(now),
+                slowness: self.slowdown.own_step(),
+                queue: (queue.max(self.radio.standing(now)) * 1000.0) as u8,
+            });
         let (count, pace) = (self.outlets[grant.outlet].count, self.pace(traffic));
         let mut draft =
             Draft::new(Preamble { count, pace, hears: links.heard, congestion }, self.tempo.frame_bytes);
+        if let Some(millis) = self.pause_for(now, links, node, standing) {
+            draft.push(&Item::Schedule(Schedule::Pause { node, millis }));
+        }
         self.slots.note_bid(self.me, bid);
+        draft
+    }
+
+    /// For how many milliseconds `node` should pause its bulk, given the seconds that its frames have lately waited.
+    fn pause_for(&self, now: Time, links: &Links, node: NodeId, standing: f64) -> Option<u8> {
+        // Frames that wait miss their slots, and destroy those of the nodes that their sender does not hear.
+        let is_drowned = |other: NodeId| {
+            let session = links.session(other);
+            other != node && !session.hears.contains(node) && DROWNED.contains(&(now - session.expected_by))
+        };
+        let pause = match () {
+            () if self.is_guarded() && standing > SLOT_ERROR && links.heard.iter().any(is_drowned) => {
+                standing + DRAIN_MARGIN
+            }
+            () if self.broadcast && standing > self.queue_target() * 2.0 => standing - self.queue_target(),
+            () => return None,
+        };
+        Some((pause * 1000.0) as u8)
+    }
+
+    /// Adds what this node has to say of slots, lags and receipts.
+    pub fn fill(&mut self, now: Time, links: &Links, grant: &Grant, draft: &mut Draft) {
+        let bid = self.bid(now, links);
         if grant.is_home {
-            self.slots.fill(now, bid, &mut draft);
+            self.slots.fill(now, bid, self.is_brief(now), draft);
         }
         if grant.is_home || !grant.is_guarded {
             self.has_bid = bid.backlog > 0;
         }
-        self.fill_lag(now, links, grant.audience, &mut draft);
-        self.fill_receipt(now, links, grant, &mut draft);
-        draft
+        self.fill_lag(now, links, grant.audience, draft);
+        self.fill_receipt(now, links, grant, draft);
     }
 
     /// Tells one neighbour the lag of its frames: a new one at once, and the others in turn.
@@ -64,7 +97,7 @@ impl Scheduler {
             // The radio serves the nodes in turn, so a frame may wait for another node's. The frames of one burst wait
             // together, and the retransmission that follows must not wait for each again.
             let waits = u32::from(!grant.is_home && !sent.is_bulk && grant.reason != Reason::Overflow);
-            self.drained_at = self.drained_at.max(now) + air;
+            self.own_queue.push(now, air, grant.is_home || sent.is_bulk);
             self.served_at = self.served_at.max(now) + air + queue.min(self.tempo.full_frame * 2) * waits;
         } else {
             self.sent_addressed(now, links, grant, sent, air);
@@ -95,6 +128,8 @@ impl Scheduler {
         self.hear_congestion(now, heard, wait);
         let (air, has_bulk) = (self.airtime(bytes), items.iter().any(|item| matches!(item, Item::Mix(_))));
         self.hear_addressed(now, links, heard, Some(wait));
+        let real_air = air.mul_f64((self.slowdown.factor() / self.slots.slowdown()).max(1.0));
+        self.own_queue.hear(heard.arrived, real_air, wait, links.losses.share(from));
 
         let (clock, mut entries) = (self.clock_in(heard), &[][..]);
         self.slots.note_air(
@@ -108,6 +143,9 @@ impl Scheduler {
                 &Item::Schedule(Schedule::Lag { node, ticks }) if node == self.me => {
                     let is_settled = now > links.session(from).since + LAG_GAP / 2;
                     self.slots.clock.take_lag(ticks, links.least_lag(from), is_settled, self.delay.jitter());
+                }
+                &Item::Schedule(Schedule::Pause { node, millis }) if node == self.me => {
+                    self.pacer.pause(now, f64::from(millis) / 1000.0);
                 }
                 _ => {}
             }

@@ -6,6 +6,7 @@
 //! | --- | --- | --- |
 //! | `slots` | Whose turn is it on a broadcast radio? | A shared `clock`, an `election` by the bids, `hidden` nodes |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
+//! | `own_queue` | Has the radio sent this node's last frame? | The frames that were heard meanwhile |
 //! | `addressed` | Without broadcast, when is each teammate tried, and are `probes` worth their air? | Losses, and silence |
 //!
 //! `timing` puts their answers together, and `frames` tells them of each frame that is sent or heard.
@@ -19,6 +20,7 @@ mod frames;
 mod grid;
 mod hidden;
 mod outlet;
+mod own_queue;
 mod pacer;
 mod plan;
 mod probes;
@@ -39,6 +41,7 @@ use rille_types::{MAX_NODES, NodeId, NodeSet, Team, Time};
 use self::delay::Delay;
 pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
 use self::outlet::Outlet;
+use self::own_queue::OwnQueue;
 use self::pacer::{Conditions, Pacer};
 use self::probes::Probes;
 use self::radio::RadioQueue;
@@ -81,10 +84,11 @@ pub struct Scheduler {
     has_writers: bool,
     /// Until when the radio is taken to queue frames that overlap, and not to let them collide.
     serial_until: Time,
-    /// When the radio will have sent this node's frames, if it has the channel to itself.
-    drained_at: Time,
-    /// The same if each of its frames outside the slots waits for one of another node's.
+    own_queue: OwnQueue,
+    /// When this node's frames will have left, if each outside the slots waits for one of another node's.
     served_at: Time,
+    /// When a home frame last had room for reports, however short its slot was.
+    reports_at: Time,
     /// When the home slot was last used.
     home_at: Time,
     /// Whether the others know that this node has bulk to send.
@@ -117,8 +121,9 @@ impl Scheduler {
             is_alone: true,
             has_writers: false,
             serial_until: Time::ZERO,
-            drained_at: now,
+            own_queue: OwnQueue::new(now),
             served_at: now,
+            reports_at: now,
             home_at: Time::ZERO,
             has_bid: false,
             lag_told: (Time::ZERO, me),
@@ -145,6 +150,9 @@ impl Scheduler {
         let grant = self.grant(now, links, timer, demands, traffic);
         if grant.is_home {
             self.home_at = now;
+            if grant.reports == Reports::Always {
+                self.reports_at = now;
+            }
         }
         Some(grant)
     }
@@ -194,6 +202,11 @@ impl Scheduler {
             },
         );
         self.delay.note_starved(starved);
+    }
+
+    /// Whether home frames leave out what only bulk needs. They take most of a slow channel, so its pause is not enough.
+    fn is_brief(&self, now: Time) -> bool {
+        now < self.pacer.paused_until() && self.round().as_secs_f64() > self.tuning.round * 1.1
     }
 
     fn is_guarded(&self) -> bool {

@@ -92,7 +92,13 @@ impl Pacer {
             (self.limited_until, self.any_limited_until) = (now + LIMITED_TIME, now + LIMITED_TIME);
         }
         let (elapsed, unpaused) = (now - self.updated, now - self.updated.max(self.paused_until));
-        self.credit = (self.credit + unpaused.as_secs_f64() * self.rate).min(around.burst);
+        // Nodes that start together spend their savings together, so each saves no more than its share.
+        let most = if around.has_slots {
+            around.burst.min(self.rate * self.tuning.saving_time)
+        } else {
+            around.burst
+        };
+        self.credit = (self.credit + unpaused.as_secs_f64() * self.rate).min(most);
         self.plain_share *= (1.0 - elapsed.as_secs_f64()).max(0.0);
         self.updated = now;
 

@@ -225,8 +225,8 @@ impl Slots {
         }
     }
 
-    /// Adds the clock and the table to the home frame.
-    pub fn fill(&mut self, now: Time, bid: Bid, draft: &mut Draft) {
+    /// Adds the clock and the table to the home frame. A brief one has only this node's entry.
+    pub fn fill(&mut self, now: Time, bid: Bid, is_brief: bool, draft: &mut Draft) {
         let (micros, slowness) = (self.clock.read(now), self.grid.slowness);
         draft.push(&Item::Schedule(Schedule::Clock(Clock {
             micros,
@@ -235,7 +235,8 @@ impl Slots {
         })));
         if self.is_guarded && !self.heard.is_empty() {
             self.table.publish(self.me, Entry { round: self.round, bid, hears: self.heard });
-            let entries = self.table.tell(self.round);
+            let entries =
+                self.table.tell(self.round, if is_brief { NodeSet::of(self.me) } else { self.team });
             if !entries.is_empty() {
                 draft.push(&Item::Schedule(Schedule::Table(entries)));
             }

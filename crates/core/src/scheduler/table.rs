@@ -90,11 +90,9 @@ impl Table {
         self.told.fill(0);
     }
 
-    /// The entries for the next frame: those that have been told least.
-    pub fn tell(&mut self, round: i64) -> Vec<TableEntry> {
-        let untold = NodeSet::all(self.entries.len())
-            .iter()
-            .filter(|node| f64::from(self.told[node.index()]) < self.tuning.tellings);
+    /// The entries of `nodes` for the next frame: those that have been told least.
+    pub fn tell(&mut self, round: i64, nodes: NodeSet) -> Vec<TableEntry> {
+        let untold = nodes.iter().filter(|node| f64::from(self.told[node.index()]) < self.tuning.tellings);
         let mut chosen: Vec<_> = untold.filter_map(|node| Some((node, self.newest(node, round)?))).collect();
         chosen.sort_by_key(|(node, entry)| (self.told[node.index()], -entry.round));
         chosen.truncate(MOST_TOLD);

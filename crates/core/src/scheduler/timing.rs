@@ -13,8 +13,13 @@ use super::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
 use crate::link::Links;
 use crate::tempo::ms;
 
-/// This many frames of a large new record may wait in the radio.
-const OVERFLOW_FRAMES: u32 = 2;
+/// This many frames may wait in the radio when one with a new record is added, and when any other is.
+const NEW_FRAMES: u32 = 2;
+const SPARE_FRAMES: f64 = 0.5;
+/// For that, a frame counts as no shorter than timers can keep to, and no longer than one of 1 Mbps.
+const FRAME_BOUNDS: [Duration; 2] = [ms(2), ms(14)];
+/// However long the queue is, summaries and claim messages get room this often.
+const REPORT_PATIENCE: Duration = ms(2000);
 /// Where a try fails this often, nothing is held for the home slot.
 const POOR_RISK: f64 = 0.3;
 /// A frame that is cut shorter than this is mostly headers.
@@ -93,9 +98,9 @@ impl Scheduler {
         let is_home = timer.is_home
             || self.broadcast && self.slots.next_home(now - ms(1)) <= now && self.home_at + ms(2) < now;
         let bytes = match self.broadcast {
-            true => {
-                self.bytes_in(self.slots.air_left(now).saturating_sub(self.drained_at - now + self.trim()))
-            }
+            true => self.bytes_in(
+                self.slots.air_left(now).saturating_sub(self.own_queue.drained_at() - now + self.trim()),
+            ),
             false => self.tempo.frame_bytes,
         };
         let bytes = if reason == Reason::Bulk && !is_home { bytes.max(self.least_bytes()) } else { bytes };
@@ -104,7 +109,10 @@ impl Scheduler {
             true => !is_home || !links.is_greeting(now) && demand.last_call > now,
             false => bytes > self.tempo.frame_bytes / 4,
         };
+        let is_starved = now > self.reports_at + REPORT_PATIENCE;
         let reports = match self.broadcast {
+            true if is_home && is_starved && (!is_guarded || self.is_brief(now)) => Reports::Always,
+            true if self.is_brief(now) => Reports::None,
             true if is_home && !is_guarded && self.delay.queue(now) < self.queue_target() => Reports::Always,
             // Each teammate needs its own, and a meeting's would make records late.
             false if now < self.pacer.paused_until() => Reports::None,
@@ -207,7 +215,7 @@ impl Asking<'_> {
         let Scheduler { slots, tempo, tuning, .. } = scheduler;
         let fit = |due: Time, air, may_borrow| match due {
             Time::NEVER => due,
-            _ => slots.next_fit(due.max(now).max(scheduler.drained_at), air, may_borrow),
+            _ => slots.next_fit(due.max(now).max(scheduler.own_queue.drained_at()), air, may_borrow),
         };
         // On a poor link there is no time to wait.
         let patience = (2.0 - links.losses.radio_risk() / POOR_RISK * 2.0).clamp(0.0, 1.0);
@@ -224,11 +232,12 @@ impl Asking<'_> {
             _ => (fit(due, scheduler.airtime(SHORT_BYTES), true), reason),
         });
         let bulk = fit(
-            demand.bulk.max(scheduler.bulk_at(now, links, outlet, 0.0)),
+            demand.bulk.max(scheduler.bulk_at(now, links, outlet, 0.0)).max(self.room_at(SPARE_FRAMES)),
             least_air + scheduler.trim(),
             false,
         );
         let greeting = slots.next_foreign_home(now.max(self.backed_off()));
+        let greeting = greeting.max(self.retry_at());
         soonest(now, pressing.into_iter().chain([(bulk, Reason::Bulk), (greeting, Reason::Repeat)]))
     }
 
@@ -243,15 +252,26 @@ impl Asking<'_> {
         } else {
             0.0
         }));
+        let drained_at = scheduler.own_queue.drained_at() - scheduler.tempo.full_frame * NEW_FRAMES;
+        let new_at = self.room_at(NEW_FRAMES.into());
         [
-            (
-                demand.overflow.max(scheduler.drained_at - scheduler.tempo.full_frame * OVERFLOW_FRAMES),
-                Reason::Overflow,
-            ),
-            (demand.record.max(served).max(shared), Reason::Record),
-            (demand.last_call.max(served), Reason::LastCall),
-            (demand.repeat.max(self.backed_off()), Reason::Repeat),
+            (demand.overflow.max(drained_at).max(new_at), Reason::Overflow),
+            (demand.record.max(served).max(shared).max(new_at), Reason::Record),
+            (demand.last_call.max(served).max(self.retry_at()), Reason::LastCall),
+            (demand.repeat.max(self.backed_off()).max(self.retry_at()), Reason::Repeat),
         ]
+    }
+
+    /// When no more than so many of this node's frames wait in its radio.
+    fn room_at(&self, frames: f64) -> Time {
+        let Scheduler { own_queue, tempo, delay, .. } = self.scheduler;
+        let frame = tempo.full_frame.clamp(FRAME_BOUNDS[0], FRAME_BOUNDS[1]);
+        own_queue.empty_at() - frame.mul_f64(frames) - Duration::from_secs_f64(delay.jitter())
+    }
+
+    /// When the radio has room for a frame that may be in vain.
+    fn retry_at(&self) -> Time {
+        self.room_at(SPARE_FRAMES).max(self.scheduler.own_queue.blind_at(self.traffic.origins))
     }
 
     /// When a frame without a new record may follow the last. All nodes have such frames, and together they could jam

@@ -114,7 +114,11 @@ impl Lack<'_> {
                 let at = budget.open_at(reason);
                 let may_open = is_awaited || self.links.neighbours.contains(node);
                 let worth_at = if may_open { at } else { Time::NEVER };
-                pick(Pick { worth_at, is_hasty: is_awaited, ..Pick::new(reason, self.index, place, at) });
+                pick(Pick {
+                    worth_at,
+                    hasty_at: if is_awaited { now } else { Time::NEVER },
+                    ..Pick::new(reason, self.index, place, at)
+                });
             }
         }
     }
@@ -144,7 +148,7 @@ impl Lack<'_> {
         let from = |reason, at| Pick { worth_at: at, ..Pick::new(reason, self.index, place, at) };
         match () {
             () if self.is_fresh(part) => from(Reason::Fresh, part.arrived),
-            () if self.is_needed(part) => Pick { is_hasty: true, ..from(Reason::Repeat, self.now) },
+            () if self.is_needed(part) => Pick { hasty_at: self.now, ..from(Reason::Repeat, self.now) },
             () => Pick { waits_since: part.sent[self.node.index()], ..from(Reason::Guess, Time::NEVER) },
         }
     }

@@ -37,6 +37,8 @@ pub struct Questions {
     /// The nodes that this one has asked in the middle of a backlog since they last answered.
     asked: NodeSet,
     asked_at: [Time; MAX_NODES],
+    /// For each node, when it was last heard to ask any other.
+    overheard_at: [Time; MAX_NODES],
     /// How many holdings to pass over, so that each comes first in turn when not all fit.
     rotation: usize,
 }
@@ -53,6 +55,11 @@ impl Questions {
             self.asked |= nodes;
             nodes.iter().for_each(|node| self.asked_at[node.index()] = now);
         }
+    }
+
+    /// How many nodes have been heard asking since `since`.
+    pub fn askers_since(&self, since: Time) -> u32 {
+        self.overheard_at.iter().filter(|at| **at > since).count() as u32
     }
 
     pub fn askers(&self, audience: NodeSet) -> NodeSet {
@@ -90,6 +97,9 @@ impl Urgent {
         }
         let mut is_answer = false;
         for item in feedback.clone() {
+            if let Feedback::Ask(_) = item {
+                self.questions.overheard_at[from.index()] = session.heard_at;
+            }
             match *item {
                 Feedback::Withheld => is_whole = false,
                 Feedback::Ask(nodes) if nodes.contains(self.me) => {

@@ -15,22 +15,33 @@ use super::feed::{Feed, Held};
 use super::relay::{self, GOOD_DELIVERY};
 use super::send::{Pick, Reason};
 use super::{DEADLINE, LAST_CALL, Urgent};
-use crate::link::{Links, Session};
+use crate::link::Links;
 use crate::tempo::{Tempo, ms};
 use crate::wire::Part;
 
 /// A delivery may fail once in 10 to this power. The estimate of the loss is rough, so that has a factor of ten to spare.
 const NINES: f64 = 10.0;
-/// Without broadcast each try is dear, and the radio makes several of its own.
-const UNICAST_NINES: f64 = 6.0;
 /// Frames of their own come this often, and in this last part of the deadline at most.
 const TRIES_A_ROUND: u32 = 6;
 const SPAN: Duration = ms(400);
-const UNICAST_SPAN: Duration = ms(150);
 /// After this many rounds a listener has had its turn to acknowledge a part.
 const ANSWER_ROUNDS: f64 = 1.25;
-/// A copy that may not be needed waits for this many times the air that it takes, with those before it.
+/// Copies that may not be needed wait for this many times the air that they take, with those of the other origins.
 const PATIENCE: u32 = 4;
+/// Tries come no further apart in a round that is longer than this.
+const LONGEST_ROUND: Duration = ms(100);
+/// A link's measured loss counts as this many tries that succeeded, against those that a record has missed.
+const TRUSTED_TRIES: f64 = 3.0;
+/// The tries that a helper stands for if its link is far better than the origin's, and if the part is large.
+const FAINT_HELP: f64 = 10.0;
+const LARGE_HELP: f64 = 1.0 / 6.0;
+/// Where a try fails this often, bulk makes way even while its queue is short.
+const POOR_RISK: f64 = 0.3;
+/// A large part waits for a slot until its record is this old: if it was denied, and if it is only in doubt.
+const DENIED_PATIENCE: Duration = ms(200);
+const GUESS_PATIENCE: Duration = ms(300);
+/// A backlog is sent again on a guess only if that takes all origins together less air than this.
+const BACKLOG_GUESS: Duration = ms(30);
 /// An answer costs a frame too, so it is asked for only where it may spare more tries than this.
 const ASK_TRIES: f64 = 3.0;
 /// More tries than this fit only if they do not wait for a free slot.
@@ -47,13 +58,22 @@ const WINDOW: usize = 256;
 /// How far a neighbour is behind with a stream or a key: the oldest record that waits, and can still arrive in time.
 #[derive(Clone, Copy)]
 struct Lag {
+    seq: u64,
     since: Time,
     aired: Time,
     /// How many versions it has been sent since.
     versions: u32,
 }
 
-/// One neighbour's need of one of this node's feeds.
+/// How a record's tries stand.
+struct Race {
+    first_try: Time,
+    last_call: Time,
+    /// The rounds in which the neighbour is known to have missed it.
+    misses: f64,
+}
+
+/// One teammate's need of one of this node's feeds.
 struct Need<'a> {
     now: Time,
     tempo: &'a Tempo,
@@ -62,16 +82,24 @@ struct Need<'a> {
     feed: &'a Feed,
     feed_index: usize,
     node: NodeId,
-    session: &'a Session,
-    broadcast: bool,
-    /// Whether it is known to hear this node.
+    /// When it came into range.
+    since: Time,
+    /// Whether it is known to hear this node, and whether its frames come as promised.
     is_neighbour: bool,
-    /// The tries that a record needs, and those that helpers can add.
-    tries: f64,
-    help: f64,
-    origins: u32,
-    /// The bytes of the parts offered so far.
-    offered_bytes: usize,
+    is_prompt: bool,
+    /// The chance that a try fails.
+    risk: f64,
+    /// For a record to be late unnoticed, the neighbour's frames must be lost too. So each that fails to come counts as
+    /// a try, which also ends the tries when a link goes down.
+    unheard: f64,
+    /// The common neighbours that could help, and whether they have far better links to it.
+    helpers: NodeSet,
+    is_faint: bool,
+    /// How many origins share the air for guesses.
+    sharers: u32,
+    /// The bytes of the parts that are in doubt, and whether the first of them has been offered.
+    doubtful_bytes: usize,
+    has_lead: bool,
     /// Whether the part at hand waits behind one that is too old for P6.
     is_backlog: bool,
 }
@@ -86,53 +114,42 @@ impl Urgent {
         node: NodeId,
         pick: &mut impl FnMut(Pick),
     ) {
-        let (feed, session) = (&self.feeds[feed_index], links.session(node));
-        if !session.kinds.shares(feed.kind) {
+        let (feed, channel) = (&self.feeds[feed_index], self.budget.channel);
+        let session = links.heard.contains(node).then(|| links.session(node));
+        if session.is_some_and(|session| !session.kinds.shares(feed.kind)) {
             return;
         }
+        let is_neighbour = links.neighbours.contains(node);
+        let since = session.map_or(links.peer(node).called_at, |session| session.since);
+        let is_prompt =
+            is_neighbour && session.is_some_and(|session| !session.is_overdue(now - channel.round));
+        let pace = session.map_or(channel.round, |session| session.expected_by - session.heard_at);
         let mut need = Need {
             now,
             tempo: &self.tempo,
             budget: &self.budget,
-            channel: self.budget.channel,
+            channel,
             feed,
             feed_index,
             node,
-            session,
-            broadcast: self.schema.team.radio.broadcast,
-            is_neighbour: links.neighbours.contains(node),
-            tries: self.tries(now, links, node),
-            help: self.help(links, node),
-            origins: self.origins() as u32,
-            offered_bytes: 0,
+            since,
+            is_neighbour,
+            is_prompt,
+            risk: links.losses.risk(node),
+            unheard: (now - self.mutual_at[node.index()].max(since)).div_duration_f64(pace).floor(),
+            helpers: session.map_or(NodeSet::EMPTY, |_| relay::helpers(links, links.neighbours, node)),
+            is_faint: links.delivery(self.me, node) < GOOD_DELIVERY,
+            sharers: match is_prompt && now >= since + DEADLINE {
+                true => 1 + self.questions.askers_since(now - channel.round * 2),
+                false => self.origins() as u32,
+            },
+            doubtful_bytes: 0,
+            has_lead: false,
             is_backlog: false,
         };
         match feed.is_latest {
             true => need.pick_values(pick),
             false => need.pick_stream(pick),
-        }
-    }
-
-    /// How many tries make it unlikely enough that a record reaches `node` late.
-    fn tries(&self, now: Time, links: &Links, node: NodeId) -> f64 {
-        let (session, risk) = (links.session(node), links.losses.risk(node));
-        // For a record to be late unnoticed, the neighbour's frames must be lost too. So each that fails to come counts
-        // as a try, which also ends the tries when a link goes down.
-        let unheard = (now - self.mutual_at[node.index()])
-            .div_duration_f64(session.expected_by - session.heard_at)
-            .floor();
-        let nines = if self.schema.team.radio.broadcast { NINES } else { UNICAST_NINES };
-        -nines / risk.log10() - unheard
-    }
-
-    /// The tries that common neighbours add: one each, if the latency leaves time for the neighbour's word and their
-    /// answer. A faint link is left to them altogether.
-    fn help(&self, links: &Links, node: NodeId) -> f64 {
-        let helpers = relay::helpers(links, links.neighbours, node).len() as f64;
-        match self.schema.team.radio.broadcast && helpers > 0.0 {
-            true if links.delivery(self.me, node) < GOOD_DELIVERY => f64::INFINITY,
-            true => helpers * (1.0 - self.budget.channel.latency.div_duration_f64(DEADLINE)).max(0.0),
-            false => 0.0,
         }
     }
 }
@@ -147,8 +164,8 @@ impl Need<'_> {
         let living = feed.lacking(node).filter(|(_, part)| part.is_live(now));
         let wanted: Vec<_> = feed.closing(now, node).chain(living).take(WINDOW).collect();
         let on_the_way = wanted.iter().filter(|(_, part)| !self.is_denied(part));
-        let mut room = self.flight_bytes().saturating_sub(on_the_way.map(|(_, part)| part.bytes.len()).sum());
-        let mut has_asked = false;
+        self.doubtful_bytes = on_the_way.map(|(_, part)| part.bytes.len()).sum();
+        let mut room = self.flight_bytes().saturating_sub(self.doubtful_bytes);
         for (index, part) in wanted {
             self.is_backlog |= !part.is_young(now);
             let is_backlog = self.is_backlog;
@@ -157,22 +174,26 @@ impl Need<'_> {
                 (true, _) if is_backlog => {
                     room = room.saturating_sub(part.bytes.len());
                     let reason = if lag.is_some() { Reason::Backlog } else { Reason::Late };
-                    let at = self.budget.open_at(reason);
-                    pick(Pick { waits_since: self.session.since, ..self.asking(reason, index, at) });
+                    pick(Pick {
+                        waits_since: self.since,
+                        ..self.asking(reason, index, self.budget.open_at(reason))
+                    });
                 }
-                // Guesses at a backlog would crowd out the parts that are known to be needed. One asks for an answer.
-                (false, _) if is_backlog => {
-                    if !std::mem::replace(&mut has_asked, true) {
+                (false, _) if is_backlog && !self.has_lead => {
+                    if self.is_prompt {
                         let at = feed.sent[node.index()]
                             + self.tempo.answer_gap * 3 / 2
                             + self.tempo.full_frame * 2;
-                        if self.is_neighbour && !self.session.is_overdue(now - self.channel.round) {
-                            let reason = if lag.is_some() { Reason::Guess } else { Reason::Late };
-                            pick(self.asking(reason, index, at.max(self.budget.open_at(reason))));
-                        }
-                        lag.into_iter().for_each(|lag| self.offer(pick, index, lag));
+                        let reason = if lag.is_some() { Reason::Guess } else { Reason::Late };
+                        pick(self.asking(reason, index, at.max(self.budget.open_at(reason))));
                     }
+                    lag.into_iter().for_each(|lag| self.offer(pick, index, lag));
+                    self.has_lead = true;
                 }
+                // Guesses at a long backlog would crowd out the parts that are known to be needed.
+                (false, _)
+                    if is_backlog
+                        && self.tempo.bytes_time(self.doubtful_bytes) * self.sharers > BACKLOG_GUESS => {}
                 (_, Some(lag)) => self.offer(pick, index, lag),
                 (true, None) => pick(self.asking(Reason::Late, index, self.budget.open_at(Reason::Late))),
                 (false, None) => {}
@@ -195,6 +216,11 @@ impl Need<'_> {
         let Self { now, feed, node, .. } = *self;
         let young = feed.lacking(node).rev().take_while(|(_, part)| part.is_young(now)).take(WINDOW);
         let young: Vec<_> = young.collect();
+        self.doubtful_bytes = young
+            .iter()
+            .filter(|(_, part)| part.is_live(now) && !self.is_denied(part))
+            .map(|(_, part)| part.bytes.len())
+            .sum();
         let mut lags = Vec::<(u64, Lag)>::new();
         let records = young.chunk_by(|(_, a), (_, b)| a.seq - a.index == b.seq - b.index).rev();
         for (&(index, part), lacking) in records.flat_map(|parts| parts.iter().rev().zip(repeat(parts.len())))
@@ -236,84 +262,141 @@ impl Need<'_> {
 
     /// Offers a part that must arrive by the deadline of `lag`.
     fn offer(&mut self, pick: &mut impl FnMut(Pick), index: usize, lag: Lag) {
-        let Self { now, channel: Channel { round, latency, .. }, feed, broadcast, .. } = *self;
+        let Self { now, channel: Channel { round, latency, is_bulk_in_the_way, .. }, feed, .. } = *self;
         let part = &feed.parts[index];
         let (sent, is_denied) = (part.sent[self.node.index()], self.is_denied(part));
         let is_new = sent == Time::ZERO && now < part.arrived + DEADLINE && part.is_live(now);
         if is_new && part.count < MANY_PARTS {
             return;
         }
-        // The first guess asks for an answer, which usually spares the others.
-        let patience =
-            if is_denied { Duration::ZERO } else { self.tempo.bytes_time(self.offered_bytes) * PATIENCE };
-        self.offered_bytes += part.bytes.len();
+        let race = self.race(lag);
+        let has_missed = race.misses > 1.0;
+        // The versions of a busy key never get so old.
+        let is_at_risk = (part.born_at() + DEADLINE / 2..race.last_call).contains(&now);
         // Several parts do not fit a home slot, so they have no free tries.
         if is_denied && part.count > 1 {
             return pick(Pick {
-                is_hasty: broadcast && part.count >= MANY_PARTS,
+                hasty_at: if part.count >= MANY_PARTS { now } else { lag.since + DENIED_PATIENCE },
+                needs_way: has_missed && is_at_risk && is_bulk_in_the_way,
                 ..self.asking(Reason::Repeat, index, now)
             });
         }
-        let rides_home = broadcast && part.count == 1;
-        // Only a small part finds room in any frame, as in a helper's.
-        let is_small = rides_home && part.bytes.len() <= self.tempo.frame_bytes / 4 + Part::OVERHEAD;
+        // The first guess asks for an answer, which usually spares the others. They go together, and less often.
+        let is_lead = is_denied || !std::mem::replace(&mut self.has_lead, true);
+        let bytes = if is_lead { part.bytes.len() } else { self.doubtful_bytes };
+        let rides_home = part.count == 1 && !self.is_backlog;
+        let is_small = rides_home && self.fits_any_frame(part.bytes.len());
+        let missing = self.missing_tries(&race, lag, rides_home, is_small);
 
-        let last_call = lag.since + LAST_CALL - latency / 2;
-        let first_try = lag.aired.min(now).max(self.session.since);
-        let has_missed = self.is_neighbour && feed.acks[self.node.index()].covers > first_try + round;
-        let free_tries = match rides_home {
-            true => (last_call - first_try).div_duration_f64(round).floor() + 1.0,
-            false => lag.versions.into(),
-        };
-        let missing =
-            (self.tries - free_tries - if is_small { self.help } else { self.help / 6.0 }).ceil().max(0.0);
         // Where answers take long, few tries are ever spared, and spread out they serve several versions.
-        let gap = if broadcast { (round / TRIES_A_ROUND).max(latency / 3) } else { round };
-        // When links return, every origin guesses at once, and together they must leave most of the air.
-        let sharers = if now < self.session.since + DEADLINE { self.origins } else { 1 };
-        let fair = self.tempo.bytes_time(part.bytes.len()) * sharers * PATIENCE;
-        let gap = gap.max(self.tempo.airtime(self.offered_bytes) * PATIENCE).max(fair);
+        let usual_gap = (round.min(LONGEST_ROUND) / TRIES_A_ROUND).max(latency / 3);
         let frames_from = match () {
-            () if !broadcast => last_call - UNICAST_SPAN,
-            () if rides_home => last_call - gap.mul_f64(missing).min(SPAN),
-            () if patience.is_zero() && part.count >= MANY_PARTS => sent,
-            () => last_call - DEADLINE / 2,
+            () if rides_home => race.last_call - usual_gap.mul_f64(missing).min(SPAN),
+            () if part.count >= MANY_PARTS && is_lead || self.is_backlog || self.is_meeting() => sent,
+            () => race.last_call - DEADLINE / 2,
         };
-        let again_at = sent + gap + patience;
-        let worth_at = match () {
-            () if is_denied && !broadcast => part.born_at() + UNICAST_SPAN,
-            () if missing > 0.0 && frames_from.max(again_at) < last_call + latency / 2 => {
-                frames_from.max(again_at)
-            }
-            () => Time::NEVER,
+        let time_a_try = (race.last_call - now).div_f64(missing.max(1.0));
+        let gap = self.gap(bytes, usual_gap, (has_missed || self.is_meeting()).then_some(time_a_try));
+        let again_at = sent + gap;
+        let worth_at = match missing > 0.0 && frames_from.max(again_at) < race.last_call + latency / 2 {
+            true => frames_from.max(again_at),
+            false => Time::NEVER,
         };
+        let is_cheap = self.fits_any_frame(bytes);
         let rides_at = match () {
-            () if is_denied && !(feed.is_latest && broadcast) => now,
-            () if !broadcast => frames_from.max(again_at),
+            () if is_denied && !feed.is_latest => now,
             // A frame of its own may collide, and must not keep the part out of the home frame, which does not.
-            () if is_small && patience.is_zero() && (has_missed || now >= frames_from) => now,
-            () => (first_try + round.mul_f64(ANSWER_ROUNDS)).max(again_at + gap),
+            () if is_cheap
+                && (has_missed && is_small || now >= frames_from && (is_small || missing > 0.0)) =>
+            {
+                now
+            }
+            () if is_denied || rides_home && round > LONGEST_ROUND * 13 / 10 => {
+                (race.first_try + round * 9 / 10).max(again_at)
+            }
+            () => (race.first_try + round.mul_f64(ANSWER_ROUNDS)).max(again_at + gap).min(worth_at - gap / 2),
         };
-        let is_needed = is_denied || has_missed && !self.is_backlog && part.count == 1;
+        let is_needed = is_denied || has_missed && rides_home;
         let asks = missing > ASK_TRIES || !self.is_neighbour || part.count > 1;
         let reason = if is_needed { Reason::Repeat } else { Reason::Guess };
         let open_at = self.budget.open_at(reason);
+        let needs_many = (rides_home || self.is_backlog) && missing > HASTY_TRIES;
         pick(Pick {
             worth_at: worth_at.max(open_at),
             asks: if asks { NodeSet::of(self.node) } else { NodeSet::EMPTY },
-            is_hasty: broadcast
-                && (has_missed || part.count >= MANY_PARTS || rides_home && missing > HASTY_TRIES),
-            // The versions of a busy key never get so old.
-            needs_way: (has_missed && missing > ASK_TRIES && self.channel.is_bulk_in_the_way
-                || self.is_neighbour && rides_home && missing > HASTY_TRIES)
-                && (part.born_at() + DEADLINE / 2..last_call).contains(&now),
-            ..Pick::new(reason, self.feed_index, index, rides_at.min(worth_at).max(open_at))
+            hasty_at: match () {
+                () if has_missed || needs_many || part.count >= MANY_PARTS => now,
+                () if is_small => Time::NEVER,
+                () => lag.since + GUESS_PATIENCE,
+            },
+            needs_way: is_at_risk
+                && (has_missed && missing > ASK_TRIES && is_bulk_in_the_way
+                    || self.is_neighbour
+                        && rides_home
+                        && needs_many
+                        && (is_bulk_in_the_way || self.risk > POOR_RISK)),
+            waits_since: if is_needed { Time::ZERO } else { sent },
+            ..Pick::new(
+                reason,
+                self.feed_index,
+                index,
+                rides_at.min(worth_at).max(if is_cheap { Time::ZERO } else { open_at }),
+            )
         });
+    }
+
+    fn race(&self, lag: Lag) -> Race {
+        let Channel { round, latency, .. } = self.channel;
+        let (first_try, covers) =
+            (lag.aired.min(self.now).max(self.since), self.feed.acks[self.node.index()].covers);
+        let misses = match self.is_neighbour && covers > first_try {
+            true => 1.0 + (covers - first_try).div_duration_f64(round).floor(),
+            false => 0.0,
+        };
+        Race { first_try, last_call: lag.since + LAST_CALL - latency / 2, misses }
+    }
+
+    /// The tries that a part needs beyond those that come free.
+    fn missing_tries(&self, race: &Race, lag: Lag, rides_home: bool, is_small: bool) -> f64 {
+        let Channel { round, latency, .. } = self.channel;
+        let free_tries = match rides_home {
+            true => (race.last_call - race.first_try).div_duration_f64(round).floor() + 1.0,
+            false => lag.versions.into(),
+        };
+        // The link may be far worse than it has been, and each miss after the first is evidence of that.
+        let doubts = (race.misses - 1.0).max(0.0);
+        let risk = self.risk.max(doubts / (doubts + TRUSTED_TRIES));
+        // A helper adds a try if it has the part, and the latency leaves time for the neighbour's word and its answer.
+        let has_it = |helper: &NodeId| self.now < lag.aired + round || !self.feed.is_needed(lag.seq, *helper);
+        let each = match (is_small, self.is_faint) {
+            (true, true) => FAINT_HELP,
+            (true, false) => 1.0,
+            (false, _) => LARGE_HELP,
+        };
+        let in_time = (1.0 - latency.div_duration_f64(DEADLINE)).max(0.0);
+        let help = self.helpers.iter().filter(has_it).count() as f64 * each * in_time;
+        (-NINES / risk.log10() - self.unheard - free_tries - help).ceil().max(0.0)
+    }
+
+    /// The time between copies of `bytes`. It is the `usual` one, or that which is `needed`, as far as there is air.
+    fn gap(&self, bytes: usize, usual: Duration, needed: Option<Duration>) -> Duration {
+        let frames = bytes.div_ceil(self.tempo.frame_bytes * 2 / 3).max(1) as u32;
+        let air = (self.tempo.bytes_time(bytes) + self.tempo.airtime(0) * frames) * self.sharers;
+        needed.map_or(usual, |needed| usual.min(needed.max(air * PATIENCE * 2))).max(air * PATIENCE)
+    }
+
+    fn is_meeting(&self) -> bool {
+        self.now < self.since + DEADLINE
+    }
+
+    /// Whether so many bytes find room in any frame, as in a helper's.
+    fn fits_any_frame(&self, bytes: usize) -> bool {
+        bytes <= self.tempo.frame_bytes / 4 + Part::OVERHEAD
     }
 }
 
 impl Lag {
     fn of(part: &Held) -> Self {
-        Self { since: part.since, aired: part.aired, versions: 1 }
+        Self { seq: part.seq, since: part.since, aired: part.aired, versions: 1 }
     }
 }

@@ -3,13 +3,14 @@
 //! A part goes once to everybody. For those who miss it there are `repeat` and `relay`.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use rille_types::{NodeSet, Time};
 
 use super::feed::Held;
 use super::{DEADLINE, Urgent};
 use crate::link::Links;
-use crate::tempo::Tempo;
+use crate::tempo::{Tempo, ms};
 use crate::wire::{Draft, Feedback, Item, Part};
 
 /// The room that parts leave for a question, and for saying that the acknowledgements did not fit.
@@ -20,6 +21,10 @@ const CONFIRMATION_BYTES: usize = 12;
 const PART_HEADER_BYTES: usize = 10;
 /// The room that they leave for acknowledgements.
 const FEEDBACK_BYTES: usize = 24;
+/// The room that an answer gets, however short its slot is.
+const ANSWER_BYTES: usize = 100;
+/// A new part waits for a slot until it is this old. On a slow channel there may be none that is long enough.
+const FRESH_PATIENCE: Duration = ms(180);
 
 /// Why a part is sent, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,8 +55,8 @@ pub struct Pick {
     pub asks: NodeSet,
     /// Whether its neighbour is in such danger of getting it late that bulk should make way.
     pub needs_way: bool,
-    /// Whether its frame should not wait for the usual back-off.
-    pub is_hasty: bool,
+    /// From when its frame waits neither for a slot nor for the usual back-off.
+    pub hasty_at: Time,
     /// For a backlog, since when its neighbour has been one. The first to return is the first to run out of time.
     pub waits_since: Time,
 }
@@ -67,7 +72,7 @@ impl Pick {
             worth_at: Time::NEVER,
             asks: NodeSet::EMPTY,
             needs_way: false,
-            is_hasty: false,
+            hasty_at: Time::NEVER,
             waits_since: Time::ZERO,
         }
     }
@@ -92,6 +97,8 @@ pub struct Due {
 pub struct Filled {
     /// Whether pressing parts did not fit.
     pub has_more: bool,
+    /// The room that one of them takes, if it was other items that kept it out.
+    pub crowded_out: usize,
     /// Whether the frame tells bulk to make way.
     pub needs_way: bool,
 }
@@ -116,6 +123,9 @@ impl Urgent {
         {
             due.hasty = now;
         }
+        if is_asked {
+            due.bytes += ANSWER_BYTES;
+        }
         let mut counted = Vec::new();
         self.pick_own(now, links, audience, &mut |pick| {
             let feed = &self.feeds[pick.feed];
@@ -126,12 +136,13 @@ impl Urgent {
                 counted.push((pick.feed, pick.part));
                 due.bytes += feed.parts[pick.part].bytes.len() + PART_HEADER_BYTES;
             }
+            due.hasty = due.hasty.min(pick.worth_at.max(pick.hasty_at));
             match pick.reason {
                 Reason::Fresh if feed.is_latest && feed.parts[pick.part].count == 1 => {
                     due.soon = due.soon.min(pick.at);
                 }
                 Reason::Fresh => due.fresh = due.fresh.min(pick.at),
-                _ if pick.is_hasty => due.hasty = due.hasty.min(pick.worth_at),
+                _ if pick.hasty_at <= now => {}
                 _ => due.repeat = due.repeat.min(pick.worth_at),
             }
             if self.schema.team.radio.broadcast && matches!(pick.reason, Reason::Repeat | Reason::Guess) {
@@ -182,11 +193,14 @@ impl Urgent {
                     pick(Pick {
                         asks,
                         worth_at: part.arrived,
+                        hasty_at: part.born_at() + FRESH_PATIENCE,
                         ..Pick::new(Reason::Fresh, feed, index, part.arrived)
                     });
                 }
             }
-            for node in (audience & links.heard).iter() {
+            for node in
+                audience.iter().filter(|node| links.heard.contains(*node) || links.is_new_caller(now, *node))
+            {
                 if own.acks[node.index()].frontier < own.top() {
                     self.pick_repeats(now, links, feed, node, pick);
                 }
@@ -250,20 +264,21 @@ impl Urgent {
 
         // Feedback goes ahead of pressing parts only when it is asked for. Otherwise a little room is kept for it.
         let mut holdings = Some(self.holdings(now, links, audience));
-        if self.questions.is_open(audience) {
+        if !draft.release() && self.questions.is_open(audience) {
             let wanted = picks.first().filter(|pick| pick.reason < Reason::Guess);
             let spare =
                 wanted.map_or(0, |pick| self.feeds[pick.feed].parts[pick.part].bytes.len() + Part::OVERHEAD);
             self.fill_feedback(
                 audience,
                 holdings.take().unwrap_or_default(),
-                spare.min(draft.room() / 2),
+                spare.min(draft.room().saturating_sub(FEEDBACK_BYTES)),
                 draft,
             );
         }
         let confirmation_bytes = self.confirmation_bytes(now, links, audience);
         let needs_way = self.budget.may_pause(now) && picks.iter().any(|pick| pick.needs_way);
         let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
+        let mut crowded_out = 0;
         for Pick { reason, feed, part, worth_at, asks, .. } in picks {
             let pressed = worth_at <= now;
             if let Some(holdings) = holdings.take_if(|_| reason == Reason::Spare && !sent.is_empty()) {
@@ -282,6 +297,10 @@ impl Urgent {
                 let room = draft.room();
                 if !self.push_part(now, links, audience, (feed, part), spare, draft) {
                     let is_left = reason == Reason::Fresh || pressed && reason != Reason::Guess;
+                    let size = self.feeds[feed].parts[part].bytes.len();
+                    if (is_left || pressed) && crowded_out == 0 && draft.bytes.urgent < size as u64 {
+                        crowded_out = size + Part::OVERHEAD * 3 / 4;
+                    }
                     left = left.max(is_left.then_some(reason));
                     continue;
                 }
@@ -319,6 +338,6 @@ impl Urgent {
         if self.budget.open_at(Reason::Spare) <= now {
             self.reports.fill_relayed(now, links, audience, draft);
         }
-        Filled { has_more: left.is_some(), needs_way }
+        Filled { has_more: left.is_some(), crowded_out, needs_way }
     }
 }

@@ -43,6 +43,8 @@ pub fn parse(body: &[u8]) -> Option<(Preamble, Vec<Item<'_>>)> {
 pub struct Draft {
     buffer: Vec<u8>,
     limit: usize,
+    /// The room that is kept for a later item.
+    reserved: usize,
     said: Said,
     pub bytes: FrameBytes,
 }
@@ -57,18 +59,29 @@ impl Draft {
         Self {
             buffer,
             limit: frame_bytes - seal::TAG_BYTES,
+            reserved: 0,
             said: Said::default(),
             bytes: FrameBytes { header, ..Default::default() },
         }
     }
 
     pub fn room(&self) -> usize {
-        self.limit - self.buffer.len()
+        (self.limit - self.buffer.len()).saturating_sub(self.reserved)
     }
 
     /// Lets the frame grow by at most `bytes` more.
     pub fn limit_room(&mut self, bytes: usize) {
         self.limit = self.limit.min(self.buffer.len().saturating_add(bytes));
+    }
+
+    /// Keeps `bytes` of the room free until they are [released](Self::release).
+    pub fn reserve(&mut self, bytes: usize) {
+        self.reserved = bytes;
+    }
+
+    /// Returns whether any room was reserved.
+    pub fn release(&mut self) -> bool {
+        std::mem::take(&mut self.reserved) > 0
     }
 
     /// Adds `item` if it fits.
@@ -81,7 +94,7 @@ impl Draft {
         let before = self.buffer.len();
         let fits = self.said.attempt(|said| {
             item.encode(&mut self.buffer, said);
-            self.buffer.len() + spare <= self.limit
+            self.buffer.len() + spare + self.reserved <= self.limit
         });
         if !fits {
             self.buffer.truncate(before);

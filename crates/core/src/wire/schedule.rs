@@ -23,6 +23,11 @@ pub enum Schedule {
         ticks: u32,
     },
     Receipt(Receipt),
+    /// Asks `node` to pause its bulk, because its frames wait in its radio.
+    Pause {
+        node: NodeId,
+        millis: u8,
+    },
 }
 
 /// Without broadcast, names the newest frame that has come from the addressee.
@@ -107,6 +112,9 @@ impl Schedule {
                     out.extend(&entry.hears.0.to_le_bytes()[..=widest.into()]);
                 }
             }
+            Self::Pause { node, millis } => {
+                out.extend([tagged(tag::SCHEDULE, &[false, true, false, true]), node.0, *millis])
+            }
             Self::Lag { node, ticks } => {
                 out.extend([tagged(tag::SCHEDULE, &[false, true]), node.0]);
                 out.extend(&ticks.to_le_bytes()[..3]);
@@ -134,6 +142,8 @@ impl Schedule {
                 ticks: u16::from_le_bytes(input.array()?),
                 held_millis: input.byte()?,
             }))
+        } else if flags[1] && flags[3] {
+            Some(Self::Pause { node: take_node(input)?, millis: input.byte()? })
         } else if flags[1] {
             Some(Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 })
         } else {
