@@ -154,6 +154,9 @@ would have needed a saved list of those not yet met. Believing the floor would l
 above the whole lost past, so these versions now carry it too. That showed a second fault: a pose's sequence is its version, and tokens were
 refused from 2^46 on.
 
+A value that is written just before the epoch starts still stays below such a floor, until its key's next write (disks 5102916 and 5125729).
+Sending every living value again in the new epoch would mend that lateness, but would lift a value above a reply to it. So it is not done.
+
 ## Noticing a restore
 
 The log first noted the birth time of its newest segment. That missed `cp` over the existing files, `rsync --inplace`, an original that
