@@ -89,3 +89,55 @@ fn a_backlog_that_cannot_arrive_in_time_delays_no_other_stream() {
     }
     assert!(finish(simulation).urgent.count > 2000);
 }
+
+/// Plays eight nodes with poses, warnings and tiles, whose `writers` start a `flood` of a lower priority together, four times.
+fn floods(policy: &str, writers: &str, flood: &str, millis: u64) -> rille_check::Report {
+    let all = r#"nodes = ["a", "b", "c", "d", "e", "f", "g", "h"]"#;
+    let writers: Vec<_> = writers.chars().map(String::from).collect();
+    let floods = [5000, 10_000, 15_000, 20_000].map(|from| {
+        let until = from + millis;
+        format!(
+            r#"{{ type = "flood", nodes = {writers:?}, {flood}, from = "{from}ms", until = "{until}ms" }},"#
+        )
+    });
+    let text = format!(
+        r#"name = "floods"
+        duration = "24s"
+        node = [{nodes}]
+        radio = {{ loss = 0.05 }}
+        type = [
+          {{ name = "pose", policy = "latest", urgency = "time-sensitive", expiry = "2s", priority = 1 }},
+          {{ name = "warning", policy = "all", urgency = "time-sensitive", expiry = "2s", priority = 1 }},
+          {{ name = "flood", policy = "{policy}", urgency = "time-sensitive", expiry = "2s", max_bytes = 20000, max_rate = 1000 }},
+          {{ name = "tile", policy = "all", urgency = "key" }},
+        ]
+        load = [
+          {{ type = "pose", {all}, every = "100ms", arrivals = "periodic", bytes = 64 }},
+          {{ type = "warning", {all}, every = "400ms", bytes = [60, 400] }},
+          {{ type = "tile", {all}, every = "300ms", bytes = [100, 2000] }},
+          {floods}
+        ]"#,
+        nodes = ('a'..='h').map(|name| format!(r#"{{ name = "{name}" }},"#)).collect::<String>(),
+        floods = floods.concat(),
+    );
+    play(&rille_scenario::Scenario::parse(&text).unwrap())
+}
+
+fn written(report: &rille_check::Report) -> u64 {
+    report.bytes.get("flood").map_or(0, |bytes| bytes.written)
+}
+
+#[test]
+fn nodes_that_start_to_flood_in_the_same_instant_make_no_record_late() {
+    let values = floods("latest", "abcdefgh", r#"every = "9ms", keys = 6, bytes = 500"#, 2000);
+    let stream = floods("all", "abcdefgh", r#"every = "9ms", bytes = 500"#, 2000);
+    assert!(written(&values) > 100_000 && written(&stream) > 100_000, "{values}{stream}");
+    floods("all", "abcdefgh", r#"every = "1ms", bytes = 1000"#, 20);
+}
+
+#[test]
+fn a_large_record_is_accepted_alone_and_not_from_every_node_at_once() {
+    let large = r#"every = "20ms", arrivals = "periodic", bytes = 12000"#;
+    assert_eq!(written(&floods("all", "d", large, 20)), 4 * 12_000);
+    assert!(written(&floods("all", "abcdefgh", large, 20)) <= 2 * 4 * 12_000);
+}

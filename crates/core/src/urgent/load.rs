@@ -4,7 +4,7 @@
 //! version of each key in [`VERSION_GAP`], with their expected retransmissions. Its other versions are *optional*.
 //!
 //! - The needs of the team stay within [`MOST_SHARE`]. A write beyond its flow's allowance is refused.
-//! - Optional versions get what the needs leave of that.
+//! - Optional versions get what the needs leave of that. They and floods get less while there is [`Congestion`].
 //! - Both go to higher priorities first, and max-min fairly within one. Every node works out the same allowances from
 //!   the team's [`Reports`].
 //! - Reports lag. So a node's need exceeds what its neighbours know of it by no more than its part of
@@ -20,6 +20,8 @@ use rille_types::{DEADLINE, NodeSet, Policy, Time, TypeId, UrgentLimits};
 
 use super::announcements::{Announcements, Ticket};
 use super::budget::Channel;
+use super::congestion::Congestion;
+use super::flow::{Charge, Flow, Usage};
 use super::reports::Reports;
 use super::thinning::VERSION_GAP;
 use crate::link::Links;
@@ -31,15 +33,14 @@ use crate::{Refusal, Write};
 /// The most of the air that time-sensitive records are given. At 70% their retransmissions came too late, and other
 /// records hardly moved.
 pub const MOST_SHARE: f64 = 0.5;
-/// What the nodes on one channel may together take before they have heard of each other.
-const UNANNOUNCED_SHARE: f64 = 0.125;
+/// What the nodes on one channel may together take before they have heard of each other: 31 ms of air.
+const UNANNOUNCED_SHARE: f64 = MOST_SHARE / 8.0;
+/// A node's part of that is at least what an announcement costs: a report in three frames of about this size.
+const ANNOUNCEMENT_BYTES: usize = 62;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
 /// A link that loses more is too poor for P6, and costs no more than this one.
 const WORST_LOSS: f64 = 0.5;
-/// A meter that has only begun to rise is taken to show at least this share of its flow, from this many writes on.
-const LEAST_FILLED: f64 = 0.15;
-const LEAST_WRITES: u64 = 3;
 /// A report lists this many flows, and adds the smaller ones to the last.
 const LISTED_FLOWS: usize = 8;
 
@@ -58,76 +59,7 @@ pub struct Load {
     /// The largest record of a type that states no limit.
     usual_bytes: usize,
     pub announcements: Announcements,
-}
-
-#[derive(Default)]
-struct Flow {
-    priority: i32,
-    accepted: Usage,
-    /// While writes wait: what that would be with them.
-    wanted: Option<Usage>,
-    /// The share of their bytes that coding has lately saved.
-    saved: f64,
-    /// The share of the rest that deltas have.
-    saved_by_deltas: f64,
-    slow_start: Time,
-    /// When its need last began to rise from next to nothing, and the writes since.
-    quiet_at: Time,
-    writes: u64,
-    refused_at: Option<Time>,
-    thinned_at: Option<Time>,
-}
-
-/// The air for one copy of each record.
-#[derive(Clone, Default)]
-struct Usage {
-    needed: Meter,
-    optional: Meter,
-    /// For each busy key, when its last needed version leaves.
-    slots: BTreeMap<String, Time>,
-}
-
-impl Usage {
-    fn take(&mut self, Charge { needed, optional, slots }: Charge) {
-        (self.needed, self.optional) = (needed, optional);
-        self.slots.extend(slots.into_iter().map(|(key, slot)| (key.to_owned(), slot)));
-    }
-}
-
-impl Flow {
-    fn wanted(&self) -> &Usage {
-        self.wanted.as_ref().unwrap_or(&self.accepted)
-    }
-
-    /// The share of the flow's rate that its meters show as yet.
-    fn filled(&self, now: Time) -> f64 {
-        let age = (now - self.quiet_at).div_duration_f64(DEADLINE);
-        if self.writes < LEAST_WRITES { 1.0 } else { (1.0 - (-age).exp()).max(LEAST_FILLED) }
-    }
-}
-
-/// A share of the air, averaged over the deadline. A burst that stays within an allowance so crosses in time.
-#[derive(Clone, Copy, Default)]
-struct Meter {
-    share: f64,
-    at: Time,
-}
-
-impl Meter {
-    fn read(self, now: Time) -> f64 {
-        self.share * (-(now - self.at).div_duration_f64(DEADLINE)).exp()
-    }
-
-    fn add(&mut self, now: Time, air: Duration) {
-        *self = Self { share: self.read(now) + air.div_duration_f64(DEADLINE), at: now };
-    }
-}
-
-/// What accepting a write would add to one flow.
-struct Charge<'a> {
-    needed: Meter,
-    optional: Meter,
-    slots: BTreeMap<&'a str, Time>,
+    pub congestion: Congestion,
 }
 
 /// What accepting a write would add to the flows.
@@ -159,6 +91,7 @@ impl Load {
             equal_share: MOST_SHARE / schema.team.nodes.len() as f64,
             usual_bytes: UrgentLimits::new(DEADLINE, None, None, &schema.team.radio).max_bytes,
             announcements: Announcements::default(),
+            congestion: Congestion::default(),
         }
     }
 
@@ -213,14 +146,12 @@ impl Load {
         records: &[Write],
         is_behind: bool,
     ) -> Result<Option<Ticket>, Refusal> {
+        self.note_offer(cx, records);
         let Bill { charges, is_unannounced } = self.bill(cx, records, Flow::wanted)?;
         let must_wait = is_behind || is_unannounced;
         for (kind, charge) in charges {
             let flow = self.flows.entry(kind).or_default();
-            if flow.wanted().needed.read(cx.now) < Demand::UNIT {
-                (flow.quiet_at, flow.writes) = (cx.now, 0);
-            }
-            flow.writes += 1;
+            flow.note_write(cx.now);
             match must_wait {
                 true => flow.wanted.get_or_insert_with(|| flow.accepted.clone()).take(charge),
                 false => flow.accepted.take(charge),
@@ -244,53 +175,62 @@ impl Load {
         self.flows.iter_mut().filter(|(kind, _)| has_none(**kind)).for_each(|(_, flow)| flow.wanted = None);
     }
 
+    /// Opens the flows of a new write, and notes what it asks of them.
+    fn note_offer(&mut self, cx: Context, records: &[Write]) {
+        let Context { now, schema, .. } = cx;
+        let mut offered = BTreeMap::<TypeId, Duration>::new();
+        for Write { kind, key, payload, .. } in shared(schema, records) {
+            let air = self.air(*kind, key, payload.len()).mul_f64(self.tries);
+            let flow = self.flows.entry(*kind).or_insert_with(|| Flow::new(now, schema[*kind].priority));
+            if schema[*kind].policy == Policy::All || flow.offer.counts_version(now, key) {
+                *offered.entry(*kind).or_default() += air;
+            }
+        }
+        for (kind, air) in offered {
+            let allowance = self.need_allowance(cx, kind, MOST_SHARE);
+            self.flows.entry(kind).or_default().offer.note(now, air, allowance);
+        }
+    }
+
     /// Adds `records` to the `usage` of their flows.
     ///
-    /// A flow within a limit takes one more record of the usual size, so that no share is too small for a record. The
-    /// one flow that may have most of the air takes a record of any size.
+    /// No share is too small for a record: a flow that has used under half of its limit takes one of the usual size.
+    /// The one flow that may have most of the air then takes a record of any size.
     fn bill<'a>(
         &mut self,
         cx: Context,
         records: &'a [Write],
         usage: fn(&Flow) -> &Usage,
     ) -> Result<Bill<'a>, Refusal> {
-        let Context { now, schema, reports, .. } = cx;
+        let Context { now, schema, .. } = cx;
         let mut bill = Bill::default();
-        for Write { kind, key, payload, .. } in records {
-            let def = &schema[*kind];
-            if !schema.is_urgent(*kind) || def.policy == Policy::None {
-                continue;
-            }
-            self.flows.entry(*kind).or_insert_with(|| Flow {
-                priority: def.priority,
-                slow_start: now,
-                ..Flow::default()
-            });
+        for Write { kind, key, payload, .. } in shared(schema, records) {
             let (flow, air) = (&self.flows[kind], self.air(*kind, key, payload.len()));
             let before = usage(flow);
-            let empty = Charge { needed: before.needed, optional: before.optional, slots: BTreeMap::new() };
-            let charge = bill.charges.entry(*kind).or_insert(empty);
+            let charge = bill.charges.entry(*kind).or_insert_with(|| before.charge());
             let slot = charge.slots.get(key.as_str()).or(before.slots.get(key)).copied();
             if slot > Some(now) {
                 charge.optional.add(now, air.mul_f64(1.0 - flow.saved_by_deltas));
                 continue;
             }
-            let need = charge.needed.read(now) * self.tries;
-            let excess = air.saturating_sub(self.air(*kind, key, self.usual_bytes));
-            let excess = excess.div_duration_f64(DEADLINE) * self.tries;
-            let allowance = self.need_allowance(now, reports, *kind);
-            if need + if allowance > MOST_SHARE / 2.0 { 0.0 } else { excess } >= allowance {
-                self.flows.entry(*kind).or_default().refused_at = Some(now);
+            let share = |air: Duration| air.div_duration_f64(DEADLINE) * self.tries;
+            let (need, limit) = (charge.needed.read(now) * self.tries, self.refusal_limit(cx, *kind));
+            let oversize = share(air.saturating_sub(self.air(*kind, key, self.usual_bytes)));
+            let is_first = need + if limit > MOST_SHARE / 2.0 { 0.0 } else { oversize } < limit / 2.0;
+            if need + share(air) > limit && !is_first {
+                let is_spent =
+                    before.needed.read(now) * self.tries > self.need_allowance(cx, *kind, MOST_SHARE) / 2.0;
+                self.flows.entry(*kind).or_default().note_refusal(now, is_spent);
                 return Err(Refusal::OverRate(format!(
                     "the team's time-sensitive records need more air than the radio has, and this node's {:?} has \
                      used the {:.0}% that is left for it; write fewer or smaller records, or raise the type's `priority`",
-                    def.name,
-                    allowance * 100.0
+                    schema[*kind].name,
+                    limit * 100.0
                 )));
             }
-            bill.is_unannounced |= need + excess > self.unannounced_allowance(cx, *kind);
+            bill.is_unannounced |= need + oversize > self.unannounced_allowance(cx, *kind);
             charge.needed.add(now, air);
-            if def.policy == Policy::Latest {
+            if schema[*kind].policy == Policy::Latest {
                 charge.slots.insert(key, slot.map_or(now, |slot| now.max(slot + VERSION_GAP)));
             }
         }
@@ -298,7 +238,11 @@ impl Load {
     }
 
     /// Notes a frame for `audience`. Returns whether its report must be told as news, since a write waits for that.
-    pub fn announce(&mut self, now: Time, links: &Links, audience: NodeSet, channel: Channel) -> bool {
+    pub fn note_frame(&mut self, cx: Context, audience: NodeSet, channel: Channel) -> bool {
+        let Context { now, links, reports, .. } = cx;
+        let own = self.flows.values().map(|flow| self.demand(now, flow));
+        let used = own.chain(reports.demands(now)).map(|demand| demand.total()).sum();
+        self.congestion.follow(now, used, channel.queue);
         // Every node may be announcing at once, and a hidden one is heard of through a neighbour's home frame.
         let relay = if links.has_hidden(now) { channel.round } else { Duration::ZERO };
         let round_trip = channel.latency * 2 + self.tempo.beacon_round + relay;
@@ -312,8 +256,10 @@ impl Load {
         let flow = self.flows.get(&kind)?;
         let rivals = self.rivals(now, reports, kind);
         let needs = rivals.iter().map(|rival| rival.need).sum::<f64>() + self.demand(now, flow).need;
-        let wants = rivals.iter().map(|rival| (rival.priority, rival.optional));
-        let fair = allowance(MOST_SHARE - needs, flow.priority, wants);
+        let wants = || rivals.iter().map(|rival| (rival.priority, rival.optional));
+        let part_of = |air| allowance(air - needs, flow.priority, wants());
+        let fits = self.demand(now, flow).optional <= part_of(MOST_SHARE);
+        let fair = part_of(if fits { MOST_SHARE } else { self.congestion.limit(now) });
         let started = self.equal_share / 2.0 * (now - flow.slow_start).div_duration_f64(DEADLINE).exp2();
         let allowed = fair.min(started) / self.copies;
         let thinned = (flow.accepted.optional.read(now) / flow.filled(now) > allowed)
@@ -352,16 +298,22 @@ impl Load {
     }
 
     pub fn sweep(&mut self, now: Time) {
-        for usage in
-            self.flows.values_mut().flat_map(|flow| flow.wanted.iter_mut().chain([&mut flow.accepted]))
-        {
-            usage.slots.retain(|_, slot| *slot + VERSION_GAP > now);
-        }
+        self.flows.values_mut().for_each(|flow| flow.sweep(now));
     }
 
-    fn need_allowance(&self, now: Time, reports: &Reports, kind: TypeId) -> f64 {
+    /// A flow's part of `air`, beside the needs of all the others.
+    fn need_allowance(&self, Context { now, reports, .. }: Context, kind: TypeId, air: f64) -> f64 {
         let needs = self.rivals(now, reports, kind).into_iter().map(|rival| (rival.priority, rival.need));
-        allowance(MOST_SHARE, self.flows[&kind].priority, needs)
+        allowance(air, self.flows[&kind].priority, needs)
+    }
+
+    /// The need beyond which a flow's writes are refused. In a flood there is no time to ask who lacks a part, so as many
+    /// copies again are sent blindly, and it leaves room for those.
+    fn refusal_limit(&self, cx: Context, kind: TypeId) -> f64 {
+        match self.flows[&kind].offer.is_flood(cx.now) {
+            true => self.need_allowance(cx, kind, self.congestion.limit(cx.now)) * self.copies / self.tries,
+            false => self.need_allowance(cx, kind, MOST_SHARE),
+        }
     }
 
     /// The need up to which a flow takes writes at once.
@@ -370,11 +322,13 @@ impl Load {
             return f64::INFINITY;
         }
         let part = UNANNOUNCED_SHARE / ((links.heard | links.layout.beyond).len() + 1) as f64;
+        let announcement = self.tempo.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE) * 3.0;
         let others = self.flows.iter().filter(|(other, _)| **other != kind).map(|(other, flow)| {
             let need = flow.accepted.needed.read(now) * self.tries;
             (flow.priority, (need - self.announcements.known(now, *other)).max(0.0))
         });
-        self.announcements.known(now, kind) + allowance(part, self.flows[&kind].priority, others)
+        self.announcements.known(now, kind)
+            + allowance(part.max(announcement), self.flows[&kind].priority, others)
     }
 
     fn demand(&self, now: Time, flow: &Flow) -> Demand {
@@ -388,6 +342,13 @@ impl Load {
         let own = self.flows.iter().filter(|(other, _)| **other != kind);
         own.map(|(_, flow)| self.demand(now, flow)).chain(reports.demands(now)).collect()
     }
+}
+
+/// The time-sensitive ones among `records` that are sent.
+fn shared<'a>(schema: &Schema, records: &'a [Write]) -> impl Iterator<Item = &'a Write> {
+    records
+        .iter()
+        .filter(|record| schema.is_urgent(record.kind) && schema[record.kind].policy != Policy::None)
 }
 
 /// The most of `air` that a flow of `priority` may take, beside others with these priorities and shares.

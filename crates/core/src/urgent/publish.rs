@@ -8,7 +8,7 @@ use rille_types::{NodeSet, Policy, Time, TypeId};
 use super::feed::Held;
 use super::load::Context;
 use super::thinning::Outgoing;
-use super::{Ticket, Urgent, coding};
+use super::{Channel, Ticket, Urgent, coding};
 use crate::codec::Put;
 use crate::link::Links;
 use crate::store::Store;
@@ -19,6 +19,8 @@ use crate::{Record, RecordId, Refusal, Write};
 const FRAME_RESERVE_BYTES: usize = 24;
 /// Several frames of this size fit a cell.
 const SMALL_FRAME_BYTES: usize = 1000;
+/// So many parts in a row are seldom lost to every neighbour, so if none has them they are still in the radio.
+const UNHEARD_PARTS: usize = 8;
 
 impl Urgent {
     /// Counts the time-sensitive ones among `records` against the air that they may take, or refuses all. Returns a
@@ -64,7 +66,12 @@ impl Urgent {
     pub(super) fn fill_report(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
         self.load.follow_links(now, links);
         self.release_all(now);
-        let is_news = self.load.announce(now, links, audience, self.budget.channel);
+        let cx = Context { now, schema: &self.schema, links, reports: &self.reports };
+        let channel = Channel {
+            queue: self.budget.channel.queue.max(self.own_queue(now, links)),
+            ..self.budget.channel
+        };
+        let is_news = self.load.note_frame(cx, audience, channel);
         self.reports.set_demands(now, self.load.demands(now), is_news);
         self.reports.fill_own(now, links, audience, draft);
     }
@@ -86,9 +93,30 @@ impl Urgent {
         id
     }
 
+    /// The room that a frame needs for the held versions that it would release.
+    pub(super) fn release_bytes(&self, now: Time) -> usize {
+        self.thinning.values().map(|thinning| thinning.due_bytes(now)).sum()
+    }
+
     /// When a held version next leaves.
     pub(super) fn release_due(&self) -> Time {
         self.thinning.values().map(|thinning| thinning.due()).min().unwrap_or(Time::NEVER)
+    }
+
+    /// How long this node's parts had waited in its radio when a neighbour last spoke. Nodes out of earshot may fill the
+    /// channel, and then only acknowledgements show it.
+    fn own_queue(&self, now: Time, links: &Links) -> Duration {
+        let neighbours = || links.neighbours.iter();
+        let waits = self.own_feeds().filter_map(|(_, own)| {
+            let acks = neighbours().map(|node| &own.acks[node.index()]);
+            let top = acks.map(|ack| ack.islands.last().map_or(ack.frontier, |island| island.end)).max()?;
+            let mut unheard = own.parts.range(own.position(top)..).filter(|part| part.is_live(now));
+            Some(
+                neighbours().map(|node| links.session(node).spoke_at).max()?
+                    - unheard.nth(UNHEARD_PARTS - 1)?.aired,
+            )
+        });
+        waits.max().unwrap_or_default()
     }
 
     fn release_all(&mut self, now: Time) {

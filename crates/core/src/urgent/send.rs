@@ -110,7 +110,7 @@ impl Urgent {
         let is_asked = self.questions.is_open(audience);
         let mut due =
             Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked, bytes: 0 };
-        due.bytes = self.confirmation_bytes(now, links, audience);
+        due.bytes = self.release_bytes(now) + self.confirmation_bytes(now, links, audience);
         due.hasty = self.load.announcements.due(audience & links.neighbours);
         // An origin that has asked waits to be told of a hole before it can fill it.
         let askers = self.questions.askers(audience);
@@ -326,7 +326,9 @@ impl Urgent {
         if let Some(holdings) = holdings {
             self.fill_feedback(audience, holdings, ASK_BYTES, draft);
         }
-        let needs_way = needs_way || left == Some(Reason::Backlog);
+        self.load.congestion.note_frame(now, audience, links.neighbours, left.is_some());
+        let is_behind = left.is_some() && self.load.congestion.is_lagging(now) && self.budget.may_pause(now);
+        let needs_way = needs_way || is_behind || left == Some(Reason::Backlog);
         if needs_way {
             draft.push(&Item::Feedback(Feedback::More));
         }
@@ -335,9 +337,7 @@ impl Urgent {
         }
         self.fill_bases(links, audience, draft);
         self.lateness.fill(audience, draft);
-        if self.budget.open_at(Reason::Spare) <= now {
-            self.reports.fill_relayed(now, links, audience, draft);
-        }
+        self.reports.fill_relayed(now, links, audience, draft);
         Filled { has_more: left.is_some(), crowded_out, needs_way }
     }
 }

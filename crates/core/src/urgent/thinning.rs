@@ -11,6 +11,7 @@ use rille_types::Time;
 
 use crate::Record;
 use crate::tempo::ms;
+use crate::wire::Part;
 
 /// The longest gap between two versions of a busy key. It leaves 350 ms of the deadline for the way.
 pub const VERSION_GAP: Duration = ms(150);
@@ -50,6 +51,12 @@ impl Thinning {
     /// When the next version leaves.
     pub fn due(&self) -> Time {
         self.first().map_or(Time::NEVER, |(latest, _)| latest.min(self.paid_at))
+    }
+
+    /// The most bytes of the next version, if it is due.
+    pub fn due_bytes(&self, now: Time) -> usize {
+        let next = self.first().filter(|_| self.due() <= now).map(|(_, key)| &self.held[key].record);
+        next.map_or(0, |record| record.key.len() + record.payload.len() + Part::OVERHEAD)
     }
 
     /// A version that leaves now. `price` gives the time that it takes at the type's share of the air, if that is limited.
