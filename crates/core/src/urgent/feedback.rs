@@ -248,6 +248,9 @@ fn holding(now: Time, feed: &Feed, most_islands: usize) -> Holding {
 }
 
 fn acknowledge(feed: &mut Feed, from: NodeId, holding: Option<&Holding>, is_own: bool, covers: Time) {
+    // A listener that has yet to meet this boot tells of an earlier one, whose parts may have higher numbers.
+    let holding = holding
+        .filter(|holding| !matches!(holding.frontier, Frontier::Exact(seq) if is_own && seq > feed.top()));
     let highest = feed.top() + if is_own { 0 } else { NEAR_AHEAD };
     let ack = &mut feed.acks[from.index()];
     ack.frontier = match holding.map(|holding| holding.frontier) {
