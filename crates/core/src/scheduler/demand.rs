@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::unicast::Awaited;
 use crate::wire::{Item, Preamble};
 
 /// From when each kind of content wants a frame for one outlet.
@@ -85,10 +86,8 @@ pub struct Grant {
     pub takes_bulk: bool,
     /// Whether its one addressee may be out of range.
     pub is_doubtful: bool,
-    /// Whether a record waits for the link to that node, at either end.
-    pub is_awaited: bool,
-    /// Whether that is one of this node's.
-    pub is_writer: bool,
+    /// Whose record waits for the link to that node.
+    pub awaited: Awaited,
     /// Whether bulk should make way for this node's records.
     pub needs_way: bool,
     /// Whether it asks that node for an answer, and whether it repeats what is unacknowledged.

@@ -32,7 +32,7 @@ impl Scheduler {
                 load: self.pacer.wire_load(),
                 is_limited: self.pacer.is_limited(now),
                 slowness: self.slowdown.own_step(),
-                queue: (queue.max(self.radio.standing(now)) * 1000.0) as u8,
+                queue: (queue.max(self.unicast.own_wait(now) * self.tuning.standing) * 1000.0) as u8,
             });
         let (count, pace) = (self.outlets[grant.outlet].count, self.pace(traffic));
         let mut draft =
@@ -106,7 +106,7 @@ impl Scheduler {
         outlet.sent(now, sent.frame, pace);
         outlet.own_air = own_air;
         if sent.is_bulk {
-            (outlet.last_bulk, outlet.unanswered) = (now, outlet.unanswered + air);
+            outlet.last_bulk = now;
         }
         self.pacer.spend(air, sent.is_bulk);
         if sent.has_overflow && self.slots.has_hidden_rivals() {

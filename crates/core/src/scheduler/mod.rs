@@ -7,11 +7,10 @@
 //! | `slots` | Whose turn is it on a broadcast radio? | A shared `clock`, an `election` by the bids, `hidden` nodes |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
 //! | `own_queue` | Has the radio sent this node's last frame? | The frames that were heard meanwhile |
-//! | `addressed` | Without broadcast, when is each teammate tried, and are `probes` worth their air? | Losses, and silence |
+//! | `unicast` | Without broadcast, when is each teammate tried? | Receipts, losses and silence |
 //!
 //! `timing` puts their answers together, and `frames` tells them of each frame that is sent or heard.
 
-mod addressed;
 mod clock;
 mod delay;
 mod demand;
@@ -23,8 +22,6 @@ mod outlet;
 mod own_queue;
 mod pacer;
 mod plan;
-mod probes;
-mod radio;
 mod share;
 mod slots;
 mod slowdown;
@@ -33,6 +30,7 @@ mod table;
 mod tests;
 mod timing;
 mod tuning;
+mod unicast;
 
 use std::time::Duration;
 
@@ -43,13 +41,12 @@ pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Una
 use self::outlet::Outlet;
 use self::own_queue::OwnQueue;
 use self::pacer::{Conditions, Pacer};
-use self::probes::Probes;
-use self::radio::RadioQueue;
 use self::share::Worth;
 use self::slots::Slots;
 use self::slowdown::Slowdown;
 use self::timing::Timer;
 pub use self::tuning::Tuning;
+use self::unicast::Unicast;
 use crate::link::Links;
 use crate::tempo::{Tempo, ms};
 use crate::wire::Bid;
@@ -72,8 +69,7 @@ pub struct Scheduler {
     delay: Delay,
     slowdown: Slowdown,
     slots: Slots,
-    probes: Probes,
-    radio: RadioQueue,
+    unicast: Unicast,
     worth: Worth,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
     pressed_until: Time,
@@ -113,8 +109,7 @@ impl Scheduler {
             delay: Delay::new(tuning, now),
             slowdown: Slowdown::new(tempo.packet_time(tempo.frame_bytes)),
             slots: Slots::new(me, size, tempo, tuning, now),
-            probes: Probes::new(me, size, tuning, now),
-            radio: RadioQueue::new(now),
+            unicast: Unicast::new(me, size, tuning, now),
             worth: Worth::default(),
             pressed_until: Time::ZERO,
             is_busy: false,
@@ -140,7 +135,7 @@ impl Scheduler {
     pub fn poll(&mut self, now: Time, links: &Links, demands: &[Demand], traffic: &Traffic) -> Option<Grant> {
         self.has_writers = traffic.origins > 1 || traffic.last_written.is_some();
         if !self.broadcast {
-            self.probes.watch(now, self.me, traffic.last_written);
+            self.advance_unicast(now, links, traffic);
         }
         self.advance(now, links);
         // A home frame that a late wake-up has missed leaves all the same: a collision costs less than a lost round.
@@ -214,12 +209,15 @@ impl Scheduler {
     }
 
     fn queue_target(&self) -> f64 {
+        let unit = self.tempo.full_frame.as_secs_f64().clamp(QUEUE_UNIT[0], QUEUE_UNIT[1]);
         let frames = match self.broadcast {
             true if self.is_guarded() => self.tuning.hidden_target,
-            false if self.has_writers => self.tuning.unicast_target,
+            false if self.has_writers => (self.unicast.longest_wait() / unit)
+                .min(self.tuning.unicast_target)
+                .max(self.tuning.least_unicast_target),
             _ => self.tuning.queue_target,
         };
-        frames * self.tempo.full_frame.as_secs_f64().clamp(QUEUE_UNIT[0], QUEUE_UNIT[1])
+        frames * unit
     }
 
     fn bid(&self, now: Time, links: &Links) -> Bid {
@@ -315,7 +313,7 @@ impl Scheduler {
         let (queue, slowdown, clock) = (self.queue(now), self.slots.slowdown(), self.slots.clock.read(now));
         format!(
             "guarded={guarded} load={load} rate={rate:.3} queue={queue:.1?} slowdown={slowdown} clock={clock} {}",
-            self.radio.describe(now)
+            self.unicast.describe(now)
         )
     }
 }

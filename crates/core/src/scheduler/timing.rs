@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rille_types::Time;
 
-use super::addressed::Addressing;
 use super::outlet::Outlet;
+use super::unicast::Awaited;
 use super::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
 use crate::link::Links;
 use crate::tempo::ms;
@@ -33,9 +33,9 @@ const EARLY: f64 = 0.3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Timer {
     pub at: Time,
-    reason: Reason,
+    pub reason: Reason,
     /// Outlets take turns.
-    last_turn: Time,
+    pub last_turn: Time,
     pub outlet: usize,
     /// Whether that is the start of this node's home slot.
     pub is_home: bool,
@@ -59,28 +59,20 @@ impl Scheduler {
         demands: &[Demand],
         traffic: &Traffic,
     ) -> Option<Timer> {
-        let timers = self.outlets.iter().zip(demands).enumerate().map(|(index, (outlet, demand))| {
-            let asking = Asking { scheduler: self, now, links, outlet, demand, traffic };
-            let timer = |(at, reason): (Time, Reason), is_home| {
-                let last_turn =
-                    if reason == Reason::Bulk { outlet.last_bulk } else { outlet.after(Duration::ZERO) };
-                Timer { at: at.max(now), reason, last_turn, outlet: index, is_home }
-            };
-            match outlet.to {
-                None => timer(asking.at_home(), true).min(timer(asking.in_slots(), false)),
-                Some(node) => {
-                    let addressing =
-                        Addressing { scheduler: self, now, links, node, outlet, demand, traffic };
-                    match timer(addressing.next(), false) {
-                        probe @ Timer { at, reason: Reason::Probe, .. } => {
-                            Timer { last_turn: addressing.probe_turn(at), ..probe }
-                        }
-                        timer => timer,
-                    }
-                }
-            }
-        });
-        timers.min().filter(|timer| timer.at < Time::NEVER)
+        if !self.broadcast {
+            return self.next_addressed(now, links, demands, traffic);
+        }
+        let asking =
+            Asking { scheduler: self, now, links, outlet: &self.outlets[0], demand: &demands[0], traffic };
+        let timer = |(at, reason): (Time, Reason), is_home| Timer {
+            at: at.max(now),
+            reason,
+            last_turn: Time::ZERO,
+            outlet: 0,
+            is_home,
+        };
+        Some(timer(asking.at_home(), true).min(timer(asking.in_slots(), false)))
+            .filter(|timer| timer.at < Time::NEVER)
     }
 
     /// The frame of a timer that has run out.
@@ -92,17 +84,16 @@ impl Scheduler {
         demands: &[Demand],
         traffic: &Traffic,
     ) -> Grant {
+        if !self.broadcast {
+            return self.grant_addressed(now, links, timer, demands, traffic);
+        }
         let demand = &demands[timer.outlet];
         let (outlet, is_guarded, reason) = (&self.outlets[timer.outlet], self.is_guarded(), timer.reason);
         // Bulk that starts with the home slot makes the home frame.
-        let is_home = timer.is_home
-            || self.broadcast && self.slots.next_home(now - ms(1)) <= now && self.home_at + ms(2) < now;
-        let bytes = match self.broadcast {
-            true => self.bytes_in(
-                self.slots.air_left(now).saturating_sub(self.own_queue.drained_at() - now + self.trim()),
-            ),
-            false => self.tempo.frame_bytes,
-        };
+        let is_home = timer.is_home || self.slots.next_home(now - ms(1)) <= now && self.home_at + ms(2) < now;
+        let bytes = self.bytes_in(
+            self.slots.air_left(now).saturating_sub(self.own_queue.drained_at() - now + self.trim()),
+        );
         let bytes = if reason == Reason::Bulk && !is_home { bytes.max(self.least_bytes()) } else { bytes };
         let may_ride = match is_guarded {
             // A node that is not known to hear this one may be hearing others during the body.
@@ -110,18 +101,12 @@ impl Scheduler {
             false => bytes > self.tempo.frame_bytes / 4,
         };
         let is_starved = now > self.reports_at + REPORT_PATIENCE;
-        let reports = match self.broadcast {
-            true if is_home && is_starved && (!is_guarded || self.is_brief(now)) => Reports::Always,
-            true if self.is_brief(now) => Reports::None,
-            true if is_home && !is_guarded && self.delay.queue(now) < self.queue_target() => Reports::Always,
-            // Each teammate needs its own, and a meeting's would make records late.
-            false if now < self.pacer.paused_until() => Reports::None,
-            _ => Reports::InSlot,
+        let reports = match () {
+            () if is_home && is_starved && (!is_guarded || self.is_brief(now)) => Reports::Always,
+            () if self.is_brief(now) => Reports::None,
+            () if is_home && !is_guarded && self.delay.queue(now) < self.queue_target() => Reports::Always,
+            () => Reports::InSlot,
         };
-        let addressing =
-            outlet.to.map(|node| Addressing { scheduler: self, now, links, node, outlet, demand, traffic });
-        let (asks, insists) =
-            addressing.as_ref().map_or((false, false), |addressing| addressing.asks(reason));
         Grant {
             outlet: timer.outlet,
             to: outlet.to,
@@ -132,13 +117,12 @@ impl Scheduler {
             is_home,
             reports,
             takes_bulk: reason == Reason::Bulk || may_ride && self.bulk_at(now, links, outlet, EARLY) <= now,
-            is_doubtful: self.is_doubtful(now, links, outlet),
-            is_awaited: addressing.is_some_and(|addressing| addressing.is_awaited()),
-            is_writer: demand.unacknowledged.is_some(),
-            needs_way: outlet.to.is_some() && self.needs_way(now, links, demands),
-            asks,
-            insists,
-            has_record: demand.record.min(demand.value) <= now,
+            is_doubtful: false,
+            awaited: Awaited::No,
+            needs_way: false,
+            asks: false,
+            insists: false,
+            has_record: false,
         }
     }
 
@@ -153,14 +137,10 @@ impl Scheduler {
     }
 
     /// When the pacer lets bulk leave, if `debt` full frames of it may be sent ahead of time.
-    pub(super) fn bulk_at(&self, now: Time, links: &Links, outlet: &Outlet, debt: f64) -> Time {
+    fn bulk_at(&self, now: Time, links: &Links, outlet: &Outlet, debt: f64) -> Time {
         let is_there = |node| !links.session(node).is_overdue(now - self.latency());
-        let is_open =
-            (outlet.audience & links.neighbours).iter().any(is_there) && self.probes.has_window(outlet);
-        let stalled =
-            self.outlets.iter().map(|outlet| self.probes.stalled_until(outlet)).fold(Time::ZERO, Time::max);
-        if is_open {
-            self.pacer.ready_at(debt * self.tempo.full_frame.as_secs_f64()).max(stalled)
+        if (outlet.audience & links.neighbours).iter().any(is_there) {
+            self.pacer.ready_at(debt * self.tempo.full_frame.as_secs_f64())
         } else {
             Time::NEVER
         }

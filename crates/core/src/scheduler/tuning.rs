@@ -79,8 +79,10 @@ tuning! {
     queue_target = 1.8,
     /// The same with hidden nodes, where the queue is less even.
     hidden_target = 1.5,
-    /// The same without broadcast, where a record's frames wait one after another.
-    unicast_target = 1,
+    /// The most without broadcast, where a record's tries wait one after another. It is less where they are many.
+    unicast_target = 2,
+    /// The least that it then is.
+    least_unicast_target = 0.7,
     /// The mean covers about this many frames.
     mean_frames = 6,
     /// The load grows by this share a second while there is no queue.
@@ -112,15 +114,11 @@ tuning! {
     /// Without broadcast, the share that the team's frames for new values may take.
     value_share = 0.5,
     /// The share in which writers of time-sensitive records probe for absent nodes.
-    probe_share = 0.6,
+    probe_share = 0.5,
     /// The share in which all other nodes do.
     idle_probe_share = 0.05,
-    /// The gap between probes for one node, while a record waits.
-    probe_gap = 0.19,
-    /// The airtime that writers may spend on probes at once.
-    probe_burst = 0.1,
-    /// The same for all other nodes. Each that they find starts a greeting, just when the writers need the air.
-    idle_probe_burst = 0.01,
+    /// The gap between those probes for one node.
+    idle_probe_gap = 0.38,
     /// The airtime of bulk that may be sent to a node since it was last heard.
     window = 0.018,
     /// The share for probes beyond those that the known losses call for.

@@ -1,0 +1,207 @@
+//! Schedules the frames of a radio without broadcast, where each has one addressee.
+//!
+//! Such a radio retransmits a frame whose addressee is out of range, and all the sender's other frames wait behind it.
+//! The sender is told of neither.
+//!
+//! | part | question |
+//! | --- | --- |
+//! | `timing` | When does a teammate get its next frame, and what is that for? |
+//! | `tries` | How often must a record be tried to arrive in time? |
+//! | `radio` | Has the radio sent this node's last frame? |
+//! | `probes` | Is there air for a frame that may be in vain, given how many `writers` share it? |
+//! | `peer` | Has a teammate answered, and how much bulk may it be sent until it does? |
+
+mod peer;
+mod probes;
+mod radio;
+mod timing;
+mod tries;
+mod writers;
+
+use std::time::Duration;
+
+use rille_types::{NodeId, Time};
+
+use self::peer::Peer;
+pub use self::probes::Awaited;
+use self::probes::Probes;
+use self::radio::RadioQueue;
+use self::tries::Tries;
+use self::writers::Writers;
+use super::{Grant, Heard, Reason, Scheduler, Sent, Traffic, Tuning};
+use crate::link::Links;
+use crate::wire::{Draft, Item, Schedule};
+
+/// A guess at how often the radio sends a frame in vain. One that makes fewer only leaves air unused.
+const VAIN_TRIES: f64 = 4.0;
+/// A receipt is repeated for this many seconds, since the frame that first had it may be lost.
+const RECEIPT_TIME: f64 = 0.1;
+/// A neighbour counts as new for about this many seconds.
+const MEETING_TIME: f64 = 0.7;
+/// The team's share for bulk and summaries while all neighbours are new. Records and greetings need the rest.
+const MEETING_SHARE: f64 = 0.125;
+/// It is not held back while no more than this share of them are, or links that keep changing would stop it.
+const USUAL_NEWNESS: f64 = 0.1;
+/// The seconds of a record's deadline that its tries may spend waiting for other nodes' frames.
+const WAITING_TIME: f64 = 0.4;
+/// What an absent teammate adds to those tries, beside one that is present. It gets fewer, but they are in vain.
+const ABSENT_WEIGHT: f64 = 2.5;
+/// What each try takes itself, with its bytes and its answer, in bare frames.
+const OWN_FRAMES: f64 = 4.0;
+/// Probes are taken to crowd the channel while frames wait for this many targets.
+const CROWDED: f64 = 1.5;
+
+pub struct Unicast {
+    /// For each node.
+    peers: Vec<Peer>,
+    radio: RadioQueue,
+    probes: Probes,
+    writers: Writers,
+    frames_heard: u64,
+    /// When the last bulk or summary is paid for from the share of a meeting.
+    meeting_paid_at: Time,
+    /// The mean wait for the channel, in seconds, that leaves time for all the tries of a record.
+    longest_wait: f64,
+}
+
+impl Unicast {
+    pub fn new(me: NodeId, team_size: usize, tuning: Tuning, now: Time) -> Self {
+        Self {
+            peers: vec![Peer::default(); team_size],
+            radio: RadioQueue::new(now),
+            probes: Probes::new(team_size, tuning),
+            writers: Writers::new(me, team_size, now),
+            frames_heard: 0,
+            meeting_paid_at: now,
+            longest_wait: 0.0,
+        }
+    }
+
+    pub fn longest_wait(&self) -> f64 {
+        self.longest_wait
+    }
+
+    /// How long this node's frames have lately waited, in seconds.
+    pub fn own_wait(&self, now: Time) -> f64 {
+        self.radio.wait(now)
+    }
+
+    /// A line for traces.
+    pub fn describe(&self, now: Time) -> String {
+        let (tries, contention) = (self.radio.vain_tries(), self.radio.contention(now) * 1000.0);
+        format!("vain_tries={tries:.1} contention={contention:.1}ms writers={:.1}", self.writers.expected())
+    }
+
+    /// The risk of a try if none of the frames heard so far had followed a loss, by Laplace's rule.
+    fn unknown_risk(&self) -> f64 {
+        1.0 / (self.frames_heard as f64 + 2.0)
+    }
+}
+
+impl Scheduler {
+    pub(super) fn advance_unicast(&mut self, now: Time, links: &Links, traffic: &Traffic) {
+        self.unicast.writers.watch(now, self.me, traffic.last_written);
+        let (present, risk) =
+            (links.neighbours.len(), links.losses.radio_risk().max(self.unicast.unknown_risk()));
+        let copies = present as f64 + (self.outlets.len() - present) as f64 * ABSENT_WEIGHT;
+        self.unicast.longest_wait =
+            WAITING_TIME / (copies * self.tries(risk).count()) - self.airtime(0).as_secs_f64() * OWN_FRAMES;
+    }
+
+    fn tries(&self, risk: f64) -> Tries {
+        Tries::new(risk, self.slots.clock.latency().unwrap_or_default())
+    }
+
+    /// Whether nothing shows that this node's frames get anywhere. Its radio, or the channel, may then be full.
+    fn is_blind(&self, now: Time, links: &Links) -> bool {
+        let is_overdue = |node| links.session(node).is_overdue(now - self.latency());
+        self.unicast.radio.is_stalled(now, links.neighbours.len()) || links.neighbours.iter().all(is_overdue)
+    }
+
+    pub(super) fn fill_receipt(&self, now: Time, links: &Links, grant: &Grant, draft: &mut Draft) {
+        let since =
+            self.outlets[grant.outlet].last_sent.min(Some(now - Duration::from_secs_f64(RECEIPT_TIME)));
+        let node = grant.to.filter(|node| links.last_heard(*node) >= since);
+        if let Some(receipt) = node.and_then(|node| links.receipt(now, node)) {
+            draft.push(&Item::Schedule(Schedule::Receipt(receipt)));
+        }
+    }
+
+    /// Notes a frame that has left for one teammate, before its outlet does.
+    pub(super) fn sent_addressed(
+        &mut self,
+        now: Time,
+        links: &Links,
+        grant: &Grant,
+        sent: &Sent,
+        air: Duration,
+    ) {
+        let Some(to) = grant.to else { return };
+        let (queue, own_air) = (self.queue(now), self.airtime(sent.frame.len() - sent.optional_bytes));
+        let is_blind = self.is_blind(now, links);
+        let answer_time = self.latency() + queue + self.tempo.answer_gap;
+        let Unicast { peers, radio, probes, writers, meeting_paid_at, .. } = &mut self.unicast;
+        let peer = &mut peers[to.index()];
+        peer.unacknowledged = Duration::ZERO;
+        let is_reply = grant.is_doubtful && peer.take_call(links, &self.outlets[grant.outlet]);
+        let is_probe = grant.is_doubtful && !is_reply;
+        if is_probe {
+            probes.pay(now, to, grant.awaited, air, writers.expected(), is_blind);
+        }
+        radio.push(links.born + (sent.stamp - Time::ZERO), to, air, is_probe);
+        if sent.asks {
+            peer.ask(now, radio.empty_at() + answer_time);
+            if links.neighbours.contains(to) {
+                radio.expect_receipt(peer.answer_by);
+            }
+        }
+        if grant.has_record {
+            (peer.last_record, peer.record_air) = (now, own_air);
+        }
+        if sent.is_bulk {
+            peer.send_bulk(
+                now,
+                air,
+                grant.reason == Reason::Bulk && sent.asks && grant.bytes < self.tempo.frame_bytes,
+            );
+        }
+        if sent.is_bulk || grant.reason == Reason::Report {
+            let age = |node| (now - links.session(node).since).as_secs_f64();
+            let new: f64 = links.neighbours.iter().map(|node| (-age(node) / MEETING_TIME).exp()).sum();
+            let neighbours = links.neighbours.len() as f64;
+            let newness = (new / neighbours.max(1.0) - USUAL_NEWNESS).max(0.0);
+            *meeting_paid_at =
+                now.max(*meeting_paid_at) + air.mul_f64(newness * (neighbours + 1.0) / MEETING_SHARE);
+        }
+    }
+
+    /// Notes a frame. `wait`: how long it waited for the channel, if its sender has a session.
+    pub(super) fn hear_addressed(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
+        if self.broadcast {
+            return;
+        }
+        let Heard { from, arrived, bytes, items, .. } = *heard;
+        let (air, target) = (self.airtime(bytes), self.queue_target());
+        let Unicast { peers, radio, probes, writers, frames_heard, .. } = &mut self.unicast;
+        let peer = &mut peers[from.index()];
+        probes.refund(from);
+        if let Some((receipt, sent)) = links.receipt_in(now, items) {
+            peer.take_receipt();
+            let elsewhere = receipt.held().map(|held| held + air + wait.unwrap_or_default());
+            let trip = elsewhere.map(|time| (arrived - sent).as_secs_f64() - time.as_secs_f64());
+            radio.take_receipt(now, from, sent, trip, self.delay.jitter());
+            probes.take_receipt(radio.wait(now).max(self.delay.queue(now)) > target * CROWDED);
+        }
+        if wait.is_none() {
+            return;
+        }
+        *frames_heard += 1;
+        let written = items.iter().filter_map(|item| match item {
+            Item::Part(part) if part.relayed.is_none() => Some(now - Duration::from_millis(part.age_millis)),
+            _ => None,
+        });
+        writers.watch(now, from, written.max());
+        let has_bulk = items.iter().any(|item| matches!(item, Item::Mix(_)));
+        peer.hear(if has_bulk { air } else { Duration::ZERO });
+    }
+}

@@ -1,0 +1,111 @@
+//! Limits the air for *probes*: frames for a teammate that may be out of range, which pay for every try.
+//!
+//! P6 covers only the links that are up when a record is written, so it is the record's origin that probes most, for
+//! as long as the record can arrive in time. The longer a teammate has gone without a try, the further its probe may go
+//! into debt. So further tries for one teammate never use up the air for the first try for another.
+
+use std::time::Duration;
+
+use rille_types::{DEADLINE, NodeId, Time};
+
+use super::VAIN_TRIES;
+use crate::scheduler::Tuning;
+
+/// The debt that a probe may run up, for each second in which its addressee has had no frame.
+const CREDIT: f64 = 1.5;
+/// A node that hears nobody cannot see a queue grow. It has credit only after this many seconds, for first tries.
+const BLIND_WAIT: f64 = 0.25;
+/// One that gets receipts pays less while they show that its probes delay nothing, since the radio may make fewer tries
+/// than was guessed. Each multiplies the price by one of these, within the bounds.
+const PRICE_FALL: f64 = 0.93;
+const PRICE_RISE: f64 = 1.3;
+const LEAST_PRICE: f64 = 0.25;
+const MOST_PRICE: f64 = 2.0;
+/// While air is not short, each takes the price this much of the way back to one.
+const PRICE_FADING: f64 = 0.01;
+/// What an answer gives back of the price. The probe has then taken one try, and so has the answer.
+const REFUND: f64 = 0.6;
+/// The same if no record waited. It is more, so that a team meets within seconds, before its records need that.
+const IDLE_REFUND: f64 = 0.8;
+
+/// Whose record waits for a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    No,
+    /// The teammate's, which needs to hear this node first.
+    There,
+    Here,
+}
+
+pub struct Probes {
+    tuning: Tuning,
+    /// When the probes so far are paid for: those that no record waits for, and the others.
+    paid_at: [Time; 2],
+    /// For each node, which of those its last probe was paid from, and what an answer would give back.
+    deposits: Vec<(usize, Duration)>,
+    price: f64,
+    /// Whether a probe has had to wait for air since the last receipt.
+    was_short: bool,
+}
+
+impl Probes {
+    pub fn new(team_size: usize, tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            paid_at: [Time::ZERO; 2],
+            deposits: vec![Default::default(); team_size],
+            price: 1.0,
+            was_short: false,
+        }
+    }
+
+    /// From when there is air for a probe of this `weight`, whose addressee last had a frame at `last_sent`.
+    pub fn open_at(&self, awaited: Awaited, last_sent: Time, weight: f64, is_blind: bool) -> Time {
+        let (since, credit) = match is_blind {
+            true => (last_sent + Duration::from_secs_f64(BLIND_WAIT), weight.min(1.0) * CREDIT),
+            false => (last_sent, weight * CREDIT),
+        };
+        let paid_at = self.paid_at[usize::from(awaited != Awaited::No)];
+        paid_at - (paid_at - since).div_f64(1.0 + credit).min(DEADLINE).mul_f64(credit)
+    }
+
+    /// Pays for a probe, as one of `writers`.
+    pub fn pay(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        awaited: Awaited,
+        air: Duration,
+        writers: f64,
+        is_blind: bool,
+    ) {
+        let team_size = self.deposits.len() as f64;
+        let (share, refund) = match awaited {
+            Awaited::No => (self.tuning.idle_probe_share / team_size, IDLE_REFUND),
+            Awaited::There => (self.tuning.probe_share / team_size, REFUND),
+            Awaited::Here => (self.tuning.probe_share / writers, REFUND),
+        };
+        let tries = VAIN_TRIES * if is_blind { self.price.max(1.0) } else { self.price };
+        let (price, budget) = (air.mul_f64(tries / share), usize::from(awaited != Awaited::No));
+        self.was_short |= awaited != Awaited::No && self.paid_at[budget] >= now;
+        self.paid_at[budget] = self.paid_at[budget].max(now) + price;
+        self.deposits[node.index()] = (budget, price.mul_f64(refund));
+    }
+
+    /// Notes a receipt. `is_crowded`: whether frames wait for longer than they should.
+    pub fn take_receipt(&mut self, is_crowded: bool) {
+        let factor = match (std::mem::take(&mut self.was_short), is_crowded) {
+            (true, true) => PRICE_RISE,
+            (true, false) => PRICE_FALL,
+            // What was learnt fades, since it may have rested on the other writers' silence.
+            (false, _) => self.price.powf(-PRICE_FADING),
+        };
+        self.price = (self.price * factor).clamp(LEAST_PRICE, MOST_PRICE);
+    }
+
+    /// Notes that a node has been heard, so that its last probe was not in vain.
+    pub fn refund(&mut self, node: NodeId) {
+        let (budget, deposit) = std::mem::take(&mut self.deposits[node.index()]);
+        self.paid_at[budget] = self.paid_at[budget] - deposit;
+    }
+}

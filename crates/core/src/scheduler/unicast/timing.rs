@@ -1,0 +1,357 @@
+//! Says when each teammate gets its next frame, and what that is for.
+//!
+//! - A frame waits until the radio has nearly sent the last, so that the most pressing is chosen as late as it can be.
+//! - First copies go before retransmissions, and those before all else.
+//! - A record is tried as often as the losses call for, until it is acknowledged or too old.
+//! - A *doubtful* teammate, which may be out of range, gets only replies and probes.
+
+use std::time::Duration;
+
+use rille_types::{DEADLINE, NodeId, Time};
+
+use super::peer::Peer;
+use super::tries::Tries;
+use super::{Awaited, VAIN_TRIES};
+use crate::link::Links;
+use crate::scheduler::outlet::Outlet;
+use crate::scheduler::timing::Timer;
+use crate::scheduler::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
+
+/// A frame follows when this share of the last is left, which keeps the radio busy. Parts of one record follow sooner.
+const OVERLAP: f64 = 0.5;
+/// A teammate is *near* for this many seconds after it was heard. Its silence is then as likely a burst of loss.
+const NEAR_TIME: f64 = 1.0;
+/// How much a probe counts, beside one for a record of this node's and a teammate that is not near.
+const NEAR_WEIGHT: f64 = 2.0;
+const LISTENER_WEIGHT: f64 = 0.3;
+const IDLE_WEIGHT: f64 = 0.01;
+/// A link that has been down is seldom back just in time for a record, so its tries come this much less often.
+const FAR_FACTOR: f64 = 1.5;
+/// A node that seldom writes can afford more such tries when it does, as if it did for this share of the time at least.
+const LEAST_DUTY: f64 = 0.3;
+/// Links are unsteady for this many seconds after one has come up. Bulk then goes only to a teammate that has been heard
+/// within these seconds and the latency, and to any other a frame of these bytes asks first.
+const UNSTEADY_TIME: f64 = 20.0;
+const FRESH_TIME: f64 = 0.1;
+const CHECK_BYTES: usize = 220;
+/// A frame that leaves anyway takes bulk if that is due within this share of a full frame's airtime.
+const EARLY: f64 = 0.3;
+/// Bulk makes way when a round of tries would wait this many seconds for it, and this many more for a node that always
+/// has a record, or it would always be making way.
+const WAY_WAIT: f64 = 0.06;
+const BUSY_WAY_WAIT: f64 = 0.15;
+/// It also does for a near teammate that has missed the tries of this many seconds, as behind a hidden node's bulk.
+const STUCK_TIME: f64 = 0.15;
+
+/// What the next frame for one teammate is worked out from.
+struct Asking<'a> {
+    scheduler: &'a Scheduler,
+    now: Time,
+    links: &'a Links,
+    traffic: &'a Traffic,
+    index: usize,
+    node: NodeId,
+    outlet: &'a Outlet,
+    peer: &'a Peer,
+    demand: &'a Demand,
+    is_blind: bool,
+    /// Until when all bulk waits.
+    stalled_until: Time,
+}
+
+impl Scheduler {
+    fn askings<'a>(
+        &'a self,
+        now: Time,
+        links: &'a Links,
+        demands: &'a [Demand],
+        traffic: &'a Traffic,
+    ) -> impl Iterator<Item = Asking<'a>> {
+        let stalls = self.unicast.peers.iter().map(|peer| peer.stalled_until(self.tuning.window));
+        let (is_blind, stalled_until) =
+            (self.is_blind(now, links), stalls.fold(self.unicast.meeting_paid_at, Time::max));
+        self.outlets.iter().zip(demands).enumerate().filter_map(move |(index, (outlet, demand))| {
+            let (node, scheduler) = (outlet.to?, self);
+            let peer = &self.unicast.peers[node.index()];
+            Some(Asking {
+                scheduler,
+                now,
+                links,
+                traffic,
+                index,
+                node,
+                outlet,
+                peer,
+                demand,
+                is_blind,
+                stalled_until,
+            })
+        })
+    }
+
+    pub(in crate::scheduler) fn next_addressed(
+        &self,
+        now: Time,
+        links: &Links,
+        demands: &[Demand],
+        traffic: &Traffic,
+    ) -> Option<Timer> {
+        self.askings(now, links, demands, traffic)
+            .map(|asking| asking.timer())
+            .min()
+            .filter(|timer| timer.at < Time::NEVER)
+    }
+
+    /// The frame of a timer that has run out.
+    pub(in crate::scheduler) fn grant_addressed(
+        &self,
+        now: Time,
+        links: &Links,
+        Timer { outlet, reason, .. }: Timer,
+        demands: &[Demand],
+        traffic: &Traffic,
+    ) -> Grant {
+        let all: Vec<_> = self.askings(now, links, demands, traffic).collect();
+        let (asking, demand) = (&all[outlet], &demands[outlet]);
+        let (is_doubtful, awaited, has_record) =
+            (asking.is_doubtful(), asking.awaited(), demand.record.min(demand.value) <= now);
+        let is_check = reason == Reason::Bulk && !asking.is_fresh();
+        let is_retry = asking.retry_at() <= now;
+        // An answer costs a frame, and brings a retransmission far sooner. A dense flow brings its own.
+        let is_sparse = asking.peer.last_record + asking.tries().gap_after_first() < now;
+        let asks = match is_doubtful {
+            true => awaited == Awaited::Here || links.heard.contains(asking.node),
+            false => {
+                is_retry
+                    || matches!(reason, Reason::Overflow | Reason::LastCall)
+                    || awaited == Awaited::Here && has_record && is_sparse
+                    || is_check && asking.outlet.backlog > 0
+            }
+        };
+        // Bulk in this frame would hold up the other teammates' copies.
+        let is_last = || all.iter().all(|other| other.index == outlet || !other.has_copy_due());
+        Grant {
+            outlet,
+            to: Some(asking.node),
+            audience: asking.outlet.audience,
+            reason,
+            bytes: if is_check {
+                CHECK_BYTES.min(self.tempo.frame_bytes - 1)
+            } else {
+                self.tempo.frame_bytes
+            },
+            is_guarded: false,
+            is_home: false,
+            // Each teammate needs its own, and a meeting's would make records late.
+            reports: if now < self.pacer.paused_until() { Reports::None } else { Reports::InSlot },
+            takes_bulk: reason == Reason::Bulk
+                || asking.is_fresh() && asking.bulk_at(EARLY) <= now && is_last(),
+            is_doubtful,
+            awaited,
+            needs_way: self.is_busy && self.needs_way(now, &all),
+            asks,
+            insists: is_doubtful || is_retry,
+            has_record,
+        }
+    }
+
+    /// Whether other nodes' frames hold up this node's records for too long.
+    fn needs_way(&self, now: Time, all: &[Asking]) -> bool {
+        let awaited = || all.iter().filter_map(|asking| Some((asking, asking.demand.unacknowledged?)));
+        let tries = awaited()
+            .map(|(asking, records)| if asking.is_doubtful() { VAIN_TRIES } else { records.unsent_frames });
+        let wait = tries.sum::<f64>() * self.unicast.radio.contention(now);
+        wait > WAY_WAIT + BUSY_WAY_WAIT * self.unicast.writers.own_duty()
+            || awaited().any(|(asking, records)| {
+                asking.is_near()
+                    && asking.peer.is_missing_frames()
+                    && now > records.born + seconds(STUCK_TIME)
+            })
+    }
+}
+
+impl Asking<'_> {
+    fn timer(&self) -> Timer {
+        let radio = &self.scheduler.unicast.radio;
+        let in_turn = |(at, reason): (Time, Reason)| {
+            let overlap = if matches!(reason, Reason::Overflow | Reason::LastCall) { 1.0 } else { OVERLAP };
+            (at.max(self.now).max(radio.ready_at(overlap)), reason)
+        };
+        let first = match self.is_doubtful() {
+            true => [(self.reply_at(), Reason::Repeat), (self.probe_at(), Reason::Probe)]
+                .map(in_turn)
+                .into_iter()
+                .min(),
+            false => self.wants().map(in_turn).into_iter().min(),
+        };
+        let ((at, reason), last_sent) =
+            (first.unwrap_or((Time::NEVER, Reason::Bulk)), self.outlet.after(Duration::ZERO));
+        let last_turn = match reason {
+            // Each rises for as long as it waits, so none starves.
+            Reason::Probe => Time::NEVER - (at - last_sent).mul_f64(self.weight()),
+            // A check costs two frames, so the teammates that need none go first for a while.
+            Reason::Bulk if !self.is_fresh() => self.outlet.last_bulk + DEADLINE,
+            Reason::Bulk => self.outlet.last_bulk,
+            _ => last_sent,
+        };
+        Timer { at, reason, last_turn, outlet: self.index, is_home: false }
+    }
+
+    fn is_doubtful(&self) -> bool {
+        let Self { scheduler, now, links, node, .. } = *self;
+        // The echo that opens a session shows that the link works both ways.
+        let is_new = links.heard.contains(node) && now < links.session(node).opened_at + DEADLINE;
+        !links.neighbours.contains(node) && !is_new
+            || now >= self.peer.silent_at
+            || links.session(node).is_overdue(now - scheduler.latency())
+    }
+
+    /// From when each kind of content wants a frame for a teammate that is not doubtful.
+    fn wants(&self) -> [(Time, Reason); 9] {
+        let Self { scheduler, now, outlet, peer, demand, .. } = *self;
+        let (tempo, backed_off) = (&scheduler.tempo, self.backed_off());
+        let answer = if demand.is_asked { outlet.after(tempo.answer_gap) } else { Time::NEVER };
+        let paused = scheduler.pacer.paused_until().max(scheduler.unicast.meeting_paid_at);
+        let report = match peer.unacknowledged.as_secs_f64() >= scheduler.tuning.window / 2.0 {
+            // The teammate's window needs a frame to stay open.
+            true => now,
+            false => demand.report.max(outlet.after(tempo.claims_gap)).max(backed_off).max(paused),
+        };
+        [
+            (demand.overflow, Reason::Overflow),
+            (self.record_at(), Reason::Record),
+            (demand.last_call, Reason::LastCall),
+            (demand.repeat.max(backed_off).min(answer), Reason::Repeat),
+            (self.retry_at(), Reason::Probe),
+            (
+                if peer.silent_at < Time::NEVER { self.probe_at().max(peer.silent_at) } else { Time::NEVER },
+                Reason::Probe,
+            ),
+            (report, Reason::Report),
+            (outlet.promised.min(outlet.about(self.traffic.pace)).max(backed_off), Reason::Beacon),
+            (demand.bulk.max(self.bulk_at(0.0)), Reason::Bulk),
+        ]
+    }
+
+    /// New records share a frame for as long as the losses allow, unless frames are cheap.
+    fn record_at(&self) -> Time {
+        let Self { scheduler, peer, demand, .. } = *self;
+        let round =
+            peer.record_air.mul_f64(scheduler.unicast.writers.expected() * scheduler.outlets.len() as f64);
+        let gap = round.div_f64(scheduler.tuning.value_share).min(self.tries().gap());
+        demand.record.min(demand.value).max(peer.last_record + gap)
+    }
+
+    fn has_copy_due(&self) -> bool {
+        !self.is_doubtful() && self.record_at().min(self.demand.last_call) <= self.now
+    }
+
+    /// When the parts that a teammate has not acknowledged are tried again, though it is heard.
+    fn retry_at(&self) -> Time {
+        let (peer, Some(records)) = (self.peer, self.demand.unacknowledged) else { return Time::NEVER };
+        let [usual, in_burst] = [self.tries().gap_after_first(), self.tries().in_burst().gap()]
+            .map(|gap| gap.max(self.least_gap()));
+        let answer_by = if peer.is_missing_frames() { Time::ZERO } else { peer.answer_by };
+        match records.sent <= peer.asked_at {
+            true => answer_by.clamp(peer.asked_at + in_burst.min(usual), peer.asked_at + usual),
+            false => records.sent + usual,
+        }
+    }
+
+    /// When a doubtful teammate that has just called is answered.
+    fn reply_at(&self) -> Time {
+        let Self { links, node, outlet, .. } = *self;
+        match self.peer.has_called(links, outlet) {
+            // Two nodes that cannot have a session would answer each other for ever.
+            true if links.peer(node).other_roster => self.demand.repeat,
+            true => outlet.after((outlet.own_air * 3).max(self.least_gap())),
+            false => Time::NEVER,
+        }
+    }
+
+    fn probe_at(&self) -> Time {
+        let Self { scheduler, links, outlet, .. } = *self;
+        let (unicast, tuning, awaited) = (&scheduler.unicast, &scheduler.tuning, self.awaited());
+        let tries = scheduler.tries(links.losses.risk(self.node).max(unicast.unknown_risk()));
+        // Links tend to return together, so a meeting counts like a frame of this teammate's.
+        let is_likely = self.is_near() || outlet.last_sent.is_some_and(|sent| sent < links.met_at);
+        let gap = match awaited {
+            Awaited::No if is_likely => seconds(tuning.idle_probe_gap) / 8,
+            _ if is_likely => self.tries().in_burst().gap(),
+            Awaited::No => seconds(tuning.idle_probe_gap),
+            _ => {
+                // More tries than the known losses call for are made while they cost next to nothing.
+                let absent = (scheduler.outlets.len() - links.neighbours.len()).max(1) as f64;
+                let probers = unicast.writers.expected() * unicast.writers.own_duty().max(LEAST_DUTY);
+                let cheap = outlet.own_air.mul_f64(VAIN_TRIES * absent * probers / tuning.spare_share);
+                tries.gap().mul_f64(FAR_FACTOR).min(cheap.max(tries.most().gap()))
+            }
+        };
+        let open_at =
+            unicast.probes.open_at(awaited, outlet.after(Duration::ZERO), self.weight(), self.is_blind);
+        outlet.about(gap.max(self.least_gap())).max(open_at)
+    }
+
+    /// No answer could come sooner.
+    fn least_gap(&self) -> Duration {
+        self.scheduler.queue(self.now) * 2
+    }
+
+    fn tries(&self) -> Tries {
+        self.scheduler.tries(self.links.losses.risk(self.node))
+    }
+
+    fn awaited(&self) -> Awaited {
+        match self.demand.unacknowledged {
+            Some(_) => Awaited::Here,
+            None if self.links.is_pressed(self.now, self.node) => Awaited::There,
+            None => Awaited::No,
+        }
+    }
+
+    /// How likely a try is to save a record from being late.
+    fn weight(&self) -> f64 {
+        match self.awaited() {
+            Awaited::Here if self.is_near() => NEAR_WEIGHT,
+            Awaited::Here => 1.0,
+            Awaited::There => LISTENER_WEIGHT,
+            Awaited::No => IDLE_WEIGHT,
+        }
+    }
+
+    fn is_heard_within(&self, time: Duration) -> bool {
+        self.links.last_heard(self.node).is_some_and(|at| self.now < at + time)
+    }
+
+    fn is_near(&self) -> bool {
+        self.is_heard_within(seconds(NEAR_TIME))
+    }
+
+    /// Whether the teammate is so likely to be there that a full frame is worth the risk.
+    fn is_fresh(&self) -> bool {
+        let is_steady = self.now > self.links.met_at + seconds(UNSTEADY_TIME) || !self.scheduler.has_writers;
+        is_steady || self.is_heard_within(seconds(FRESH_TIME) + self.scheduler.latency())
+    }
+
+    /// When bulk may leave, if `debt` full frames of it may be sent ahead of time.
+    fn bulk_at(&self, debt: f64) -> Time {
+        let Scheduler { pacer, tempo, tuning, .. } = self.scheduler;
+        match self.links.neighbours.contains(self.node) && self.peer.has_window(tuning.window) {
+            true => pacer.ready_at(debt * tempo.full_frame.as_secs_f64()).max(self.stalled_until),
+            false => Time::NEVER,
+        }
+    }
+
+    /// When a frame without a record may follow the last. All nodes have such frames, and together they could jam the
+    /// channel for good.
+    fn backed_off(&self) -> Time {
+        let Self { scheduler, now, outlet, traffic, .. } = *self;
+        let everybody = outlet.own_air * ((scheduler.teammates.len() + 1) * scheduler.outlets.len()) as u32;
+        let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(scheduler.tuning.repeat_share);
+        outlet.after((scheduler.queue(now).min(everybody) * 3).max(fair))
+    }
+}
+
+fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds)
+}
