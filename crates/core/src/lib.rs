@@ -37,3 +37,4 @@ pub use node::{Config, Node, OpenError, Sender, Transmit};
 pub use offline::{Archive, Archived};
 pub use scheduler::Tuning;
 pub use status::*;
+pub use urgent::Coders;

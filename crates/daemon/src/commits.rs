@@ -4,6 +4,7 @@ use std::io;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use rille_core::Coders;
 use rille_log::{Commit, Committed};
 use tokio::sync::oneshot;
 
@@ -11,9 +12,11 @@ use tokio::sync::oneshot;
 const SLOW: Duration = Duration::from_millis(200);
 /// A disk that stays slow must not fill the log.
 const WARNING_GAP: Duration = Duration::from_secs(10);
+/// Coding this much takes no longer than waking another thread to do it during the fsync.
+const QUICK_BYTES: usize = 1024;
 
 pub struct Commits {
-    thread: mpsc::Sender<(Commit, oneshot::Sender<Committed>)>,
+    thread: mpsc::Sender<(Commit, Coders, oneshot::Sender<Committed>)>,
     /// When the running commit started, and where its outcome will come.
     running: Option<(Instant, oneshot::Receiver<Committed>)>,
     warned: Option<Instant>,
@@ -22,20 +25,26 @@ pub struct Commits {
 impl Commits {
     /// Starts the thread, which ends with this value. Tokio's pool would take twice the system calls for a commit.
     pub fn new() -> io::Result<Self> {
-        let (thread, commits) = mpsc::channel::<(Commit, oneshot::Sender<_>)>();
+        let (thread, commits) = mpsc::channel::<(Commit, Coders, oneshot::Sender<_>)>();
         std::thread::Builder::new().name("commit".into()).spawn(move || {
-            for (commit, outcome) in commits {
-                let _ = outcome.send(commit.run());
+            for (commit, coders, outcome) in commits {
+                let committed = commit.run();
+                coders.run();
+                let _ = outcome.send(committed);
             }
         })?;
         Ok(Self { thread, running: None, warned: None })
     }
 
-    pub fn start(&mut self, commit: Commit) {
+    /// The commit counts as finished once its time-sensitive records are coded too.
+    pub fn start(&mut self, commit: Commit, coders: Coders) {
         let (sender, outcome) = oneshot::channel();
         self.running = Some((Instant::now(), outcome));
         // If the thread has panicked, `finished` says so.
-        let _ = self.thread.send((commit, sender));
+        let _ = self.thread.send((commit, coders.clone(), sender));
+        if coders.bytes() > QUICK_BYTES {
+            tokio::task::spawn_blocking(move || coders.run());
+        }
     }
 
     pub fn is_running(&self) -> bool {

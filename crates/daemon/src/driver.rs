@@ -110,7 +110,7 @@ impl Driver {
                 link.send(now, &transmit);
             }
             if let Some(commit) = boot.node.poll_commit(clock.now(), clock.wall_ms()) {
-                commits.start(commit);
+                commits.start(commit, boot.node.coders());
             }
             boot.hand_out_notices();
             (boot.node.poll_at().min(link.next_look()), more_frames)

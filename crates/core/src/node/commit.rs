@@ -9,7 +9,7 @@ use rille_types::Time;
 use super::Node;
 use super::write::Accepted;
 use crate::tempo::{Class, ms};
-use crate::{Notice, store, urgent};
+use crate::{Coders, Notice, store, urgent};
 
 /// How long changes may wait that a restart would simply make again.
 pub const LAZY: Duration = Duration::from_secs(5);
@@ -88,6 +88,11 @@ impl Node {
         });
         self.counters.commits += 1;
         Some(self.store.begin_commit(wall_ms))
+    }
+
+    /// The coding that the running commit's time-sensitive records need. What is left when it ends is done on this thread.
+    pub fn coders(&self) -> Coders {
+        self.commits.running.iter().flat_map(|running| &running.writes).flat_map(Accepted::coders).collect()
     }
 
     /// After an error, fail every open call, drop the node and open it again as a new boot.

@@ -14,7 +14,7 @@ use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
 use crate::store::tombstone::{deleted_key, tombstone_key};
 use crate::store::{Section, Store};
 use crate::tempo::Class;
-use crate::urgent;
+use crate::urgent::{self, Coder};
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
 
 /// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.
@@ -39,7 +39,7 @@ pub struct Accepted {
     at: Time,
     receipts: Vec<Receipt>,
     /// Its time-sensitive records, by their place in `receipts`.
-    urgent: Vec<(usize, Record)>,
+    urgent: Vec<(usize, Record, Option<Coder>)>,
     /// All its records as they lie in their runs, one after another.
     encoded: Vec<u8>,
     /// How many of those bytes have been staged.
@@ -68,6 +68,10 @@ impl Accepted {
             None => self.places.push_back((no, place)),
         }
         id
+    }
+
+    pub fn coders(&self) -> impl Iterator<Item = Coder> {
+        self.urgent.iter().filter_map(|(.., coder)| coder.clone())
     }
 
     fn unstaged(&self) -> usize {
@@ -293,10 +297,9 @@ impl Node {
                     urgent::save_last(store, kind, version);
                 }
                 let expires = Some(self.urgent.expires(kind, born.0 as i64));
-                write.urgent.push((
-                    write.receipts.len(),
-                    Record { id, key: content.key.clone(), version, payload, expires },
-                ));
+                let record = Record { id, key: content.key.clone(), version, payload, expires };
+                let coder = (def.policy != Policy::None).then(|| Coder::new(def, &record));
+                write.urgent.push((write.receipts.len(), record, coder));
             }
             let key = deleted_key(&content.key).map(str::to_owned).unwrap_or(content.key);
             write.receipts.push(Receipt { id, key, version });
@@ -310,9 +313,9 @@ impl Node {
         now: Time,
         Accepted { call, at, mut receipts, urgent, .. }: Accepted,
     ) {
-        for (index, record) in urgent {
+        for (index, record, coder) in urgent {
             let receipt = &mut receipts[index];
-            receipt.id = self.urgent.publish(now, &mut self.store, record, at);
+            receipt.id = self.urgent.publish(now, &mut self.store, (record, coder), at);
             // It may have been put above a lost past, as may earlier writes. As a floor, the receipt must hide those.
             if self.schema[receipt.id.kind].policy == Policy::Latest {
                 receipt.version = receipt.id.seq;

@@ -12,7 +12,7 @@ use crate::wire::Coding;
 const MOST_BYTES: usize = 64 << 10;
 /// Deflate gains next to nothing on less.
 const LEAST_DEFLATED_BYTES: usize = 128;
-/// The fastest, since this runs between a write and its frame. Level 6 makes JSON only 3% smaller.
+/// The fastest, since this must end with the write's fsync. Level 6 makes JSON only 3% smaller.
 const DEFLATE_LEVEL: u8 = 1;
 
 /// The smaller of a record's plain and sparse forms.

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
-use super::feed::Held;
 use super::{Urgent, assemble};
 use crate::link::Links;
 use crate::store::Store;
@@ -93,15 +92,14 @@ impl Urgent {
     /// The first part of the living own record that would answer a wait for `receipt`.
     fn stand_in(&self, now: Time, Receipt { id, key, .. }: &Receipt) -> Option<u64> {
         let own = &self.feeds[self.find_feed(id.kind, self.me, id.boot).ok()?];
-        let seq_of = |part: &Held| Some(assemble(own, part.seq - part.index)?.id.seq);
         let position = match own.is_latest {
             true => own.position(own.newest(key).filter(|(version, _)| *version >= id.seq)?.1),
             // Records are in order, after those that were sent again with higher versions.
-            false => own.parts.partition_point(|part| part.superseded || seq_of(part) < Some(id.seq)),
+            false => own.parts.partition_point(|part| part.superseded || part.record_seq < id.seq),
         };
         let part = own.parts.get(position).filter(|part| part.index == 0 && part.is_live(now))?;
-        let record = assemble(own, part.seq)?;
-        (if own.is_latest { record.key == *key } else { record.id.seq == id.seq }).then_some(part.seq)
+        let is_it = if own.is_latest { own.newest(key)?.1 == part.seq } else { part.record_seq == id.seq };
+        is_it.then_some(part.seq)
     }
 
     /// The first part of the record to ask about. A busy key's newest version may never have left when a frame is made.
@@ -112,8 +110,8 @@ impl Urgent {
         let has_left = |parts: Range<usize>| own.parts.range(parts).all(|part| part.aired < Time::NEVER);
         let mut versions =
             own.parts.iter().rev().take_while(|part| part.seq >= line).filter(|part| part.line == line);
-        let first = versions.find(|part| own.record_at(part.seq).is_some_and(has_left))?.seq;
-        (assemble(own, first)?.id.seq >= receipt.id.seq).then_some(first)
+        let first = versions.find(|part| own.record_at(part.seq).is_some_and(has_left))?;
+        (first.record_seq >= receipt.id.seq).then_some(first.seq)
     }
 
     /// Ends the waits whose records have expired.

@@ -61,6 +61,8 @@ pub struct Held {
     pub seq: u64,
     pub index: u64,
     pub count: u64,
+    /// At the origin, the sequence of its record, which can so be found without decoding any.
+    pub record_seq: u64,
     /// A form that stands alone.
     pub coding: Coding,
     pub bytes: Bytes,

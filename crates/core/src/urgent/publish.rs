@@ -8,11 +8,10 @@ use rille_types::{NodeSet, Policy, Time, TypeId};
 use super::feed::Held;
 use super::load::Context;
 use super::thinning::Outgoing;
-use super::{Channel, Ticket, Urgent, coding};
-use crate::codec::Put;
+use super::{Channel, Coder, Ticket, Urgent, coding};
 use crate::link::Links;
 use crate::store::Store;
-use crate::wire::{Coding, Draft, Part, SEAL_BYTES};
+use crate::wire::{Draft, Part, SEAL_BYTES};
 use crate::{Record, RecordId, Refusal, Write};
 
 /// The room that a frame keeps for its preamble and acknowledgements beside one part.
@@ -21,6 +20,8 @@ const FRAME_RESERVE_BYTES: usize = 24;
 const SMALL_FRAME_BYTES: usize = 1000;
 /// So many parts in a row are seldom lost to every neighbour, so if none has them they are still in the radio.
 const UNHEARD_PARTS: usize = 8;
+/// A delta is made for the listeners of one frame, on the node's thread. This keeps it to about 10 µs.
+const MOST_DELTA_BYTES: usize = 4096;
 
 impl Urgent {
     /// Counts the time-sensitive ones among `records` against the air that they may take, or refuses all. Returns a
@@ -76,15 +77,34 @@ impl Urgent {
         self.reports.fill_own(now, links, audience, draft);
     }
 
-    /// Takes a durable record of this node's, written at `born`. A `latest` one gets its version as its sequence.
-    pub fn publish(&mut self, now: Time, store: &mut Store, mut record: Record, born: Time) -> RecordId {
+    /// Takes a durable record of this node's, written at `born`, with its coder if that has had time to run. A `latest`
+    /// one gets its version as its sequence.
+    pub fn publish(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        (mut record, coder): (Record, Option<Coder>),
+        born: Time,
+    ) -> RecordId {
         self.versions.raise(store, &mut record);
-        match self.schema[record.id.kind].policy {
+        let def = &self.schema[record.id.kind];
+        if def.policy == Policy::Latest {
+            record.id.seq = record.version;
+        }
+        let outgoing = || {
+            let coder = coder.filter(|coder| coder.version == record.version);
+            Outgoing {
+                coder: coder.unwrap_or_else(|| Coder::new(def, &record)),
+                record: record.clone(),
+                born,
+                since: born,
+            }
+        };
+        match def.policy {
             Policy::None => {}
-            Policy::All => self.add_to_feed(now, Outgoing { record: record.clone(), born, since: born }),
+            Policy::All => self.add_to_feed(now, outgoing()),
             Policy::Latest => {
-                record.id.seq = record.version;
-                self.thinning.entry(record.id.kind).or_default().hold(record.clone(), born);
+                self.thinning.entry(record.id.kind).or_default().hold(outgoing());
                 self.release(now, record.id.kind, false);
             }
         }
@@ -160,14 +180,12 @@ impl Urgent {
     /// A plain record, if it may be sent as a delta. A listener must be able to hold it as one part without deflate.
     pub(super) fn for_deltas(&self, kind: TypeId, plain: &Bytes) -> Option<Bytes> {
         let fits = || plain.len() <= self.part_bytes() || coding::quick(plain).1.len() <= self.part_bytes();
-        (self.schema[kind].compress && fits()).then(|| plain.clone())
+        (self.schema[kind].compress && plain.len() <= MOST_DELTA_BYTES && fits()).then(|| plain.clone())
     }
 
-    fn add_to_feed(&mut self, now: Time, Outgoing { record, born, since }: Outgoing) {
+    fn add_to_feed(&mut self, now: Time, Outgoing { record, coder, born, since }: Outgoing) {
         let kind = record.id.kind;
-        let plain = encode(&record, self.schema[kind].policy);
-        let (coding, bytes) =
-            if self.schema[kind].compress { coding::alone(&plain) } else { (Coding::Plain, plain.clone()) };
+        let ((coding, bytes), plain) = (coder.coded(), coder.plain);
         self.load.note_coded(kind, bytes.len() as f64 / plain.len() as f64);
         let (size, for_deltas) = (self.cut_bytes(bytes.len()), self.for_deltas(kind, &plain));
         let index = self.open_feed(kind, self.me, self.boot);
@@ -187,6 +205,7 @@ impl Urgent {
                 seq: first + index,
                 index,
                 count,
+                record_seq: record.id.seq,
                 coding,
                 bytes: bytes.slice_ref(slice),
                 record: for_deltas.clone(),
@@ -206,15 +225,4 @@ impl Urgent {
             own.note_version(&record, first);
         }
     }
-}
-
-fn encode(record: &Record, policy: Policy) -> Bytes {
-    let mut out = Vec::with_capacity(record.key.len() + record.payload.len() + 16);
-    if policy == Policy::All {
-        out.put_varint(record.id.seq);
-    }
-    out.put_varint(record.version);
-    out.put_sized(record.key.as_bytes());
-    out.extend_from_slice(&record.payload);
-    out.into()
 }

@@ -94,6 +94,7 @@ impl Urgent {
             seq: part.seq,
             index: part.index,
             count: part.count,
+            record_seq: 0,
             coding,
             bytes,
             record: plain.and_then(|plain| self.for_deltas(kind, &plain)),

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rille_types::Time;
 
+use super::Coder;
 use crate::Record;
 use crate::tempo::ms;
 use crate::wire::Part;
@@ -22,6 +23,7 @@ const FRAME_WAIT: Duration = ms(50);
 /// A record that is ready for its feed.
 pub struct Outgoing {
     pub record: Record,
+    pub coder: Coder,
     pub born: Time,
     /// The birth of the oldest version that it stands in for, from which the deadline counts.
     pub since: Time,
@@ -39,9 +41,9 @@ pub struct Thinning {
 
 impl Thinning {
     /// Takes a new version, in place of any that is held for its key.
-    pub fn hold(&mut self, record: Record, born: Time) {
-        let since = self.held.get(&record.key).map_or(born, |skipped| skipped.since);
-        self.held.insert(record.key.clone(), Outgoing { record, born, since });
+    pub fn hold(&mut self, version: Outgoing) {
+        let since = self.held.get(&version.record.key).map_or(version.since, |skipped| skipped.since);
+        self.held.insert(version.record.key.clone(), Outgoing { since, ..version });
     }
 
     pub fn is_held(&self, key: &str) -> bool {

@@ -110,7 +110,7 @@ impl Urgent {
             let born = record
                 .expires
                 .map_or(now, |expires| expires - (self.expires(record.id.kind, 0) - Time::ZERO));
-            self.publish(now, store, Record { version: 0, ..record }, born);
+            self.publish(now, store, (Record { version: 0, ..record }, None), born);
         }
     }
 }

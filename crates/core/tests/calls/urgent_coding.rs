@@ -114,3 +114,20 @@ fn a_stream_of_deltas_arrives_whole_over_a_lossy_link_and_is_replicated() {
     assert!(script.notices[0].contains(&Notice::Replicated(call)));
     assert_eq!(script.export(2, kind).pop().unwrap(), written.pop());
 }
+
+#[test]
+fn another_thread_can_code_a_record_while_its_commit_runs() {
+    let (mut script, kind, _) = team(2, Policy::Latest);
+    let payload = br#"{"state": "driving", "heading": 0.25}, "#.repeat(50);
+    let sent = script.nodes[0].counters().sent.urgent;
+    script.call_write(0, kind, &[("k", &payload)]).unwrap();
+    let commit = script.nodes[0].poll_commit(script.now, script.wall_ms).unwrap();
+    let coders = script.nodes[0].coders();
+    assert!(coders.bytes() > payload.len());
+    std::thread::spawn(move || coders.run()).join().unwrap();
+    assert_eq!(script.nodes[0].coders().bytes(), 0);
+    script.nodes[0].handle_commit(script.now, commit.run()).unwrap();
+    (0..100).for_each(|_| script.step());
+    assert_eq!(script.get(1, kind, "k"), Some(payload));
+    assert!(script.nodes[0].counters().sent.urgent - sent < 500);
+}

@@ -1,0 +1,64 @@
+//! Codes this node's time-sensitive records on other threads, while their commit runs.
+//!
+//! A record is coded once, by whichever thread asks first. So a driver that runs no [`Coders`] gets the same frames.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use rille_types::{Policy, TypeDef};
+
+use super::coding;
+use crate::Record;
+use crate::codec::Put;
+use crate::wire::Coding;
+
+/// One record, on its way from its plain bytes to the form in which it stands alone.
+#[derive(Clone)]
+pub struct Coder {
+    /// The version that those bytes have.
+    pub version: u64,
+    pub plain: Bytes,
+    coded: Arc<OnceLock<(Coding, Bytes)>>,
+}
+
+/// The coding that the records of a commit need before they are sent. A driver may do it on other threads.
+#[derive(Clone, Default)]
+pub struct Coders(Vec<Coder>);
+
+impl Coder {
+    pub fn new(def: &TypeDef, record: &Record) -> Self {
+        let mut plain = Vec::with_capacity(record.key.len() + record.payload.len() + 16);
+        if def.policy == Policy::All {
+            plain.put_varint(record.id.seq);
+        }
+        plain.put_varint(record.version);
+        plain.put_sized(record.key.as_bytes());
+        plain.extend_from_slice(&record.payload);
+        let plain = Bytes::from(plain);
+        let coded =
+            if def.compress { OnceLock::new() } else { OnceLock::from((Coding::Plain, plain.clone())) };
+        Self { version: record.version, plain, coded: Arc::new(coded) }
+    }
+
+    pub fn coded(&self) -> (Coding, Bytes) {
+        self.coded.get_or_init(|| coding::alone(&self.plain)).clone()
+    }
+}
+
+impl Coders {
+    /// The bytes that are yet to be coded.
+    pub fn bytes(&self) -> usize {
+        self.0.iter().filter(|coder| coder.coded.get().is_none()).map(|coder| coder.plain.len()).sum()
+    }
+
+    /// Returns once all are coded, by this thread or another.
+    pub fn run(&self) {
+        self.0.iter().for_each(|coder| drop(coder.coded()));
+    }
+}
+
+impl FromIterator<Coder> for Coders {
+    fn from_iter<I: IntoIterator<Item = Coder>>(coders: I) -> Self {
+        Self(Vec::from_iter(coders))
+    }
+}
