@@ -258,3 +258,23 @@ fn a_value_that_was_skipped_for_a_successor_which_only_a_retired_node_had_reache
         assert_eq!(team.history(node, LATEST), records(["kept"]));
     }
 }
+
+#[test]
+fn a_retired_node_that_sends_in_vain_keeps_no_teammate_from_sending() {
+    // In some of these rounds the retired node's turn comes first.
+    for round in 0..8 {
+        let mut team = Script::new(5, None);
+        team.write(RETIRED, ALL, "", &[0xa5; 3000]);
+        let (mut team, _) = retire_in(team);
+        team.run(15);
+        team.in_range.fill(true);
+        team.run(10);
+        (0..round * 13).for_each(|_| team.step());
+        // Its teammates have pledged to take nothing from it up to the hole that they gave up.
+        let node = round % 2;
+        team.damage_first(node, &[0xa5; 100]);
+        assert_eq!(team.history(node, ALL), [], "the read finds the damage");
+        team.run(1);
+        assert_eq!(team.history(node, ALL).first(), Some(&Some(vec![0xa5; 3000])), "round {round}");
+    }
+}
