@@ -82,3 +82,23 @@ fault = [{ at = "1s", node = "b", kind = "full-disk", for = "90s", free = 0 }]"#
     simulation.run_until(seconds(119));
     assert_eq!(simulation.status(NodeId(0)).unwrap().peers[0].owed_mission_critical, 0);
 }
+
+#[test]
+fn a_level_team_knows_that_it_owes_nothing_although_acknowledgements_were_lost() {
+    for seed in 1..=10 {
+        let body = format!(
+            r#"seed = {seed}
+            duration = "90s"
+            settle = "5m"
+            radio = {{ rate_bps = 100_000, broadcast = false, loss = 0.3, unicast_retries = 0 }}
+            outages = {{ scope = "link", up = 0.5, mean_up = "5s" }}
+            load = [{{ type = "finding", nodes = ["a", "b", "c", "d", "e"], every = "10s", bytes = 50 }}]"#
+        );
+        let mut simulation = start(&scenario("abcde", &body));
+        simulation.run_until(seconds(200));
+        for node in 0..5 {
+            let peers = simulation.status(NodeId(node)).unwrap().peers;
+            assert!(peers.iter().all(|peer| peer.owed_mission_critical == 0), "seed {seed}: {peers:?}");
+        }
+    }
+}

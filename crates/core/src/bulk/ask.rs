@@ -25,8 +25,8 @@ const SUMMARY_BYTES: usize = 20;
 const QUIET_BEACONS: u32 = 3;
 /// Neighbours are reminded of a hole once in the time that it takes to send its bytes this often.
 const REMINDER_FLIGHTS: u32 = 3;
-/// A listener on a faint link is asked only after this long. At the usual 4 s, questions took 3% of the air in `faint`.
-const FAINT_PATIENCE: Duration = Duration::from_secs(30);
+/// A neighbour that seems to lack bytes is asked only after this long. At 4 s, questions took 3% of the air in `faint`.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
 pub struct FollowUps {
     /// The runs that wait for air, oldest first.
@@ -104,15 +104,14 @@ impl Bulk {
             cx.links.session(*node).since.max(self.follow_ups.introduced_at[node.index()]) + patience < cx.now
         };
         let quiet: NodeSet = cx.links.neighbours.iter().filter(is_quiet).collect();
-        let faint = quiet - cx.links.earshot(cx.store.me);
         for no in cx.bulk_runs() {
             let run = &cx.store[no];
-            // Bytes that have arrived, are pruned or are left to a relay are not sent again, so only a question shows
-            // that a node is past them.
+            // Bytes that have arrived or are pruned are not sent again, so only a question shows that a node is past
+            // them. Any others may be left to a relay or to another holder, which knows that they have arrived.
             let View { known, nodes, spread, .. } = &mut self.views[no as usize];
             let is_unconfirmed = |node: &NodeId| {
                 let (acked, told_at) = (run.acked[node.index()], nodes[node.index()].told_at);
-                let is_left = faint.contains(*node) && told_at + FAINT_PATIENCE < cx.now;
+                let is_left = told_at + LONGEST_SILENCE < cx.now;
                 let is_unsent = || is_left || acked < run.pruned || spread.at(acked).done.contains(*node);
                 acked < run.end && told_at + PATIENCE < cx.now && is_unsent()
             };
