@@ -292,8 +292,11 @@ the Python client, without reading the core.
 - **A subscriber that mirrors every origin kept deleted values,** when the deleting node wrote the key again before the subscriber had
   read. The documents allowed that, but also recommended such a mirror. The deletion is now delivered.
 - **A crawl after a restore,** in seed 4 on `cea4eaa`: the last 1,574 bytes took 83 s over an idle radio, while the retired node sent
-  30 kB. The run failed the check that a level team falls quiet. The cause was not established. That check's last two samples were then
-  15 s apart, and are now two, so a crawl as thin as that may pass.
+  30 kB. The run failed the check that a level team falls quiet. The records show that all five teammates owed those bytes to one
+  node and hardly sent them. That fits a listener that has pledged to refuse the retired node, whose repeats made the others take
+  the bytes to be on their way. `6d4b096` counts on nothing that a retired node sends. In a scripted team on a perfect radio, 3 kB
+  took up to 2.1 s without it and 0.34 s with it, over 24 rounds, and a test keeps that. The 83 s themselves were not reproduced.
+  The audit's last two samples were then 15 s apart, and are now two, so a crawl as thin as that may pass it.
 
 ### Wrong guesses
 

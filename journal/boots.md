@@ -100,6 +100,11 @@ node. Both cursors gave all 66 records once and in order, after 18 s: the old bo
 - A run's end is not saved, and its acknowledgements are. After damage to its last commit, the next boot continued the run below
   what a peer had acknowledged, and its first record counted as replicated. 4,000 disk cases had not shown it. Asking where else
   a position can outlive the end did. Opening now raises the end, a damaged log is never continued, and it is an invariant.
+- A run's entry says how many boots it has, and went with each commit that added bytes, but not with those that compaction moved.
+  With both checkpoints damaged, a node kept three boots' bytes under an entry that listed one. It told the team that the first
+  boot was longer than it was, so the intact origin took itself to be behind (disk seed 5304077). Compaction now repeats the entry,
+  and so does each commit of the pages. Damage to every copy that spares the bytes would still do this. Saving the run's end in its
+  entry would show that, but each table that holds a position would then have to be cut back with the run, so it was not built.
 - After a restart, a node cannot assume that peers have nothing of its run. Assuming that they have all of it would have hidden
   the backlog from `status`. It now assumes what they had acknowledged, and only if that is all or the run is the claims'.
 

@@ -47,6 +47,28 @@ What did not help:
 - **A first rule for leaving a listener to a neighbour** would have left each of two listeners behind faint links to the
   other. A faint link now counts only on a shortest way.
 
+## What is left to another
+
+Twice a node left a job to a teammate that was not going to do it, and nothing brought it back.
+
+**A hole must be sent or given up.** The only node that had not pruned some records was on a faint link with an emptied listener.
+It left that listener to nearer nodes, which had nothing to pass on, and the listener waited for it for good (disk seed 4002205).
+The sender could look at what the nearer nodes have pruned, but it does not know that of a relay two hops on. So the listener
+decides: after 30 s it counts only on holders that it hears well, if there are any, as it already did for absent ones. The
+records are owed to nobody, so a gap is right.
+
+**A lost acknowledgement must be asked for.** A holder learns of one by sending the bytes again, unless they are the duty of
+another holder, which knows that they have arrived. Only listeners on faint links were asked. Now any neighbour is, after 30 s
+of silence about a run that it seems to lack. In disk seeds 1 to 700, from when the team had settled until every node had every
+acknowledgement:
+
+| | within 30 s | within 300 s | later, if ever |
+| --- | --- | --- | --- |
+| Asking faint listeners | 665 | 32 | 3 |
+| Asking all | 697 | 3 | 0 |
+
+In the two slowest that are left, the silent node was no neighbour. Acknowledgements are passed on one at a time.
+
 ## What only a whole shift showed
 
 All of the above was judged on runs of six minutes. The first eight-hour `kestrel` then delivered 0.73 where 0.3.0 has 0.81, with 16%
