@@ -114,7 +114,7 @@ tuning! {
     /// Without broadcast, the share that the team's frames for new values may take.
     value_share = 0.5,
     /// The share in which writers of time-sensitive records probe for absent nodes.
-    probe_share = 0.5,
+    probe_share = 0.4,
     /// The share in which all other nodes do.
     idle_probe_share = 0.05,
     /// The gap between those probes for one node.

@@ -40,8 +40,8 @@ const RECEIPT_TIME: f64 = 0.1;
 const MEETING_TIME: f64 = 0.7;
 /// The team's share for bulk and summaries while all neighbours are new. Records and greetings need the rest.
 const MEETING_SHARE: f64 = 0.125;
-/// It is not held back while no more than this share of them are, or links that keep changing would stop it.
-const USUAL_NEWNESS: f64 = 0.1;
+/// This many new neighbours do not count, or links that keep changing would stop it.
+const USUAL_NEWNESS: f64 = 1.0;
 /// The seconds of a record's deadline that its tries may spend waiting for other nodes' frames.
 const WAITING_TIME: f64 = 0.4;
 /// What an absent teammate adds to those tries, beside one that is present. It gets fewer, but they are in vain.
@@ -58,6 +58,7 @@ pub struct Unicast {
     probes: Probes,
     writers: Writers,
     frames_heard: u64,
+    heard_at: Time,
     /// When the last bulk or summary is paid for from the share of a meeting.
     meeting_paid_at: Time,
     /// The mean wait for the channel, in seconds, that leaves time for all the tries of a record.
@@ -72,6 +73,7 @@ impl Unicast {
             probes: Probes::new(team_size, tuning),
             writers: Writers::new(me, team_size, now),
             frames_heard: 0,
+            heard_at: now,
             meeting_paid_at: now,
             longest_wait: 0.0,
         }
@@ -112,10 +114,17 @@ impl Scheduler {
         Tries::new(risk, self.slots.clock.latency().unwrap_or_default())
     }
 
+    /// Whether all links seem to be down: nobody has been heard since two neighbours, or all, promised a frame.
+    fn is_cut_off(&self, now: Time, links: &Links) -> bool {
+        let sessions = links.neighbours.iter().map(|node| links.session(node));
+        let overdue = sessions.filter(|session| session.is_overdue(now - self.latency()));
+        overdue.clone().count() == links.neighbours.len()
+            || overdue.filter(|session| session.expected_by > self.unicast.heard_at).count() >= 2
+    }
+
     /// Whether nothing shows that this node's frames get anywhere. Its radio, or the channel, may then be full.
     fn is_blind(&self, now: Time, links: &Links) -> bool {
-        let is_overdue = |node| links.session(node).is_overdue(now - self.latency());
-        self.unicast.radio.is_stalled(now, links.neighbours.len()) || links.neighbours.iter().all(is_overdue)
+        self.unicast.radio.is_stalled(now, links.neighbours.len()) || self.is_cut_off(now, links)
     }
 
     pub(super) fn fill_receipt(&self, now: Time, links: &Links, grant: &Grant, draft: &mut Draft) {
@@ -169,7 +178,7 @@ impl Scheduler {
             let age = |node| (now - links.session(node).since).as_secs_f64();
             let new: f64 = links.neighbours.iter().map(|node| (-age(node) / MEETING_TIME).exp()).sum();
             let neighbours = links.neighbours.len() as f64;
-            let newness = (new / neighbours.max(1.0) - USUAL_NEWNESS).max(0.0);
+            let newness = (new - USUAL_NEWNESS).max(0.0) / neighbours.max(1.0);
             *meeting_paid_at =
                 now.max(*meeting_paid_at) + air.mul_f64(newness * (neighbours + 1.0) / MEETING_SHARE);
         }
@@ -180,6 +189,7 @@ impl Scheduler {
         if self.broadcast {
             return;
         }
+        self.unicast.heard_at = now;
         let Heard { from, arrived, bytes, items, .. } = *heard;
         let (air, target) = (self.airtime(bytes), self.queue_target());
         let Unicast { peers, radio, probes, writers, frames_heard, .. } = &mut self.unicast;

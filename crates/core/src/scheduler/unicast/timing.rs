@@ -40,7 +40,7 @@ const EARLY: f64 = 0.3;
 /// has a record, or it would always be making way.
 const WAY_WAIT: f64 = 0.06;
 const BUSY_WAY_WAIT: f64 = 0.15;
-/// It also does for a near teammate that has missed the tries of this many seconds, as behind a hidden node's bulk.
+/// It also does for a teammate that is heard and has missed the tries of this many seconds, as behind a hidden node's bulk.
 const STUCK_TIME: f64 = 0.15;
 
 /// What the next frame for one teammate is worked out from.
@@ -55,6 +55,7 @@ struct Asking<'a> {
     peer: &'a Peer,
     demand: &'a Demand,
     is_blind: bool,
+    is_cut_off: bool,
     /// Until when all bulk waits.
     stalled_until: Time,
 }
@@ -70,6 +71,7 @@ impl Scheduler {
         let stalls = self.unicast.peers.iter().map(|peer| peer.stalled_until(self.tuning.window));
         let (is_blind, stalled_until) =
             (self.is_blind(now, links), stalls.fold(self.unicast.meeting_paid_at, Time::max));
+        let is_cut_off = !links.neighbours.is_empty() && self.is_cut_off(now, links);
         self.outlets.iter().zip(demands).enumerate().filter_map(move |(index, (outlet, demand))| {
             let (node, scheduler) = (outlet.to?, self);
             let peer = &self.unicast.peers[node.index()];
@@ -84,6 +86,7 @@ impl Scheduler {
                 peer,
                 demand,
                 is_blind,
+                is_cut_off,
                 stalled_until,
             })
         })
@@ -163,7 +166,7 @@ impl Scheduler {
         let wait = tries.sum::<f64>() * self.unicast.radio.contention(now);
         wait > WAY_WAIT + BUSY_WAY_WAIT * self.unicast.writers.own_duty()
             || awaited().any(|(asking, records)| {
-                asking.is_near()
+                asking.links.last_heard(asking.node) > Some(records.born)
                     && asking.peer.is_missing_frames()
                     && now > records.born + seconds(STUCK_TIME)
             })
@@ -202,6 +205,7 @@ impl Asking<'_> {
         // The echo that opens a session shows that the link works both ways.
         let is_new = links.heard.contains(node) && now < links.session(node).opened_at + DEADLINE;
         !links.neighbours.contains(node) && !is_new
+            || self.is_cut_off
             || now >= self.peer.silent_at
             || links.session(node).is_overdue(now - scheduler.latency())
     }
