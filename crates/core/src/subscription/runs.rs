@@ -78,6 +78,19 @@ impl RunCursor {
 
     /// The marks of a subscriber that has read all that it can. What waits here behind a hole is still to come.
     pub fn token_of_all(store: &mut Store, kinds: &[TypeId]) -> Token {
+        let durable = |store: &Store| -> u64 {
+            kinds.iter().flat_map(|kind| store.runs_of(*kind)).map(|(_, run)| run.durable()).sum()
+        };
+        // Looking for a run's last record can find damage. Marks from before and after that would contradict each other.
+        loop {
+            let (before, token) = (durable(store), Self::marks_of_all(store, kinds));
+            if durable(store) == before {
+                return token;
+            }
+        }
+    }
+
+    fn marks_of_all(store: &mut Store, kinds: &[TypeId]) -> Token {
         let is_started = |no: RunNo| store[no].rooted && store[no].durable() > 0 && !store.is_carried(no);
         let is_implied = |no: RunNo| {
             let implies = |&child: &RunNo| {

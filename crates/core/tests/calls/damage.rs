@@ -201,3 +201,18 @@ fn a_token_that_has_gone_on_to_the_next_boot_is_not_given_the_damaged_none_recor
     team.replace_disk(0, backup);
     assert_eq!(team.events(0, NONE, Start::Token(token)).len(), 0);
 }
+
+#[test]
+fn a_subscription_that_finds_damage_as_it_starts_now_begins_at_the_hole() {
+    let mut team = Script::new(2, None);
+    for payload in [&b"before"[..], b"damaged", b"after"] {
+        team.write(0, ALL, "", payload);
+    }
+    team.run(2);
+    team.damage_first(0, b"damaged");
+    let (subscription, _) = team.subscribe(0, ALL, Start::Now);
+    team.run(5);
+    let events = team.drain(0, subscription).into_iter();
+    let payloads: Vec<_> = events.map(|event| event.record.unwrap().payload).collect();
+    assert_eq!(payloads, [&b"damaged"[..], b"after"]);
+}
