@@ -16,6 +16,9 @@ pub(super) const GREETINGS: u8 = 8;
 pub(super) const PRESSED_TIME: Duration = ms(500);
 /// Where a round of echoes takes longer than this, the others then wait.
 const LONG_ROUND: Duration = ms(60);
+/// Where a loss is followed by another this often, a silence of up to this length may be a burst of them.
+const BURST_RISK: f64 = 0.5;
+const LONGEST_BURST: Duration = ms(3000);
 
 impl Links {
     /// Has a frame leave soon with an echo for `node`, and so with the highest version known of its past.
@@ -51,6 +54,11 @@ impl Links {
         (audience & self.unanswered).iter().filter(is_pressed).collect()
     }
 
+    /// How many nodes have such parts.
+    pub fn pressing(&self, now: Time) -> usize {
+        self.peers.iter().filter(|peer| now < peer.pressed_until).count()
+    }
+
     /// Whether any such part waits.
     pub fn is_holding_up(&self, now: Time) -> bool {
         !self.pressed(now, self.schema.team.everyone()).is_empty()
@@ -80,10 +88,18 @@ impl Links {
         self.peer(node).newest.is_some_and(without_session)
     }
 
-    /// Whether `node` has just come into range, and may have a session before this node does.
-    pub fn is_new_caller(&self, now: Time, node: NodeId) -> bool {
+    /// Whether `node` is heard, or may be listening all the same: it has just come into range and may have a session
+    /// before this node does, or it has just fallen silent, which a burst of losses may explain.
+    pub fn may_be_near(&self, now: Time, node: NodeId) -> bool {
         let peer = self.peer(node);
-        now < peer.called_at + PRESSED_TIME * 2 && !peer.other_roster && self.is_calling(now, node)
+        match self.is_calling(now, node) {
+            _ if self.heard.contains(node) => true,
+            true => now < peer.called_at + PRESSED_TIME * 2 && !peer.other_roster,
+            false => {
+                self.losses.radio_risk() > BURST_RISK
+                    && peer.session.as_ref().is_some_and(|session| now < session.heard_at + LONGEST_BURST)
+            }
+        }
     }
 
     /// Whether a node has just been heard that is not known to hear this one.

@@ -100,7 +100,7 @@ impl Links {
             type_askers: vec![NodeSet::EMPTY; schema.types.len()],
             sharing: vec![NodeSet::EMPTY; schema.types.len()],
             echo_round: tempo.echo_round,
-            pressed_gap: tempo.answer_gap.max(ms(20)),
+            pressed_gap: tempo.answer_gap.max(ms(5)),
             report_gap: tempo.idle_beacon * 3,
             schema,
             me,
@@ -247,7 +247,7 @@ impl Links {
         let has_moved = !was_heard || session.hears != preamble.hears;
         let wait = session.note_frame(now, arrived, envelope, preamble, airtime, frames);
         if !was_heard {
-            self.met_at = now;
+            (self.met_at, session.heard_since) = (now, now);
         }
         let renew = session.needs_echo(now, self.echo_round) || !session.kinds.is_known();
         self.heard.insert(from);

@@ -47,6 +47,8 @@ pub struct Session {
     pub hears: NodeSet,
     /// Since when it has been a neighbour.
     pub since: Time,
+    /// Since when it has been heard.
+    pub heard_since: Time,
 }
 
 impl Session {
@@ -77,6 +79,7 @@ impl Session {
             spoke_at: now,
             hears: NodeSet::EMPTY,
             since: now,
+            heard_since: now,
         }
     }
 

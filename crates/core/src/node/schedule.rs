@@ -90,7 +90,7 @@ impl Node {
         }
         let traffic = Traffic {
             pace: self.pace(now),
-            origins: self.urgent.origins(),
+            origins: self.urgent.writers(now, &self.links),
             last_written: self.urgent.last_written(),
         };
         loop {

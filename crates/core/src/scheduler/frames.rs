@@ -117,6 +117,7 @@ impl Scheduler {
     /// Notes a frame of a boot that has no session. It may be a replay.
     pub fn hear_stranger(&mut self, now: Time, links: &Links, heard: &Heard) {
         self.hear_addressed(now, links, heard, None);
+        self.own_queue.hear(heard.from, heard.arrived, self.airtime(heard.bytes), Duration::MAX, 0.0);
         if let Some((_, lead)) = self.clock_in(heard) {
             self.slots.hear_foreign(now, lead);
         }
@@ -129,7 +130,7 @@ impl Scheduler {
         let (air, has_bulk) = (self.airtime(bytes), items.iter().any(|item| matches!(item, Item::Mix(_))));
         self.hear_addressed(now, links, heard, Some(wait));
         let real_air = air.mul_f64((self.slowdown.factor() / self.slots.slowdown()).max(1.0));
-        self.own_queue.hear(heard.arrived, real_air, wait, links.losses.share(from));
+        self.own_queue.hear(from, heard.arrived, real_air, wait, links.losses.share(from));
 
         let (clock, mut entries) = (self.clock_in(heard), &[][..]);
         self.slots.note_air(

@@ -266,7 +266,7 @@ impl Scheduler {
 
     /// Whether bulk can hold up or destroy a pressing frame. Among neighbours it costs that no more than the short queue.
     pub fn is_bulk_in_the_way(&self, now: Time) -> bool {
-        !self.broadcast || self.is_guarded() || self.delay.queue(now) > self.queue_target()
+        !self.broadcast || self.is_guarded() && self.is_busy || self.delay.queue(now) > self.queue_target()
     }
 
     /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.

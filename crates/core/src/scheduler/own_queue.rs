@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rille_types::Time;
+use rille_types::{MAX_NODES, NodeId, Time};
 
 use crate::tempo::ms;
 
@@ -20,6 +20,9 @@ pub struct OwnQueue {
     /// The same beside the frames that it hears, and since when it has had frames waiting.
     empty_at: Time,
     busy_since: Time,
+    /// The frames that it has sent since, and those of each node that have been counted against them.
+    frames: u32,
+    turns: [u32; MAX_NODES],
     /// When a frame was last heard, and the airtime of the unscheduled frames since.
     heard_at: Time,
     blind_air: Duration,
@@ -27,7 +30,15 @@ pub struct OwnQueue {
 
 impl OwnQueue {
     pub fn new(now: Time) -> Self {
-        Self { drained_at: now, empty_at: now, busy_since: now, heard_at: now, blind_air: Duration::ZERO }
+        Self {
+            drained_at: now,
+            empty_at: now,
+            busy_since: now,
+            frames: 0,
+            turns: [0; MAX_NODES],
+            heard_at: now,
+            blind_air: Duration::ZERO,
+        }
     }
 
     pub fn drained_at(&self) -> Time {
@@ -46,16 +57,19 @@ impl OwnQueue {
     /// Notes a frame of this node's. `is_scheduled`: whether a home slot or the pacer has made room for it.
     pub fn push(&mut self, now: Time, air: Duration, is_scheduled: bool) {
         if self.empty_at <= now {
-            self.busy_since = now;
+            (self.busy_since, self.frames, self.turns) = (now, 0, [0; MAX_NODES]);
         }
+        self.frames += 1;
         (self.drained_at, self.empty_at) = (self.drained_at.max(now) + air, self.empty_at.max(now) + air);
         self.blind_air += if is_scheduled { Duration::ZERO } else { air };
     }
 
     /// Notes a frame that took `air` after it had waited for `wait`. Its sender's are lost at the rate `loss`.
-    pub fn hear(&mut self, arrived: Time, air: Duration, wait: Duration, loss: f64) {
+    pub fn hear(&mut self, from: NodeId, arrived: Time, air: Duration, wait: Duration, loss: f64) {
         (self.heard_at, self.blind_air) = (arrived, Duration::ZERO);
-        if self.empty_at > arrived - air {
+        // The radio serves the nodes about equally, so one that never pauses cannot keep this one's frames waiting.
+        if self.empty_at > arrived - air && self.turns[from.index()] * 2 < self.frames * 3 {
+            self.turns[from.index()] += 1;
             self.empty_at += air.min(arrived - self.busy_since).div_f64(1.0 - loss.min(0.5));
         }
         // It found the channel free, which ends any error in the count.

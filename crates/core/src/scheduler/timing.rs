@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rille_types::Time;
+use rille_types::{DEADLINE, Time};
 
 use super::outlet::Outlet;
 use super::unicast::Awaited;
@@ -13,8 +13,9 @@ use super::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
 use crate::link::Links;
 use crate::tempo::ms;
 
-/// This many frames may wait in the radio when one with a new record is added, and when any other is.
+/// This many frames of a large new record may wait in a radio that has the channel to itself.
 const NEW_FRAMES: u32 = 2;
+/// Beside other nodes' frames, one may wait when a new record's is added, and this much of one when any other is.
 const SPARE_FRAMES: f64 = 0.5;
 /// For that, a frame counts as no shorter than timers can keep to, and no longer than one of 1 Mbps.
 const FRAME_BOUNDS: [Duration; 2] = [ms(2), ms(14)];
@@ -233,7 +234,7 @@ impl Asking<'_> {
             0.0
         }));
         let drained_at = scheduler.own_queue.drained_at() - scheduler.tempo.full_frame * NEW_FRAMES;
-        let new_at = self.room_at(NEW_FRAMES.into());
+        let new_at = self.room_at(1.0);
         [
             (demand.overflow.max(drained_at).max(new_at), Reason::Overflow),
             (demand.record.max(served).max(shared).max(new_at), Reason::Record),
@@ -260,6 +261,10 @@ impl Asking<'_> {
         let Self { scheduler, now, outlet, traffic, .. } = *self;
         let everybody = outlet.own_air * ((scheduler.teammates.len() + 1) * scheduler.outlets.len()) as u32;
         let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(scheduler.tuning.repeat_share);
+        // Every node greets, whether it writes or not.
+        let is_bystander =
+            self.links.is_greeting(now) && traffic.last_written.is_none_or(|at| at + DEADLINE < now);
+        let fair = if is_bystander { fair.max(everybody * 3 / 2) } else { fair };
         outlet.after((scheduler.queue(now).min(everybody) * 3).max(fair)).max(scheduler.served_at)
     }
 

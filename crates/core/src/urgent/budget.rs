@@ -13,6 +13,12 @@ use crate::tempo::{Tempo, ms};
 const HELP_SHARE: f64 = 0.03;
 const SPARE_SHARE: f64 = 0.3;
 const LATE_SHARE: f64 = 0.4;
+/// The share for guesses, and the air that they get at once. They get half as much behind a queue of this length.
+const GUESS_SHARE: f64 = 0.3;
+const GUESS_BURST: f64 = 0.04;
+const GUESS_QUEUE: Duration = ms(20);
+/// About what a frame with one part has beside it.
+const FRAME_BYTES: usize = 60;
 /// Bulk pauses for about this share of the time at most. Where nearly every record is about to be late, as behind a
 /// slow disk, it would otherwise never move.
 const PAUSE_SHARE: f64 = 0.25;
@@ -45,6 +51,8 @@ pub struct Budget {
     spare: Bucket,
     help: Bucket,
     late: Bucket,
+    /// For copies of a node's own parts that may not be needed. It pays as if those who share it sent as much.
+    guesses: Bucket,
     /// The time for which bulk makes way, and when the last pause ends.
     pauses: Bucket,
     paused_until: Time,
@@ -59,6 +67,7 @@ impl Budget {
             team_size: team.nodes.len() as f64,
             spare: Bucket::new(SPARE_SHARE, SPARE_BURST, now),
             help: Bucket::new(HELP_SHARE, HELP_SHARE * BURST, now),
+            guesses: Bucket::new(GUESS_SHARE, GUESS_BURST, now),
             late: Bucket::new(LATE_SHARE, 0.0, now),
             pauses: Bucket::new(PAUSE_SHARE, PAUSE_SHARE * BURST, now),
             paused_until: Time::ZERO,
@@ -104,6 +113,20 @@ impl Budget {
             Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
             Reason::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
         }
+    }
+
+    /// From when there is air for a part that may not be needed.
+    pub fn guess_at(&self) -> Time {
+        self.guesses.solvent_at()
+    }
+
+    /// Pays for one of `bytes`, as one of `sharers`.
+    pub fn pay_guess(&mut self, now: Time, bytes: usize, opens_frame: bool, sharers: u32) {
+        let air =
+            if opens_frame { self.tempo.airtime(bytes + FRAME_BYTES) } else { self.tempo.bytes_time(bytes) }
+                .as_secs_f64();
+        let crowding = 1.0 + self.channel.queue.div_duration_f64(GUESS_QUEUE);
+        self.guesses.spend(now, air * f64::from(sharers) * crowding / self.channel.capacity);
     }
 
     /// From when there is air to help a neighbour that has missed so many of the origin's tries.

@@ -30,6 +30,8 @@ const HELP_WINDOW: usize = 3;
 /// Those out of the origin's range get one version of a busy key in this time, from one of this many relays.
 const RELAYED_VERSION_GAP: Duration = ms(380);
 const MOST_RELAYS: usize = 2;
+/// A stream is not passed on for this long after its origin or the listener has come into range.
+const MEETING_TIME: Duration = ms(300);
 /// Of each feed, this many parts are offered to one neighbour at a time.
 const WINDOW: usize = 48;
 
@@ -51,7 +53,12 @@ impl Urgent {
             let listeners = (audience & links.neighbours) - NodeSet::of(feed.origin);
             for node in listeners.iter().filter(|node| feed.acks[node.index()].frontier < feed.top()) {
                 let session = links.session(node);
-                if !session.kinds.shares(feed.kind) {
+                // Where groups with backlogs meet, each origin is about to reach the listener itself.
+                let is_new =
+                    |node| links.heard.contains(node) && now < links.session(node).heard_since + MEETING_TIME;
+                if !session.kinds.shares(feed.kind)
+                    || !feed.is_latest && (is_new(node) || is_new(feed.origin))
+                {
                     continue;
                 }
                 // A node that has just come into range may not have heard the origin yet.

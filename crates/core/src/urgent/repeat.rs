@@ -12,7 +12,7 @@ use rille_types::{NodeId, NodeSet, Time};
 
 use super::budget::{Budget, Channel};
 use super::feed::{Feed, Held};
-use super::relay::{self, GOOD_DELIVERY};
+use super::relay;
 use super::send::{Pick, Reason};
 use super::{DEADLINE, LAST_CALL, Urgent};
 use crate::link::Links;
@@ -26,22 +26,27 @@ const TRIES_A_ROUND: u32 = 6;
 const SPAN: Duration = ms(400);
 /// After this many rounds a listener has had its turn to acknowledge a part.
 const ANSWER_ROUNDS: f64 = 1.25;
-/// Copies that may not be needed wait for this many times the air that they take, with those of the other origins.
+/// Copies that may not be needed wait for this many times the air that they take.
 const PATIENCE: u32 = 4;
 /// Tries come no further apart in a round that is longer than this.
 const LONGEST_ROUND: Duration = ms(100);
 /// A link's measured loss counts as this many tries that succeeded, against those that a record has missed.
 const TRUSTED_TRIES: f64 = 3.0;
-/// The tries that a helper stands for if its link is far better than the origin's, and if the part is large.
-const FAINT_HELP: f64 = 10.0;
+/// A link that delivers less is left to the helpers, each of which then stands for any number of tries.
+const FAINT_DELIVERY: f64 = 0.35;
+const FAINT_HELP: f64 = 1000.0;
+/// The tries that a helper stands for if the part is large, and that all helpers are counted on for.
 const LARGE_HELP: f64 = 1.0 / 6.0;
+const SURE_HELP: f64 = 3.0;
+/// However good the link has been, a part that is still unacknowledged gets this many tries of its own.
+const LEAST_TRIES: f64 = 3.0;
+/// A try fails this often only where losses come in bursts.
+const BURST_RISK: f64 = 0.6;
 /// Where a try fails this often, bulk makes way even while its queue is short.
 const POOR_RISK: f64 = 0.3;
 /// A large part waits for a slot until its record is this old: if it was denied, and if it is only in doubt.
 const DENIED_PATIENCE: Duration = ms(200);
 const GUESS_PATIENCE: Duration = ms(300);
-/// A backlog is sent again on a guess only if that takes all origins together less air than this.
-const BACKLOG_GUESS: Duration = ms(30);
 /// An answer costs a frame too, so it is asked for only where it may spare more tries than this.
 const ASK_TRIES: f64 = 3.0;
 /// More tries than this fit only if they do not wait for a free slot.
@@ -97,9 +102,8 @@ struct Need<'a> {
     is_faint: bool,
     /// How many origins share the air for guesses.
     sharers: u32,
-    /// The bytes of the parts that are in doubt, and whether the first of them has been offered.
+    /// The bytes of the parts that are in doubt.
     doubtful_bytes: usize,
-    has_lead: bool,
     /// Whether the part at hand waits behind one that is too old for P6.
     is_backlog: bool,
 }
@@ -115,7 +119,7 @@ impl Urgent {
         pick: &mut impl FnMut(Pick),
     ) {
         let (feed, channel) = (&self.feeds[feed_index], self.budget.channel);
-        let session = links.heard.contains(node).then(|| links.session(node));
+        let session = links.peer(node).session.as_ref().filter(|_| !links.is_calling(now, node));
         if session.is_some_and(|session| !session.kinds.shares(feed.kind)) {
             return;
         }
@@ -137,14 +141,17 @@ impl Urgent {
             is_prompt,
             risk: links.losses.risk(node),
             unheard: (now - self.mutual_at[node.index()].max(since)).div_duration_f64(pace).floor(),
-            helpers: session.map_or(NodeSet::EMPTY, |_| relay::helpers(links, links.neighbours, node)),
-            is_faint: links.delivery(self.me, node) < GOOD_DELIVERY,
+            helpers: if links.heard.contains(node) {
+                relay::helpers(links, links.neighbours, node)
+            } else {
+                NodeSet::EMPTY
+            },
+            is_faint: links.delivery(self.me, node) < FAINT_DELIVERY,
             sharers: match is_prompt && now >= since + DEADLINE {
                 true => 1 + self.questions.askers_since(now - channel.round * 2),
-                false => self.origins() as u32,
+                false => self.writers(now, links) as u32,
             },
             doubtful_bytes: 0,
-            has_lead: false,
             is_backlog: false,
         };
         match feed.is_latest {
@@ -164,6 +171,11 @@ impl Need<'_> {
         let living = feed.lacking(node).filter(|(_, part)| part.is_live(now));
         let wanted: Vec<_> = feed.closing(now, node).chain(living).take(WINDOW).collect();
         let on_the_way = wanted.iter().filter(|(_, part)| !self.is_denied(part));
+        let asker = on_the_way
+            .clone()
+            .filter(|(_, part)| self.is_prompt && !part.is_young(now))
+            .min_by_key(|(_, part)| part.sent[node.index()])
+            .map(|(index, _)| *index);
         self.doubtful_bytes = on_the_way.map(|(_, part)| part.bytes.len()).sum();
         let mut room = self.flight_bytes().saturating_sub(self.doubtful_bytes);
         for (index, part) in wanted {
@@ -179,21 +191,22 @@ impl Need<'_> {
                         ..self.asking(reason, index, self.budget.open_at(reason))
                     });
                 }
-                (false, _) if is_backlog && !self.has_lead => {
-                    if self.is_prompt {
-                        let at = feed.sent[node.index()]
-                            + self.tempo.answer_gap * 3 / 2
-                            + self.tempo.full_frame * 2;
-                        let reason = if lag.is_some() { Reason::Guess } else { Reason::Late };
-                        pick(self.asking(reason, index, at.max(self.budget.open_at(reason))));
-                    }
+                // The part that has waited longest asks what has become of a backlog.
+                (false, _) if is_backlog && Some(index) == asker => {
+                    let at =
+                        feed.sent[node.index()] + self.tempo.answer_gap * 3 / 2 + self.tempo.full_frame * 2;
+                    let reason = if lag.is_some() { Reason::Guess } else { Reason::Late };
+                    let at = at.max(self.budget.open_at(reason));
+                    pick(if lag.is_some() {
+                        Pick {
+                            guessers: self.sharers,
+                            ..self.asking(reason, index, at.max(self.budget.guess_at()))
+                        }
+                    } else {
+                        self.asking(reason, index, at)
+                    });
                     lag.into_iter().for_each(|lag| self.offer(pick, index, lag));
-                    self.has_lead = true;
                 }
-                // Guesses at a long backlog would crowd out the parts that are known to be needed.
-                (false, _)
-                    if is_backlog
-                        && self.tempo.bytes_time(self.doubtful_bytes) * self.sharers > BACKLOG_GUESS => {}
                 (_, Some(lag)) => self.offer(pick, index, lag),
                 (true, None) => pick(self.asking(Reason::Late, index, self.budget.open_at(Reason::Late))),
                 (false, None) => {}
@@ -281,22 +294,27 @@ impl Need<'_> {
                 ..self.asking(Reason::Repeat, index, now)
             });
         }
-        // The first guess asks for an answer, which usually spares the others. They go together, and less often.
-        let is_lead = is_denied || !std::mem::replace(&mut self.has_lead, true);
-        let bytes = if is_lead { part.bytes.len() } else { self.doubtful_bytes };
+        let bytes = if is_denied { part.bytes.len() } else { self.doubtful_bytes.max(part.bytes.len()) };
         let rides_home = part.count == 1 && !self.is_backlog;
         let is_small = rides_home && self.fits_any_frame(part.bytes.len());
-        let missing = self.missing_tries(&race, lag, rides_home, is_small);
+        let (missing, likely) = self.missing_tries(&race, lag, rides_home, is_small);
 
         // Where answers take long, few tries are ever spared, and spread out they serve several versions.
         let usual_gap = (round.min(LONGEST_ROUND) / TRIES_A_ROUND).max(latency / 3);
         let frames_from = match () {
             () if rides_home => race.last_call - usual_gap.mul_f64(missing).min(SPAN),
-            () if part.count >= MANY_PARTS && is_lead || self.is_backlog || self.is_meeting() => sent,
+            () if part.count >= MANY_PARTS || self.is_backlog || self.is_meeting() => sent,
             () => race.last_call - DEADLINE / 2,
         };
+        // A quick answer ends the tries. Between guarded slots they collide, which is worth it only against bursts.
+        let is_cheap_to_hurry = latency < round / 2 && (!is_bulk_in_the_way || self.risk > BURST_RISK);
         let time_a_try = (race.last_call - now).div_f64(missing.max(1.0));
-        let gap = self.gap(bytes, usual_gap, (has_missed || self.is_meeting()).then_some(time_a_try));
+        let gap = self.gap(
+            part.bytes.len(),
+            bytes,
+            usual_gap,
+            (has_missed || self.is_meeting() || is_cheap_to_hurry).then_some(time_a_try),
+        );
         let again_at = sent + gap;
         let worth_at = match missing > 0.0 && frames_from.max(again_at) < race.last_call + latency / 2 {
             true => frames_from.max(again_at),
@@ -320,9 +338,9 @@ impl Need<'_> {
         let asks = missing > ASK_TRIES || !self.is_neighbour || part.count > 1;
         let reason = if is_needed { Reason::Repeat } else { Reason::Guess };
         let open_at = self.budget.open_at(reason);
-        let needs_many = (rides_home || self.is_backlog) && missing > HASTY_TRIES;
+        let needs_many = (rides_home || self.is_backlog) && likely > HASTY_TRIES;
         pick(Pick {
-            worth_at: worth_at.max(open_at),
+            worth_at: worth_at.max(if is_denied { open_at } else { self.budget.guess_at() }).max(open_at),
             asks: if asks { NodeSet::of(self.node) } else { NodeSet::EMPTY },
             hasty_at: match () {
                 () if has_missed || needs_many || part.count >= MANY_PARTS => now,
@@ -330,17 +348,24 @@ impl Need<'_> {
                 () => lag.since + GUESS_PATIENCE,
             },
             needs_way: is_at_risk
-                && (has_missed && missing > ASK_TRIES && is_bulk_in_the_way
+                && (has_missed && likely > ASK_TRIES && is_bulk_in_the_way
                     || self.is_neighbour
                         && rides_home
                         && needs_many
                         && (is_bulk_in_the_way || self.risk > POOR_RISK)),
+            guessers: if is_denied || is_cheap && worth_at > now { 0 } else { self.sharers },
             waits_since: if is_needed { Time::ZERO } else { sent },
             ..Pick::new(
                 reason,
                 self.feed_index,
                 index,
-                rides_at.min(worth_at).max(if is_cheap { Time::ZERO } else { open_at }),
+                rides_at.min(worth_at).max(if is_cheap {
+                    Time::ZERO
+                } else if is_denied {
+                    open_at
+                } else {
+                    open_at.max(self.budget.guess_at())
+                }),
             )
         });
     }
@@ -356,8 +381,8 @@ impl Need<'_> {
         Race { first_try, last_call: lag.since + LAST_CALL - latency / 2, misses }
     }
 
-    /// The tries that a part needs beyond those that come free.
-    fn missing_tries(&self, race: &Race, lag: Lag, rides_home: bool, is_small: bool) -> f64 {
+    /// The tries that a part needs beyond those that come free: to be safe, and if every helper does its part.
+    fn missing_tries(&self, race: &Race, lag: Lag, rides_home: bool, is_small: bool) -> (f64, f64) {
         let Channel { round, latency, .. } = self.channel;
         let free_tries = match rides_home {
             true => (race.last_call - race.first_try).div_duration_f64(round).floor() + 1.0,
@@ -375,14 +400,20 @@ impl Need<'_> {
         };
         let in_time = (1.0 - latency.div_duration_f64(DEADLINE)).max(0.0);
         let help = self.helpers.iter().filter(has_it).count() as f64 * each * in_time;
-        (-NINES / risk.log10() - self.unheard - free_tries - help).ceil().max(0.0)
+        let missing = |help: f64, least: f64| {
+            ((-NINES / risk.log10() - free_tries - help).max(least) - self.unheard).ceil().max(0.0)
+        };
+        let likely = missing(help, 0.0);
+        (if self.is_faint && is_small { likely } else { missing(help.min(SURE_HELP), LEAST_TRIES) }, likely)
     }
 
-    /// The time between copies of `bytes`. It is the `usual` one, or that which is `needed`, as far as there is air.
-    fn gap(&self, bytes: usize, usual: Duration, needed: Option<Duration>) -> Duration {
-        let frames = bytes.div_ceil(self.tempo.frame_bytes * 2 / 3).max(1) as u32;
-        let air = (self.tempo.bytes_time(bytes) + self.tempo.airtime(0) * frames) * self.sharers;
-        needed.map_or(usual, |needed| usual.min(needed.max(air * PATIENCE * 2))).max(air * PATIENCE)
+    /// The time between copies of a part of `own` bytes, among `all` that are in doubt. It is the `usual` one or that
+    /// which is `needed`, as far as there is air. The more is in doubt, the longer an answer is waited for.
+    fn gap(&self, own: usize, all: usize, usual: Duration, needed: Option<Duration>) -> Duration {
+        let answer = self.channel.latency + self.tempo.answer_gap + self.channel.round / 4;
+        let air = self.tempo.bytes_time(all);
+        let patience = (air * self.sharers * PATIENCE * 2).min(answer).max(air * (PATIENCE - 1));
+        needed.map_or(usual, |needed| usual.min(needed)).max(self.tempo.airtime(own) * PATIENCE).max(patience)
     }
 
     fn is_meeting(&self) -> bool {

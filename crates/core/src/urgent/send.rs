@@ -25,6 +25,8 @@ const FEEDBACK_BYTES: usize = 24;
 const ANSWER_BYTES: usize = 100;
 /// A new part waits for a slot until it is this old. On a slow channel there may be none that is long enough.
 const FRESH_PATIENCE: Duration = ms(180);
+/// From this long after its first copy, a part that may not be needed gets room beyond a frame's slot.
+const GUESS_ROOM_AGE: Duration = ms(150);
 
 /// Why a part is sent, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,9 +61,18 @@ pub struct Pick {
     pub hasty_at: Time,
     /// For a backlog, since when its neighbour has been one. The first to return is the first to run out of time.
     pub waits_since: Time,
+    /// If it may not be needed, how many origins share the air for such guesses.
+    pub guessers: u32,
 }
 
 impl Pick {
+    /// Its place in a frame. A repeat that only rides along must not take the room of one that the frame leaves for.
+    fn rank(&self, now: Time, broadcast: bool) -> (Reason, bool) {
+        let rides = self.worth_at > now
+            && (self.reason == Reason::Guess || self.reason == Reason::Repeat && broadcast);
+        (if rides { Reason::Guess } else { self.reason }, rides)
+    }
+
     /// One that asks for no frame as a repeat.
     pub fn new(reason: Reason, feed: usize, part: usize, at: Time) -> Self {
         Self {
@@ -74,6 +85,7 @@ impl Pick {
             needs_way: false,
             hasty_at: Time::NEVER,
             waits_since: Time::ZERO,
+            guessers: 0,
         }
     }
 }
@@ -129,7 +141,10 @@ impl Urgent {
         let mut counted = Vec::new();
         self.pick_own(now, links, audience, &mut |pick| {
             let feed = &self.feeds[pick.feed];
-            if (pick.worth_at <= now || pick.reason == Reason::Repeat && pick.at <= now)
+            let is_old_guess = pick.reason == Reason::Guess
+                && self.schema.team.radio.broadcast
+                && now > feed.parts[pick.part].aired + GUESS_ROOM_AGE;
+            if (pick.worth_at <= now || (pick.reason == Reason::Repeat || is_old_guess) && pick.at <= now)
                 && !counted.contains(&(pick.feed, pick.part))
                 && due.bytes < self.tempo.frame_bytes
             {
@@ -171,6 +186,11 @@ impl Urgent {
         (self.feeds.iter().map(|feed| feed.origin).collect::<NodeSet>() | NodeSet::of(self.me)).len()
     }
 
+    /// The same, but no fewer than are calling at a first meeting.
+    pub fn writers(&self, now: Time, links: &Links) -> usize {
+        self.origins().max(1 + links.pressing(now))
+    }
+
     /// Notes a pause of bulk, and keeps the parts that P6 does not cover out of frames as long.
     pub fn make_way(&mut self, now: Time, until: Time) {
         self.budget.pause(now, until);
@@ -198,9 +218,7 @@ impl Urgent {
                     });
                 }
             }
-            for node in
-                audience.iter().filter(|node| links.heard.contains(*node) || links.is_new_caller(now, *node))
-            {
+            for node in audience.iter().filter(|node| links.may_be_near(now, *node)) {
                 if own.acks[node.index()].frontier < own.top() {
                     self.pick_repeats(now, links, feed, node, pick);
                 }
@@ -259,7 +277,14 @@ impl Urgent {
         picks.sort_by_key(|pick| {
             let feed = &self.feeds[pick.feed];
             let priority = Reverse(self.schema[feed.kind].priority);
-            (pick.reason, priority, pick.waits_since, feed.parts[pick.part].born, pick.feed, pick.part)
+            (
+                pick.rank(now, self.schema.team.radio.broadcast),
+                priority,
+                pick.waits_since,
+                feed.parts[pick.part].born,
+                pick.feed,
+                pick.part,
+            )
         });
 
         // Feedback goes ahead of pressing parts only when it is asked for. Otherwise a little room is kept for it.
@@ -278,13 +303,18 @@ impl Urgent {
         let confirmation_bytes = self.confirmation_bytes(now, links, audience);
         let needs_way = self.budget.may_pause(now) && picks.iter().any(|pick| pick.needs_way);
         let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
-        let mut crowded_out = 0;
-        for Pick { reason, feed, part, worth_at, asks, .. } in picks {
+        let (mut crowded_out, mut has_late) = (0, false);
+        for Pick { reason, feed, part, worth_at, asks, guessers, .. } in picks {
             let pressed = worth_at <= now;
             if let Some(holdings) = holdings.take_if(|_| reason == Reason::Spare && !sent.is_empty()) {
                 self.fill_feedback(audience, holdings, ASK_BYTES, draft);
             }
             if matches!(reason, Reason::Help | Reason::Spare) && self.budget.open_at(reason) > now {
+                continue;
+            }
+            let size = self.feeds[feed].parts[part].bytes.len();
+            let is_long = draft.bytes.urgent as usize + size > self.tempo.frame_bytes / 4 && !sent.is_empty();
+            if guessers > 0 && is_long && self.budget.guess_at() > now {
                 continue;
             }
             if !sent.contains(&(feed, part)) {
@@ -296,8 +326,9 @@ impl Urgent {
                     };
                 let room = draft.room();
                 if !self.push_part(now, links, audience, (feed, part), spare, draft) {
-                    let is_left = reason == Reason::Fresh || pressed && reason != Reason::Guess;
-                    let size = self.feeds[feed].parts[part].bytes.len();
+                    // Late parts that others have kept out must not call for frame after frame of those.
+                    let is_left = reason == Reason::Fresh
+                        || pressed && reason != Reason::Guess && (reason != Reason::Late || has_late);
                     if (is_left || pressed) && crowded_out == 0 && draft.bytes.urgent < size as u64 {
                         crowded_out = size + Part::OVERHEAD * 3 / 4;
                     }
@@ -305,7 +336,11 @@ impl Urgent {
                     continue;
                 }
                 sent.push((feed, part));
+                has_late |= reason == Reason::Late;
                 self.budget.pay(now, reason, room - draft.room(), pressed && sent.len() == 1, self.origins());
+                if guessers > 0 {
+                    self.budget.pay_guess(now, room - draft.room(), pressed && sent.len() == 1, guessers);
+                }
                 self.repeat_count += u64::from(matches!(reason, Reason::Repeat | Reason::Guess));
                 let feed = &mut self.feeds[feed];
                 feed.note_sent(feed.parts[part].seq, reach, now);
