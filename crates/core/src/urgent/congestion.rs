@@ -6,7 +6,7 @@
 //! further the longer they do.
 //!
 //! Only what asks for more than its part of [`MOST_SHARE`] keeps to the limit: a flow that [floods](Offer), or whose
-//! optional versions do not fit. So a load that fits is neither refused nor thinned.
+//! optional versions do not fit. So a load that fits, and that the channel carries, is neither refused nor thinned.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -64,6 +64,11 @@ impl Congestion {
             true => FIRST_SHARE * MOST_LAG.div_duration_f64(self.lag(now)),
             false => FIRST_SHARE + self.rise.0,
         }
+    }
+
+    /// The most that one flow's allowance is good for. A long queue shows rivals or costs that no report has told of.
+    pub fn most_for_one(&self, now: Time) -> f64 {
+        if self.lag(now) > MOST_LAG * 2 { FIRST_SHARE / 2.0 } else { MOST_SHARE }
     }
 
     /// How long records queue, here and in the radios.

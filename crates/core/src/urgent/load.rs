@@ -187,7 +187,7 @@ impl Load {
             }
         }
         for (kind, air) in offered {
-            let allowance = self.need_allowance(cx, kind, MOST_SHARE);
+            let allowance = self.need_allowance(cx, kind, MOST_SHARE).min(self.congestion.most_for_one(now));
             self.flows.entry(kind).or_default().offer.note(now, air, allowance);
         }
     }

@@ -19,7 +19,7 @@ const FRAME_RESERVE_BYTES: usize = 24;
 /// Several frames of this size fit a cell.
 const SMALL_FRAME_BYTES: usize = 1000;
 /// So many parts in a row are seldom lost to every neighbour, so if none has them they are still in the radio.
-const UNHEARD_PARTS: usize = 8;
+const UNHEARD_PARTS: usize = 4;
 /// A delta is made for the listeners of one frame, on the node's thread. This keeps it to about 10 µs.
 const MOST_DELTA_BYTES: usize = 4096;
 
@@ -75,6 +75,7 @@ impl Urgent {
         let is_news = self.load.note_frame(cx, audience, channel);
         self.reports.set_demands(now, self.load.demands(now), is_news);
         self.reports.fill_own(now, links, audience, draft);
+        self.reports.fill_news(now, links, audience, draft);
     }
 
     /// Takes a durable record of this node's, written at `born`, with its coder if that has had time to run. A `latest`

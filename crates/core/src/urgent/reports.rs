@@ -131,14 +131,23 @@ impl Reports {
         self.fill_one(now, links, self.me, audience & links.neighbours, draft);
     }
 
+    /// Adds the reports of teammates whose demand has just changed, for nodes that share this node's air with them and
+    /// do not hear them. Those that it has just met are left to [`fill_relayed`](Self::fill_relayed).
+    pub fn fill_news(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
+        let is_settled = |node: &NodeId| now >= links.session(*node).since + LEAST_PERIOD / 2;
+        let settled: NodeSet = links.neighbours.iter().filter(is_settled).collect();
+        for node in settled.iter() {
+            if self.entries[node.index()].as_ref().is_some_and(|entry| now < entry.news.1 + NEWS_TIME) {
+                self.fill_one(now, links, node, apart(links, audience & settled, node), draft);
+            }
+        }
+    }
+
     /// Adds one teammate's report that is due, so that a meeting brings no burst.
     pub fn fill_relayed(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
         let (me, listeners) = (self.me, audience & links.neighbours);
-        (0..self.entries.len() as u8).map(NodeId).filter(|node| *node != me).any(|node| {
-            let is_apart =
-                |listener: &NodeId| *listener != node && !links.session(*listener).hears.contains(node);
-            self.fill_one(now, links, node, listeners.iter().filter(is_apart).collect(), draft)
-        });
+        let mut teammates = (0..self.entries.len() as u8).map(NodeId).filter(|node| *node != me);
+        teammates.any(|node| self.fill_one(now, links, node, apart(links, listeners, node), draft));
     }
 
     fn fill_one(
@@ -205,4 +214,12 @@ impl Reports {
     fn known(&self) -> impl Iterator<Item = (NodeId, &Entry)> {
         (0..).zip(&self.entries).filter_map(|(node, entry)| Some((NodeId(node), entry.as_ref()?)))
     }
+}
+
+/// Those of `listeners` that do not hear `node`.
+fn apart(links: &Links, listeners: NodeSet, node: NodeId) -> NodeSet {
+    listeners
+        .iter()
+        .filter(|listener| *listener != node && !links.session(*listener).hears.contains(node))
+        .collect()
 }
