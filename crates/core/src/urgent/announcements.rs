@@ -2,7 +2,8 @@
 //!
 //! An announcement is the need of each flow at one moment. It is *known* once every neighbour has been sent a report
 //! since, and a report that crossed it on the way has had time to arrive here. So of two nodes that announce, at least
-//! one has heard the other before it relies on its own announcement.
+//! one has heard the other before it relies on its own announcement. While others' demands are changing it
+//! takes a round, in which every node speaks, or the first nodes of a flood would share the air among too few.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub struct Announcements {
 struct Announcement {
     needs: Vec<(TypeId, f64)>,
     covers: Ticket,
+    told_at: Time,
     known_at: Time,
 }
 
@@ -54,6 +56,13 @@ impl Announcements {
         self.made.range(first..).map(need).fold(f64::INFINITY, f64::min)
     }
 
+    /// Gives the announcements that were not known before `now` a whole `round`.
+    pub fn prolong(&mut self, now: Time, round: Duration) {
+        for made in self.made.iter_mut().filter(|made| made.known_at >= now && made.told_at < Time::NEVER) {
+            made.known_at = made.known_at.max(made.told_at + round);
+        }
+    }
+
     /// When `listeners` should be sent a frame for the sake of a waiting write.
     pub fn due(&self, listeners: NodeSet) -> Time {
         match () {
@@ -78,12 +87,12 @@ impl Announcements {
         if self.made.back().is_none_or(|last| last.known_at < Time::NEVER) {
             is_news = self.pressing > self.made.back().map_or(Ticket::default(), |last| last.covers);
             let (needs, covers) = (needs.collect(), self.last_ticket);
-            self.made.push_back(Announcement { needs, covers, known_at: Time::NEVER });
+            self.made.push_back(Announcement { needs, covers, told_at: Time::NEVER, known_at: Time::NEVER });
             (self.untold, self.next_at) = (neighbours, if is_news { now + round_trip / 2 } else { now });
         }
         self.untold = (self.untold & neighbours) - audience;
         if let Some(last) = self.made.back_mut().filter(|_| self.untold.is_empty()) {
-            last.known_at = now + round_trip;
+            (last.told_at, last.known_at) = (now, now + round_trip);
         }
         while self.made.get(1).is_some_and(|next| next.known_at <= now) {
             self.made.pop_front();

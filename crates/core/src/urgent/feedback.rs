@@ -131,7 +131,12 @@ impl Urgent {
                         self.lateness.note(session.heard_at, Sign::ExpiredThere, kind, from);
                     }
                 }
-                Feedback::Report(ref report) => self.reports.take(links, envelope, report),
+                Feedback::Report(ref report) => {
+                    self.reports.take(links, envelope, report);
+                    if self.reports.has_news(session.heard_at) {
+                        self.load.announcements.prolong(session.heard_at, channel.round);
+                    }
+                }
                 _ => {}
             }
         }

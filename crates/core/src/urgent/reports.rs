@@ -99,6 +99,11 @@ impl Reports {
         }
     }
 
+    /// Whether a teammate's demand has changed enough to matter, just now.
+    pub fn has_news(&self, now: Time) -> bool {
+        self.known().any(|(node, entry)| node != self.me && entry.news.1 >= now)
+    }
+
     /// What a teammate last said that it has waiting.
     pub fn waiting(&self, now: Time, node: NodeId) -> Option<Waiting> {
         let entry = self.entries[node.index()].as_ref()?;
