@@ -1,6 +1,6 @@
 //! Tracks how much of this node's need for air its neighbours have heard of.
 //!
-//! An announcement is the need of each flow at one moment. It is *known* once every neighbour has been sent a report
+//! An announcement is the need of each flow at one moment, for one copy of each record. It is *known* once every neighbour has been sent a report
 //! since, and a report that crossed it on the way has had time to arrive here. So of two nodes that announce, at least
 //! one has heard the other before it relies on its own announcement. While others' demands are changing it
 //! takes a round, in which every node speaks, or the first nodes of a flood would share the air among too few.

@@ -35,7 +35,7 @@ use crate::{Refusal, Write};
 pub const MOST_SHARE: f64 = 0.5;
 /// What the nodes on one channel may together take before they have heard of each other: 31 ms of air.
 const UNANNOUNCED_SHARE: f64 = MOST_SHARE / 8.0;
-/// A node's part of that is at least what an announcement costs: a report in three frames of about this size.
+/// A node's part of that is at least what an announcement costs: three frames of about this size to each neighbour.
 const ANNOUNCEMENT_BYTES: usize = 62;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
@@ -246,8 +246,7 @@ impl Load {
         // Every node may be announcing at once, and a hidden one is heard of through a neighbour's home frame.
         let relay = if links.has_hidden(now) { channel.round } else { Duration::ZERO };
         let round_trip = channel.latency * 2 + self.tempo.beacon_round + relay;
-        let needs =
-            self.flows.iter().map(|(kind, flow)| (*kind, flow.wanted().needed.read(now) * self.tries));
+        let needs = self.flows.iter().map(|(kind, flow)| (*kind, flow.wanted().needed.read(now)));
         self.announcements.note_frame(now, (audience, links.neighbours), round_trip, needs)
     }
 
@@ -322,13 +321,14 @@ impl Load {
             return f64::INFINITY;
         }
         let part = UNANNOUNCED_SHARE / ((links.heard | links.layout.beyond).len() + 1) as f64;
-        let announcement = self.tempo.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE) * 3.0;
+        let announcement =
+            self.tempo.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE) * 3.0 * self.copies;
+        // A need that grows only because neighbours return is no burst.
+        let known = |kind| self.announcements.known(now, kind) * self.tries;
         let others = self.flows.iter().filter(|(other, _)| **other != kind).map(|(other, flow)| {
-            let need = flow.accepted.needed.read(now) * self.tries;
-            (flow.priority, (need - self.announcements.known(now, *other)).max(0.0))
+            (flow.priority, (flow.accepted.needed.read(now) * self.tries - known(*other)).max(0.0))
         });
-        self.announcements.known(now, kind)
-            + allowance(part.max(announcement), self.flows[&kind].priority, others)
+        known(kind) + allowance(part.max(announcement), self.flows[&kind].priority, others)
     }
 
     fn demand(&self, now: Time, flow: &Flow) -> Demand {
