@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use rille_types::{NodeSet, Time, TypeId};
 
+use super::load::MOST_SHARE;
+
 /// A write's place in the order of those that have had to wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
@@ -56,9 +58,16 @@ impl Announcements {
         self.made.range(first..).map(need).fold(f64::INFINITY, f64::min)
     }
 
-    /// Gives the announcements that were not known before `now` a whole `round`.
+    /// Gives the announcements that were not known before `now` a whole `round`. A large burst has no time to spare, and
+    /// does not fit beside a few rivals anyway.
     pub fn prolong(&mut self, now: Time, round: Duration) {
-        for made in self.made.iter_mut().filter(|made| made.known_at >= now && made.told_at < Time::NEVER) {
+        let is_small = |made: &&mut Announcement| made.needs.iter().all(|(_, need)| *need < MOST_SHARE / 4.0);
+        for made in self
+            .made
+            .iter_mut()
+            .filter(|made| made.known_at >= now && made.told_at < Time::NEVER)
+            .filter(is_small)
+        {
             made.known_at = made.known_at.max(made.told_at + round);
         }
     }

@@ -228,7 +228,8 @@ impl Load {
                     limit * 100.0
                 )));
             }
-            bill.is_unannounced |= need + oversize > self.unannounced_allowance(cx, *kind);
+            // A busy key is sent at a fixed rate, so its next version is no burst.
+            bill.is_unannounced |= slot.is_none() && need + oversize > self.unannounced_allowance(cx, *kind);
             charge.needed.add(now, air);
             if schema[*kind].policy == Policy::Latest {
                 charge.slots.insert(key, slot.map_or(now, |slot| now.max(slot + VERSION_GAP)));
