@@ -12,7 +12,7 @@ use crate::tempo::{Tempo, ms};
 /// of streams.
 const HELP_SHARE: f64 = 0.03;
 const SPARE_SHARE: f64 = 0.3;
-const LATE_SHARE: f64 = 0.4;
+const LATE_SHARE: f64 = 0.5;
 /// The share for guesses, and the air that they get at once. They get half as much behind a queue of this length.
 const GUESS_SHARE: f64 = 0.3;
 const GUESS_BURST: f64 = 0.04;
@@ -143,9 +143,9 @@ impl Budget {
         let air =
             if opens_frame { self.tempo.airtime(bytes) } else { self.tempo.bytes_time(bytes) }.as_secs_f64();
         match reason {
-            // Each such frame asks for answers, which are frames too.
+            // Each such frame asks for answers, which are frames too, unless they ride in one that leaves anyway.
             Reason::Late if opens_frame => {
-                self.late.spend(now, (air + self.tempo.answer_gap.as_secs_f64() / 2.0) * origins as f64)
+                self.late.spend(now, (air + self.tempo.answer_gap.as_secs_f64() / 4.0) * origins as f64)
             }
             Reason::Late => self.late.spend(now, air * origins as f64),
             Reason::Help => {
