@@ -40,6 +40,8 @@ const LARGE_HELP: f64 = 1.0 / 6.0;
 const SURE_HELP: f64 = 3.0;
 /// However good the link has been, a part that is still unacknowledged gets this many tries of its own.
 const LEAST_TRIES: f64 = 3.0;
+/// Where a try fails this often, a neighbour's word that it has missed a value may well be lost too.
+const LOSSY_RISK: f64 = 0.2;
 /// A try fails this often only where losses come in bursts.
 const BURST_RISK: f64 = 0.6;
 /// Where a try fails this often, bulk makes way even while its queue is short.
@@ -277,11 +279,17 @@ impl Need<'_> {
     fn offer(&mut self, pick: &mut impl FnMut(Pick), index: usize, lag: Lag) {
         let Self { now, channel: Channel { round, latency, is_bulk_in_the_way, .. }, feed, .. } = *self;
         let part = &feed.parts[index];
-        let (sent, is_denied) = (part.sent[self.node.index()], self.is_denied(part));
+        let sent = part.sent[self.node.index()];
         let is_new = sent == Time::ZERO && now < part.arrived + DEADLINE && part.is_live(now);
-        if is_new && part.count < MANY_PARTS {
+        // A new version has to arrive by the deadline of those that it replaces, which may be before the next home slot.
+        let is_heir = feed.is_latest
+            && lag.seq < part.seq - part.index
+            && lag.aired < now
+            && (self.race(lag).misses > 1.0 || self.risk > LOSSY_RISK);
+        if is_new && part.count < MANY_PARTS && !is_heir {
             return;
         }
+        let is_denied = self.is_denied(part) && !(is_new && part.count < MANY_PARTS);
         let race = self.race(lag);
         let has_missed = race.misses > 1.0;
         // The versions of a busy key never get so old.
@@ -329,7 +337,7 @@ impl Need<'_> {
             {
                 now
             }
-            () if is_denied || rides_home && round > LONGEST_ROUND * 13 / 10 => {
+            () if is_denied || rides_home && round > LONGEST_ROUND * 11 / 10 => {
                 (race.first_try + round * 9 / 10).max(again_at)
             }
             () => (race.first_try + round.mul_f64(ANSWER_ROUNDS)).max(again_at + gap).min(worth_at - gap / 2),
