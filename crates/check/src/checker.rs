@@ -100,7 +100,8 @@ impl Checker {
             Observation::Expired(id) => {
                 if let Some(entry) = self.facts.history.find(id) {
                     p2_replicated::expired(&self.facts, &mut self.violations, at, &entry);
-                    needless::expired(&self.facts, &mut self.violations, at, &entry);
+                    let acquaintances = self.deadline.acquaintances(&self.facts, &entry);
+                    needless::expired(&self.facts, &mut self.violations, at, &entry, acquaintances);
                 }
             }
             Observation::Delivered { node, record } => {

@@ -42,7 +42,7 @@ pub struct Refusals {
 }
 
 /// A wait for a time-sensitive record ended in "expired".
-pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
+pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry, acquaintances: NodeSet) {
     let Some(expiry) = facts.expiry(entry.kind) else { return };
     let (origin, called) = (entry.origin, entry.write.called);
     if facts.world.last(origin, NodeChange::PowerOff) >= Some(called) {
@@ -50,7 +50,8 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
     }
     let life = facts.world.during(called, called + expiry);
     let neighbours = life.iter().map(|moment| moment.places[origin.index()].neighbours);
-    let at_hand = neighbours.reduce(|all, these| all & these).and_then(|nodes| nodes.iter().next());
+    let at_hand =
+        neighbours.reduce(|all, these| all & these).and_then(|nodes| (nodes & acquaintances).iter().next());
     let objection = match at_hand {
         _ if at < called + expiry.mul_f64(LEAST_LIFE) => "it is still alive".to_owned(),
         Some(node) if facts.setup.is_calm && expiry >= CONFIRMATION_TIME => {

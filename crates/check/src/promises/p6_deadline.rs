@@ -79,6 +79,11 @@ impl Deadline {
         self.rosters.0.push((at, node, size));
     }
 
+    /// The nodes with which the writer of a record could have a link.
+    pub fn acquaintances(&self, facts: &Facts, entry: &Entry) -> NodeSet {
+        self.rosters.acquaintances(&facts.setup.team, entry.origin, entry.write.called)
+    }
+
     pub fn called(&mut self, facts: &Facts, violations: &mut Violations, call: &Call) {
         let (id, called) = ((call.origin, call.kind, call.write.slot), call.write.called);
         let patience = facts.expiry(call.kind).unwrap_or_default().max(RELAY_WINDOW) + GRACE;

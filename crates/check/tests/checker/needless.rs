@@ -22,6 +22,19 @@ fn a_wait_may_expire_only_without_a_lasting_neighbour_on_a_calm_radio() {
 }
 
 #[test]
+fn a_wait_may_expire_beside_a_newcomer_that_its_node_has_not_heard_of() {
+    let story = || {
+        let mut setup = setup();
+        setup.team.newcomers = 1;
+        Story::with(setup)
+    };
+    expire(story(), 3.0, |story| story.link(&[(A, C)])).keeps_all();
+    let mut acquainted = story();
+    acquainted.at(0.5).observe(Observation::TeamGrew(A, 3));
+    expire(acquainted, 3.0, |story| story.link(&[(A, C)])).breaks(Promise::Service, "c was a neighbour");
+}
+
+#[test]
 fn a_wait_may_expire_early_only_after_a_restart() {
     expire(Story::new(), 2.5, |story| story.link(&[])).breaks(Promise::Service, "still alive");
     expire(Story::new(), 2.5, |story| story.restart(A, None)).keeps_all();
