@@ -81,3 +81,18 @@ grows only by versions that were sent, so a full link keeps it short by itself, 
 What (f) does gain is a read of at most two records. Seven deltas bound that, and 3× gains nothing sure over 2×.
 
 With outages the gain is smaller than in the replay, since cancelling already skips most versions and each delta spans several.
+
+## The first read
+
+A first `get` of a 64 × 64 tile should have a p99 under 2 ms. From Python, after a restart, in ms at a load average of 20:
+
+| tiles (reads) | decoded lately: median, p99 | first: median, p99 | first, with the codec fully optimised |
+| --- | --- | --- | --- |
+| Occupancy in percent (256) | 0.50, 1.3 | 1.8, 4.5 | 1.4, 3.3 |
+| Heights as `u16` (84) | 0.56, 0.9 | 1.9, 5.5 | 1.8, 4.3 |
+| Heights as `f32` (84) | 0.62, 1.0 | 2.0, 5.0 | 1.9, 4.8 |
+
+My guess that the development build was to blame is mostly wrong. The time is the chain: a whole version takes 0.3 to 0.7 ms, and each of up to
+seven deltas 0.2 ms or more. Links cannot be decoded side by side, since a delta's palette or scale rests on all of its base.
+So the aim needs chains of about two deltas, which costs the bytes measured above, or decoding every tile on arrival whether or not it
+is read, which does not help just after a restart. Neither was built, and the aim is missed.

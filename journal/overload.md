@@ -64,3 +64,49 @@ Three more faults showed, each a queue that fed itself.
 
 Reporting that heading without the cap gave 128 to 305, but three large records could then have had a teammate's writes refused. What is
 left is the first half second: a write is accepted before any teammate can have heard of the others.
+
+## Floods that start together
+
+The audit showed that remainder on real hosts. The bench is eight nodes at 1 Mbps and 5% loss, with poses, warnings and tiles, and four
+floods of a lower priority that start in one instant (`crates/sim/tests/overload.rs` has the form). Late deliveries of about 20,000:
+
+| flood | before | announcing | and floods' limit, first form | in the end |
+| --- | --- | --- | --- | --- |
+| Each node, 500 bytes at 111 Hz on 6 keys | 307 | 44 | 0 | 0 |
+| The same as a stream | 601 | 122 | 0 | 0 |
+| Each node, 20 kB in 20 ms | 4,741 | 56 | 0 | 0 |
+| Each node, one record of 12 kB | 1,811 | 0 | 0 | 1 |
+| Two nodes' streams | 800 | 193 | 0 | 0 |
+| One node's stream | 2,482 | 2,573 | 0 | 0 |
+| Without broadcast, at 8 Mbps | 17,583 | 385 | 4 | 33 |
+| A star | 8,386 | 5,639 | 538 | 194 of 17,300 |
+
+The last two columns add up three seeds, and include shorter queues in the scheduler. The audit's flood in the simulator had 194 late of 100,107, and now has 3 of 958,000 on ten seeds, none
+at a flood's start. A quarter less load did not remove those.
+
+**Announcing.** A fixed 1/N of the burst for each node would refuse a lone batch that the channel can carry. No rule that answers at once can
+tell that batch from eight of them, so such a write waits until its need has been reported and any crossing report has arrived. An unannounced
+share of 1/16 did better than 1/8. The first nodes of a flood still shared the air among the few that they had heard, so the wait is a whole
+round while others' demands change: 34 late became 4, of 280,000. Hubs pass all such news on first in a frame, which took the star from 2,671 to 123 on three seeds in a trial.
+At first poses waited too, at start-up and whenever a neighbour without broadcast returned. A busy key's next version now never does.
+
+**My wrong guess was that the start was the whole fault.** One node alone, flooding within its half, was as late as eight. Half of the air by
+price is over all of it with relays, helpers, guesses and other groups out of earshot, and the meter lets twice its rate through for the first
+half second. Seeds 4009327 and 2000843 were this: the radio's queue grew to 450 ms, and waits expired in it. A limit of a quarter had no late
+record in any single-hop case, but ordinary loads and lossless links can use half. So the limit starts at a quarter, rises slowly, and falls with the queue.
+
+| tried | result |
+| --- | --- |
+| The limit for every flow | `overload` had a sixth of its poses refused, and `throng` a quarter. Only flows that ask for more than their part now keep to it. |
+| Pricing each frame's header, or each retransmission twice | Fewer late in floods, but loads that had been in time were refused. Only floods pay twice now. |
+| The full share for a lone flood until it queues | 14 late in 4009327, against 0 without. One batch is no flood, so it keeps the full share. |
+| Retransmissions ahead of new parts; no denial of a part that is still queued | No gain. |
+| No reports of where a flow is heading | Worse: 33 late against 3 in the streams. |
+| A flood from an equal share on, wherever nodes are hidden | The star had 25 late against 123. Not kept: it would refuse a lone writer that fits. |
+| No first record for a flow when the team's share is used up | 1,977 late became 1,202 in 5400632, and nothing else changed. Not kept. |
+
+Seeds 4009327 and 2000843 had 11,392 and 1,650 late, and have 0 and 1, with no wait expired. Twelve new overloaded swarm cases in which the deadline is
+possible (5400000 to 5404000) had 17,194 late in seven cases, and have 1,977 in one. There 28 writers share 440 kbps, and one record each is too much.
+
+**What is left** is where an announcement cannot arrive in time. A star with collisions has 10% late (43% before), and 2 Mbps without broadcast 6% (68%).
+A backlog now gets half of the air and pays half as much for its answers, since it took 19 s for what the channel carries in 4.
