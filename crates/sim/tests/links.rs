@@ -157,7 +157,7 @@ fn an_emptied_node_goes_on_if_only_a_faint_neighbour_has_what_the_others_have_pr
           { name = "finding", policy = "all", urgency = "mission-critical" },
           { name = "note", policy = "none", urgency = "key" },
         ]
-        topology = [{ at = "0s", loss = [{ between = ["c", "d"], loss = 0.6 }] }]
+        topology = [{ at = "0s", loss = [{ between = ["c", "d"], loss = 0.7 }] }]
         load = [
           { type = "finding", nodes = ["a"], every = "1s", arrivals = "periodic", bytes = 40000, until = "20s" },
           { type = "finding", nodes = ["a"], every = "1s", arrivals = "periodic", bytes = 100, from = "50s" },
