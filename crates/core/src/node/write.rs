@@ -240,7 +240,12 @@ impl Node {
         };
         let bytes = most_bytes(records);
         let kinds = records.chunk_by(|left, right| left.kind == right.kind).map(|alike| &alike[0]);
-        let room = self.room_above(kinds.map(kept).max().unwrap_or(0));
+        let kept = kinds.map(kept).max().unwrap_or(0);
+        if bytes as u64 > self.room_above(kept) {
+            // The last look at the free space may be from before a long pause.
+            self.store.refresh_room();
+        }
+        let room = self.room_above(kept);
         if bytes as u64 <= room {
             return records.iter().try_for_each(|record| self.check_transit(record));
         }

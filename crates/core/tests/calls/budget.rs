@@ -224,6 +224,15 @@ fn a_full_disk_without_a_budget_says_why_and_frees_what_nobody_is_owed() {
 }
 
 #[test]
+fn a_write_is_taken_as_soon_as_the_disk_has_room_again() {
+    let mut team = on_disks_of(2, 16 << 20);
+    team.in_range[1] = false;
+    team.fill(0);
+    team.disks[0].set_capacity(None);
+    team.call_write(0, ALL, &[("", &[1; 50_000])]).unwrap();
+}
+
+#[test]
 fn a_subscriber_that_keeps_up_is_told_of_no_gap_while_writes_are_refused() {
     let mut team = Script::new(2, BUDGET);
     let (subscription, _) = team.subscribe(0, ALL, Start::Now);
