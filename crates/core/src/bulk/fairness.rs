@@ -6,15 +6,19 @@
 
 use rille_types::{MAX_NODES, NodeId, NodeSet};
 
-/// The part of the mean progress that each listener is due. A listener that loses 30% can keep in step with 0.78.
-const DUE: f32 = 0.8;
+/// The part of the mean progress that each listener is due. At 0.8, one that loses 30% got barely 0.6 of the mean.
+const DUE: f32 = 0.85;
 /// A listener is dear to serve below this part of the mean reception. Among equals progress differs with the mixes that
 /// there are, and evening it out cost an eight-hour shift a tenth of its delivery.
 const POOR_RECEPTION: f64 = 0.9;
+/// Reception is averaged over this part of the updates so far, and at most this many, which are ten minutes. Where links
+/// come and go, everybody has few of them at times. Deficits for that cost a shift 1% of its delivery.
+const RECENT_SHARE: f64 = 0.25;
+const MOST_UPDATES: f64 = 1200.0;
 /// Each step of deficit, in seconds of the radio's rate, counts for one more listener.
 const STEP_SECONDS: f32 = 0.5;
-/// The steps that count for nothing. Summaries come in lumps, which cost `patchy-short` 0.013 without them.
-const FREE_STEPS: f32 = 3.0;
+/// The steps that count for nothing. Summaries come in lumps, so progress seems uneven where it is not.
+const FREE_STEPS: f32 = 1.5;
 /// This bounds what the others give up: a listener that loses over two thirds cannot outweigh six of them.
 const MOST_WEIGHT: f32 = 16.0;
 
@@ -23,8 +27,23 @@ pub struct Fairness {
     /// For each node, the bytes that it has got in order since the last update.
     progress: [f32; MAX_NODES],
     deficits: [f32; MAX_NODES],
+    receptions: [Reception; MAX_NODES],
     /// The deficit that counts for one more listener.
     step: f32,
+}
+
+/// A moving average that forgets more slowly as it gets older.
+#[derive(Clone, Copy, Default)]
+struct Reception {
+    mean: f64,
+    updates: f64,
+}
+
+impl Reception {
+    fn add(&mut self, sample: f64) {
+        self.updates = (self.updates + RECENT_SHARE).clamp(1.0, MOST_UPDATES);
+        self.mean += (sample - self.mean) / self.updates;
+    }
 }
 
 impl Fairness {
@@ -46,7 +65,9 @@ impl Fairness {
     ) {
         let (progress, around) = (std::mem::take(&mut self.progress), neighbours | NodeSet::of(me));
         let due = DUE * around.iter().map(|node| progress[node.index()]).sum::<f32>() / around.len() as f32;
-        let poor = POOR_RECEPTION * around.iter().map(&reception).sum::<f64>() / around.len() as f64;
+        around.iter().for_each(|node| self.receptions[node.index()].add(reception(node)));
+        let reception = |node: NodeId| self.receptions[node.index()].mean;
+        let poor = POOR_RECEPTION * around.iter().map(reception).sum::<f64>() / around.len() as f64;
         for node in neighbours.iter() {
             let due = if reception(node) <= poor { due } else { 0.0 };
             let deficit = &mut self.deficits[node.index()];

@@ -4,7 +4,7 @@ use super::NodeView;
 
 /// Bytes this far beyond a listener's first hole are halfway between full worth and [`FAR_WORTH`].
 const NEAR_BYTES: f32 = 400_000.0;
-const FAR_WORTH: f32 = 0.3;
+const FAR_WORTH: f32 = 0.7;
 
 /// A hole counts double if it holds up this many times its own bytes.
 const RELEASE_RATIO: f32 = 10.0;
