@@ -133,7 +133,9 @@ This design takes the election, since it needs no handshake and a lost frame cha
   cleared that seed, but showed no gain on other seeds (6 late against 6) and failed deadline tests, so they were dropped. In its second
   case two hidden nodes send bulk at once for half a second, and their listener hears only one. Why they do was not found.
 
-## Two tests that fail
+## Two tests that failed
+
+[Late records](late-records.md) and [Unicast probes](unicast-probes.md) have what replaced these rules, and made both pass.
 
 `the_first_hundred_seeds_keep_every_promise` and `new_warnings_behind_those_that_outlived_a_one_way_cut` have late records. Neither
 test is wrong, so both stay as they are. The swarm now draws harder cases, but that is not the whole cause: of the hundred cases that

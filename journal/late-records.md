@@ -1,0 +1,77 @@
+# Late records with broadcast
+
+It follows [One scheduler](scheduler.md), whose first version left 2.3% of the swarm's seeds late and two tests failing.
+[Unicast probes](unicast-probes.md) and [Overload](overload.md) have the other kinds.
+
+## How it was measured
+
+- **A:** the 1,621 swarm seeds up to 6000 that have broadcast, no overload, and a possible deadline. The work began on these.
+- **B:** 1,800 more of that kind, from 6001 to 12000. They were first run after the second step.
+- **Prone:** the 195, and later 226, cases that were late in some build, each replayed with four or five other seeds. About 25 of them
+  are late in every run. Like builds differ by about ten runs.
+
+A script traced each late delivery: the air that was offered around it, how long frames waited, and both ends' frames.
+
+## What had broken
+
+| invariant | how it showed |
+| --- | --- |
+| The team never offers more air than there is. | 150 to 250% was offered for up to 400 ms, by guesses into an outage, or by saved credit at a meeting. The reports of the queue then waited in it. |
+| A pressing part has the first claim on a frame. | Tables, echoes and feedback crowded it out of the home frame. On a slow channel no body was long enough for it. |
+| A frame that leaves for a part carries it. | A small rider sorted ahead of it, so frame after frame left with only the rider. |
+| Tries that are counted on are made. | Sixteen helpers counted as sixteen tries, though they had no room or no copy. A link at 45% counted as left to them. |
+| A key that is nearly late is retransmitted. | If it was written just after its home slot, its newest version was nearly always unsent, and so got no tries. |
+| A meeting's air goes to the origins. | 45% of it went to relays of records that their origins were about to send. |
+
+## Steps
+
+| step | late seeds |
+| --- | --- |
+| Before | A 72; prone 278 of 975 |
+| More and denser tries, and no waiting for slots (dropped) | A 65, with twice the late deliveries; `laggy` -46%, `patchy-wifi` -18% |
+| The node's own queue, a limit while nothing is heard, and less saved credit | A 62 |
+| Room for crowded-out parts, patience for slots, tries by a record's own misses, brief home frames in a pause | A 39; prone 148 |
+| Parts go with the first echo to a new caller | A 26; prone 143; B 56 |
+| One budget for guesses, which go round the parts in doubt; riders last; help capped | B 41; the larger prone set 200 to 154 |
+| No relays of a stream for 300 ms after a meeting | The test of a one-way cut: 11 of 100 seeds to 1 |
+| A new version goes out for those that it replaces | A hub with four spokes: 6 of 100 seeds to 0; `patchy-wifi` 4 late to 0, for 1% of its goodput |
+| A small part rides every home frame if rounds are long | `slow`: 15 of 40 seeds to 3 |
+
+A fell further than B, so part of its gain was fitted to its seeds.
+
+Each rule alone, as the prone runs that are late without it (148 with all, and 1,922 late deliveries):
+
+| rule | runs | deliveries |
+| --- | --- | --- |
+| The limit while nothing is heard | 169 | 2,100 |
+| Tries by a record's own misses | 164 | 2,087 |
+| Guesses at a short backlog | 162 | 2,115 |
+| Bulk pauses at a first meeting | 161 | 2,337 |
+| The node's own queue | 158 | 2,404 |
+| Less saved credit | 158 | 2,052 |
+| Brief home frames in a pause | 151 | 2,591 |
+| Telling a sender of its queue | 151 | 2,014 |
+
+The last is within the noise. It stays because traces show queues of 200 ms that no other rule sees. On a later build, with 145 runs
+late, closer tries against bursts stood for 12 runs, retransmitting to a node that has just fallen silent for 14, and a shorter gap between
+pressed greetings for 5.
+
+## What failed
+
+- **More effort.** Sixteen nines in place of ten made more runs late (169 against 158) and cost `patchy-wifi` 37%. Tries outside the slots
+  collide, and behind a queue they lengthen it. Half of the late records were late because of other tries.
+- **Greetings and backlogs that ignore the slots:** no gain, and storms at the start of large teams.
+- **Keeping a silent neighbour for longer on a bursty radio:** no gain.
+- **Pausing bulk for any record that is unacknowledged after 300 ms:** `laggy` lost 20% and `roaming` 4%, for nothing.
+- **Open slots on a radio without collisions,** to see what telling the radios apart could gain: `chain` 84% of 0.3.0 against 90%,
+  `patchy-short` 90% against 96%, `tube-short` 99% against 95%. So the guards are not what costs there.
+- Wrong guess: that the late seeds had two or three causes. The largest had a fifth of them.
+
+## What is left
+
+Most late seeds are now meetings at which the backlogs, or the greetings of over ten nodes on a slow channel, take nearly all of the
+500 ms. The swarm's worst-case sum admits them, since it adds neither the origins' greetings and backlogs together, nor their losses. The
+rest are bursts of over 25 lost frames, and a radio whose rate has just fallen to a third.
+
+`chain` still delivers 90% of 0.3.0's. Its twelve nodes send 74 home frames a second that carry only the clock, the table and
+acknowledgements, which is 12% of the air. Acknowledging only when something is new would save about half of that.
