@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_types::{NodeSet, Policy, Time, TypeId};
+use rille_types::{DEADLINE, NodeSet, Policy, Time, TypeId};
 
 use super::feed::Held;
 use super::load::Context;
@@ -197,6 +197,14 @@ impl Urgent {
             own.is_current = true;
         }
         let first = own.top();
+        // A version that never left passes its turn on, or the last keys of each batch could wait for ever. Without
+        // broadcast it may only have had no listener.
+        let before = own
+            .newest(&record.key)
+            .and_then(|(_, seq)| own.record_at(seq))
+            .map(|parts| &own.parts[parts.start]);
+        let unsent = before.filter(|part| part.aired == Time::NEVER && self.schema.team.radio.broadcast);
+        let since = unsent.map_or(since, |part| part.since.max(now - DEADLINE / 2).min(since));
         if let Some(plain) = &for_deltas {
             own.bases.note_own(first, plain, bytes.len());
         }

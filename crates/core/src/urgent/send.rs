@@ -281,7 +281,7 @@ impl Urgent {
                 pick.rank(now, self.schema.team.radio.broadcast),
                 priority,
                 pick.waits_since,
-                feed.parts[pick.part].born,
+                feed.parts[pick.part].since,
                 pick.feed,
                 pick.part,
             )
