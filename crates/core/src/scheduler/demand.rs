@@ -32,7 +32,7 @@ pub struct Demand {
 /// The records that one addressee has not acknowledged, and can still get in time.
 #[derive(Clone, Copy, Debug)]
 pub struct Unacknowledged {
-    /// When the newest was written.
+    /// When the oldest was written.
     pub born: Time,
     /// The last copy of the part that has gone longest without one. [`Time::NEVER`] if none has been sent.
     pub sent: Time,

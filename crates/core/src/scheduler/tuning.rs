@@ -112,7 +112,7 @@ tuning! {
     hold = 0.04,
 
     /// Without broadcast, the share that the team's frames for new values may take.
-    value_share = 0.5,
+    value_share = 0.4,
     /// The share in which writers of time-sensitive records probe for absent nodes.
     probe_share = 0.4,
     /// The share in which all other nodes do.

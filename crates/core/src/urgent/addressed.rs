@@ -28,15 +28,18 @@ impl Urgent {
             let awaited = feed.lacking(node).rev().take(WINDOW);
             let awaited =
                 awaited.filter(|(_, part)| part.is_live(now) && (!feed.is_latest || part.is_young(now)));
-            let (mut sent, mut unsent) = (Time::NEVER, 0);
+            let (mut born, mut sent, mut unsent) = (newest.born_at(), Time::NEVER, 0);
             for (_, part) in awaited.chain(feed.closing(now, node)) {
+                if part.is_young(now) {
+                    born = born.min(part.born_at());
+                }
                 match part.sent[node.index()] {
                     Time::ZERO => unsent += part.bytes.len(),
                     at => sent = sent.min(at),
                 }
             }
-            let found = found.get_or_insert(Unacknowledged { born: Time::ZERO, sent, unsent_frames: 0.0 });
-            (found.born, found.sent) = (found.born.max(newest.born_at()), found.sent.min(sent));
+            let found = found.get_or_insert(Unacknowledged { born, sent, unsent_frames: 0.0 });
+            (found.born, found.sent) = (found.born.min(born), found.sent.min(sent));
             found.unsent_frames += unsent.div_ceil(self.tempo.frame_bytes) as f64;
         }
         found

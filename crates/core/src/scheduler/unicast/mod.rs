@@ -20,7 +20,7 @@ mod writers;
 
 use std::time::Duration;
 
-use rille_types::{NodeId, Time};
+use rille_types::{DEADLINE, NodeId, Time};
 
 use self::peer::Peer;
 pub use self::probes::Awaited;
@@ -39,11 +39,11 @@ const RECEIPT_TIME: f64 = 0.1;
 /// A neighbour counts as new for about this many seconds.
 const MEETING_TIME: f64 = 0.7;
 /// The team's share for bulk and summaries while all neighbours are new. Records and greetings need the rest.
-const MEETING_SHARE: f64 = 0.125;
+const MEETING_SHARE: f64 = 0.08;
 /// This many new neighbours do not count, or links that keep changing would stop it.
 const USUAL_NEWNESS: f64 = 1.0;
 /// The seconds of a record's deadline that its tries may spend waiting for other nodes' frames.
-const WAITING_TIME: f64 = 0.4;
+const WAITING_TIME: f64 = 0.28;
 /// What an absent teammate adds to those tries, beside one that is present. It gets fewer, but they are in vain.
 const ABSENT_WEIGHT: f64 = 2.5;
 /// What each try takes itself, with its bytes and its answer, in bare frames.
@@ -58,6 +58,7 @@ pub struct Unicast {
     probes: Probes,
     writers: Writers,
     frames_heard: u64,
+    /// When any frame last came.
     heard_at: Time,
     /// When the last bulk or summary is paid for from the share of a meeting.
     meeting_paid_at: Time,
@@ -90,8 +91,11 @@ impl Unicast {
 
     /// A line for traces.
     pub fn describe(&self, now: Time) -> String {
-        let (tries, contention) = (self.radio.vain_tries(), self.radio.contention(now) * 1000.0);
-        format!("vain_tries={tries:.1} contention={contention:.1}ms writers={:.1}", self.writers.expected())
+        format!(
+            "contention={:.1}ms writers={:.1}",
+            self.radio.contention(now) * 1000.0,
+            self.writers.expected()
+        )
     }
 
     /// The risk of a try if none of the frames heard so far had followed a loss, by Laplace's rule.
@@ -157,7 +161,7 @@ impl Scheduler {
         if is_probe {
             probes.pay(now, to, grant.awaited, air, writers.expected(), is_blind);
         }
-        radio.push(links.born + (sent.stamp - Time::ZERO), to, air, is_probe);
+        radio.push(links.born + (sent.stamp - Time::ZERO), to, air, if is_probe { VAIN_TRIES } else { 1.0 });
         if sent.asks {
             peer.ask(now, radio.empty_at() + answer_time);
             if links.neighbours.contains(to) {
@@ -188,6 +192,9 @@ impl Scheduler {
     pub(super) fn hear_addressed(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
         if self.broadcast {
             return;
+        }
+        if now > self.unicast.heard_at + DEADLINE {
+            self.unicast.probes.forgive(now);
         }
         self.unicast.heard_at = now;
         let Heard { from, arrived, bytes, items, .. } = *heard;

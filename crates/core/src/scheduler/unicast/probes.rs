@@ -19,7 +19,7 @@ const BLIND_WAIT: f64 = 0.25;
 /// than was guessed. Each multiplies the price by one of these, within the bounds.
 const PRICE_FALL: f64 = 0.93;
 const PRICE_RISE: f64 = 1.3;
-const LEAST_PRICE: f64 = 0.25;
+const LEAST_PRICE: f64 = 0.4;
 const MOST_PRICE: f64 = 2.0;
 /// While air is not short, each takes the price this much of the way back to one.
 const PRICE_FADING: f64 = 0.01;
@@ -92,6 +92,11 @@ impl Probes {
         self.deposits[node.index()] = (budget, price.mul_f64(refund));
     }
 
+    /// Notes that links are back. What the probes of the outage have left in the radio, receipts will show.
+    pub fn forgive(&mut self, now: Time) {
+        self.paid_at[1] = self.paid_at[1].min(now);
+    }
+
     /// Notes a receipt. `is_crowded`: whether frames wait for longer than they should.
     pub fn take_receipt(&mut self, is_crowded: bool) {
         let factor = match (std::mem::take(&mut self.was_short), is_crowded) {
@@ -107,5 +112,32 @@ impl Probes {
     pub fn refund(&mut self, node: NodeId) {
         let (budget, deposit) = std::mem::take(&mut self.deposits[node.index()]);
         self.paid_at[budget] = self.paid_at[budget] - deposit;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tempo::ms;
+
+    /// Probes `NodeId(1)` as often as there is air for until `until`, and returns how often that was.
+    fn chase(probes: &mut Probes, from: Time, until: Time, is_blind: bool) -> u32 {
+        let (mut now, mut count) = (from, 0);
+        while now < until {
+            probes.pay(now, NodeId(1), Awaited::Here, ms(1), 2.0, is_blind);
+            (now, count) = (probes.open_at(Awaited::Here, now, 2.0, is_blind).max(now), count + 1);
+        }
+        count
+    }
+
+    #[test]
+    fn probes_keep_to_their_share_and_leave_air_for_a_first_try() {
+        for is_blind in [false, true] {
+            let (mut probes, start) = (Probes::new(8, Tuning::DEFAULT), Time::ZERO + ms(1000));
+            let end = start + ms(10_000);
+            let air = f64::from(chase(&mut probes, start, end, is_blind)) * 0.001 * VAIN_TRIES;
+            assert!((air / 10.0 - Tuning::DEFAULT.probe_share / 2.0).abs() < 0.01, "{air}");
+            assert!(probes.open_at(Awaited::Here, start, 1.0, is_blind) < end);
+        }
     }
 }

@@ -9,8 +9,6 @@ use std::time::Duration;
 
 use rille_types::{MAX_NODES, NodeId, Time};
 
-use super::VAIN_TRIES;
-
 /// Frames are forgotten after this long without a receipt, and so is most of the wait for other nodes.
 const MEMORY: Duration = Duration::from_secs(1);
 /// A frame that was held up on its way looks like a queue, so no receipt stops this node for longer.
@@ -19,15 +17,10 @@ const LONGEST_QUEUE: Duration = Duration::from_millis(150);
 const SETTLED_TRIPS: u8 = 8;
 
 /// The measure of other nodes' frames fades in this long, and a try is never taken to wait longer than this for them.
-const CONTENTION_MEMORY: f64 = 0.5;
+const CONTENTION_MEMORY: f64 = 1.0;
 const MOST_CONTENTION: f64 = 0.03;
-/// How much one receipt counts in that, and in the tries of a frame that is sent in vain, which do not change.
-const GAIN: f64 = 0.3;
-const VAIN_GAIN: f64 = 0.1;
-/// The bounds of those tries. The frames of a meeting are taken to be in vain and are not, so fewer are not believed.
-/// The most covers 802.11's back-off between five short tries.
-const LEAST_VAIN_TRIES: f64 = 3.0;
-const MOST_VAIN_TRIES: f64 = 12.0;
+/// How much one receipt counts in that.
+const GAIN: f64 = 0.6;
 /// A wait is believed up to twice the last, and this much more.
 const WAIT_STEP: f64 = 0.05;
 /// The least round trip creeps up by this much with each, in case the path has changed.
@@ -38,8 +31,8 @@ struct Frame {
     sent: Time,
     to: NodeId,
     air: f64,
-    /// Whether it is taken to be sent in vain.
-    is_probe: bool,
+    /// How often the radio is taken to send it.
+    tries: f64,
     /// When a neighbour should have answered it, if it asks one.
     answer_by: Time,
 }
@@ -53,8 +46,6 @@ pub struct RadioQueue {
     last_time: Duration,
     /// How long each try waits for other nodes' frames, and when that was measured.
     contention: (f64, Time),
-    /// How many tries a frame takes that is sent in vain. That includes the radio's back-off.
-    vain_tries: f64,
     /// For each node the least round trip beside the frames' bytes, and how many were measured.
     least_trips: [(f64, u8); MAX_NODES],
     last_wait: f64,
@@ -70,7 +61,6 @@ impl RadioQueue {
             empty_at: now,
             last_time: Duration::ZERO,
             contention: (0.0, now),
-            vain_tries: VAIN_TRIES,
             least_trips: [(f64::INFINITY, 0); MAX_NODES],
             last_wait: 0.0,
             wait: 0.0,
@@ -86,10 +76,6 @@ impl RadioQueue {
         self.empty_at - self.last_time.mul_f64(share)
     }
 
-    pub fn vain_tries(&self) -> f64 {
-        self.vain_tries
-    }
-
     pub fn contention(&self, now: Time) -> f64 {
         self.contention.0 * self.freshness(now)
     }
@@ -102,14 +88,8 @@ impl RadioQueue {
         (-(now - self.contention.1).as_secs_f64() / CONTENTION_MEMORY).exp()
     }
 
-    fn tries(&self, frame: &Frame) -> f64 {
-        if frame.is_probe { self.vain_tries } else { 1.0 }
-    }
-
     fn time(&self, frame: &Frame) -> Duration {
-        Duration::from_secs_f64(
-            self.tries(frame) * (frame.air + self.contention.0 * self.freshness(frame.sent)),
-        )
+        Duration::from_secs_f64(frame.tries * (frame.air + self.contention.0 * self.freshness(frame.sent)))
     }
 
     /// When the first `count` frames have left.
@@ -132,8 +112,8 @@ impl RadioQueue {
         overdue.next().is_some_and(|first| neighbours < 2 || overdue.any(|frame| frame.to != first.to))
     }
 
-    pub fn push(&mut self, sent: Time, to: NodeId, air: Duration, is_probe: bool) {
-        let frame = Frame { sent, to, air: air.as_secs_f64(), is_probe, answer_by: Time::NEVER };
+    pub fn push(&mut self, sent: Time, to: NodeId, air: Duration, tries: f64) {
+        let frame = Frame { sent, to, air: air.as_secs_f64(), tries, answer_by: Time::NEVER };
         while self.frames.front().is_some_and(|old| old.sent + MEMORY < frame.sent) {
             self.left_at = self.predict(1);
             self.frames.pop_front();
@@ -147,7 +127,7 @@ impl RadioQueue {
     /// to have been spent elsewhere.
     pub fn take_receipt(&mut self, now: Time, node: NodeId, sent: Time, trip: Option<f64>, jitter: f64) {
         let later = self.frames.iter_mut().filter(|frame| frame.to == node && frame.sent >= sent);
-        later.for_each(|frame| frame.is_probe = false);
+        later.for_each(|frame| frame.tries = 1.0);
         if let Some(place) = self.frames.iter().position(|frame| frame.sent == sent && frame.to == node)
             && let Some(trip) = trip
         {
@@ -180,23 +160,67 @@ impl RadioQueue {
 
     /// Spreads the error in a frame's wait over the frames that it waited behind.
     fn learn(&mut self, now: Time, place: usize, wait: f64, predicted: f64) {
-        let (contention, freshness) = (self.contention.0 * self.freshness(now), self.freshness(now));
-        let since = self.frames[place].sent
-            - Duration::from_secs_f64(
-                wait.max(predicted) + self.vain_tries * (self.frames[place].air + contention),
-            );
-        let (mut tries, mut vain) = (0.0, 0.0);
-        for frame in self.frames.iter().take(place + 1).filter(|frame| frame.sent >= since) {
-            tries += self.tries(frame);
-            vain += if frame.is_probe { frame.air + contention } else { 0.0 };
-        }
-        let error = wait - predicted;
-        if vain > 0.0 {
-            let step = (error / vain / self.vain_tries).clamp(-1.0, 1.0);
-            self.vain_tries =
-                (self.vain_tries * (1.0 + step * VAIN_GAIN)).clamp(LEAST_VAIN_TRIES, MOST_VAIN_TRIES);
-        }
+        let (contention, freshness) = (self.contention(now), self.freshness(now));
+        let since = self.frames[place].sent - Duration::from_secs_f64(wait.max(predicted));
+        let ahead = self.frames.iter().take(place + 1).filter(|frame| frame.sent + self.time(frame) >= since);
+        let tries: f64 = ahead.map(|frame| frame.tries).sum();
         self.wait = self.wait * freshness + (wait - self.wait * freshness) * GAIN;
-        self.contention = ((contention + error / tries * GAIN).clamp(0.0, MOST_CONTENTION), now);
+        self.contention = ((contention + (wait - predicted) / tries * GAIN).clamp(0.0, MOST_CONTENTION), now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tempo::ms;
+
+    fn at(millis: u64) -> Time {
+        Time::ZERO + ms(millis)
+    }
+
+    /// A queue that knows the least round trip, which is 2 ms with the frame's air.
+    fn measured() -> RadioQueue {
+        let mut radio = RadioQueue::new(at(0));
+        radio.push(at(0), NodeId(1), ms(2), 1.0);
+        radio.take_receipt(at(2), NodeId(1), at(0), Some(0.002), 0.0);
+        radio
+    }
+
+    #[test]
+    fn a_late_receipt_holds_back_the_next_frames() {
+        let mut radio = measured();
+        (0..5).for_each(|node| radio.push(at(100 + 2 * u64::from(node)), NodeId(node), ms(2), 1.0));
+        assert_eq!(radio.empty_at(), at(110));
+        radio.take_receipt(at(122), NodeId(0), at(100), Some(0.022), 0.0);
+        assert!(radio.empty_at() > at(150), "each of the four behind it must wait too");
+    }
+
+    #[test]
+    fn probes_that_are_answered_take_one_try() {
+        let mut radio = measured();
+        [100, 101].into_iter().for_each(|sent| radio.push(at(sent), NodeId(1), ms(2), 4.0));
+        assert_eq!(radio.empty_at(), at(116));
+        radio.take_receipt(at(102), NodeId(1), at(100), Some(0.002), 0.0);
+        assert!(radio.empty_at() <= at(105));
+    }
+
+    #[test]
+    fn one_frame_that_is_held_up_for_long_stops_nothing() {
+        let mut radio = measured();
+        (0..90).for_each(|step| radio.push(at(100 + 10 * step), NodeId(step as u8 % 2), ms(2), 1.0));
+        radio.take_receipt(at(1000), NodeId(0), at(100), Some(0.9), 0.0);
+        assert!(radio.empty_at() <= at(1000) + LONGEST_QUEUE);
+    }
+
+    #[test]
+    fn the_radio_counts_as_stalled_until_a_later_frame_is_known_to_have_left() {
+        let mut radio = measured();
+        for node in 1..=3 {
+            radio.push(at(100 + u64::from(node)), NodeId(node), ms(1), 1.0);
+            radio.expect_receipt(at(130 + u64::from(node)));
+        }
+        assert!(!radio.is_stalled(at(131), 3) && radio.is_stalled(at(132), 3));
+        radio.take_receipt(at(140), NodeId(3), at(103), None, 0.0);
+        assert!(!radio.is_stalled(at(140), 3));
     }
 }

@@ -20,13 +20,14 @@ use crate::scheduler::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
 /// A frame follows when this share of the last is left, which keeps the radio busy. Parts of one record follow sooner.
 const OVERLAP: f64 = 0.5;
 /// A teammate is *near* for this many seconds after it was heard. Its silence is then as likely a burst of loss.
-const NEAR_TIME: f64 = 1.0;
+const NEAR_TIME: f64 = 0.6;
 /// How much a probe counts, beside one for a record of this node's and a teammate that is not near.
 const NEAR_WEIGHT: f64 = 2.0;
 const LISTENER_WEIGHT: f64 = 0.3;
 const IDLE_WEIGHT: f64 = 0.01;
-/// A link that has been down is seldom back just in time for a record, so its tries come this much less often.
-const FAR_FACTOR: f64 = 1.5;
+/// A link that has been down for this many seconds is seldom back, so the gap between its tries grows by this share.
+const FAR_TIME: f64 = 30.0;
+const FAR_STRETCH: f64 = 0.5;
 /// A node that seldom writes can afford more such tries when it does, as if it did for this share of the time at least.
 const LEAST_DUTY: f64 = 0.3;
 /// Links are unsteady for this many seconds after one has come up. Bulk then goes only to a teammate that has been heard
@@ -68,7 +69,7 @@ impl Scheduler {
         demands: &'a [Demand],
         traffic: &'a Traffic,
     ) -> impl Iterator<Item = Asking<'a>> {
-        let stalls = self.unicast.peers.iter().map(|peer| peer.stalled_until(self.tuning.window));
+        let stalls = self.unicast.peers.iter().map(|peer| peer.stalled_until(self.window(now, links)));
         let (is_blind, stalled_until) =
             (self.is_blind(now, links), stalls.fold(self.unicast.meeting_paid_at, Time::max));
         let is_cut_off = !links.neighbours.is_empty() && self.is_cut_off(now, links);
@@ -120,14 +121,14 @@ impl Scheduler {
             (asking.is_doubtful(), asking.awaited(), demand.record.min(demand.value) <= now);
         let is_check = reason == Reason::Bulk && !asking.is_fresh();
         let is_retry = asking.retry_at() <= now;
-        // An answer costs a frame, and brings a retransmission far sooner. A dense flow brings its own.
+        // An answer costs a frame, and brings a retransmission far sooner. A dense flow of values brings its own.
         let is_sparse = asking.peer.last_record + asking.tries().gap_after_first() < now;
         let asks = match is_doubtful {
             true => awaited == Awaited::Here || links.heard.contains(asking.node),
             false => {
                 is_retry
                     || matches!(reason, Reason::Overflow | Reason::LastCall)
-                    || awaited == Awaited::Here && has_record && is_sparse
+                    || awaited == Awaited::Here && (has_record && is_sparse || demand.record <= now)
                     || is_check && asking.outlet.backlog > 0
             }
         };
@@ -156,6 +157,16 @@ impl Scheduler {
             insists: is_doubtful || is_retry,
             has_record,
         }
+    }
+
+    /// Whether bulk need not allow for teammates that leave, since none has lately or no record would wait behind it.
+    fn is_steady(&self, now: Time, links: &Links) -> bool {
+        now > links.met_at + seconds(UNSTEADY_TIME) || !self.has_writers
+    }
+
+    /// The seconds of bulk that a teammate may be sent since it was last heard.
+    fn window(&self, now: Time, links: &Links) -> f64 {
+        self.tuning.window / if self.is_steady(now, links) { 1.0 } else { 2.0 }
     }
 
     /// Whether other nodes' frames hold up this node's records for too long.
@@ -195,6 +206,7 @@ impl Asking<'_> {
             // A check costs two frames, so the teammates that need none go first for a while.
             Reason::Bulk if !self.is_fresh() => self.outlet.last_bulk + DEADLINE,
             Reason::Bulk => self.outlet.last_bulk,
+            Reason::Record => self.peer.last_record,
             _ => last_sent,
         };
         Timer { at, reason, last_turn, outlet: self.index, is_home: false }
@@ -242,7 +254,9 @@ impl Asking<'_> {
         let Self { scheduler, peer, demand, .. } = *self;
         let round =
             peer.record_air.mul_f64(scheduler.unicast.writers.expected() * scheduler.outlets.len() as f64);
-        let gap = round.div_f64(scheduler.tuning.value_share).min(self.tries().gap());
+        let gap = round
+            .div_f64(scheduler.tuning.value_share)
+            .min(scheduler.tries(self.links.losses.risk(self.node)).gap());
         demand.record.min(demand.value).max(peer.last_record + gap)
     }
 
@@ -258,7 +272,8 @@ impl Asking<'_> {
         let answer_by = if peer.is_missing_frames() { Time::ZERO } else { peer.answer_by };
         match records.sent <= peer.asked_at {
             true => answer_by.clamp(peer.asked_at + in_burst.min(usual), peer.asked_at + usual),
-            false => records.sent + usual,
+            false => (records.born + self.tries().latest_second())
+                .clamp(records.sent + in_burst.min(usual), records.sent + usual),
         }
     }
 
@@ -276,7 +291,7 @@ impl Asking<'_> {
     fn probe_at(&self) -> Time {
         let Self { scheduler, links, outlet, .. } = *self;
         let (unicast, tuning, awaited) = (&scheduler.unicast, &scheduler.tuning, self.awaited());
-        let tries = scheduler.tries(links.losses.risk(self.node).max(unicast.unknown_risk()));
+        let tries = self.tries();
         // Links tend to return together, so a meeting counts like a frame of this teammate's.
         let is_likely = self.is_near() || outlet.last_sent.is_some_and(|sent| sent < links.met_at);
         let gap = match awaited {
@@ -284,11 +299,15 @@ impl Asking<'_> {
             _ if is_likely => self.tries().in_burst().gap(),
             Awaited::No => seconds(tuning.idle_probe_gap),
             _ => {
+                let silence = self.now - links.last_heard(self.node).unwrap_or(links.born);
                 // More tries than the known losses call for are made while they cost next to nothing.
                 let absent = (scheduler.outlets.len() - links.neighbours.len()).max(1) as f64;
                 let probers = unicast.writers.expected() * unicast.writers.own_duty().max(LEAST_DUTY);
                 let cheap = outlet.own_air.mul_f64(VAIN_TRIES * absent * probers / tuning.spare_share);
-                tries.gap().mul_f64(FAR_FACTOR).min(cheap.max(tries.most().gap()))
+                tries
+                    .gap()
+                    .mul_f64(1.0 + FAR_STRETCH * (silence.as_secs_f64() / FAR_TIME).min(1.0))
+                    .min(cheap.max(tries.most().gap()))
             }
         };
         let open_at =
@@ -302,7 +321,7 @@ impl Asking<'_> {
     }
 
     fn tries(&self) -> Tries {
-        self.scheduler.tries(self.links.losses.risk(self.node))
+        self.scheduler.tries(self.links.losses.risk(self.node).max(self.scheduler.unicast.unknown_risk()))
     }
 
     fn awaited(&self) -> Awaited {
@@ -333,14 +352,16 @@ impl Asking<'_> {
 
     /// Whether the teammate is so likely to be there that a full frame is worth the risk.
     fn is_fresh(&self) -> bool {
-        let is_steady = self.now > self.links.met_at + seconds(UNSTEADY_TIME) || !self.scheduler.has_writers;
-        is_steady || self.is_heard_within(seconds(FRESH_TIME) + self.scheduler.latency())
+        self.scheduler.is_steady(self.now, self.links)
+            || self.is_heard_within(seconds(FRESH_TIME) + self.scheduler.latency())
     }
 
     /// When bulk may leave, if `debt` full frames of it may be sent ahead of time.
     fn bulk_at(&self, debt: f64) -> Time {
-        let Scheduler { pacer, tempo, tuning, .. } = self.scheduler;
-        match self.links.neighbours.contains(self.node) && self.peer.has_window(tuning.window) {
+        let Scheduler { pacer, tempo, .. } = self.scheduler;
+        match self.links.neighbours.contains(self.node)
+            && self.peer.has_window(self.scheduler.window(self.now, self.links))
+        {
             true => pacer.ready_at(debt * tempo.full_frame.as_secs_f64()).max(self.stalled_until),
             false => Time::NEVER,
         }

@@ -40,7 +40,12 @@ impl Tries {
 
     /// The same for a record whose first try leaves at once.
     pub fn gap_after_first(self) -> Duration {
-        self.span.mul_f64((self.count() - 1.0).recip().min(LATEST_SECOND_TRY))
+        self.span.div_f64(self.count() - 1.0).min(self.latest_second())
+    }
+
+    /// The age by which a record has its second try, however late its first was.
+    pub fn latest_second(self) -> Duration {
+        self.span.mul_f64(LATEST_SECOND_TRY)
     }
 
     /// The tries that are needed once one has failed.
