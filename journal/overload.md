@@ -108,5 +108,10 @@ record in any single-hop case, but ordinary loads and lossless links can use hal
 Seeds 4009327 and 2000843 had 11,392 and 1,650 late, and have 0 and 1, with no wait expired. Twelve new overloaded swarm cases in which the deadline is
 possible (5400000 to 5404000) had 17,194 late in seven cases, and have 1,977 in one. There 28 writers share 440 kbps, and one record each is too much.
 
+The audit floods in batches, and mostly the last keys of a batch were late: under a backlog each was replaced before its turn came. A version that
+never left now passes its turn on. On ten seeds the star went from 1,648 late to 750, and two nodes' batches from 22 to 6. The audit's flood in the
+simulator then had 6 late of 667,000 on seven seeds. In the audit itself, on one machine at a load average of 30 to 40, 68 of the flood's 6,810
+deliveries were late before (seed 26), and 7 of 5,490 after (seed 27). No pose or warning was late in a flood, but the second run had 7 late outside them.
+
 **What is left** is where an announcement cannot arrive in time. A star with collisions has 10% late (43% before), and 2 Mbps without broadcast 6% (68%).
 A backlog now gets half of the air and pays half as much for its answers, since it took 19 s for what the channel carries in 4.
