@@ -20,6 +20,8 @@ from .record import Recorder, now
 
 _MIB = 1 << 20
 _SAME_HOST_CLOCK_ERROR = 0.002
+_DRIFT = 0.02
+"""Crystals that are 30 parts in a million apart drift by less in ten minutes."""
 _STALL_SECONDS = 90
 """A healed team that gets no closer to the end for this long has hung. It is no speed target."""
 _BEACON_PORT, _MESH_PORT = 7456, 7457
@@ -61,7 +63,7 @@ def parse() -> argparse.Namespace:
         "paths", type=Path, nargs="+", help="files of the record, or directories that hold them"
     )
     check.add_argument(
-        "--clock-error", type=float, default=_SAME_HOST_CLOCK_ERROR, help="between hosts, seconds"
+        "--clock-error", type=float, default=_DRIFT, help="seconds that remain once offsets are corrected"
     )
     for each in (record, retire, add, forge, note):
         each.add_argument("dir", type=Path, help="the directory of this host's node")

@@ -11,7 +11,7 @@ from typing import Any
 
 import rille
 
-FORMAT = 3
+FORMAT = 4
 END_OF_LOAD = "enough"
 Event = dict[str, Any]
 
@@ -29,12 +29,17 @@ def now() -> float:
     return _unix_at_boot + _boot_time()
 
 
+def clock() -> str:
+    """Names the clock that `now` reads. A host has a new one after each boot."""
+    return repr(_unix_at_boot)
+
+
 def _share_clock(directory: Path) -> None:
     """Keeps to the time of the first process that recorded here since the kernel started."""
     global _unix_at_boot
     file = directory / f"clock-{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}"
     with contextlib.suppress(FileExistsError):
-        file.symlink_to(repr(_unix_at_boot))
+        file.symlink_to(clock())
     _unix_at_boot = float(os.readlink(file))
 
 
@@ -70,7 +75,7 @@ class Recorder:
         self._prefix = os.urandom(4).hex()
         # Ends any line that a kill cut short.
         os.write(self._file, b"\n")
-        self.note("format", version=FORMAT)
+        self.note("format", version=FORMAT, clock=clock())
 
     def note(self, what: str, **fields: object) -> None:
         event = {"what": what, "t": round(now(), 6), "node": self.node, **fields}
@@ -88,7 +93,8 @@ class Recorder:
 
 
 def read(path: Path) -> Iterator[Event]:
-    """The events of one file, each with the file as its `source`."""
+    """The events of one file, each with the file as its `source`, and the `clock` that timed it."""
+    timed_by = None
     lines = path.read_text().split("\n")
     for line, following in zip(lines, [*lines[1:], None], strict=True):
         try:
@@ -100,4 +106,5 @@ def read(path: Path) -> Iterator[Event]:
             continue
         if event["what"] == "format" and event["version"] != FORMAT:
             raise ValueError(f"{path} has format {event['version']}, and this audit reads {FORMAT}")
-        yield {**event, "source": str(path)}
+        timed_by = event.get("clock", timed_by)
+        yield {**event, "source": str(path), "clock": timed_by}

@@ -4,7 +4,7 @@ import gc
 from collections import Counter
 from pathlib import Path
 
-from . import record
+from . import clocks, record
 from .checks import check
 from .conditions import are_met_until
 from .history import Finding, History
@@ -17,7 +17,13 @@ def judge(paths: list[Path], clock_error: float, deadline: bool) -> tuple[Histor
     gc.collect()
     gc.disable()
     files = [file for path in paths for file in (sorted(path.rglob("*.jsonl")) if path.is_dir() else [path])]
-    history = History((event for file in files for event in record.read(file)), clock_error)
+    events = [event for file in files for event in record.read(file)]
+    offsets = clocks.align(events, clock_error).values()
+    history = History(events, clock_error)
+    if offsets:
+        history.counts["ms between the hosts' clocks, corrected"] = round(
+            1000 * (max(offsets) - min(offsets))
+        )
     return history, check(history, deadline=deadline)
 
 
