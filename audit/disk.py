@@ -5,7 +5,8 @@ import random
 import shutil
 from pathlib import Path
 
-FAULTS = ("wipe", "damage", "copied-restore", "in-place-restore", "announced-restore", "silent-restore")
+_RESTORES = ("copied-restore", "in-place-restore", "moved-restore", "announced-restore", "silent-restore")
+FAULTS = ("wipe", "set-aside", "damage", *_RESTORES)
 _BLOCK_BYTES = 4096
 
 
@@ -28,6 +29,17 @@ class Disk:
 
     def wipe(self) -> None:
         shutil.rmtree(self.log)
+
+    def set_aside(self) -> None:
+        """The log itself becomes the backup, and the node is left without one."""
+        shutil.rmtree(self._backup, ignore_errors=True)
+        self.log.rename(self._backup)
+        os.sync()
+
+    def move_back(self) -> None:
+        self.wipe()
+        self._backup.rename(self.log)
+        os.sync()
 
     def restore_copies(self) -> None:
         self.wipe()

@@ -54,12 +54,17 @@ class Machine:
             self._recorder.note("disk", action="join" if action == "join" else "wipe")
             return
         self._inspect()
+        if action in ("back-up", "set-aside"):
+            self._recorder.note("back-up")
         if action in FAULTS:
             self._recorder.note("disk", action=action)
         match action:
             case "back-up":
-                self._recorder.note("back-up")
                 disk.back_up()
+            case "set-aside":
+                disk.set_aside()
+            case "moved-restore":
+                disk.move_back()
             case "wipe":
                 disk.wipe()
             case "damage":

@@ -11,6 +11,8 @@ from ..record import Event
 
 Key = tuple[str, str]
 """A type and a key."""
+_WALL_CLOCK_ERROR = 1.0
+"""How far hosts' wall clocks may differ before any is stepped."""
 
 
 def check(history: History) -> Iterator[Finding]:
@@ -20,6 +22,7 @@ def check(history: History) -> Iterator[Finding]:
         if event["node"] in observers:
             yield from observers[event["node"]].take(event)
     yield from _ranks(history)
+    yield from _later_wins(history)
     for kind in team.BULK:
         if team.policy(kind) == "latest":
             yield from _convergence(history, kind)
@@ -206,6 +209,23 @@ def _ranks(history: History) -> Iterator[Finding]:
                 versions = f"{ranks[write.name]} against {ranks[other.name]}"
                 yield Finding("P4", f"{write} loses to {other}, which {why}: {versions}")
         best[write.kind, write.key, write.origin] = write
+
+
+def _later_wins(history: History) -> Iterator[Finding]:
+    """Until a clock steps, a disk fails or a floor is forged, the later write wins, seen or not."""
+    upsets = history.all["clock"] + history.all["disk"] + history.all["forgery"]
+    until = min((event["t"] for event in upsets), default=math.inf)
+    earlier: defaultdict[Key, list[Write]] = defaultdict(list)
+    for write in history.writes.values():
+        if team.is_value(write.kind) and write.saved and write.saved < until:
+            rivals = earlier[write.kind, write.key]
+            before = [each for each in rivals if (each.saved or 0.0) + _WALL_CLOCK_ERROR < write.called]
+            history.counts["values ranked by the wall clock"] += bool(before)
+            for other in before:
+                if other.version >= write.version:
+                    yield Finding("P4", f"{write} loses to {other}, which is earlier by the wall clock")
+                    break
+            rivals.append(write)
 
 
 def _highest(history: History, values: list[Event]) -> dict[str, int]:

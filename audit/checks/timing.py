@@ -40,6 +40,23 @@ def check_deadline(history: History) -> Iterator[Finding]:
     yield from _deliveries(history, calm)
     yield from _waits(history, calm)
     yield from _shares(history, calm)
+    yield from _refusals(history, calm)
+
+
+def _refusals(history: History, calm: "_Calm") -> Iterator[Finding]:
+    """A burst waits for admission within the deadline, also if it is then refused."""
+    for call in history.all["write"]:
+        node, answer = call["node"], call.get("answer", {})
+        if (
+            answer.get("error") == "OverRate"
+            and all(team.is_urgent(kind) for _, kind, *_ in call["records"])
+            and calm.between(node, node, call["t"] - WAKING, answer["t"])
+        ):
+            history.counts["refusals that were timed"] += 1
+            waited, longest = answer["t"] - call["t"], "refusals: ms, longest"
+            history.counts[longest] = max(history.counts[longest], round(1000 * waited))
+            if waited > DEADLINE:
+                yield Finding("overload", f"{node} took {waited:.3f} s to refuse a write at {call['t']:.3f}")
 
 
 def _waits(history: History, calm: "_Calm") -> Iterator[Finding]:

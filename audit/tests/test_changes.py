@@ -216,3 +216,26 @@ def test_a_node_does_not_restart_by_itself(story: Story, cause: str) -> None:
         story.note("a", cause)
     story.status("a", boot=2)
     assert story.broken() == (set() if cause else {"crash"})
+
+
+@pytest.mark.parametrize(("wait", "broken"), [(0.3, set()), (0.6, {"overload"})])
+def test_a_burst_is_refused_within_the_deadline(story: Story, wait: float, broken: set[str]) -> None:
+    story.write("a", FLOOD, error="OverRate")
+    story.events[-1]["t"] += wait
+    story.now += 1
+    story.finish()
+    assert story.broken(deadline=True) == broken
+
+
+@pytest.mark.parametrize(
+    ("version", "is_stepped", "broken"), [(60, False, set()), (40, False, {"P4"}), (40, True, set())]
+)
+def test_the_later_of_two_unseen_writes_wins_while_clocks_are_right(
+    story: Story, version: int, is_stepped: bool, broken: set[str]
+) -> None:
+    story.write("a", LATEST, version=50)
+    story.now += 2
+    if is_stepped:
+        story.note("b", "clock")
+    story.write("b", LATEST, version=version)
+    assert story.broken() == broken
