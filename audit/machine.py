@@ -53,7 +53,9 @@ class Machine:
         if action == "join" or not disk.log.exists():
             self._recorder.note("disk", action="join" if action == "join" else "wipe")
             return
-        self._inspect()
+        # A disk image has been put back already, so what the last boot left is gone.
+        if action != "silent-restore":
+            self._inspect()
         if action in ("back-up", "set-aside"):
             self._recorder.note("back-up")
         if action in FAULTS:
@@ -73,8 +75,6 @@ class Machine:
                 disk.restore_copies()
             case "in-place-restore":
                 disk.restore_in_place()
-            case "silent-restore":
-                pass  # It takes a disk image, which the operator has put back.
             case "announced-restore":
                 disk.restore_in_place()
                 self._examine("restored")
