@@ -21,6 +21,9 @@ class Disk:
         self.log = directory / "log"
         self._backup = directory / "backup"
 
+    def segments(self) -> list[Path]:
+        return list(self.log.glob("*.log"))
+
     def back_up(self) -> None:
         shutil.rmtree(self._backup, ignore_errors=True)
         self._backup.mkdir()
@@ -55,7 +58,7 @@ class Disk:
 
     def damage(self) -> None:
         """Ruins a block of some segment, at a place that is not just room set aside."""
-        segments = {segment: len(segment.read_bytes().rstrip(b"\0")) for segment in self.log.glob("*.log")}
+        segments = {segment: len(segment.read_bytes().rstrip(b"\0")) for segment in self.segments()}
         [segment] = random.choices(list(segments), list(segments.values()))
         start = random.randrange(0, segments[segment], _BLOCK_BYTES)
         with segment.open("r+b") as file:

@@ -114,6 +114,10 @@ class Machine:
 
     def _inspect(self) -> None:
         """Reads the disk before any peer can make up for a loss."""
+        if not Disk(self.directory).segments():
+            # A wiped node was stopped before it had made its log. Any write that it saved counts as lost.
+            self._recorder.note("inspection", held=[])
+            return
         self._examine("check")
         lines = map(json.loads, self._examine("export").splitlines())
         held = [_name_of_export(line) for line in lines if "text" in line or "base64" in line]
