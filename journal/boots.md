@@ -105,6 +105,8 @@ node. Both cursors gave all 66 records once and in order, after 18 s: the old bo
   boot was longer than it was, so the intact origin took itself to be behind (disk seed 5304077). Compaction now repeats the entry,
   and so does each commit of the pages. Damage to every copy that spares the bytes would still do this. Saving the run's end in its
   entry would show that, but each table that holds a position would then have to be cut back with the run, so it was not built.
+- Making the token for "now" reads each run's last record, and that read can find damage. The run's mark then fell to its start,
+  while a later run's mark still implied all of it (disk seed 5352092). The token is now made again after such a find.
 - After a restart, a node cannot assume that peers have nothing of its run. Assuming that they have all of it would have hidden
   the backlog from `status`. It now assumes what they had acknowledged, and only if that is all or the run is the claims'.
 

@@ -36,7 +36,7 @@ applies only to the listener's first holes. On new bytes it would raise both sid
 | due 0.7, and the first second of deficit is free | | 0.784 / 0.691 | 0.880 / 0.859 |
 | due 0.8 (seed 11) | 0.66 | | |
 
-The chosen setting is 0.8, with 1.5 s free. It costs `weak` 6% of its goodput.
+The setting chosen then was 0.8, with 1.5 s free. It cost `weak` 6% of its goodput. Whole shifts later changed both (below).
 
 What did not help:
 
@@ -88,6 +88,32 @@ of the air in duplicates for 9%. No constant of the scheduler moved that. These 
 A rover that catches up raises the mean progress, so all the others ran up deficits, and were sent bytes one by one that a mix would
 have carried. And the discount for a run whose predecessor is incomplete had been deleted as idle, since a run now spans restarts. But
 it was what made a sleeper's old bytes go before new ones that it cannot use yet. The worth of far bytes now does that.
+
+A hundred minutes were too short as well. A whole `patchy` shift still delivered 94% of what 0.3.0 does. Over three hours of it (0.881,
+and 0.917 in 0.3.0), none of these moved delivery by more than 0.005: the deleted rules for relays, lanes, hidden senders, newest bytes and
+extra bytes (below), not weighing listeners by their links, longer surveys, and a larger discount for others' duty. Two things did, so they
+were run for eight hours, with seed 1:
+
+| delivered | `patchy` | `kestrel` |
+| --- | --- | --- |
+| 0.3.0 | 0.968 | |
+| As above | 0.915 | 0.782 |
+| Poor reception is judged by its mean over up to ten minutes | 0.929 | 0.782 |
+| Far bytes are worth 0.7 again | 0.939 | |
+| Both | 0.958 | 0.798 |
+| Both, with the mean over a quarter of the time so far | 0.954; seed 2 has 0.963, and 0.973 in 0.3.0 | 0.798 |
+| That, with 0.85 due and 0.75 s free (chosen; on a later build) | 0.939 | |
+
+Where links come and go, every node has few of them at times, which the rule took for being dear to serve. A mean over all the time so
+far noticed a weak link too late: the worst node of `weak` fell from 0.61 to 0.58 of the mean. With a quarter it kept 0.61, but a weak
+listener among six got only 0.46 to 0.50 in its first minute. The last row gives that one 0.53 to 0.56, and the worst node of `weak` 0.66.
+It gives back some of the gain in `patchy`. Against the second row, `tube-short` delivers 0.419 for 0.425 (seeds 21 to 23), and far bytes
+and the mean cost `kestrel-short` 0.007. Bids that count listeners for more, and a longer wait for hidden senders, gained about 0.004 each in
+three hours, and together cut the worst node of `faint-control` from 0.62 to 0.45.
+
+`faint` still delivers 0.19 against its control's 0.28, and the choice of bytes is not why. Bulk gets 48% of the air there and 71% in the
+control, which is the same ratio. Time-sensitive records take 24% and 7%. Without them, faint links beside a chain add only 2 to 3%,
+probably because what they bring lies beyond holes.
 
 ## Which constants matter
 
