@@ -10,6 +10,7 @@ audit) by their rules and test names, not case by case.
 | commit | what was too lax | now |
 | --- | --- | --- |
 | ecf5cb5 | A client without floors could be given a deletion again, and never the value that undid it. | That value is owed again. |
+| ecf5cb5 | The repeated deletion was excused for any client that had lost its floors, which hid disk seed 775245. | 3aced23 excuses only a named cursor, and 468e7e6 fixed the node. |
 | 2c3bd19 | Where pruning was possible, any `none` record could be missing from a batch, a current value too. | Only one that a later record of its type follows. The checker keeps no keys of `none` records, so a later record of another key still excuses it. |
 | 3a659f9 | The test was wrong, but waiting for a status left out SIGTERM while the log opens. | The audit waits only until the signal is caught. 40 starts that were stopped so all ended cleanly. |
 | 8178db0, not marked as a correction | The random test of claims went from 1,000 seeds to 600. | 1,000, which pass. |
@@ -23,12 +24,6 @@ audit) by their rules and test names, not case by case.
 | 60a5684 | One node's excess for a while excused refusals of that type on every node, for the whole run. So did a stated `max_rate`, and a short flood. | 753523c judges each refusal by its own node's writes, and by the loads of the last 2 s. |
 
 The first two changes to the checker raised no violation in disk seeds 772001 to 774000.
-
-## Laxer, and still so
-
-| commit | what is laxer |
-| --- | --- |
-| ecf5cb5 | The repeated deletion is excused for any client that has lost its floors, also on an intact disk and without a named cursor. `docs/report.md` allows going back only after a lost disk or an expiry. With the excuse limited to cursors, one of disk seeds 775001 to 777500 fails by it: in 775245 a client with a token and an intact disk gets a deletion after the same origin's later value. |
 
 ## Accepted
 
@@ -54,3 +49,23 @@ The first two changes to the checker raised no violation in disk seeds 772001 to
 
 Other tests that were removed went with their mechanisms (turns, rumours, the old tile coder), or have successors under
 other names.
+
+## A second review, from 31c06c8
+
+Another model, which wrote none of the product, read every change to a test, a checker, the swarm's generator or the audit.
+
+| commit | verdict | why |
+| --- | --- | --- |
+| 1830749 | **Laxer** | A deletion does cover a value that nobody was shown. But any deletion that the writer had not seen now excuses a batch's missing value, even a much earlier one. With right clocks and no disk fault, the later write must win. |
+| c01a3a1, 46f5753 | Stricter than before; the promise was narrowed | P6 and waits skip a link until both ends have heard of the newcomer, which `docs/promises.md` now lists as an assumption. Nothing bounds how long that takes. |
+| 3aced23, 753523c, 7ffd640 | Stricter | Each removes an excuse. The test of `max_rate` that 753523c drops has a successor in the checker's tests. |
+| 47edd48 | As strict | All 101 seeds of 0.3.0 are files that equal what 0.3.0 prints for them, compared as TOML. The 15 later seeds have files too, which were not compared. |
+| 3a77d65 | Stricter | The share is 0.3.0's, over the kinds of fault that take something from a node. |
+| 6186803 | As strict | The 15 s more are set-up, for a disk that holds more. No assertion is about time. |
+| f51cfdd | As strict | Only the guard that a gap came had failed. At the old loss of 0.6, seeds 1 to 5 break no promise. |
+| ccef8fc | Right, with a loss | That restore was no longer silent. But the audit on one machine now plays no silent one, and its step for a disk image reported every write since the backup as lost. c8b8554 fixed that, and the runs on separate machines restore an image. |
+| b03678b, not marked | As strict | The exact arrival time went with its mechanism. The invariant, never earlier than it was, has more cases. |
+| bd79ea3, not marked | Stricter | The full disk has 0.3.0's size again. |
+
+Other changes only add tests. This reviewer's own changes to the audit have had no review: 55cdebb takes a log without segments
+for an empty disk and not a crash, and e84b898 corrects clock offsets.
