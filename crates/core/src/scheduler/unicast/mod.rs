@@ -50,6 +50,8 @@ const ABSENT_WEIGHT: f64 = 2.5;
 const OWN_FRAMES: f64 = 4.0;
 /// Probes are taken to crowd the channel while frames wait for this many targets.
 const CROWDED: f64 = 1.5;
+/// Frames come too seldom here to show more than about half of the jitter.
+const JITTER_FACTOR: f64 = 2.0;
 
 pub struct Unicast {
     /// For each node.
@@ -206,7 +208,7 @@ impl Scheduler {
             peer.take_receipt();
             let elsewhere = receipt.held().map(|held| held + air + wait.unwrap_or_default());
             let trip = elsewhere.map(|time| (arrived - sent).as_secs_f64() - time.as_secs_f64());
-            radio.take_receipt(now, from, sent, trip, self.delay.jitter());
+            radio.take_receipt(now, from, sent, trip, self.delay.jitter() * JITTER_FACTOR);
             probes.take_receipt(radio.wait(now).max(self.delay.queue(now)) > target * CROWDED);
         }
         if wait.is_none() {

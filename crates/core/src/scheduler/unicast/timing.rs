@@ -19,6 +19,8 @@ use crate::scheduler::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
 
 /// A frame follows when this share of the last is left, which keeps the radio busy. Parts of one record follow sooner.
 const OVERLAP: f64 = 0.5;
+/// First copies and answers wait for that no longer than these seconds, unless frames are seen to wait for half as long.
+const PATIENCE: f64 = 0.06;
 /// A teammate is *near* for this many seconds after it was heard. Its silence is then as likely a burst of loss.
 const NEAR_TIME: f64 = 0.6;
 /// How much a probe counts, beside one for a record of this node's and a teammate that is not near.
@@ -187,9 +189,14 @@ impl Scheduler {
 impl Asking<'_> {
     fn timer(&self) -> Timer {
         let radio = &self.scheduler.unicast.radio;
+        let is_confirmed = self.scheduler.queue(self.now) > seconds(PATIENCE) / 2;
         let in_turn = |(at, reason): (Time, Reason)| {
             let overlap = if matches!(reason, Reason::Overflow | Reason::LastCall) { 1.0 } else { OVERLAP };
-            (at.max(self.now).max(radio.ready_at(overlap)), reason)
+            // The radio's queue is only predicted, and these must not be late for a mistake in that.
+            let is_sure = reason == Reason::Record
+                || reason == Reason::Repeat && (self.demand.is_asked || self.is_doubtful());
+            let latest = if is_sure && !is_confirmed { at + seconds(PATIENCE) } else { Time::NEVER };
+            (at.max(self.now).max(radio.ready_at(overlap).min(latest)), reason)
         };
         let first = match self.is_doubtful() {
             true => [(self.reply_at(), Reason::Repeat), (self.probe_at(), Reason::Probe)]
@@ -315,9 +322,9 @@ impl Asking<'_> {
         outlet.about(gap.max(self.least_gap())).max(open_at)
     }
 
-    /// No answer could come sooner.
+    /// No answer could come sooner, unless one frame that was held up has been taken for a queue.
     fn least_gap(&self) -> Duration {
-        self.scheduler.queue(self.now) * 2
+        (self.scheduler.queue(self.now) * 2).min(DEADLINE / 4)
     }
 
     fn tries(&self) -> Tries {
