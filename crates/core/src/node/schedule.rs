@@ -17,6 +17,8 @@ const STAMP_LEAD: Duration = ms(2);
 const WRITE_GAP: Duration = ms(200);
 const GATHER_FRAMES: u64 = 4;
 const GATHER_TIME: Duration = ms(1000);
+/// The longest silence while time-sensitive records are about. A record that is lost is denied only then.
+const SPARSE_PACE: Duration = ms(220);
 /// The least gap between frames of bulk that are not full.
 const SCRAP_GAP: Duration = ms(125);
 
@@ -191,7 +193,14 @@ impl Node {
     fn pace(&self, now: Time) -> Duration {
         // With nobody in range the air is free, and the first warning after the outage must get through.
         let is_alone = self.links.heard.is_empty() && self.schema.has_urgent();
-        if is_alone || self.urgent.is_active(now) {
+        if !is_alone
+            && self.scheduler.is_guarded()
+            && self.urgent.is_active(now)
+            && self.urgent.is_sparse(now, &self.links)
+        {
+            // A part that arrives is acknowledged in the next home slot all the same.
+            (self.scheduler.round() * 2).min(SPARSE_PACE).max(self.tempo.fast_beacon)
+        } else if is_alone || self.urgent.is_active(now) {
             self.tempo.fast_beacon
         } else if self.bulk.is_receiving(now) {
             self.tempo.receiving_beacon

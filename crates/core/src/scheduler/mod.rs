@@ -204,7 +204,7 @@ impl Scheduler {
         now < self.pacer.paused_until() && self.round().as_secs_f64() > self.tuning.round * 1.1
     }
 
-    fn is_guarded(&self) -> bool {
+    pub fn is_guarded(&self) -> bool {
         self.broadcast && self.slots.is_guarded()
     }
 

@@ -166,7 +166,10 @@ impl Asking<'_> {
     fn at_home(&self) -> (Time, Reason) {
         let Self { scheduler, now, demand, .. } = *self;
         let (round, has_backlog) = (scheduler.slots.round(), scheduler.has_backlog());
-        let is_bid_due = scheduler.has_bid != has_backlog || has_backlog && scheduler.is_guarded();
+        // The table must be told as often as the node speaks, even if its bulk keeps the promise.
+        let is_table_due = scheduler.is_guarded()
+            && now + round * 9 / 10 > scheduler.home_at + scheduler.pace(self.traffic).min(round * 2);
+        let is_bid_due = scheduler.has_bid != has_backlog || has_backlog && is_table_due;
         let wanted = [
             (demand.overflow, Reason::Overflow),
             (demand.record, Reason::Record),

@@ -60,9 +60,9 @@ tuning! {
     /// The rounds after which a node's entry in the table counts. It must have travelled two hops by then.
     lead_rounds = 2,
     /// The rounds after which an entry is made again, even if nothing has changed.
-    refresh_rounds = 4,
+    refresh_rounds = 6,
     /// Each node passes an entry on this many times.
-    tellings = 3,
+    tellings = 2,
 
     /// A bid is good for the air that its backlog fills in this many rounds, which is twice as long as it stands.
     bid_rounds = 6,

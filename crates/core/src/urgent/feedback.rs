@@ -39,6 +39,8 @@ pub struct Questions {
     asked_at: [Time; MAX_NODES],
     /// For each node, when it was last heard to ask any other.
     overheard_at: [Time; MAX_NODES],
+    /// Whether an origin has sent a part since the last acknowledgements left.
+    pub has_news: bool,
     /// How many holdings to pass over, so that each comes first in turn when not all fit.
     rotation: usize,
 }

@@ -64,6 +64,8 @@ use crate::{Record, RecordId};
 const LAST_CALL: Duration = ms(485);
 /// A `latest` type that lives longer than this has the version of each value fsynced before it is shown.
 const BRIEF: Duration = Duration::from_secs(10);
+/// This many parts within the deadline are fewer than one a round.
+const SPARSE_PARTS: usize = 4;
 
 pub struct Urgent {
     schema: Arc<Schema>,
@@ -149,6 +151,16 @@ impl Urgent {
     /// Whether any time-sensitive record is young enough to need prompt acknowledgements.
     pub fn is_active(&self, now: Time) -> bool {
         self.feeds.iter().any(|feed| !feed.parts.is_empty() && now - feed.updated < Duration::from_secs(2))
+    }
+
+    /// Whether this node and those in range write so little that most rounds have nothing to acknowledge.
+    pub fn is_sparse(&self, now: Time, links: &Links) -> bool {
+        let near = self
+            .active_feeds()
+            .filter(|(_, feed)| feed.origin == self.me || links.heard.contains(feed.origin));
+        let mut recent = near
+            .flat_map(|(_, feed)| feed.parts.iter().rev().take_while(|part| now < part.arrived + DEADLINE));
+        recent.nth(SPARSE_PARTS).is_none()
     }
 
     fn post(&mut self, now: Time, record: Record) {

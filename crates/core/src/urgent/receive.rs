@@ -48,6 +48,7 @@ impl Urgent {
         } else {
             feed.tighten(&held);
         }
+        self.questions.has_news |= part.relayed.is_none();
         feed.note_sent(part.seq, links.earshot(envelope.sender), now);
         // Older versions of a key are of no use once this one is whole, and not before.
         if !feed.is_latest || feed.record_at(part.first()).is_some() {

@@ -38,6 +38,8 @@ const FAINT_HELP: f64 = 1000.0;
 /// The tries that a helper stands for if the part is large, and that all helpers are counted on for.
 const LARGE_HELP: f64 = 1.0 / 6.0;
 const SURE_HELP: f64 = 3.0;
+/// In a large team they are counted on for this share. Some neighbour has always missed a record there.
+const SURE_HELP_SHARE: f64 = 0.5;
 /// However good the link has been, a part that is still unacknowledged gets this many tries of its own.
 const LEAST_TRIES: f64 = 3.0;
 /// Where a try fails this often, a neighbour's word that it has missed a value may well be lost too.
@@ -285,7 +287,7 @@ impl Need<'_> {
         let is_heir = feed.is_latest
             && lag.seq < part.seq - part.index
             && lag.aired < now
-            && (self.race(lag).misses > 1.0 || self.risk > LOSSY_RISK);
+            && (self.race(lag).misses > 1.0 || self.risk > LOSSY_RISK && !is_bulk_in_the_way);
         if is_new && part.count < MANY_PARTS && !is_heir {
             return;
         }
@@ -412,7 +414,9 @@ impl Need<'_> {
             ((-NINES / risk.log10() - free_tries - help).max(least) - self.unheard).ceil().max(0.0)
         };
         let likely = missing(help, 0.0);
-        (if self.is_faint && is_small { likely } else { missing(help.min(SURE_HELP), LEAST_TRIES) }, likely)
+        let crowd = (help * SURE_HELP_SHARE - SURE_HELP).max(0.0);
+        let safe = missing(help.min(SURE_HELP) + crowd, (LEAST_TRIES - crowd).max(0.0));
+        (if self.is_faint && is_small { likely } else { safe }, likely)
     }
 
     /// The time between copies of a part of `own` bytes, among `all` that are in doubt. It is the `usual` one or that

@@ -138,6 +138,9 @@ impl Urgent {
         if is_asked {
             due.bytes += ANSWER_BYTES;
         }
+        if self.questions.has_news && self.schema.team.radio.broadcast {
+            due.soon = due.soon.min(now);
+        }
         let mut counted = Vec::new();
         self.pick_own(now, links, audience, &mut |pick| {
             let feed = &self.feeds[pick.feed];
@@ -264,6 +267,7 @@ impl Urgent {
         draft: &mut Draft,
     ) -> Filled {
         self.fill_report(now, links, audience, draft);
+        self.questions.has_news = false;
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
         let is_due =
