@@ -1,7 +1,8 @@
 # One scheduler
 
 It replaced the turns, stretch, rumours, searches, rations and windows of [channel-access](channel-access.md),
-[link-up](link-up.md) and [sender-choice](sender-choice.md). `docs/channel.md` describes the result.
+[link-up](link-up.md) and [sender-choice](sender-choice.md). `docs/channel.md` describes the result. Its probes, and
+all its timing without broadcast, were later replaced by [receipts and tries](unicast-probes.md).
 
 Figures are from `rille sim`, as picture / delivered % or kbit/s, and are means of seeds 11 to 14 unless they say otherwise.
 Other work on bulk and on retransmissions landed meanwhile, so only figures in one row or table are of the same code.
