@@ -4,6 +4,8 @@
 //! nobody any more, and no node may hold them in the end unless the deletion was lost with a disk. A copy of
 //! it under a higher version can be lost by itself, and the deletion then covers only what its first version does.
 
+use std::time::Duration;
+
 use rille_types::{NodeId, Time, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -80,11 +82,18 @@ impl Deletions {
         self.of(facts, slot).any(|(rank, _)| rank > (version, facts.history.slots[slot].origin))
     }
 
-    /// The same for a write whose version is unknown. It beats every deletion that its writer had seen by `called`.
+    /// The same for a write whose version is unknown. It beats every deletion that its writer had seen by `called`,
+    /// and every earlier one while the clocks alone decide.
     pub fn may_cover_call(&self, facts: &Facts, slot: usize, called: Time) -> bool {
         let writer = facts.history.slots[slot].origin;
-        self.of(facts, slot)
-            .any(|(_, deletion)| deletion.seen.get(&writer).is_none_or(|seen| seen.0 > called))
+        let clocks_decide = facts.setup.clocks_are_right && !facts.history.conditions.has_had_fault();
+        // Versions are whole milliseconds.
+        let is_earlier =
+            |deletion: &Deletion| deletion.entry.write.called + Duration::from_millis(1) < called;
+        self.of(facts, slot).any(|(_, deletion)| {
+            deletion.seen.get(&writer).is_none_or(|seen| seen.0 > called)
+                && !(clocks_decide && is_earlier(deletion))
+        })
     }
 
     /// The same as `may_cover`, by a deletion that no lost disk excuses.

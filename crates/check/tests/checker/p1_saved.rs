@@ -88,8 +88,8 @@ fn pruning_excuses_a_none_record_of_a_batch_only_if_it_is_superseded() {
 
 #[test]
 fn a_deletion_excuses_a_value_of_a_batch_only_if_its_writer_had_not_seen_it() {
-    let story = |seen_at: f64| {
-        let mut story = Story::new();
+    let story = |seen_at: f64, clocks_are_right| {
+        let mut story = Story::with(rille_check::Setup { clocks_are_right, ..setup() });
         let deletion =
             story.at(1.0).begin(B, TILE, "key", rille_check::Digest::DELETION, rille_check::Phase::Run);
         story.save(&deletion);
@@ -106,6 +106,7 @@ fn a_deletion_excuses_a_value_of_a_batch_only_if_its_writer_had_not_seen_it() {
         }
         story
     };
-    story(3.0).keeps_all();
-    story(1.5).breaks(Promise::P1, "saved in part");
+    story(3.0, false).keeps_all();
+    story(3.0, true).breaks(Promise::P1, "saved in part");
+    story(1.5, false).breaks(Promise::P1, "saved in part");
 }
