@@ -118,6 +118,7 @@ impl Node {
             latency: scheduler.latency(),
             queue: scheduler.queue(now),
             capacity: scheduler.capacity(),
+            is_idle: scheduler.is_idle(now),
             is_bulk_in_the_way: scheduler.is_bulk_in_the_way(now),
         };
         self.urgent.take_feedback(&self.links, envelope, items, channel);

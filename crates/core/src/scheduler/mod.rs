@@ -269,6 +269,11 @@ impl Scheduler {
         !self.broadcast || self.is_guarded() && self.is_busy || self.delay.queue(now) > self.queue_target()
     }
 
+    /// Whether no bulk waits, and frames do not either.
+    pub fn is_idle(&self, now: Time) -> bool {
+        !self.is_busy && self.delay.queue(now) < self.queue_target() / 4.0
+    }
+
     /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
     pub fn latency(&self) -> Duration {
         self.delay.long_wait()

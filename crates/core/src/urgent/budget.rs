@@ -13,8 +13,9 @@ use crate::tempo::{Tempo, ms};
 const HELP_SHARE: f64 = 0.03;
 const SPARE_SHARE: f64 = 0.3;
 const LATE_SHARE: f64 = 0.5;
-/// The share for guesses, and the air that they get at once. They get half as much behind a queue of this length.
+/// The share for guesses, beside bulk and without it, and the air that they get at once. They get half as much behind a queue of this length.
 const GUESS_SHARE: f64 = 0.3;
+const IDLE_GUESS_SHARE: f64 = 0.5;
 const GUESS_BURST: f64 = 0.04;
 const GUESS_QUEUE: Duration = ms(20);
 /// About what a frame with one part has beside it.
@@ -41,6 +42,8 @@ pub struct Channel {
     pub capacity: f64,
     /// Whether a pause of bulk would let a pressing frame through sooner.
     pub is_bulk_in_the_way: bool,
+    /// Whether no bulk waits, and frames do not either.
+    pub is_idle: bool,
 }
 
 /// Each bucket holds the whole team's seconds of air. A node pays as if all the others sent as much.
@@ -78,6 +81,7 @@ impl Budget {
                 queue: Duration::ZERO,
                 capacity: 1.0,
                 is_bulk_in_the_way: true,
+                is_idle: false,
             },
         }
     }
@@ -125,8 +129,9 @@ impl Budget {
         let air =
             if opens_frame { self.tempo.airtime(bytes + FRAME_BYTES) } else { self.tempo.bytes_time(bytes) }
                 .as_secs_f64();
+        let price = if self.channel.is_idle { GUESS_SHARE / IDLE_GUESS_SHARE } else { 1.0 };
         let crowding = 1.0 + self.channel.queue.div_duration_f64(GUESS_QUEUE);
-        self.guesses.spend(now, air * f64::from(sharers) * crowding / self.channel.capacity);
+        self.guesses.spend(now, air * f64::from(sharers) * crowding * price / self.channel.capacity);
     }
 
     /// From when there is air to help a neighbour that has missed so many of the origin's tries.

@@ -410,8 +410,10 @@ impl Need<'_> {
         };
         let in_time = (1.0 - latency.div_duration_f64(DEADLINE)).max(0.0);
         let help = self.helpers.iter().filter(has_it).count() as f64 * each * in_time;
+        // Idle air buys tries against a link that is far worse than it has been.
+        let nines = if self.channel.is_idle { NINES * 2.0 } else { NINES };
         let missing = |help: f64, least: f64| {
-            ((-NINES / risk.log10() - free_tries - help).max(least) - self.unheard).ceil().max(0.0)
+            ((-nines / risk.log10() - free_tries - help).max(least) - self.unheard).ceil().max(0.0)
         };
         let likely = missing(help, 0.0);
         let crowd = (help * SURE_HELP_SHARE - SURE_HELP).max(0.0);
