@@ -36,6 +36,9 @@ A script traced each late delivery: the air that was offered around it, how long
 | No relays of a stream for 300 ms after a meeting | The test of a one-way cut: 11 of 100 seeds to 1 |
 | A new version goes out for those that it replaces | A hub with four spokes: 6 of 100 seeds to 0; `patchy-wifi` 4 late to 0, for 1% of its goodput |
 | A small part rides every home frame if rounds are long | `slow`: 15 of 40 seeds to 3 |
+| Between guarded slots, a node with little to acknowledge speaks every second round | `chain` +6.7%; prone 173 to 163 |
+| Table entries are made every 6 rounds and told twice, not every 4 and three times | `chain` +0.8%, `chain-wifi` -1%; prone 163 to 139 |
+| Twice the nines and half of the air for guesses, while no bulk waits | Three scenarios with one link at 45 to 60% loss: 28 late to 8; prone unchanged |
 
 A fell further than B, so part of its gain was fitted to its seeds.
 
@@ -65,6 +68,12 @@ pressed greetings for 5.
 - **Pausing bulk for any record that is unacknowledged after 300 ms:** `laggy` lost 20% and `roaming` 4%, for nothing.
 - **Open slots on a radio without collisions,** to see what telling the radios apart could gain: `chain` 84% of 0.3.0 against 90%,
   `patchy-short` 90% against 96%, `tube-short` 99% against 95%. So the guards are not what costs there.
+- **A new version at once wherever the link is lossy.** On a chain at half its declared rate its frames collided, which made the link look
+  lossier: up to 25% collided. Between guarded slots it now takes two denials.
+- **Counting on only three helpers in any team.** With 32 nodes some neighbour has always missed a pose, and 74 frames a second went to
+  that. `throng` fell from 0.32 to 0.19, and has not fully come back, though it now has a fiftieth of the late records.
+- **Taking "I do not hear you" for a denial.** It cleared swarm seed 18, which the tests play, and gained nothing elsewhere: 33 late seeds
+  against 30, among 1,156 new ones with bursts. So it was dropped. The rule for idle air clears that seed too.
 - Wrong guess: that the late seeds had two or three causes. The largest had a fifth of them.
 
 ## What is left
@@ -73,5 +82,8 @@ Most late seeds are now meetings at which the backlogs, or the greetings of over
 500 ms. The swarm's worst-case sum admits them, since it adds neither the origins' greetings and backlogs together, nor their losses. The
 rest are bursts of over 25 lost frames, and a radio whose rate has just fallen to a third.
 
-`chain` still delivers 90% of 0.3.0's. Its twelve nodes send 74 home frames a second that carry only the clock, the table and
-acknowledgements, which is 12% of the air. Acknowledging only when something is new would save about half of that.
+`chain` had twelve nodes send 74 home frames a second with only the clock, the table and acknowledgements, which was 12% of the air.
+Fewer home frames alone had gained nothing, because the promised pace called for them anyway.
+
+On the radio without collisions, groups that do not hear each other still share one queue. A node there can wait 400 ms behind frames of
+which it knows nothing, and its listeners' request to pause waits too. That is what the late poses of `patchy` came to.
