@@ -6,7 +6,7 @@
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::feed::{Feed, Held};
-use super::send::{Pick, Reason};
+use super::pick::{Pick, Reason};
 use super::{DEADLINE, Urgent};
 use crate::link::Links;
 use crate::scheduler::Unacknowledged;

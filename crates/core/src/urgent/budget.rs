@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_types::{Team, Time};
 
-use super::send::Reason;
+use super::pick::Reason;
 use crate::bucket::Bucket;
 use crate::tempo::{Tempo, ms};
 

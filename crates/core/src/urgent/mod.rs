@@ -2,7 +2,7 @@
 //! a record of unknown age is expired.
 //!
 //! `load` admits a write if the team's `reports` leave air for it, and `thinning` may skip versions of a busy key.
-//! `coding` and `bases` make a record smaller. It is cut into *parts*, which a [`Feed`] numbers and holds. `send` puts them in frames, once for everybody
+//! `coding` and `bases` make a record smaller. It is cut into *parts*, which a [`Feed`] numbers and holds. `send` and `fill` put them in frames, once for everybody
 //! and then as `repeat` and `relay` ask, going by the listeners' `feedback` and within the `budget`.
 //! `receive` joins them again and puts the records on the [`Board`], which applications read.
 
@@ -17,11 +17,13 @@ mod confirm;
 mod congestion;
 mod feed;
 mod feedback;
+mod fill;
 mod floors;
 mod flow;
 mod lateness;
 mod load;
 mod parts;
+mod pick;
 mod problems;
 mod publish;
 mod receive;

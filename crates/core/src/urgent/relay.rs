@@ -11,7 +11,7 @@ use rille_types::{NodeId, NodeSet, Time};
 
 use super::budget::Channel;
 use super::feed::{Feed, Held};
-use super::send::{Pick, Reason};
+use super::pick::{Pick, Reason};
 use super::{DEADLINE, LAST_CALL, Urgent};
 use crate::link::Links;
 use crate::tempo::ms;

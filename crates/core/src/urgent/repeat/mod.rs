@@ -1,0 +1,240 @@
+//! Says when an origin sends a part again, with broadcast (P6).
+//!
+//! A shift has millions of deliveries, so each must get enough tries to fail less than once in 10^9: nine at 10% loss.
+//! Most tries are nearly free. The origin's home frame carries a part, or a newer version, in every round, and common
+//! neighbours `relay` it. Only the tries that are still missing get frames of their own, as late as they can, so that
+//! an acknowledgement nearly always comes first.
+//!
+//! This file finds the parts that a teammate needs, `tries` counts what each needs, and `timing` says when they leave.
+
+mod timing;
+mod tries;
+
+use std::iter::repeat;
+
+use rille_types::{NodeId, NodeSet, Time};
+
+use super::budget::{Budget, Channel};
+use super::feed::{Feed, Held};
+use super::pick::{Pick, Reason};
+use super::relay;
+use super::{DEADLINE, Urgent};
+use crate::link::Links;
+use crate::tempo::Tempo;
+
+/// A link that delivers less is left to the helpers.
+const FAINT_DELIVERY: f64 = 0.35;
+/// A record is nearly whole when at most one in this many of its parts is missing.
+const NEARLY_WHOLE: u64 = 4;
+/// The frames of a backlog that are on their way while an answer is, beside those in the wait for the answer.
+const FLIGHT_FRAMES: f64 = 6.0;
+/// Of each feed, this many parts are offered to one neighbour at a time.
+const WINDOW: usize = 256;
+
+/// How far a neighbour is behind with a stream or a key: the oldest record that waits, and can still arrive in time.
+#[derive(Clone, Copy)]
+struct Lag {
+    seq: u64,
+    since: Time,
+    aired: Time,
+    /// How many versions it has been sent since.
+    versions: u32,
+}
+
+/// One teammate's need of one of this node's feeds.
+struct Need<'a> {
+    now: Time,
+    tempo: &'a Tempo,
+    budget: &'a Budget,
+    channel: Channel,
+    feed: &'a Feed,
+    feed_index: usize,
+    node: NodeId,
+    /// When it came into range.
+    since: Time,
+    /// Whether it is known to hear this node, and whether its frames come as promised.
+    is_neighbour: bool,
+    is_prompt: bool,
+    /// The chance that a try fails.
+    risk: f64,
+    /// For a record to be late unnoticed, the neighbour's frames must be lost too. So each that fails to come counts as
+    /// a try, which also ends the tries when a link goes down.
+    unheard: f64,
+    /// The common neighbours that could help, and whether they have far better links to it.
+    helpers: NodeSet,
+    is_faint: bool,
+    /// How many origins share the air for guesses.
+    sharers: u32,
+    /// The bytes of the parts that are in doubt.
+    doubtful_bytes: usize,
+    /// Whether the part at hand waits behind one that is too old for P6.
+    is_backlog: bool,
+}
+
+impl Urgent {
+    /// Finds the parts of one of this node's feeds that `node` should be sent again.
+    pub(super) fn pick_repeats(
+        &self,
+        now: Time,
+        links: &Links,
+        feed_index: usize,
+        node: NodeId,
+        pick: &mut impl FnMut(Pick),
+    ) {
+        let (feed, channel) = (&self.feeds[feed_index], self.budget.channel);
+        let session = links.peer(node).session.as_ref().filter(|_| !links.is_calling(now, node));
+        if session.is_some_and(|session| !session.kinds.shares(feed.kind)) {
+            return;
+        }
+        let is_neighbour = links.neighbours.contains(node);
+        let since = session.map_or(links.peer(node).called_at, |session| session.since);
+        let is_prompt =
+            is_neighbour && session.is_some_and(|session| !session.is_overdue(now - channel.round));
+        let pace = session.map_or(channel.round, |session| session.expected_by - session.heard_at);
+        let mut need = Need {
+            now,
+            tempo: &self.tempo,
+            budget: &self.budget,
+            channel,
+            feed,
+            feed_index,
+            node,
+            since,
+            is_neighbour,
+            is_prompt,
+            risk: links.losses.risk(node),
+            unheard: (now - self.mutual_at[node.index()].max(since)).div_duration_f64(pace).floor(),
+            helpers: if links.heard.contains(node) {
+                relay::helpers(links, links.neighbours, node)
+            } else {
+                NodeSet::EMPTY
+            },
+            is_faint: links.delivery(self.me, node) < FAINT_DELIVERY,
+            sharers: match is_prompt && now >= since + DEADLINE {
+                true => 1 + self.questions.askers_since(now - channel.round * 2),
+                false => self.writers(now, links) as u32,
+            },
+            doubtful_bytes: 0,
+            is_backlog: false,
+        };
+        match feed.is_latest {
+            true => need.pick_values(pick),
+            false => need.pick_stream(pick),
+        }
+    }
+}
+
+impl Need<'_> {
+    /// An `all` record waits for every living one before it, so they are all as pressing as the oldest young one.
+    fn pick_stream(&mut self, pick: &mut impl FnMut(Pick)) {
+        let Self { now, feed, node, .. } = *self;
+        let waiting = feed.position(feed.acks[node.index()].frontier);
+        let young = feed.parts.partition_point(|part| !part.is_young(now));
+        let lag = feed.parts.get(waiting.max(young)).filter(|_| self.can_cross()).map(Lag::of);
+        let living = feed.lacking(node).filter(|(_, part)| part.is_live(now));
+        let wanted: Vec<_> = feed.closing(now, node).chain(living).take(WINDOW).collect();
+        let on_the_way = wanted.iter().filter(|(_, part)| !self.is_denied(part));
+        let asker = on_the_way
+            .clone()
+            .filter(|(_, part)| self.is_prompt && !part.is_young(now))
+            .min_by_key(|(_, part)| part.sent[node.index()])
+            .map(|(index, _)| *index);
+        self.doubtful_bytes = on_the_way.map(|(_, part)| part.bytes.len()).sum();
+        let mut room = self.flight_bytes().saturating_sub(self.doubtful_bytes);
+        for (index, part) in wanted {
+            self.is_backlog |= !part.is_young(now);
+            let is_backlog = self.is_backlog;
+            match (self.is_denied(part), lag) {
+                (true, _) if is_backlog && room == 0 => {}
+                (true, _) if is_backlog => {
+                    room = room.saturating_sub(part.bytes.len());
+                    let reason = if lag.is_some() { Reason::Backlog } else { Reason::Late };
+                    pick(Pick {
+                        waits_since: self.since,
+                        ..self.asking(reason, index, self.budget.open_at(reason))
+                    });
+                }
+                // The part that has waited longest asks what has become of a backlog.
+                (false, _) if is_backlog && Some(index) == asker => {
+                    let at =
+                        feed.sent[node.index()] + self.tempo.answer_gap * 3 / 2 + self.tempo.full_frame * 2;
+                    if let Some(lag) = lag {
+                        let at = at.max(self.budget.open_at(Reason::Guess)).max(self.budget.guess_at());
+                        pick(Pick { guessers: self.sharers, ..self.asking(Reason::Guess, index, at) });
+                        self.offer(pick, index, lag);
+                    } else {
+                        pick(self.asking(Reason::Late, index, at.max(self.budget.open_at(Reason::Late))));
+                    }
+                }
+                (_, Some(lag)) => self.offer(pick, index, lag),
+                (true, None) => pick(self.asking(Reason::Late, index, self.budget.open_at(Reason::Late))),
+                (false, None) => {}
+            }
+        }
+    }
+
+    /// Whether all that the neighbour lacks of a stream could reach it within the deadline.
+    fn can_cross(&self) -> bool {
+        let mut living = self.feed.lacking(self.node).filter(|(_, part)| part.is_live(self.now));
+        let mut bytes = 0;
+        living.all(|(_, part)| {
+            bytes += part.bytes.len();
+            self.tempo.bytes_time(bytes) < DEADLINE
+        })
+    }
+
+    /// A `latest` value is as pressing as the oldest young version of its key that has not arrived.
+    fn pick_values(&mut self, pick: &mut impl FnMut(Pick)) {
+        let Self { now, feed, node, .. } = *self;
+        let young = feed.lacking(node).rev().take_while(|(_, part)| part.is_young(now)).take(WINDOW);
+        let young: Vec<_> = young.collect();
+        self.doubtful_bytes = young
+            .iter()
+            .filter(|(_, part)| part.is_live(now) && !self.is_denied(part))
+            .map(|(_, part)| part.bytes.len())
+            .sum();
+        let mut lags = Vec::<(u64, Lag)>::new();
+        let records = young.chunk_by(|(_, a), (_, b)| a.seq - a.index == b.seq - b.index).rev();
+        for (&(index, part), lacking) in records.flat_map(|parts| parts.iter().rev().zip(repeat(parts.len())))
+        {
+            let place = lags.iter().rposition(|(line, _)| *line == part.line).unwrap_or_else(|| {
+                lags.push((part.line, Lag { versions: 0, ..Lag::of(part) }));
+                lags.len() - 1
+            });
+            let lag = &mut lags[place].1;
+            lag.versions += u32::from(part.index == 0 && part.sent[node.index()] > Time::ZERO);
+            // A replaced version that is nearly whole is far quicker to finish than the new one.
+            let is_nearly_whole = lacking as u64 * NEARLY_WHOLE <= part.count && now < part.expires;
+            if part.is_live(now) || is_nearly_whole {
+                self.offer(pick, index, *lag);
+            }
+        }
+        let old = feed.lacking(node).take_while(|(_, part)| !part.is_young(now));
+        let old = old.filter(|(_, part)| part.is_live(now)).chain(feed.closing(now, node));
+        for (index, _) in old.take(WINDOW).filter(|(_, part)| self.is_denied(part)) {
+            pick(Pick::new(Reason::Spare, self.feed_index, index, self.budget.open_at(Reason::Spare)));
+        }
+    }
+
+    /// How much of a backlog may be on its way at once: enough to last until an answer comes. A node cannot see its
+    /// radio's queue, and new records would wait behind any more.
+    fn flight_bytes(&self) -> usize {
+        let frames = FLIGHT_FRAMES + self.tempo.answer_gap.div_duration_f64(self.tempo.full_frame);
+        (frames * self.tempo.frame_bytes as f64) as usize
+    }
+
+    fn is_denied(&self, part: &Held) -> bool {
+        self.is_neighbour && self.feed.is_denied(part, self.node)
+    }
+
+    /// A part that is worth a frame from `at` on, which asks for an answer.
+    fn asking(&self, reason: Reason, index: usize, at: Time) -> Pick {
+        Pick { worth_at: at, asks: NodeSet::of(self.node), ..Pick::new(reason, self.feed_index, index, at) }
+    }
+}
+
+impl Lag {
+    fn of(part: &Held) -> Self {
+        Self { seq: part.seq, since: part.since, aired: part.aired, versions: 1 }
+    }
+}
