@@ -103,7 +103,7 @@ fn an_entry_counts_only_once_it_has_had_time_to_travel_and_until_it_is_stale() {
     for (round, worth) in [(10, 1), (11, 2), (9, 3)] {
         table.learn(node, Entry { round, bid: Bid { worth, backlog: 1 }, hears: NodeSet::EMPTY });
     }
-    let worths = [11, 12, 13, 21, 22].map(|round| table.current(node, round).map(|entry| entry.bid.worth));
+    let worths = [11, 12, 13, 25, 26].map(|round| table.current(node, round).map(|entry| entry.bid.worth));
     assert_eq!(worths, [None, Some(1), Some(2), Some(2), None]);
 }
 
