@@ -23,7 +23,7 @@ def check(history: History) -> Iterator[Finding]:
         who = f"subscriber {name} of {node}"
         if name == "cursor":
             yield from _repeats_of_cursor(history, who, log)
-        events = _kept_by_cursor(log) if name == "cursor" else _kept_by_token(log)
+        events = _kept_by_cursor(history, log) if name == "cursor" else _kept_by_token(log)
         kinds = team.URGENT if name.endswith("urgent") else team.BULK
         must_finish = node in history.survivors and history.last_source[node] == source
         if name.startswith("now"):
@@ -67,7 +67,7 @@ def _kept_by_token(log: list[Event]) -> list[Event]:
     return list(filter(_is_ordered, kept))
 
 
-def _kept_by_cursor(log: list[Event]) -> list[Event]:
+def _kept_by_cursor(history: History, log: list[Event]) -> list[Event]:
     """The events that the application acknowledged, each record at its first time."""
     kept: dict[object, Event] = {}
     taken: list[Event] = []
@@ -78,16 +78,28 @@ def _kept_by_cursor(log: list[Event]) -> list[Event]:
             for each in taken if event["what"] == "acknowledge" else []:
                 kept.setdefault(each.get("name", id(each)), each)
             taken = []
-    return list(kept.values())
+    gaps = [each for each in kept.values() if each["what"] == "gap"]
+    return [each for each in kept.values() if not any(_fills(history, each, gap) for gap in gaps)]
+
+
+def _fills(history: History, event: Event, gap: Event) -> bool:
+    """A cursor goes back with its disk, and may then get a record for which the other disk gave a gap."""
+    return bool(
+        event["id"][:3] == gap["id"][:3]
+        and event["what"] == "delivery"
+        and event["id"][3] <= gap["id"][3]
+        and history.lost_disk(event["node"], gap["t"], event["t"])
+    )
 
 
 def _repeats_of_cursor(history: History, who: str, log: list[Event]) -> Iterator[Finding]:
     acknowledged: dict[str, Event] = {}
     taken: set[str] = set()
     fresh: list[str] = []
+    reached: dict[tuple[object, ...], int] = {}
     for event in log:
         if event["what"] == "subscribe":
-            taken, fresh = set(), []
+            taken, fresh, reached = set(), [], {}
         elif event["what"] == "acknowledge" and "answer" in event and "error" not in event["answer"]:
             acknowledged.update(dict.fromkeys(fresh, event))
             fresh = []
@@ -95,8 +107,11 @@ def _repeats_of_cursor(history: History, who: str, log: list[Event]) -> Iterator
             name, call = event["name"], acknowledged.get(event["name"])
             if name in taken:
                 yield Finding("P3", f"{who} got {event['id']} twice in one subscription")
+            elif event["id"][3] < reached.get(tuple(event["id"][:3]), 0):
+                yield Finding("P3", f"{who} got {event['id']} after a later one in one subscription")
             elif call and not history.lost_disk(event["node"], call["t"], event["t"]):
                 yield Finding("P3", f"{who} got {event['id']} again, acknowledged at {answered(call):.3f}")
+            reached[tuple(event["id"][:3])] = event["id"][3]
             taken.add(name)
             fresh.append(name)
 

@@ -239,3 +239,25 @@ def test_the_later_of_two_unseen_writes_wins_while_clocks_are_right(
         story.note("b", "clock")
     story.write("b", LATEST, version=version)
     assert story.broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("is_restored", "order", "broken"), [(True, "01", set()), (True, "10", {"P3"}), (False, "01", {"P3"})]
+)
+def test_a_cursor_goes_back_into_a_gap_only_with_its_disk(
+    story: Story, is_restored: bool, order: str, broken: set[str]
+) -> None:
+    records = [story.write("a", ALL) for _ in range(3)]
+    for node in "ac":
+        story.deliver(node, *records, to="cursor")
+        story.acknowledge(node)
+    story.wipe("b", "set-aside")
+    story.gap("b", records[1], to="cursor")
+    story.deliver("b", records[2], to="cursor")
+    story.acknowledge("b")
+    if is_restored:
+        story.note("b", "back-up")["t"] = 101.0
+        story.wipe("b", "moved-restore")
+    story.note("b", "subscribe", subscriber="cursor", count=None)
+    story.deliver("b", *(records[int(index)] for index in order), to="cursor")
+    assert story.broken() == broken
