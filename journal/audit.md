@@ -312,8 +312,8 @@ the Python client, without reading the core.
   that was meant for beacons.
 - The longer run of `d5ec5a2` on the hosts first showed 11,534 findings of P5, 3 of P3 and 1,188 late records outside floods. Some records
   had arrived 134 ms before they were written: the hosts' clocks had drifted past the 0.1 s that was allowed. With each host shifted by half
-  the difference of its least delays to and from `rover-0`, none was left at an error of 50 ms. That was done by a script of its own, and
-  `check` should do it.
+  the difference of its least delays to and from `rover-0`, none was left at an error of 50 ms. That was done by a script of its own.
+  `check` [now does it](#clock-offsets).
 
 ### The runs
 
@@ -324,8 +324,88 @@ the Python client, without reading the core.
 | `6565277`, after a fix for floods | nine hosts | 55,801 writes. 2,255 of 161,900 late, 94% of them in a flood's first second, and 39 outside floods, just after a pause. Clocks were not shifted. |
 | `6565277` | one machine each, seeds 10, 11 and 112 to 120 | No finding, without `--deadline`. |
 | `d5ec5a2` | one machine | Seeds 1 and 23 passed, as did seed 22 on unicast with `--deadline`. Seed 21 had 20 of 38,607 late, all in floods. |
-| `1d1c2d6` | one machine | Seed 1 passed. [The audit's page](../docs/audit.md#results) has the other runs of these two commits. |
+| `1d1c2d6` | one machine | Seed 1 passed. The other runs of these two commits are below. |
 
 Seed 1 also passed on `a115e22`, without `--deadline`. No run has `f9a5a9e`, which changed the core after that.
 
 The three runs of 0.3.0 that the page used to show had 150,905 saved writes and no finding, at 8 to 40 Mbit/s.
+
+### The last runs before bursts were announced, and the first after
+
+These are single runs with `--deadline`, on builds of the dev profile. Only P6 was broken, and only in floods.
+
+At `a203469`, eight nodes on one machine at a load average of 30 to 40 (seed 26) had no late pose or warning, of 24,689 in floods
+and 42,302 outside them. 68 of the flood's own 6,810 deliveries were late, by up to 529 ms. The runs in the table are from before
+bursts [waited for admission](../docs/channel.md#the-air-for-time-sensitive-records).
+
+| | nine hosts | nine hosts, a longer run | one machine, seed 26 |
+| --- | --- | --- | --- |
+| Commit | `1d1c2d6` | `d5ec5a2` | `1d1c2d6` |
+| Saved writes | 58,308 | 124,159 | 18,819 |
+| Power cuts | 33 | 34 | |
+| Times that a saved write was looked for on a disk (P1) | 42,267 | 112,823 | 13,547 |
+| Replicated writes looked for on peers' disks (P2) | 5,909 | 13,329 | 1,128 |
+| Deliveries checked for order (P3) | 290,974 | 598,792 | 75,060 |
+| Reads (P4) | 37,059 | 75,502 | 10,888 |
+| Time-sensitive records checked for age (P5) | 419,827 | 833,622 | 95,037 |
+| Claims granted (P7) | 587 | 1,182 | 237 |
+| Violations other than P6 | 0 | 0 | 0 |
+| Late without a flood (P6) | 0 of 102,913 | 0 of 219,688 | 0 of 17,877 |
+| Their delay in ms: median, p99, longest | 51, 193, 335 | 52, 196, 421 | 47, 196, 359 |
+| Poses and warnings late in a flood | **79** of 50,659 | **416** of 111,399 | **2** of 6,196 |
+| The flood's own records late | **697** of 20,094 | **2,666** of 55,026 | **25** of 5,376 |
+| The longest delay in a flood, in ms | 1,206 | 1,772 | 1,123 |
+
+On the hosts, 99% and 95% of the late records were written in a flood's first second.
+The rest came later in a flood, or just before one.
+
+The hosts were virtual, with two AMD EPYC cores each, `--budget 12` and `--bytes-a-second 4000`. Their speeds may differ by a
+factor of two, and their traffic is tunnelled. Eight founded the team, one joined and one was retired. Each run had three power
+cuts of the whole team, a one-way partition, a pause, clock steps, a slow disk, a full one, forged tokens, a wipe, a ruined
+block and the three kinds of restore. The longer one had two more partitions.
+
+The hosts' clocks were up to 151 ms apart. Each host's times were shifted by its offset, taken from the least delays in both
+directions, and then checked with an error of 50 ms.
+
+The single machine had 32 cores that other work shared, at a load average of about 20. At one of up to 75, two more runs of
+`1d1c2d6` broke P6 outside floods too, and no other promise: seed 24 had 1,136 late of 28,989, and seed 25, on unicast at
+8 Mbit/s, 229 of 31,594.
+
+## The audit of 0.4.0
+
+Reading the documents again gave three more checks or faults: a refused burst is answered within the deadline, the later of two
+unseen writes wins while clocks are right, and a log is set aside and moved back. On the hosts, a loop-mounted image gives a
+restore that the node cannot notice.
+
+### Clock offsets
+
+The script had taken offsets from Rille's own least delays, so a product that is slower in one direction would have moved them.
+The beacons now carry their sender's time. One offset for each boot of a host was enough: what remained was within the 20 ms that
+`check` allows, and over 2 ms. A fit of the drift was not tried.
+
+### A cursor that goes back
+
+`rover-3` lost its log, and its new cursor was given a gap for two pruned records and went on. The old log was then moved back,
+with the old cursor, which resumed in order with those two. The check kept each record at its first delivery, and so saw them after
+later ones. A cursor lives on its disk, and order across a fault is not promised. The check now leaves out what fills such a gap,
+and holds each subscription to the order by itself, which it had not done for repeats. The same record then had no finding of P3.
+
+### Mission-critical records behind full budgets
+
+In both runs on the hosts the load outgrew the air once several nodes had to be refilled, and budgets stayed full for minutes.
+An intact node's `all` mission-critical records then took up to 42 s to reach any teammate. In the one spell that was read closely,
+the air carried the key records of a node that had been restored. The guess is that nodes without room take only a little more of a
+run than everybody has, whatever its class, so that one full node that lags holds up all. That was not tested. The audit looks for
+a share only during floods, and so caught one spell by chance.
+
+With that backlog, a newcomer said "catching up" for some type for 150 s in the first run.
+
+### The runs
+
+| commit | where | result |
+| --- | --- | --- |
+| `ff6bf17` | one machine, 8 nodes, seed 31 | No finding, without `--deadline`. |
+| `987ce3d` | one machine, 8 nodes, seed 27, at a load average of 30 to 40 | 7 of 37,761 late without a flood, and 7 of the flood's 5,490. One false crash: a wiped node was killed before it had a log. |
+| `437ca7b` | nine hosts | 107,238 writes. Late: 0 of 223,919 without a flood, 1 of 95,337 poses and warnings in one (505 ms), and 32 of the flood's 30,492, half of them in a one-way partition. Nothing else. |
+| `8cb96dc` | one machine, unicast at 8 Mbit/s, seed 32 | One pose of 10,248 in floods took 509 ms. Nothing else. |
+| `6afc1f6` | nine hosts, and one machine twice | See [the audit's page](../docs/audit.md#results). |

@@ -56,7 +56,7 @@ Another model, which wrote none of the product, read every change to a test, a c
 
 | commit | verdict | why |
 | --- | --- | --- |
-| 1830749 | **Laxer** | A deletion does cover a value that nobody was shown. But any deletion that the writer had not seen now excuses a batch's missing value, even a much earlier one. With right clocks and no disk fault, the later write must win. |
+| 1830749 | Laxer, and tightened by fda7be1 | A deletion does cover a value that nobody was shown. But any deletion that the writer had not seen excused a batch's missing value, even a much earlier one. With right clocks and no disk fault, the later write must win. |
 | c01a3a1, 46f5753 | Stricter than before; the promise was narrowed | P6 and waits skip a link until both ends have heard of the newcomer, which `docs/promises.md` now lists as an assumption. Nothing bounds how long that takes. |
 | 3aced23, 753523c, 7ffd640 | Stricter | Each removes an excuse. The test of `max_rate` that 753523c drops has a successor in the checker's tests. |
 | 47edd48 | As strict | All 101 seeds of 0.3.0 are files that equal what 0.3.0 prints for them, compared as TOML. The 15 later seeds have files too, which were not compared. |
@@ -64,8 +64,9 @@ Another model, which wrote none of the product, read every change to a test, a c
 | 6186803 | As strict | The 15 s more are set-up, for a disk that holds more. No assertion is about time. |
 | f51cfdd | As strict | Only the guard that a gap came had failed. At the old loss of 0.6, seeds 1 to 5 break no promise. |
 | ccef8fc | Right, with a loss | That restore was no longer silent. But the audit on one machine now plays no silent one, and its step for a disk image reported every write since the backup as lost. c8b8554 fixed that, and the runs on separate machines restore an image. |
+| 8756003 | As strict | It tests the same boundary, at an entry's new lifetime. |
 | b03678b, not marked | As strict | The exact arrival time went with its mechanism. The invariant, never earlier than it was, has more cases. |
 | bd79ea3, not marked | Stricter | The full disk has 0.3.0's size again. |
 
 Other changes only add tests. This reviewer's own changes to the audit have had no review: 55cdebb takes a log without segments
-for an empty disk and not a crash, and e84b898 corrects clock offsets.
+for an empty disk and not a crash, 9faac6c lets a named cursor go back with its disk, and e84b898 corrects clock offsets.
