@@ -90,15 +90,28 @@ Our first guess for the burst in `patchy-short` was that slots were not yet guar
 guarded two seconds earlier, and had no burst, so its cause is not known. With 9dfba39, seed 24 had a like burst of 8, a
 second after links first began to fail.
 
-The final build, 130e6cc, is in [Performance](../docs/performance.md). Its layouts ran on quieter hosts than 9dfba39's
-tube and chain, so their further gain of 4 to 7% may be the host's.
+130e6cc's layouts ran on quieter hosts than 9dfba39's tube and chain, so their further gain of 4 to 7% may be the host's.
+The final build, 6afc1f6, is in [Performance](../docs/performance.md). It was late less often than 130e6cc, and delivered up to 4%
+less with more collisions. The two ran on different hosts, and which change costs this was not traced.
+
+| | 130e6cc | collided, % | 6afc1f6 | collided, % |
+| --- | --- | --- | --- | --- |
+| `kestrel-short` | 78.0 / 75.0 | 1.7 | 77.8 / 75.2 | 1.5 |
+| `patchy-short` | 89.4 / 90.8 | 1.9 | 88.8 / 90.1 | 2.9 |
+| `tube-short` | 67.8 / 46.5 | 0.8 | 67.3 / 46.0 | 1.4 |
+| All in range | 4,701 | 1.0 | 4,566 | 1.4 |
+| Star | 2,048 | 0.1 | 2,045 | 0.7 |
+| Tube | 2,813 | 0.1 | 2,705 | 1.2 |
+| Chain | 2,527 | 0.3 | 2,421 | 0.8 |
+| Late, of 521,444 | 3 | | 0 | |
 
 ## What the clock costs
 
 With 37 teams on 8 cores, three runs each, 130e6cc was never late on a quiet host. Beside 16 busy loops it had 2 late
 deliveries in 1.4 million, and with slow fsyncs 39, of which 37 were in one run. 0.3.0 had none, and nor had 5f39221 in its
 one run of each. Most came in the first five seconds, and the cause was not traced. The urgent p99 is 35 to 50 ms above
-0.3.0's. The aim of half the processor time was missed: a node takes 3 to 8% more.
+0.3.0's. The aim of half the processor time was missed: a node takes 3 to 8% more. 6afc1f6 had no late delivery in the same runs,
+and took 10 to 32% more processor time than 0.3.0 in the quiet ones.
 
 ## The host's part
 
