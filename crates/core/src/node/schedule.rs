@@ -39,6 +39,8 @@ struct Waiting {
     has_more_reports: bool,
     /// The room that the next frame keeps for a part which other items crowded out of the last.
     crowded_out: usize,
+    /// Whether summaries crowded all bulk out of the last frame that was to take it.
+    is_bulks_turn: bool,
     /// Until then there is too little bulk for a frame of its own, unless more comes.
     quiet_until: Time,
 }
@@ -51,6 +53,7 @@ impl Outbox {
             has_more_urgent: false,
             has_more_reports: false,
             crowded_out: 0,
+            is_bulks_turn: false,
             quiet_until: Time::ZERO,
         };
         Self { outlets: audiences.iter().map(waiting).collect(), wrote_at: Time::ZERO }
@@ -68,6 +71,17 @@ impl Outbox {
 
     pub fn crowded_out(&self, outlet: usize) -> usize {
         self.outlets[outlet].crowded_out
+    }
+
+    pub fn is_bulks_turn(&self, outlet: usize) -> bool {
+        self.outlets[outlet].is_bulks_turn
+    }
+
+    /// Notes whether overdue summaries left no room in a frame that was to take bulk. Then the two take turns, since
+    /// neighbours keep asking for summaries until the bulk has come.
+    pub fn note_bulk(&mut self, outlet: usize, is_crowded_out: bool) {
+        let is_bulks_turn = &mut self.outlets[outlet].is_bulks_turn;
+        *is_bulks_turn = is_crowded_out && !*is_bulks_turn;
     }
 
     /// Notes what a frame has left behind.

@@ -102,10 +102,16 @@ impl Node {
         if listeners.is_empty() {
             return false;
         }
+        let has_offers = offers.as_ref().is_some_and(|offers| offers.size() > 0);
+        let is_bulks_turn = has_offers && self.outbox.is_bulks_turn(grant.outlet);
         let (bulk, mut cx) = self.bulk(now);
         let takes_bulk = offers.is_some();
         let mut offers = offers.unwrap_or_else(|| bulk.offers(&cx, listeners, true));
+        if is_bulks_turn {
+            draft.reserve(draft.room());
+        }
         bulk.fill_control(&mut cx, grant.outlet, listeners, draft);
+        draft.release();
         let room = draft.room() as f32;
         let (mut value, mut has_grown) = (0.0, true);
         while has_grown {
@@ -121,7 +127,11 @@ impl Node {
             // A frame that is not full is worth less for its air, but not by all of the room that it leaves.
             self.scheduler.note_value(value / room.min(draft.bytes.bulk as f32 * 1.5), &self.links);
         }
-        self.bulk.due(grant.outlet).0 + self.tempo.fast_beacon <= now
+        let has_more_reports = self.bulk.due(grant.outlet).0 + self.tempo.fast_beacon <= now;
+        if has_offers {
+            self.outbox.note_bulk(grant.outlet, has_more_reports && draft.bytes.bulk == 0);
+        }
+        has_more_reports
     }
 
     fn seal(&mut self, now: Time, draft: Draft) -> Vec<u8> {
