@@ -19,6 +19,8 @@ const LEAST_LOAD: f64 = -5.0;
 const MOST_LOAD: f64 = 6.0;
 /// Below this share of the air for all bulk, a queue is not of its making.
 const STARVED: f64 = 0.1;
+/// Among more nodes than these a node waits longer for its slots, and so it saves for longer.
+const USUAL_TEAM: f64 = 8.0;
 const LONGEST_PAUSE: f64 = 0.5;
 /// The load counts as holding bulk back for this long after it last did.
 const LIMITED_TIME: Duration = Duration::from_millis(300);
@@ -93,11 +95,9 @@ impl Pacer {
         }
         let (elapsed, unpaused) = (now - self.updated, now - self.updated.max(self.paused_until));
         // Nodes that start together spend their savings together, so each saves no more than its share.
-        let most = if around.has_slots {
-            around.burst.min(self.rate * self.tuning.saving_time)
-        } else {
-            around.burst
-        };
+        let turns = (around.known as f64 / USUAL_TEAM).max(1.0);
+        let share = self.rate * self.tuning.saving_time * turns;
+        let most = if around.has_slots { around.burst.min(share) } else { around.burst };
         self.credit = (self.credit + unpaused.as_secs_f64() * self.rate).min(most);
         self.plain_share *= (1.0 - elapsed.as_secs_f64()).max(0.0);
         self.updated = now;

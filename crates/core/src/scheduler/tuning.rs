@@ -103,7 +103,7 @@ tuning! {
     slow_start = 0.1,
     /// The full frames of airtime that a node may save up for its slots.
     burst = 3,
-    /// With slots, it saves for no longer than this.
+    /// With slots, it saves for no longer than this in a team of eight.
     saving_time = 0.15,
 
     /// The share that frames outside the slots take if every writer sends them as often as it may.

@@ -61,7 +61,9 @@ impl Urgent {
         if is_asked {
             due.bytes += ANSWER_BYTES;
         }
-        if self.questions.has_news && self.schema.team.radio.broadcast {
+        // In a crowd the beacons are rounds apart, and a frame from everybody in each round would cost too much.
+        let is_crowd = self.tempo.fast_beacon >= self.budget.channel.round * 2;
+        if self.questions.has_news && self.schema.team.radio.broadcast && !is_crowd {
             due.soon = due.soon.min(now);
         }
         let mut counted = Vec::new();
