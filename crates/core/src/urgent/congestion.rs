@@ -67,8 +67,10 @@ impl Congestion {
     }
 
     /// The most that one flow's allowance is good for. A long queue shows rivals or costs that no report has told of.
-    pub fn most_for_one(&self, now: Time) -> f64 {
-        if self.lag(now) > MOST_LAG * 2 { FIRST_SHARE / 2.0 } else { MOST_SHARE }
+    /// So small a share is within a steady flow's ripple, so only a flow whose `need` floods it too is held to it.
+    pub fn most_for_one(&self, now: Time, need: f64) -> f64 {
+        let least = FIRST_SHARE / 2.0;
+        if self.lag(now) > MOST_LAG * 2 && need >= least * FLOOD_FACTOR { least } else { MOST_SHARE }
     }
 
     /// How long records queue, here and in the radios.

@@ -187,7 +187,9 @@ impl Load {
             }
         }
         for (kind, air) in offered {
-            let allowance = self.need_allowance(cx, kind, MOST_SHARE).min(self.congestion.most_for_one(now));
+            let need = self.flows[&kind].accepted.needed.read(now) * self.tries;
+            let allowance =
+                self.need_allowance(cx, kind, MOST_SHARE).min(self.congestion.most_for_one(now, need));
             self.flows.entry(kind).or_default().offer.note(now, air, allowance);
         }
     }
