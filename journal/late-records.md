@@ -76,6 +76,39 @@ pressed greetings for 5.
   against 30, among 1,156 new ones with bursts. So it was dropped. The rule for idle air clears that seed too.
 - Wrong guess: that the late seeds had two or three causes. The largest had a fifth of them.
 
+## What the last check found
+
+Ten thousand new swarm seeds (7,000,000 on) and all the scenarios were run on 6afc1f6. Both found what the sets above could not, because
+those hold only cases in which the deadline is checked, and no large team with bulk from everybody.
+
+**Three cases never settled** (7000613, 7007976, 7009121): 16 to 31 nodes on 58 to 87 kbps. Summaries filled every frame, and neighbours
+ask for summaries until the bulk has come. The invariant is that bulk gets a part of the frames that are granted to it. The seconds to
+settle, with a dash where the case ran out of time:
+
+| | 7000613 | 7007976 | 7009121 |
+| --- | --- | --- | --- |
+| 6afc1f6 | – | – | – |
+| Bulk in a home frame every 2 s, whatever the pacer says | – | – | 1,801 |
+| A floor of a quarter under the pacer | – | – | – |
+| Half of each small frame kept for bulk | 1,873 | 825 | 1,353 |
+| Turns, after any frame that had no room for bulk | 1,753 | 650 | 1,237 |
+| Turns, only while summaries are overdue (kept) | 1,987 | 832 | 1,745 |
+
+The wider rule also held summaries back behind frames that were only short, and failed the test of faint links by 0.4%. That test has
+next to no margin with either. The narrow rule acts only where the invariant breaks.
+
+**`crowd` had lost over half of its delivery,** unnoticed for an hour and a half. A node could save credit for 0.15 s, and among 32 its slots
+come further apart than that. On eight seeds of 50 s, in kbit/s: 1,871; 1,942 without everybody's acknowledgement in every round;
+4,051 with savings that also grow with the team. Savings that grow with its square gave 4,169. My first guess, the predicted queue, was wrong.
+
+**Steady flows were refused as floods** (165, 7006351). Behind a queue a flow counted as a flood from 19% of the air in 150 ms, which four
+large records in a row reach. It must now need that much over the whole deadline. Late deliveries in fifteen kinds of flood, eight seeds
+each, went from 9,648 to 9,840, and late seeds among 3,584 from 64 to 63.
+
+**A channel that has faded is not noticed without large frames** (7009827, and probably why the three above are so slow). Home frames alone
+then overfill it. I tried measuring the gaps between frames that had queued. That cleared the expired waits of 7009827, made 7000613 run
+out of time again, and changed nothing on 3,584 other seeds (61 late, as without). It was not kept, and the fault is open.
+
 ## What is left
 
 Most late seeds are now meetings at which the backlogs, or the greetings of over ten nodes on a slow channel, take nearly all of the

@@ -68,5 +68,6 @@ Another model, which wrote none of the product, read every change to a test, a c
 | b03678b, not marked | As strict | The exact arrival time went with its mechanism. The invariant, never earlier than it was, has more cases. |
 | bd79ea3, not marked | Stricter | The full disk has 0.3.0's size again. |
 
-Other changes only add tests. This reviewer's own changes to the audit have had no review: 55cdebb takes a log without segments
-for an empty disk and not a crash, 9faac6c lets a named cursor go back with its disk, and e84b898 corrects clock offsets.
+Other changes only add tests. Of this reviewer's own changes to the audit, the core's author read 9faac6c, which lets a named cursor go
+back with its disk. It excuses only a record that fills a gap across a lost disk, and adds a check of order. Two have had no review:
+55cdebb takes a log without segments for an empty disk and not a crash, and e84b898 corrects clock offsets.
