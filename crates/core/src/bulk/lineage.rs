@@ -30,6 +30,9 @@ pub struct Lineage {
     /// For each node, the boots to ask it about and those to tell it about, each with the most rows of the list.
     questions: BTreeMap<(NodeId, RunName), u8>,
     answers: BTreeMap<(NodeId, RunName), u8>,
+    /// How often each neighbour has been sent each list. One that asks again gets it in two frames: its question follows
+    /// a frame that arrived, and a link may lose every second one.
+    lists_sent: BTreeMap<(NodeId, RunName), u32>,
     /// The boots that were asked about lately, and until when an answer may be on its way.
     awaited: BTreeMap<RunName, Time>,
 }
@@ -133,6 +136,7 @@ impl Lineage {
         self.awaited.retain(|_, until| now < *until);
         self.questions.retain(|(node, _), _| neighbours.contains(*node));
         self.answers.retain(|(node, _), _| neighbours.contains(*node));
+        self.lists_sent.retain(|(node, _), _| neighbours.contains(*node));
     }
 
     /// `patience`: how long an answer may take.
@@ -157,11 +161,16 @@ impl Lineage {
                 return true;
             }
             let ancestries: Vec<_> = store.ancestries(name).take(fitting.min(most.into())).collect();
-            if !ancestries.is_empty() && !told.contains(&name) {
+            if ancestries.is_empty() {
+                return false;
+            }
+            if !told.contains(&name) {
                 draft.push(&Item::Boots(Boots::List { name, ancestries }));
                 told.push(name);
             }
-            false
+            let sent = self.lists_sent.entry((node, name)).or_default();
+            *sent += 1;
+            sent.is_multiple_of(2)
         });
     }
 }
