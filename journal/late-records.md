@@ -109,6 +109,13 @@ each, went from 9,648 to 9,840, and late seeds among 3,584 from 64 to 63.
 then overfill it. I tried measuring the gaps between frames that had queued. That cleared the expired waits of 7009827, made 7000613 run
 out of time again, and changed nothing on 3,584 other seeds (61 late, as without). It was not kept, and the fault is open.
 
+**A wiped node never caught up** in disks 8008656, among the next 20,000 seeds. Its link lost every frame that followed one that arrived.
+The node asks for a list of boots when it hears a label, so the answer was always in the lost frame. A list that is asked for again now
+leaves twice: eight of eight seeds of that case had failed, and none does. Another 438 small cases, given such a link, had no fault before or after.
+
+Seeds 9,000,000 on then had no violation but lateness. That is partly chance, since 8003809 and 8009521 of the range before were not fixed.
+Seed 53, which the tests play, is also near its limit: it had one delivery at 552 ms in eb4069b, and the lists' change moved that by accident.
+
 ## What is left
 
 Most late seeds are now meetings at which the backlogs, or the greetings of over ten nodes on a slow channel, take nearly all of the
