@@ -28,7 +28,7 @@ const LEAST_CUT_BYTES: usize = 400;
 /// About the size of a frame that has one retransmission.
 const SHORT_BYTES: usize = 150;
 /// A frame that leaves anyway takes bulk if that is due within this share of a full frame's airtime.
-const EARLY: f64 = 0.3;
+pub(super) const EARLY: f64 = 0.3;
 
 /// When to send next, and why. The order is that in which frames leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -135,6 +135,18 @@ impl Scheduler {
         } else {
             traffic.pace
         }
+    }
+
+    /// The least gap before a frame without a new record. All nodes have such frames, and together they could jam the
+    /// channel for good.
+    pub(super) fn backoff(&self, now: Time, outlet: &Outlet, traffic: &Traffic) -> Duration {
+        let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(self.tuning.repeat_share);
+        (self.queue(now).min(self.team_air(outlet)) * 3).max(fair)
+    }
+
+    /// The airtime of a frame like this outlet's from every outlet of every node.
+    fn team_air(&self, outlet: &Outlet) -> Duration {
+        outlet.own_air * ((self.teammates.len() + 1) * self.outlets.len()) as u32
     }
 
     /// When the pacer lets bulk leave, if `debt` full frames of it may be sent ahead of time.
@@ -258,17 +270,14 @@ impl Asking<'_> {
         self.room_at(SPARE_FRAMES).max(self.scheduler.own_queue.blind_at(self.traffic.origins))
     }
 
-    /// When a frame without a new record may follow the last. All nodes have such frames, and together they could jam
-    /// the channel for good.
+    /// When a frame without a new record may follow the last.
     fn backed_off(&self) -> Time {
         let Self { scheduler, now, outlet, traffic, .. } = *self;
-        let everybody = outlet.own_air * ((scheduler.teammates.len() + 1) * scheduler.outlets.len()) as u32;
-        let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(scheduler.tuning.repeat_share);
         // Every node greets, whether it writes or not.
         let is_bystander =
             self.links.is_greeting(now) && traffic.last_written.is_none_or(|at| at + DEADLINE < now);
-        let fair = if is_bystander { fair.max(everybody * 3 / 2) } else { fair };
-        outlet.after((scheduler.queue(now).min(everybody) * 3).max(fair)).max(scheduler.served_at)
+        let least = if is_bystander { scheduler.team_air(outlet) * 3 / 2 } else { Duration::ZERO };
+        outlet.after(scheduler.backoff(now, outlet, traffic).max(least)).max(scheduler.served_at)
     }
 
     /// When the outlet's silence must end.

@@ -14,7 +14,7 @@ use super::tries::Tries;
 use super::{Awaited, VAIN_TRIES};
 use crate::link::Links;
 use crate::scheduler::outlet::Outlet;
-use crate::scheduler::timing::Timer;
+use crate::scheduler::timing::{EARLY, Timer};
 use crate::scheduler::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
 
 /// A frame follows when this share of the last is left, which keeps the radio busy. Parts of one record follow sooner.
@@ -37,8 +37,6 @@ const LEAST_DUTY: f64 = 0.3;
 const UNSTEADY_TIME: f64 = 20.0;
 const FRESH_TIME: f64 = 0.1;
 const CHECK_BYTES: usize = 220;
-/// A frame that leaves anyway takes bulk if that is due within this share of a full frame's airtime.
-const EARLY: f64 = 0.3;
 /// Bulk makes way when a round of tries would wait this many seconds for it, and this many more for a node that always
 /// has a record, or it would always be making way.
 const WAY_WAIT: f64 = 0.06;
@@ -378,9 +376,7 @@ impl Asking<'_> {
     /// channel for good.
     fn backed_off(&self) -> Time {
         let Self { scheduler, now, outlet, traffic, .. } = *self;
-        let everybody = outlet.own_air * ((scheduler.teammates.len() + 1) * scheduler.outlets.len()) as u32;
-        let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(scheduler.tuning.repeat_share);
-        outlet.after((scheduler.queue(now).min(everybody) * 3).max(fair))
+        outlet.after(scheduler.backoff(now, outlet, traffic))
     }
 }
 
