@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use rille_core::{Config, Keys, Read, Record};
 use rille_daemon::Identity;
-use rille_log::{Disk, SimDisk};
+use rille_log::{Disk, Log, SimDisk};
 use rille_types::{BootId, NodeDir, Time};
 
 use crate::commands::text;
@@ -93,19 +93,34 @@ fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Opt
     Some(node.read(later, &Read { kind, keys, each_origin: true, floors: Vec::new() }).unwrap().records)
 }
 
+/// The lander of a fixture, and its log on a simulated disk.
+fn unpack(version: &Path) -> (Identity, SimDisk) {
+    let (_team, [lander, ..]) = team::stopped();
+    fs::remove_dir_all(lander.path.join("log")).unwrap();
+    tar("-xzf", &version.join("log.tar.gz"), &lander, &[]);
+    let disk = SimDisk::new(1);
+    for entry in fs::read_dir(lander.path.join("log")).unwrap().map(Result::unwrap) {
+        let file = disk.create(entry.file_name().to_str().unwrap()).unwrap();
+        file.write_at(0, &fs::read(entry.path()).unwrap()).unwrap();
+        file.sync().unwrap();
+    }
+    disk.sync_names().unwrap();
+    (Identity::read(&NodeDir::new(&lander.path)).unwrap(), disk)
+}
+
+#[test]
+fn the_first_start_gives_a_directory_the_format_that_older_versions_refuse() {
+    for version in fs::read_dir(fixtures()).unwrap().map(|entry| entry.unwrap().path()) {
+        let (identity, disk) = unpack(&version);
+        boot(&identity, &disk, 1, notices_copies(&version)).unwrap();
+        assert_eq!(Log::open(Arc::new(disk), None).unwrap().get(b"I").unwrap()[0], 3, "{version:?}");
+    }
+}
+
 #[test]
 fn a_power_cut_at_any_step_of_an_upgrade_loses_no_value() {
     for version in fs::read_dir(fixtures()).unwrap().map(|entry| entry.unwrap().path()) {
-        let (_team, [lander, ..]) = team::stopped();
-        fs::remove_dir_all(lander.path.join("log")).unwrap();
-        tar("-xzf", &version.join("log.tar.gz"), &lander, &[]);
-        let (identity, old) = (Identity::read(&NodeDir::new(&lander.path)).unwrap(), SimDisk::new(1));
-        for entry in fs::read_dir(lander.path.join("log")).unwrap().map(Result::unwrap) {
-            let file = old.create(entry.file_name().to_str().unwrap()).unwrap();
-            file.write_at(0, &fs::read(entry.path()).unwrap()).unwrap();
-            file.sync().unwrap();
-        }
-        old.sync_names().unwrap();
+        let (identity, old) = unpack(&version);
         let boot = |identity, disk: &SimDisk, number| boot(identity, disk, number, notices_copies(&version));
         let values = boot(&identity, &old.snapshot(), 1).unwrap();
         assert!(values.len() >= 6);

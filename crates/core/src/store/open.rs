@@ -87,9 +87,7 @@ impl Store {
             () if store.runs.is_empty() && store.log.get(&[table::STANDING]).is_none() => Stage::NewLog,
             () => Stage::Start,
         });
-        if stored_format == Some(1) {
-            store.upgrade_from_format_1();
-        }
+        store.upgrade(stored_format.unwrap_or(table::FORMAT));
         store.load_values();
         store.load_pins();
         store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();

@@ -1,4 +1,4 @@
-//! Brings the table of versions 0.1.0 to 0.3.0, which has format 1, to the present format.
+//! Brings an older table to the present format. Versions 0.1.0 to 0.3.0 wrote format 1, and 0.4.0 wrote format 2.
 //!
 //! Every change is staged while the store opens, so the first commit makes all of them or none. Each step can be
 //! repeated, in case damage takes the part of that commit which has the new format.
@@ -18,7 +18,16 @@ const RETIRED_TAGS: [u8; 9] = [b'D', b'd', b'J', b'K', b'O', b'Q', b'W', b'w', S
 
 impl Store {
     /// Runs once the runs are loaded, and before the values are.
-    pub(super) fn upgrade_from_format_1(&mut self) {
+    pub(super) fn upgrade(&mut self, stored_format: u32) {
+        if stored_format < 2 {
+            self.upgrade_from_format_1();
+        }
+        if stored_format < table::FORMAT {
+            super::format(&mut self.log, &self.schema.team, self.me);
+        }
+    }
+
+    fn upgrade_from_format_1(&mut self) {
         let values = table::tagged(&self.log, table::CURRENT);
         let values: Vec<(_, Current)> =
             values.map(|(key, value)| (table::key(table::CURRENT, key), table::decode(value))).collect();
@@ -33,6 +42,5 @@ impl Store {
         let met = self.runs().fold(NodeSet::EMPTY, |met, (_, run)| met | NodeSet::of(run.name.origin));
         self.versions.learn(Standing { epoch: 0, met });
         RETIRED_TAGS.into_iter().for_each(|tag| table::delete_tagged(&mut self.log, tag));
-        super::format(&mut self.log, &self.schema.team, self.me);
     }
 }
