@@ -74,7 +74,7 @@ def test_both_formats_hold_every_kind_of_record_across_boots(team: list[Node], t
         assert [json.loads(message.data) for _, _, message in messages] == exported
         for (schema, channel, message), line in zip(messages, exported, strict=True):
             assert channel.topic == f"/{line['origin']}/{line['type']}"
-            assert message.log_time == line["saved_ms"] * 1_000_000
+            assert message.publish_time == message.log_time == line["saved_ms"] * 1_000_000
             assert schema and line.keys() <= json.loads(schema.data)["properties"].keys()
         assert len(list(reader.iter_messages(topics=["/lander/finding"]))) == 2
         assert next(reader.iter_metadata()).metadata["node"] == "lander"
@@ -104,3 +104,18 @@ def test_mistakes_are_named(alone: Node) -> None:
     assert 'unknown type "poses"' in export(alone, "--type", "poses").stderr
     assert "inside the log" in export(alone, "-o", alone.directory / "log/checkpoint-a").stderr
     assert "needs that file" in export(alone, "-o", alone.directory / "team.key").stderr
+
+
+def test_no_file_of_a_node_is_overwritten(stopped: list[Node], tmp_path: Path) -> None:
+    node, other, _ = stopped
+    segment = next((node.directory / "log").glob("*.log"))
+    (tmp_path / "soft").symlink_to(segment)
+    (tmp_path / "hard").hardlink_to(segment)
+    (tmp_path / "dangling").symlink_to(node.directory / "log/new")
+    links = [tmp_path / name for name in ("soft", "hard", "dangling")]
+    others = [other.directory / "team.key", next((other.directory / "log").iterdir())]
+    for path in [*links, node.directory / "newcomers.toml", *others]:
+        before = path.exists() and path.read_bytes()
+        assert export(node, "-o", path).returncode == 1, path
+        assert (path.exists() and path.read_bytes()) == before
+    assert export(node, "-o", node.directory / "shift.jsonl").returncode == 0

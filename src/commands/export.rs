@@ -1,14 +1,14 @@
 //! `rille export`
 
 mod mcap_file;
+mod output;
 
-use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rille_core::{Archive, Archived};
 use rille_daemon::Identity;
 use rille_log::FsDisk;
@@ -56,7 +56,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let format = args.format.unwrap_or(implied);
     let out: Box<dyn Write> = match &args.output {
         Some(path) => {
-            Box::new(create(path, &dir).with_context(|| format!("cannot write {}", path.display()))?)
+            Box::new(output::create(path, &dir).with_context(|| format!("cannot write {}", path.display()))?)
         }
         None => Box::new(io::stdout().lock()),
     };
@@ -80,15 +80,6 @@ fn kinds(team: &Team, names: &[String]) -> Result<Vec<TypeId>> {
             .with_context(|| format!("unknown type {name:?}; the team file has: {}", known.join(", ")))
     };
     if names.is_empty() { &known } else { names }.iter().map(kind).collect()
-}
-
-fn create(path: &Path, dir: &NodeDir) -> Result<File> {
-    let parent = std::path::absolute(path)?.parent().map(fs::canonicalize).transpose()?;
-    ensure!(parent != Some(fs::canonicalize(dir.log())?), "that is inside the log; choose another directory");
-    let own_files = [dir.team_file(), dir.key_file(), dir.name_file()].map(fs::canonicalize);
-    let is_own = fs::canonicalize(path).is_ok_and(|path| own_files.iter().flatten().any(|own| *own == path));
-    ensure!(!is_own, "the node needs that file; choose another name");
-    Ok(File::create(path)?)
 }
 
 fn write(archive: &mut Archive, team: &Team, me: NodeId, format: Format, mut out: impl Write) -> Result<()> {

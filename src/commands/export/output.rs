@@ -1,0 +1,46 @@
+//! The file that an export goes to, which must not be one of a node's.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use rille_types::NodeDir;
+
+/// `exported` is the directory that is being read.
+pub fn create(path: &Path, exported: &NodeDir) -> Result<File> {
+    let target = resolve(path)?;
+    // The export may be of a copy, and the path lead into the original.
+    let around = target.ancestors().skip(1).take(2).map(NodeDir::new).filter(|dir| dir.name_file().exists());
+    for dir in around.chain([exported.clone()]) {
+        let is_in_log = target.parent().is_some_and(|parent| is_same(parent, &dir.log()));
+        let mut logged = fs::read_dir(dir.log()).into_iter().flatten().flatten();
+        let is_logged = logged.any(|entry| is_same(&target, &entry.path()));
+        ensure!(!is_in_log && !is_logged, "that is inside the log; choose another directory");
+        let own = [dir.team_file(), dir.newcomer_file(), dir.key_file(), dir.name_file(), dir.socket()];
+        let is_own = own.iter().any(|own| *own == target || is_same(own, &target));
+        ensure!(!is_own, "the node needs that file; choose another name");
+    }
+    Ok(File::create(path)?)
+}
+
+/// Follows all symbolic links, to a file that need not exist.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match (fs::canonicalize(&path), path.parent().zip(path.file_name())) {
+        (Err(error), Some((parent, name))) if error.kind() == io::ErrorKind::NotFound => {
+            match fs::read_link(&path) {
+                Ok(target) => resolve(&parent.join(target)),
+                Err(_) => Ok(fs::canonicalize(parent)?.join(name)),
+            }
+        }
+        (resolved, _) => resolved,
+    }
+}
+
+/// Hard links and bind mounts give one file several paths.
+fn is_same(one: &Path, other: &Path) -> bool {
+    let identity = |path| fs::metadata(path).ok().map(|found| (found.dev(), found.ino()));
+    identity(one).is_some_and(|one| Some(one) == identity(other))
+}
