@@ -1,0 +1,80 @@
+"""Plays bugs on real processes. Those in `fixed/` must be gone, and those in `open/` are expected to fail.
+
+A script exits with 0 if its promise holds, with 1 if it shows the bug, and with 2 if its set-up failed. Its first lines
+say what it does, and `--control` leaves the trigger out. To play one by hand:
+
+    RILLE=target/debug/rille RILLE_ROS2=target/debug/rille-ros2 PYTHONPATH=tests/bugs/labs python SCRIPT
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).resolve().parent
+BINARY = Path(os.environ.get("RILLE_BINARY", HERE.parents[1] / "target/debug/rille"))
+# Seconds after which a script has hung.
+LONG = 360
+# Some open bugs are races, which one run may miss.
+TRIES = 3
+# Further ways to play the script of a fixed bug.
+VARIANTS: list[str] = []
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")
+
+
+class BugShown(Exception):
+    """Only this counts as the expected failure. A crash or a failed set-up does not."""
+
+
+def names(folder: str) -> list[str]:
+    return sorted(path.stem for path in (HERE / folder).glob("*.py"))
+
+
+def play(folder: str, case: str, scratch: Path) -> None:
+    name, *options = case.split()
+    environment = os.environ | {
+        "RILLE": str(BINARY),
+        "RILLE_ROS2": str(BINARY.with_name("rille-ros2")),
+        "PYTHONPATH": str(HERE / "labs"),
+        "XDG_STATE_HOME": str(scratch),
+    }
+    log = scratch / "output"
+    with log.open("w") as output:
+        script = subprocess.Popen(
+            [sys.executable, HERE / folder / f"{name}.py", *options],
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            start_new_session=True,
+        )
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            script.wait(LONG)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(script.pid, signal.SIGKILL)
+    status, said = script.wait(), log.read_text(errors="replace")
+    if status == 1 and "Traceback (most recent call last)" not in said:
+        raise BugShown(said)
+    assert status == 0, said
+
+
+@pytest.mark.parametrize("case", names("fixed") + VARIANTS)
+def test_fixed(case: str, tmp_path: Path) -> None:
+    play("fixed", case, tmp_path)
+
+
+@pytest.mark.xfail(raises=BugShown, reason="see the README's known issues")
+@pytest.mark.parametrize("case", names("open"))
+def test_open(case: str, tmp_path: Path) -> None:
+    for _ in range(TRIES):
+        play("open", case, tmp_path)
+
+
+def test_the_readme_lists_each_open_bug() -> None:
+    readme = (HERE.parents[1] / "README.md").read_text()
+    assert [name for name in names("open") if f"`{name}`" not in readme] == []
