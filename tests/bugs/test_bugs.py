@@ -22,7 +22,9 @@ LONG = 360
 # Some open bugs are races, which one run may miss.
 TRIES = 3
 # Further ways to play the script of a fixed bug.
-VARIANTS: list[str] = []
+VARIANTS = [
+    "export-mcap-out-of-order --clock",
+]
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")
 

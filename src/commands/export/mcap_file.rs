@@ -18,8 +18,8 @@ pub struct McapFile<'a, W: Write> {
     writer: Writer<NoSeek<W>>,
     team: &'a Team,
     schema: u16,
-    /// Each stream's channel, and the number of its messages.
-    channels: BTreeMap<(TypeId, NodeId), (u16, u32)>,
+    /// The header of each stream's last message.
+    last: BTreeMap<(TypeId, NodeId), MessageHeader>,
     /// The time of the last record. A gap has none of its own.
     time: u64,
 }
@@ -32,30 +32,38 @@ impl<'a, W: Write> McapFile<'a, W> {
         let metadata = texts([("format", "1"), ("team", &team.name), ("node", &team.nodes[me.index()])]);
         writer.write_metadata(&Metadata { name: "rille".into(), metadata })?;
         let schema = writer.add_schema("rille.Record", "jsonschema", SCHEMA.as_bytes())?;
-        Ok(Self { writer, team, schema, channels: BTreeMap::new(), time: 0 })
+        Ok(Self { writer, team, schema, last: BTreeMap::new(), time: 0 })
     }
 
     pub fn add(&mut self, step: &Archived) -> McapResult<()> {
         if let Some(saved_ms) = step.saved_ms() {
             self.time = saved_ms.saturating_mul(NANOSECONDS_IN_MS);
         }
-        let (channel_id, sequence) = self.count(step.id())?;
-        let header = MessageHeader { channel_id, sequence, log_time: self.time, publish_time: self.time };
+        let header = self.next_header(step.id())?;
         self.writer.write_to_known_channel(&header, super::as_json(self.team, step).to_string().as_bytes())
     }
 
-    /// Gives the stream's next message its channel and its number.
-    fn count(&mut self, RecordId { kind, origin, .. }: RecordId) -> McapResult<(u16, u32)> {
-        let next = match self.channels.get(&(kind, origin)) {
-            Some(&(channel, count)) => (channel, count.wrapping_add(1)),
+    /// Readers sort by log time, so it rises along a stream even where a record was saved after those that follow it.
+    fn next_header(&mut self, RecordId { kind, origin, .. }: RecordId) -> McapResult<MessageHeader> {
+        let (channel_id, sequence, log_time) = match self.last.get(&(kind, origin)) {
+            Some(last) => (
+                last.channel_id,
+                last.sequence.wrapping_add(1),
+                self.time.max(last.log_time.saturating_add(1)),
+            ),
             None => {
                 let (kind, origin) = (&self.team.types[kind.index()].name, &self.team.nodes[origin.index()]);
                 let metadata = texts([("type", kind), ("origin", origin)]);
-                (self.writer.add_channel(self.schema, &format!("/{origin}/{kind}"), "json", &metadata)?, 1)
+                (
+                    self.writer.add_channel(self.schema, &format!("/{origin}/{kind}"), "json", &metadata)?,
+                    1,
+                    self.time,
+                )
             }
         };
-        self.channels.insert((kind, origin), next);
-        Ok(next)
+        let header = MessageHeader { channel_id, sequence, log_time, publish_time: self.time };
+        self.last.insert((kind, origin), header);
+        Ok(header)
     }
 
     pub fn finish(mut self) -> McapResult<()> {
