@@ -1,6 +1,7 @@
 //! Saving records, and waiting for their replication.
 
 use std::mem::take;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
@@ -10,7 +11,7 @@ use tonic::Streaming;
 
 use crate::connection::{Failure, Repeat, check_size};
 use crate::proto::{self, DeleteRequest, ReceiptGroup, RecordGroup, WriteRequest, WriteStreamReply};
-use crate::{Client, Error, NewRecord, Policy, Receipt, RecordId, Result};
+use crate::{Client, Error, NewRecord, Policy, Receipt, RecordId, Result, clock};
 
 /// Batches that a [`Writer`] holds before it makes its caller wait. The connection buffers more.
 const QUEUED_BATCHES: usize = 8;
@@ -38,7 +39,17 @@ impl Client {
 
     /// Saves records together. The node accepts all of them or none.
     pub async fn write_batch(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<Vec<Receipt>> {
-        let (request, sent) = self.write_request(records)?;
+        self.write_batch_made_at(records, clock::now()).await
+    }
+
+    /// Like [`write_batch`](Self::write_batch), for records that have waited in the program. The age of time-sensitive
+    /// ones counts from `made`, which is a reading of [`clock::now`].
+    pub async fn write_batch_made_at(
+        &self,
+        records: impl IntoIterator<Item = NewRecord>,
+        made: Duration,
+    ) -> Result<Vec<Receipt>> {
+        let (request, sent) = self.write_request(records, made)?;
         let request = &request;
         let write =
             self.connection.call(Repeat::Never, |mut node| async move { node.write(request.clone()).await });
@@ -96,8 +107,12 @@ impl Client {
         Ok(if wait.await?.expired { Replication::Expired } else { Replication::Replicated })
     }
 
-    fn write_request(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<(WriteRequest, Sent)> {
-        let called_us = Some(crate::clock::now().as_micros() as u64);
+    fn write_request(
+        &self,
+        records: impl IntoIterator<Item = NewRecord>,
+        made: Duration,
+    ) -> Result<(WriteRequest, Sent)> {
+        let called_us = Some(made.as_micros() as u64);
         let mut records: Vec<_> = records.into_iter().collect();
         let mut request = WriteRequest { called_us, group_receipts: true, ..Default::default() };
         if let [NewRecord { kind, key, payload }] = &mut records[..] {
@@ -174,7 +189,7 @@ pub struct Writer {
 impl Writer {
     /// Queues one batch. It is saved only when [`Receipts`] says so.
     pub async fn send(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<()> {
-        let request = self.client.write_request(records)?;
+        let request = self.client.write_request(records, clock::now())?;
         self.batches
             .send(request)
             .await
