@@ -83,7 +83,8 @@ class Robot:
     def start_bridge(self, *more: str) -> None:
         file = self.node.directory / "bridge.toml"
         file.write_text(BRIDGE_FILE)
-        options = ["--node", str(self.node.directory), "--domain", str(self.domain), *more]
+        state = ["--state", str(self.node.directory.with_name("bridges"))]
+        options = ["--node", str(self.node.directory), "--domain", str(self.domain), *state, *more]
         self.bridge = subprocess.Popen(
             [BINARY.with_name("rille-ros2"), file, "--distro", DISTROS[self.domain], *options]
         )

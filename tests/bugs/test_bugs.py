@@ -23,6 +23,9 @@ LONG = 360
 TRIES = 3
 # Further ways to play the script of a fixed bug.
 VARIANTS = [
+    "bridge-misses-subscribers-leaving --arriving",
+    "bridge-publisher-exit-loses-waiting --latest",
+    "bridge-stale-after-own-pause --long",
     "export-mcap-out-of-order --clock",
 ]
 

@@ -2,110 +2,222 @@
 //!
 //! A route has one cursor, and each origin's part of it moves by itself. So a teammate's topic that waits for a
 //! subscriber holds up no other.
+//!
+//! A topic that nobody wants must not keep the node from ever pruning. When its patience ends, it notes its place as
+//! *arrears* and lets the cursor go. A subscriber that comes later gets all from there that the node still has.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use rille_client::{Client, Event, Start, Subscription, Token, proto};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::RwLock;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::ros::BULK_DEPTH;
+use crate::ros::{BULK_DEPTH, Subscribers};
 use crate::routes::Route;
+use crate::state::StateFile;
 use crate::topic::Topic;
 
 /// Where the file does not say how many subscribers to wait for, this lets those that start together share the backlog.
 const GATHERING: Duration = Duration::from_secs(3);
-/// Moving the cursor costs an fsync, so it is done this long after a record.
+/// Moving the cursor costs an fsync, so it is done this long after a record that is no message of the topic.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_secs(1);
+/// A batch ends once it has this much.
+const BATCH_BYTES: usize = 16 << 20;
 
 /// One origin's records of a route, from the cursor on.
+#[derive(Clone, Copy)]
 pub struct Backlog<'a> {
     pub client: &'a Client,
     pub route: &'a Route,
     pub origin: &'a str,
-    /// How long messages wait for a subscriber to appear, or to acknowledge them.
+}
+
+/// A backlog on its way to a topic.
+pub struct Delivery<'a> {
+    pub backlog: Backlog<'a>,
+    pub topic: Topic<'a>,
+    /// Has the token of the arrears, if there are any.
+    pub arrears: StateFile,
+    /// How long the cursor waits for a subscriber to appear, or to acknowledge.
     pub patience: Duration,
+    /// Held for reading from a batch's publication until the cursor has passed it. The bridge stops between those.
+    pub turn: &'a RwLock<()>,
+}
+
+/// Some of an origin's records.
+#[derive(Default)]
+struct Batch {
+    messages: Vec<Bytes>,
+    has_gap: bool,
+    is_last: bool,
+}
+
+impl Delivery<'_> {
+    /// Publishes the records. Returns only with an error.
+    pub async fn run(self) -> Result<()> {
+        let stored = self.arrears.load::<Option<Vec<u8>>>();
+        let mut arrears = stored.and_then(|bytes| Token::from_bytes(&bytes).ok());
+        let mut greeted = Subscribers::new();
+        loop {
+            self.patiently(&mut arrears, self.gather(&mut greeted)).await?;
+            self.relay(&mut arrears, &mut greeted).await?;
+        }
+    }
+
+    /// Returns when subscribers are lacking, or arrears begin or end.
+    async fn relay(&self, arrears: &mut Option<Token>, greeted: &mut Subscribers) -> Result<()> {
+        let Backlog { client, route, .. } = self.backlog;
+        let is_behind = arrears.is_some();
+        let mut events = match arrears.clone() {
+            Some(place) => client.replay([&route.kind], Start::Token(place)).await?,
+            None => self.backlog.follow().await?,
+        };
+        while is_behind == arrears.is_some() {
+            let batch = self.backlog.next_batch(&mut events).await?;
+            if !self.is_enough(&self.topic.subscribers()) {
+                break;
+            }
+            if batch.has_gap {
+                self.topic.drops.note(&self.topic.name, "the node has pruned or lost one or more records");
+            }
+            let _turn = self.turn.read().await;
+            if !batch.messages.is_empty() {
+                self.patiently(arrears, self.hand_over(&batch.messages, greeted)).await?;
+            }
+            self.backlog.pass(&events).await?;
+            if arrears.is_some() {
+                self.note(arrears, (!batch.is_last).then(|| events.token().clone())).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once the messages have been acknowledged, with no subscriber leaving meanwhile.
+    ///
+    /// DDS stops waiting for a subscriber that has left. Its successor gets them, and nobody gets them twice.
+    async fn hand_over(&self, messages: &[Bytes], greeted: &mut Subscribers) -> Result<()> {
+        self.gather(greeted).await?;
+        let mut audience = greeted.clone();
+        for message in messages {
+            self.topic.publish(message.clone()).await?;
+        }
+        self.topic.flush().await?;
+        while !audience.is_subset(&self.topic.subscribers()) {
+            self.gather(greeted).await?;
+            self.topic.repeat(&(&*greeted - &audience), messages).await?;
+            audience = greeted.clone();
+        }
+        Ok(())
+    }
+
+    /// Waits until there are enough subscribers, and each has found the bridge. `greeted` is then just those.
+    async fn gather(&self, greeted: &mut Subscribers) -> Result<()> {
+        loop {
+            let present = self.topic.subscribers_become(|present| self.is_enough(present)).await;
+            greeted.retain(|reader| present.contains(reader));
+            if *greeted == present {
+                return Ok(());
+            }
+            if greeted.is_empty() && self.backlog.route.subscribers.is_none() {
+                sleep(GATHERING).await;
+            }
+            let present = self.topic.subscribers();
+            self.topic.greet(&(&present - greeted)).await?;
+            *greeted = present;
+        }
+    }
+
+    fn is_enough(&self, subscribers: &Subscribers) -> bool {
+        subscribers.len() >= self.backlog.route.subscribers.map_or(1, |wanted| wanted.get().into())
+    }
+
+    /// Waits for subscribers. Past the patience, the cursor moves on meanwhile.
+    async fn patiently(
+        &self,
+        arrears: &mut Option<Token>,
+        wait: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let mut wait = pin!(wait);
+        if let Ok(result) = timeout(self.patience, &mut wait).await {
+            return result;
+        }
+        tracing::info!("{} lacks subscribers, and the node may now prune its messages", self.topic.name);
+        if arrears.is_none() {
+            self.note(arrears, Some(self.backlog.follow().await?.token().clone())).await;
+        }
+        tokio::select! {
+            result = wait => result,
+            failure = self.backlog.skip() => failure,
+        }
+    }
+
+    async fn note(&self, arrears: &mut Option<Token>, place: Option<Token>) {
+        self.arrears.store(&place.as_ref().map(Token::to_bytes)).await;
+        *arrears = place;
+    }
 }
 
 impl Backlog<'_> {
-    /// Publishes the records on `topic`. Returns only with an error.
-    pub async fn deliver(self, topic: &Topic<'_>) -> Result<()> {
-        let wanted = self.route.subscribers;
-        loop {
-            // Without an end to this wait, a topic that nobody wants would keep the node from ever pruning.
-            let is_subscribed =
-                timeout(self.patience, topic.subscribed(wanted.map_or(1, u8::from))).await.is_ok();
-            let relay = async {
-                if is_subscribed {
-                    if wanted.is_none() {
-                        sleep(GATHERING).await;
-                    }
-                    topic.greet(self.patience).await?;
-                } else {
-                    tracing::info!(
-                        "{} lacks subscribers, and its messages no longer wait for them",
-                        topic.name
-                    );
-                }
-                self.relay(Some(topic)).await
-            };
-            tokio::select! {
-                biased;
-                // What the last subscriber had not acknowledged stays behind the cursor, for the next.
-                () = topic.deserted() => {}
-                failure = relay => return failure,
-            }
-        }
-    }
-
     /// Keeps the cursor moving past the records. Returns only with an error.
     pub async fn skip(self) -> Result<()> {
-        self.relay(None).await
-    }
-
-    async fn relay(&self, topic: Option<&Topic<'_>>) -> Result<()> {
-        let cursor = format!("ros2:{}", self.route.topic);
-        let mut events = self.client.subscribe([&self.route.kind], Start::Cursor(cursor.clone())).await?;
+        let mut events = self.follow().await?;
         loop {
-            let batch = self.next_batch(&mut events, topic).await?;
-            if let Some(topic) = topic {
-                topic.flush(self.patience).await;
-                // A flush also ends when the last subscriber leaves, which `deliver` must get to see first.
-                tokio::task::yield_now().await;
+            let began = Instant::now();
+            let batch = self.next_batch(&mut events).await?;
+            self.pass(&events).await?;
+            if batch.has_room() {
+                sleep_until(began + ACKNOWLEDGE_AFTER).await;
             }
-            self.client.acknowledge(&cursor, &batch).await?;
         }
     }
 
-    /// Publishes some records as they come, and gives the origin's place after them.
-    async fn next_batch(&self, events: &mut Subscription, topic: Option<&Topic<'_>>) -> Result<Token> {
-        let publish = async |message| {
-            if let Some((topic, message)) = topic.zip(message) {
-                topic.publish(message).await;
-            }
-        };
-        publish(self.next(events).await?).await;
-        let due = Instant::now() + ACKNOWLEDGE_AFTER;
-        for _ in 1..BULK_DEPTH {
-            let Ok(message) = timeout_at(due, self.next(events)).await else { break };
-            publish(message?).await;
-        }
+    fn cursor(&self) -> String {
+        format!("ros2:{}", self.route.topic)
+    }
+
+    async fn follow(&self) -> Result<Subscription> {
+        Ok(self.client.subscribe([&self.route.kind], Start::Cursor(self.cursor())).await?)
+    }
+
+    /// Moves the origin's part of the cursor past what `events` has handed over.
+    async fn pass(&self, events: &Subscription) -> Result<()> {
         let mut place = proto::Token::from(events.token());
         place.marks.retain(|mark| mark.origin == self.origin);
-        Ok(place.into())
+        Ok(self.client.acknowledge(&self.cursor(), &place.into()).await?)
     }
 
-    /// Passes the origin's next event, and gives its message unless it is a gap or belongs to another topic.
-    async fn next(&self, events: &mut Subscription) -> Result<Option<Bytes>> {
-        loop {
-            match events.next().await? {
+    /// Waits for a record of the origin, and takes the messages that are there by then.
+    async fn next_batch(&self, events: &mut Subscription) -> Result<Batch> {
+        let (mut batch, mut due) = (Batch::default(), None);
+        while batch.has_room() {
+            let event = match due {
+                Some(due) => timeout_at(due, events.next()).await,
+                None => Ok(events.next().await),
+            };
+            let Ok(event) = event else { break };
+            match event? {
+                None => return Ok(Batch { is_last: true, ..batch }),
                 Some(Event::Record(record)) if record.id.origin == self.origin => {
-                    return Ok((record.key == self.route.topic).then_some(record.payload));
+                    if record.key == self.route.topic {
+                        batch.messages.push(record.payload);
+                        due = Some(Instant::now());
+                    }
                 }
-                Some(Event::Gap(place)) if place.origin == self.origin => return Ok(None),
-                _ => {}
+                Some(Event::Gap(place)) if place.origin == self.origin => batch.has_gap = true,
+                Some(_) => continue,
             }
+            due.get_or_insert_with(|| Instant::now() + ACKNOWLEDGE_AFTER);
         }
+        Ok(batch)
+    }
+}
+
+impl Batch {
+    fn has_room(&self) -> bool {
+        self.messages.len() < BULK_DEPTH as usize
+            && self.messages.iter().map(Bytes::len).sum::<usize>() < BATCH_BYTES
     }
 }

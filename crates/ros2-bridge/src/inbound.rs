@@ -1,59 +1,93 @@
 //! From teammates' records to topics under their namespaces.
+//!
+//! The node's own records have no topic, so a robot never hears itself.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::StreamExt;
 use futures_util::future::{try_join, try_join_all};
-use rille_client::{Client, Event, Start};
+use futures_util::stream::FuturesUnordered;
+use tokio::time::sleep;
 
-use crate::backlog::Backlog;
-use crate::latches;
+use crate::backlog::{Backlog, Delivery};
+use crate::bridge::Bridge;
+use crate::current;
 use crate::ros::Ros;
-use crate::routes::Route;
+use crate::routes::{self, Route};
 use crate::topic::Topic;
 
-/// Publishes each teammate's records of the topic. Those of the node `me` have no topic, so a robot never hears
-/// itself. Returns only with an error.
-pub async fn carry(ros: &Ros, client: &Client, route: &Route, me: &str, patience: Duration) -> Result<()> {
-    let client = &client.clone().with_patience(Duration::MAX);
-    let mut topics = BTreeMap::new();
-    for (origin, name) in &route.teammates {
-        topics.insert((origin.as_str(), 0), Topic::advertise(ros, name, route)?);
-    }
-    if !route.has_backlog() {
-        return publish_current(ros, client, route, topics).await;
-    }
-    let backlog = |origin| Backlog { client, route, origin, patience };
-    let teammates = topics.iter().map(|((origin, _), topic)| backlog(origin).deliver(topic));
-    try_join(try_join_all(teammates), backlog(me).skip()).await.map(drop)
+/// How often the node is asked whether the team has grown.
+const ROLL_CALL: Duration = Duration::from_secs(2);
+
+/// Publishes each teammate's records of each topic. Returns only with an error.
+pub async fn carry(bridge: &Bridge, ros: &Ros) -> Result<()> {
+    let backlogs = bridge.routes.iter().filter(|route| route.has_backlog());
+    let own = backlogs.map(|route| Backlog { client: &bridge.client, route, origin: &bridge.me }.skip());
+    try_join(try_join_all(own), carry_teammates(bridge, ros)).await.map(drop)
 }
 
-/// Publishes the current values, or the records that have yet to expire, whether or not anybody subscribes.
-///
-/// `topics` has a writer for each origin and [place](latches), so that a late subscriber gets the message of each.
-async fn publish_current<'a>(
-    ros: &'a Ros,
-    client: &Client,
-    route: &'a Route,
-    mut topics: BTreeMap<(&'a str, usize), Topic<'a>>,
-) -> Result<()> {
-    let mut events = client.subscribe([&route.kind], Start::beginning()).await?;
+async fn carry_teammates(bridge: &Bridge, ros: &Ros) -> Result<()> {
+    let mut flows: FuturesUnordered<_> =
+        bridge.routes.iter().map(|route| carry_route(bridge, ros, route, route.teammates.clone())).collect();
+    let teammates = bridge.routes.iter().flat_map(|route| &route.teammates);
+    let mut known = teammates.map(|(node, _)| node.clone()).collect();
     loop {
-        if let Some(Event::Record(record)) = events.next().await?
-            && let Some(place) = latches::place(&route.topic, &record.key)
-            && let Some((origin, name)) =
-                route.teammates.iter().find(|(origin, _)| *origin == record.id.origin)
-        {
-            match topics.entry((origin, place)) {
-                Entry::Occupied(vacated) if place > 0 && record.payload.is_empty() => drop(vacated.remove()),
-                Entry::Vacant(_) if record.payload.is_empty() => {}
-                Entry::Occupied(topic) => topic.get().publish(record.payload).await,
-                Entry::Vacant(free) => {
-                    free.insert(Topic::advertise(ros, name, route)?).publish(record.payload).await
-                }
+        let grown = tokio::select! {
+            Some(failure) = flows.next() => return failure,
+            grown = newcomers(bridge, &mut known) => grown,
+        };
+        flows.extend(
+            bridge
+                .routes
+                .iter()
+                .zip(grown)
+                .map(|(route, new)| carry_route(bridge, ros, route, new.teammates)),
+        );
+    }
+}
+
+/// Waits until the team has more nodes than are `known`, and gives the routes with just those as teammates.
+async fn newcomers(bridge: &Bridge, known: &mut BTreeSet<String>) -> Vec<Route> {
+    let mut refused = 0;
+    loop {
+        sleep(ROLL_CALL).await;
+        let Ok(status) = bridge.client.status().await else { continue };
+        if status.peers.len() == refused || status.peers.iter().all(|peer| known.contains(&peer.node)) {
+            continue;
+        }
+        match routes::parse(&bridge.file, &status) {
+            Ok(mut routes) => {
+                routes.iter_mut().for_each(|route| route.teammates.retain(|(node, _)| !known.contains(node)));
+                known.extend(status.peers.into_iter().map(|peer| peer.node));
+                return routes;
+            }
+            Err(mistake) => {
+                refused = status.peers.len();
+                tracing::error!(
+                    "a newcomer's messages wait until the bridge starts with a file that suits it: {mistake}"
+                );
             }
         }
     }
+}
+
+/// `teammates` are some nodes, and the topic on which each one's messages appear.
+async fn carry_route(
+    bridge: &Bridge,
+    ros: &Ros,
+    route: &Route,
+    teammates: Vec<(String, String)>,
+) -> Result<()> {
+    let client = &bridge.client;
+    if !route.has_backlog() {
+        return current::publish(ros, client, route, &teammates).await;
+    }
+    let deliveries = teammates.iter().map(async |(origin, name)| {
+        let (backlog, topic) = (Backlog { client, route, origin }, Topic::advertise(ros, name, route)?);
+        let arrears = bridge.state.file(name, "arrears");
+        Delivery { backlog, topic, arrears, patience: bridge.patience, turn: &bridge.turn }.run().await
+    });
+    try_join_all(deliveries).await.map(drop)
 }

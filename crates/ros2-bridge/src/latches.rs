@@ -4,8 +4,6 @@
 //! always the first ones, so a lone publisher has the topic's own name, and restarts leave no keys behind. An empty
 //! payload vacates a place. As in ROS, a message goes with its publisher, except that the very last one stays.
 
-use bytes::Bytes;
-
 /// Far more than robots have. It bounds the keys, and the writers that teammates make for them.
 pub const MAX_PUBLISHERS: usize = 64;
 
@@ -21,28 +19,29 @@ pub fn place(topic: &str, key: &str) -> Option<usize> {
     }
 }
 
-pub struct Latches<Publisher> {
-    places: Vec<Latch<Publisher>>,
+pub struct Latches<Publisher, Message> {
+    places: Vec<Latch<Publisher, Message>>,
     /// How many places may have a message in the node.
     stored: usize,
 }
 
-struct Latch<Publisher> {
+struct Latch<Publisher, Message> {
     publisher: Publisher,
-    message: Bytes,
+    message: Message,
     is_stored: bool,
 }
 
-impl<Publisher: Eq> Latches<Publisher> {
+impl<Publisher: Eq, Message: Clone + Eq> Latches<Publisher, Message> {
     /// `stored`: the places that an earlier run of the bridge has left in the node.
     pub fn new(stored: usize) -> Self {
         Self { places: Vec::new(), stored }
     }
 
-    pub fn put(&mut self, publisher: Publisher, message: Bytes) -> Result<(), &'static str> {
+    pub fn put(&mut self, publisher: Publisher, message: Message) -> Result<(), &'static str> {
         let place = self.places.iter().position(|latch| latch.publisher == publisher);
         let latch = Latch { publisher, message, is_stored: false };
         match place {
+            Some(place) if self.places[place].message == latch.message => {}
             Some(place) => self.places[place] = latch,
             None if self.places.len() < MAX_PUBLISHERS => self.places.push(latch),
             None => return Err("the topic has too many publishers"),
@@ -62,16 +61,16 @@ impl<Publisher: Eq> Latches<Publisher> {
         }
     }
 
-    /// The places whose payloads must be written, in order.
-    pub fn take_changes(&mut self) -> Vec<(usize, Bytes)> {
+    /// The places that must be written, in order, with no message for those to vacate.
+    pub fn take_changes(&mut self) -> Vec<(usize, Option<Message>)> {
         if self.places.is_empty() {
             return Vec::new();
         }
         let vacated = self.places.len()..std::mem::replace(&mut self.stored, self.places.len());
         let changed = self.places.iter_mut().enumerate().filter_map(|(place, latch)| {
-            (!std::mem::replace(&mut latch.is_stored, true)).then(|| (place, latch.message.clone()))
+            (!std::mem::replace(&mut latch.is_stored, true)).then(|| (place, Some(latch.message.clone())))
         });
-        changed.chain(vacated.map(|place| (place, Bytes::new()))).collect()
+        changed.chain(vacated.map(|place| (place, None))).collect()
     }
 }
 
@@ -79,8 +78,8 @@ impl<Publisher: Eq> Latches<Publisher> {
 mod tests {
     use super::*;
 
-    fn put(latches: &mut Latches<char>, publisher: char, message: &'static str) {
-        latches.put(publisher, message.into()).unwrap();
+    fn put(latches: &mut Latches<char, &str>, publisher: char, message: &'static str) {
+        latches.put(publisher, message).unwrap();
     }
 
     #[test]
@@ -89,17 +88,17 @@ mod tests {
         for (publisher, message) in [('a', "old"), ('b', "lidar"), ('c', "arm"), ('a', "camera")] {
             put(&mut latches, publisher, message);
         }
-        assert_eq!(latches.take_changes(), [(0, "camera".into()), (1, "lidar".into()), (2, "arm".into())]);
+        assert_eq!(latches.take_changes(), [(0, Some("camera")), (1, Some("lidar")), (2, Some("arm"))]);
         assert_eq!(latches.take_changes(), []);
 
         latches.retain(|&publisher| publisher != 'a');
-        assert_eq!(latches.take_changes(), [(0, "arm".into()), (2, "".into())]);
+        assert_eq!(latches.take_changes(), [(0, Some("arm")), (2, None)]);
         latches.retain(|_| false);
-        assert_eq!(latches.take_changes(), [(0, "lidar".into()), (1, "".into())]);
+        assert_eq!(latches.take_changes(), [(0, Some("lidar")), (1, None)]);
 
         put(&mut latches, 'd', "restarted");
         latches.retain(|&publisher| publisher == 'd');
-        assert_eq!(latches.take_changes(), [(0, "restarted".into())]);
+        assert_eq!(latches.take_changes(), [(0, Some("restarted"))]);
     }
 
     #[test]
@@ -107,7 +106,7 @@ mod tests {
         let mut latches = Latches::new(2);
         assert_eq!(latches.take_changes(), []);
         put(&mut latches, 'a', "new");
-        assert_eq!(latches.take_changes(), [(0, "new".into()), (1, "".into())]);
+        assert_eq!(latches.take_changes(), [(0, Some("new")), (1, None)]);
     }
 
     #[test]

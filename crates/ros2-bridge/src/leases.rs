@@ -7,15 +7,18 @@ use std::collections::BTreeSet;
 use std::future::pending;
 
 use anyhow::{Context, Result};
-use futures_util::StreamExt;
+use futures_util::{Stream, StreamExt};
 use ros2_client::dds::rustdds::{
     DomainParticipant, DomainParticipantStatusEvent as Event, LostReason, StatusEvented,
 };
 
-/// Returns once a program that `participant` has given up is found to be alive.
-pub async fn wrongly_expired(participant: &DomainParticipant) -> Result<()> {
-    let (listener, mut expired) = (participant.status_listener(), BTreeSet::new());
-    let mut losses = listener.as_async_status_stream().filter_map(|event| {
+/// Returns once a program that `participant` has given up is found to be alive. `events` are its own.
+pub async fn wrongly_expired(
+    participant: &DomainParticipant,
+    events: impl Stream<Item = Event> + Unpin,
+) -> Result<()> {
+    let mut expired = BTreeSet::new();
+    let mut losses = events.filter_map(|event| {
         std::future::ready(match event {
             Event::ParticipantLost { id, reason: LostReason::Timeout { .. } } => Some(id),
             _ => None,

@@ -1,31 +1,39 @@
 //! `rille-ros2`: carries a robot's ROS 2 topics to its teammates through Rille, and theirs to it.
 
 mod backlog;
+mod bridge;
+mod clock;
+mod current;
 mod drops;
 mod graph;
 mod inbound;
+mod interrupts;
 mod latches;
 mod leases;
+mod ledger;
 mod opaque;
 mod outbound;
+mod outbox;
+mod positions;
 mod ros;
 mod routes;
+mod state;
 mod topic;
 
 use std::path::PathBuf;
-use std::pin::pin;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use futures_util::FutureExt;
-use futures_util::future::try_join_all;
 use rille_client::Client;
 use rille_program::{interruption, logging};
 use rille_types::{DurationText, NodeDir, read_text_file};
+use tokio::sync::RwLock;
 use tracing_subscriber::filter::Targets;
 
-use crate::ros::Ros;
+use crate::bridge::Bridge;
+use crate::state::State;
 
 /// Far above any real bridge file. It keeps a wrong path from being read whole.
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -47,9 +55,12 @@ struct Args {
     /// This robot's release of ROS, such as humble or jazzy. Without it, `ros2 node list` does not show the bridge
     #[arg(long, env = "ROS_DISTRO", value_name = "NAME", default_value = "", hide_default_value = true)]
     distro: String,
-    /// How long the messages of a bulk `all` topic wait for a subscriber to appear, or to acknowledge them
+    /// How long the node must keep the messages of a bulk `all` topic that no subscriber has acknowledged
     #[arg(long, value_name = "TIME", default_value = "10m")]
     patience: DurationText,
+    /// Where the bridge notes how far it has got [default: ~/.local/state/rille-ros2]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
     /// What to log on standard error: a level such as `warn` or `debug`
     #[arg(long, env = "RILLE_LOG", value_name = "FILTER", default_value = "info", value_parser = logging::filter)]
     log: Targets,
@@ -67,32 +78,32 @@ fn domain(text: &str) -> Result<u16> {
 async fn main() -> ExitCode {
     let args: Args = rille_program::arguments();
     logging::start(Some(args.log.clone()));
+    // Without one of DDS's threads the bridge would run on and carry nothing. A supervisor restarts one that ends.
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!("{panic}");
+        std::process::exit(1)
+    }));
     run(args).await.map_or_else(rille_program::failure, |()| ExitCode::SUCCESS)
 }
 
 async fn run(args: Args) -> Result<()> {
     let text = read_text_file(&args.file, MAX_FILE_BYTES)
         .with_context(|| format!("cannot read {}", args.file.display()))?;
-    let client = Client::new(NodeDir::new(args.node).socket());
+    let client = Client::new(NodeDir::new(&args.node).socket());
     let status = client.status().await?;
     let routes = routes::parse(&text, &status).with_context(|| args.file.display().to_string())?;
 
     tracing::info!("bridging {} topics of {} in ROS domain {}", routes.len(), status.node, args.domain);
-    let mut interruption = pin!(interruption()?);
-    loop {
-        let ros = Ros::join(args.domain, &args.distro).context("cannot join the ROS domain")?;
-        let mut flows = Vec::new();
-        for route in &routes {
-            flows.push(outbound::carry(&ros, &client, route).boxed_local());
-            flows.push(inbound::carry(&ros, &client, route, &status.node, args.patience.0).boxed_local());
-        }
-        tokio::select! {
-            failure = try_join_all(flows) => return failure.map(drop),
-            () = &mut interruption => return Ok(()),
-            found = leases::wrongly_expired(&ros.participant) => found?,
-        }
-        tracing::warn!(
-            "a ROS program was silent for longer than its lease, so the bridge joins the domain anew"
-        );
-    }
+    let bridge = Bridge {
+        client: client.with_patience(Duration::MAX),
+        me: status.node,
+        file: text,
+        routes,
+        state: State::new(args.state, &args.node)?,
+        domain: args.domain,
+        distro: args.distro,
+        patience: args.patience.0,
+        turn: RwLock::default(),
+    };
+    bridge.run(interruption()?).await
 }

@@ -1,83 +1,159 @@
-//! From the robot's own topic to records.
+//! From the robot's own topic to records. One flow empties DDS into the outbox, and never waits. Another saves.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures_util::StreamExt;
-use rille_client::{Client, Error, NewRecord};
-use rille_types::MAX_RECORD_BYTES;
+use rille_client::{Client, Error, NewRecord, clock};
+use tokio::sync::Notify;
+use tokio::time::{Instant, interval_at, sleep};
 
-use crate::drops::Drops;
-use crate::latches::{self, Latches};
+use crate::clock::Arrivals;
+use crate::latches;
+use crate::ledger::Ledger;
+use crate::outbox::{Outbox, Waiting};
+use crate::positions::Position;
 use crate::ros::Ros;
 use crate::routes::Route;
+use crate::state::State;
 
-/// A time-sensitive message must not wait out a restart of the node: its expiry would count from the write.
+/// A time-sensitive message does not wait out a restart of the node.
 const URGENT_PATIENCE: Duration = Duration::from_millis(20);
 /// The most waiting messages that share one fsync. Time-sensitive ones go alone, as a batch is refused whole.
 const BULK_BATCH: usize = 256;
+/// The pause before a refused write is tried again.
+const RETRY: Duration = Duration::from_millis(200);
 /// How often a topic with latches is checked for publishers that have gone.
 const ROLL_CALL: Duration = Duration::from_secs(1);
+/// How long a new participant may take to find the publishers.
+const DISCOVERY: Duration = Duration::from_secs(3);
 
-/// Writes each message of the topic as a record, whose key is the topic's name. Returns only with an error.
-pub async fn carry(ros: &Ros, client: &Client, route: &Route) -> Result<()> {
-    let (patience, most) = if route.is_urgent { (URGENT_PATIENCE, 1) } else { (Duration::MAX, BULK_BATCH) };
-    let (client, drops) = (client.clone().with_patience(patience), Drops::default());
-    let mut latches = match route.has_latches() {
-        true => Some(Latches::new(stored_places(&client, route).await?)),
-        false => None,
-    };
-    let mut waiting = ros.reader(route)?.async_sample_stream().ready_chunks(most);
-    loop {
-        let samples = tokio::select! {
-            samples = waiting.next() => samples,
-            () = tokio::time::sleep(ROLL_CALL), if latches.is_some() => Some(Vec::new()),
-        };
-        let Some(samples) = samples else { bail!("DDS has closed the subscription to {}", route.topic) };
-        let messages = samples
-            .into_iter()
-            .filter_map(|sample| sample.inspect_err(|cause| drops.note(&route.topic, cause)).ok())
-            .map(|sample| (sample.sample_info().writer_guid(), sample.into_value().into_payload()));
-        let changes: Vec<(usize, Bytes)> = match &mut latches {
-            Some(latches) => {
-                for (publisher, message) in messages {
-                    latches.put(publisher, message).unwrap_or_else(|cause| drops.note(&route.topic, cause));
+/// One topic's way out. It outlasts the bridge's participants in DDS.
+pub struct Outbound<'a> {
+    pub route: &'a Route,
+    client: Client,
+    outbox: RefCell<Outbox<'a>>,
+    changed: Notify,
+}
+
+impl<'a> Outbound<'a> {
+    /// Also gives the ledger that [`save`](Self::save) needs.
+    pub async fn open(
+        client: &Client,
+        route: &'a Route,
+        me: &'a str,
+        state: &State,
+    ) -> Result<(Self, Ledger<'a>)> {
+        let client =
+            client.clone().with_patience(if route.is_urgent { URGENT_PATIENCE } else { Duration::MAX });
+        let ledger = Ledger::open(&client, route, me, state).await;
+        let stored =
+            if route.has_latches() { stored_places(&client, route, me).await? } else { BTreeMap::new() };
+        let outbox = RefCell::new(Outbox::new(route, ledger.saved().clone(), stored));
+        Ok((Self { route, client, outbox, changed: Notify::new() }, ledger))
+    }
+
+    /// Takes the topic's messages as they come. Returns only with an error.
+    pub async fn listen(&self, ros: &Ros, arrivals: &Arrivals) -> Result<()> {
+        let reader = ros.reader(self.route)?;
+        let mut samples = pin!(reader.as_async_stream());
+        let mut roll_call = interval_at(Instant::now() + DISCOVERY, ROLL_CALL);
+        loop {
+            tokio::select! {
+                sample = samples.next() => match sample {
+                    Some(Ok(sample)) => {
+                        let (publisher, number) = (sample.writer_guid.to_bytes(), sample.sequence_number.into());
+                        let (position, payload) = (Position { publisher, number }, sample.sample.into_payload());
+                        self.outbox.borrow_mut().receive(position, payload, arrivals.earliest());
+                    }
+                    Some(Err(cause)) => self.outbox.borrow().drops.note(&self.route.topic, cause),
+                    None => bail!("DDS has closed the subscription to {}", self.route.topic),
+                },
+                _ = roll_call.tick(), if self.route.has_latches() => {
+                    self.outbox.borrow_mut().roll_call(&ros.publishers(), clock::now());
                 }
-                let alive = ros.publishers();
-                latches.retain(|publisher| alive.contains(publisher));
-                latches.take_changes()
             }
-            None => messages.map(|(_, message)| (0, message)).collect(),
-        };
-        let record =
-            |(place, payload)| NewRecord::new(&route.kind, latches::key(&route.topic, place), payload);
-        let records: Vec<_> = changes.into_iter().map(record).collect();
-        // A large message goes alone, so that no batch is too large for the node.
-        let is_small = |record: &NewRecord| record.payload.len() <= MAX_RECORD_BYTES / BULK_BATCH;
-        for batch in records.chunk_by(|first, second| is_small(first) && is_small(second)) {
-            if let Err(cause) = client.write_batch(batch.to_vec()).await {
-                batch.iter().for_each(|_| drops.note(&route.topic, &cause));
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// Writes each message as a record, whose key is the topic's name. Never returns.
+    pub async fn save(&self, mut ledger: Ledger<'_>) -> Result<()> {
+        let largest = if self.route.is_urgent { 1 } else { BULK_BATCH };
+        let mut most = largest;
+        loop {
+            self.until_waiting(|count| count > 0).await;
+            let batch = self.outbox.borrow().oldest(most);
+            match self.write(&batch, &mut ledger).await {
+                Ok(()) => most = largest.min(most * 2),
+                Err(cause) if !self.route.is_urgent && is_passing(&cause) => {
+                    self.outbox.borrow().drops.note_delay(&self.route.topic, cause);
+                    // There may be room for fewer.
+                    most = batch.len().div_ceil(2);
+                    sleep(RETRY).await;
+                    continue;
+                }
+                // One message's fault must not cost the others.
+                Err(_) if batch.len() > 1 => {
+                    most = 1;
+                    continue;
+                }
+                Err(cause) => self.outbox.borrow().drops.note(&self.route.topic, cause),
             }
+            self.outbox.borrow_mut().done(&batch[batch.len() - 1]);
+            self.changed.notify_waiters();
+        }
+    }
+
+    async fn write(&self, batch: &[Waiting], ledger: &mut Ledger<'_>) -> Result<(), Error> {
+        let Route { kind, topic, .. } = self.route;
+        let record = |it: &Waiting| NewRecord::new(kind, latches::key(topic, it.place), it.payload.clone());
+        let write = self.client.write_batch_made_at(batch.iter().map(record), batch[0].arrived);
+        ledger.enter(batch, write).await
+    }
+
+    /// Waits until no message is left.
+    pub async fn emptied(&self) {
+        self.until_waiting(|count| count == 0).await;
+    }
+
+    /// Tells of the messages that are left when the bridge stops.
+    pub fn abandon(&self) {
+        if let count @ 1.. = self.outbox.borrow().waiting() {
+            tracing::warn!("dropped {count} messages of {}: the node has not taken them", self.route.topic);
+        }
+    }
+
+    async fn until_waiting(&self, wanted: impl Fn(usize) -> bool) {
+        while !wanted(self.outbox.borrow().waiting()) {
+            self.changed.notified().await;
         }
     }
 }
 
-/// How many places of the topic this node has messages of its own in.
-async fn stored_places(client: &Client, route: &Route) -> Result<usize> {
-    let mut scan = client.scan(&route.kind, &format!("{}#", route.topic)).each_origin(true);
-    let (me, mut stored) = (client.status().await?.node, 0);
+/// Whether the same write may work later.
+fn is_passing(error: &Error) -> bool {
+    !matches!(error, Error::Invalid(_) | Error::TooLarge(_) | Error::Retired(_) | Error::BadAnswer(_))
+}
+
+/// The messages of its own that this node has in the topic's places.
+async fn stored_places(client: &Client, route: &Route, me: &str) -> Result<BTreeMap<usize, Bytes>> {
+    let mut scan = client.scan(&route.kind, &route.topic).each_origin(true);
+    let mut stored = BTreeMap::new();
     loop {
         match scan.next_page().await {
             Ok(Some(page)) => {
-                let mine =
-                    page.records.iter().filter(|record| record.id.origin == me && !record.payload.is_empty());
-                let places = mine.filter_map(|record| latches::place(&route.topic, &record.key));
-                stored = places.map(|place| place + 1).fold(stored, usize::max);
+                let mine = page.records.into_iter().filter(|it| it.id.origin == me && !it.payload.is_empty());
+                stored
+                    .extend(mine.filter_map(|it| Some((latches::place(&route.topic, &it.key)?, it.payload))));
             }
             Ok(None) => return Ok(stored),
             // A node that is catching up cannot say, so every place is vacated.
-            Err(Error::CatchingUp(_)) => return Ok(latches::MAX_PUBLISHERS),
+            Err(Error::CatchingUp(_)) => return Ok([(latches::MAX_PUBLISHERS - 1, Bytes::new())].into()),
             Err(error) => return Err(error.into()),
         }
     }

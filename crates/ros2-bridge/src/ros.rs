@@ -1,34 +1,42 @@
 //! The bridge's place in the robot's ROS domain, and the QoS of its readers and writers.
 
 use std::any::Any;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use anyhow::Result;
+use futures_util::StreamExt;
 use rille_client::Policy;
-use ros2_client::dds::rustdds::no_key::{DataReader, DataWriter};
+use ros2_client::dds::rustdds::no_key::{DataWriter, SimpleDataReader};
 use ros2_client::dds::rustdds::policy::{Durability, History, Reliability};
 use ros2_client::dds::rustdds::{
-    DomainParticipant, Duration, GUID, Publisher, QosPolicies, Subscriber, Topic, TopicKind,
+    DomainParticipant, DomainParticipantStatusEvent as Event, Duration, GUID, Publisher, QosPolicies,
+    StatusEvented, Subscriber, Topic, TopicKind,
 };
+use tokio::sync::Notify;
 
-use crate::graph;
-use crate::latches::MAX_PUBLISHERS;
 use crate::opaque::{Message, Opaque};
+use crate::positions::PublisherId;
 use crate::routes::{Qos, Route};
+use crate::{graph, leases};
 
 pub type Writer = DataWriter<Message, Opaque>;
+pub type Subscribers = BTreeSet<GUID>;
 
-/// How long a subscriber that has fallen behind may hold up a message.
+/// A write that a subscriber holds up for longer is tried again.
 const RELIABLE: Reliability = Reliability::Reliable { max_blocking_time: Duration::from_secs(5) };
-/// Messages of an `all` type that may wait for the node. Few if they are time-sensitive, as they only get older.
+/// Messages of an `all` type that DDS keeps. Few if they are time-sensitive, as they only get older.
 const URGENT_DEPTH: i32 = 10;
 pub const BULK_DEPTH: i32 = 1000;
-const LATCHES_DEPTH: i32 = 2 * MAX_PUBLISHERS as i32;
 
 pub struct Ros {
     _announcement: Box<dyn Any>,
-    pub participant: DomainParticipant,
+    participant: DomainParticipant,
     publisher: Publisher,
     subscriber: Subscriber,
+    /// The bridge's writers, with each subscriber that DDS has matched to them.
+    matches: RefCell<BTreeSet<(GUID, GUID)>>,
+    matched: Notify,
 }
 
 impl Ros {
@@ -40,40 +48,71 @@ impl Ros {
             subscriber: participant.create_subscriber(&qos)?,
             publisher,
             participant,
+            matches: RefCell::default(),
+            matched: Notify::new(),
         })
+    }
+
+    /// Follows discovery, and returns when only a new participant can hear some program again.
+    ///
+    /// Matches are taken from the participant, since a writer's own events are dropped when five come at once.
+    pub async fn watch(&self) -> Result<()> {
+        let listener = self.participant.status_listener();
+        let events = listener.as_async_status_stream().inspect(|event| match event {
+            Event::RemoteReaderMatched { local_writer, remote_reader } => {
+                self.matches.borrow_mut().insert((*local_writer, *remote_reader));
+                self.matched.notify_waiters();
+            }
+            Event::ReaderLost { .. } | Event::ParticipantLost { .. } => {
+                let alive = self.readers();
+                self.matches.borrow_mut().retain(|(_, reader)| alive.contains(reader));
+            }
+            _ => {}
+        });
+        leases::wrongly_expired(&self.participant, events).await
+    }
+
+    /// A subscriber is gone from these before DDS stops waiting for its acknowledgements.
+    pub fn subscribers(&self, writer: GUID) -> Subscribers {
+        let (matches, mut subscribers) = (self.matches.borrow(), self.readers());
+        subscribers.retain(|&reader| matches.contains(&(writer, reader)));
+        subscribers
+    }
+
+    /// Is ready once any writer has got a subscriber since this call.
+    pub fn next_match(&self) -> impl Future<Output = ()> {
+        self.matched.notified()
+    }
+
+    fn readers(&self) -> Subscribers {
+        self.participant.discovered_readers().iter().map(|it| it.reader_proxy.remote_reader_guid).collect()
     }
 
     /// The robot's publishers, of all topics.
-    pub fn publishers(&self) -> Vec<GUID> {
+    pub fn publishers(&self) -> Vec<PublisherId> {
         self.participant
             .discovered_writers()
             .iter()
-            .map(|writer| writer.writer_proxy.remote_writer_guid)
+            .map(|writer| writer.writer_proxy.remote_writer_guid.to_bytes())
             .collect()
     }
 
-    /// Whether a topic has a subscriber that does not ask for what was published before it came.
-    pub fn has_volatile_subscriber(&self, name: &str) -> bool {
-        let mut readers =
-            self.participant.discovered_readers().into_iter().map(|it| it.subscription_topic_data);
-        readers.any(|reader| {
-            reader.topic_name == dds_name(name)
-                && matches!(reader.qos().durability(), None | Some(Durability::Volatile))
+    /// Whether a subscriber does not ask for what was published before it came.
+    pub fn is_volatile(&self, reader: GUID) -> bool {
+        self.participant.discovered_readers().iter().any(|it| {
+            it.reader_proxy.remote_reader_guid == reader
+                && matches!(it.subscription_topic_data.qos().durability(), None | Some(Durability::Volatile))
         })
     }
 
-    /// Subscribes to the robot's own topic.
-    pub fn reader(&self, route: &Route) -> Result<DataReader<Message, Opaque>> {
+    /// Subscribes to the robot's own topic. A time-sensitive one leaves out the history, whose age is unknown.
+    pub fn reader(&self, route: &Route) -> Result<SimpleDataReader<Message, Opaque>> {
         let qos = QosPolicies::builder()
             .reliability(if route.qos == Qos::BestEffort { Reliability::BestEffort } else { RELIABLE })
-            .durability(durability(route.qos == Qos::TransientLocal))
-            // The depth is for all publishers together, so each needs room for a burst beside the others' only message.
-            .history(if route.has_latches() {
-                History::KeepLast { depth: LATCHES_DEPTH }
-            } else {
-                history(route)
-            });
-        Ok(self.subscriber.create_datareader_no_key(&self.topic(&route.topic, route)?, Some(qos.build()))?)
+            .durability(durability(route.qos == Qos::TransientLocal && !route.is_urgent))
+            .history(history(route));
+        let topic = self.topic(&route.topic, route)?;
+        Ok(self.subscriber.create_simple_datareader_no_key(&topic, Some(qos.build()))?)
     }
 
     /// Advertises a teammate's topic. It is reliable, since that suits subscribers of either kind.

@@ -4,95 +4,121 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use futures_util::StreamExt;
-use ros2_client::dds::rustdds::{DataWriterStatus, GUID, StatusEvented, WriteOptionsBuilder};
+use ros2_client::dds::rustdds::dds::WriteError;
+use ros2_client::dds::rustdds::{GUID, RTPSEntity, WriteOptionsBuilder};
 use tokio::time::timeout;
 
 use crate::drops::Drops;
 use crate::opaque::Message;
-use crate::ros::{Ros, Writer};
+use crate::ros::{Ros, Subscribers, Writer};
 use crate::routes::Route;
 
 /// Far longer than DDS takes to match a new writer with subscribers that it knows of, which needs no network.
 const MATCHING: Duration = Duration::from_secs(5);
 
 pub struct Topic<'a> {
-    pub name: &'a str,
+    pub name: String,
     ros: &'a Ros,
     route: &'a Route,
     writer: Writer,
-    drops: Drops,
+    pub drops: Drops,
 }
 
 impl<'a> Topic<'a> {
-    pub fn advertise(ros: &'a Ros, name: &'a str, route: &'a Route) -> Result<Self> {
+    pub fn advertise(ros: &'a Ros, name: &str, route: &'a Route) -> Result<Self> {
         Self::with_writer(ros, name, route, route.is_latched())
     }
 
-    fn with_writer(ros: &'a Ros, name: &'a str, route: &'a Route, latched: bool) -> Result<Self> {
-        Ok(Self { name, ros, route, writer: ros.writer(name, route, latched)?, drops: Drops::default() })
+    fn with_writer(ros: &'a Ros, name: &str, route: &'a Route, latched: bool) -> Result<Self> {
+        let writer = ros.writer(name, route, latched)?;
+        Ok(Self { name: name.into(), ros, route, writer, drops: Drops::default() })
     }
 
-    pub async fn publish(&self, payload: Bytes) {
-        let write = async {
-            let message = Message::from_payload(payload).map_err(|cause| anyhow!(cause))?;
-            self.writer.async_write(message, None).await.map_err(|error| anyhow!("{error}"))
+    /// Replaces the writer, and so its history.
+    pub fn renew(&mut self) -> Result<()> {
+        self.writer = self.ros.writer(&self.name, self.route, self.route.is_latched())?;
+        Ok(())
+    }
+
+    /// Waits for as long as a reliable subscriber has fallen too far behind.
+    pub async fn publish(&self, payload: Bytes) -> Result<()> {
+        self.write(payload, None).await
+    }
+
+    async fn write(&self, payload: Bytes, only_for: Option<GUID>) -> Result<()> {
+        let mut message = match Message::from_payload(payload) {
+            Ok(message) => message,
+            Err(cause) => {
+                self.drops.note(&self.name, cause);
+                return Ok(());
+            }
         };
-        if let Err(cause) = write.await {
-            self.drops.note(self.name, cause);
+        loop {
+            let options =
+                only_for.into_iter().fold(WriteOptionsBuilder::new(), WriteOptionsBuilder::to_single_reader);
+            match self.writer.async_write_with_options(message, options.build()).await {
+                Ok(_) => return Ok(()),
+                Err(WriteError::WouldBlock { data }) => message = data,
+                Err(error) => return Err(anyhow!("cannot publish on {}: {error}", self.name)),
+            }
         }
     }
 
     /// Waits until the reliable subscribers have all that was published, or have left.
-    pub async fn flush(&self, patience: Duration) {
-        if timeout(patience, self.writer.async_wait_for_acknowledgments()).await.is_err() {
-            self.drops.note(self.name, "a subscriber does not acknowledge");
-        }
+    pub async fn flush(&self) -> Result<()> {
+        let flushed = self.writer.async_wait_for_acknowledgments().await;
+        flushed.map(drop).map_err(|error| anyhow!("cannot publish on {}: {error}", self.name))
     }
 
     /// Waits until the reliable subscribers have found the bridge too.
     ///
     /// Each side of DDS finds the other by itself, and a volatile subscriber acknowledges unseen what was published
     /// before it did. So it is first made to acknowledge a message that is addressed to nobody.
+    pub async fn greet(&self, subscribers: &Subscribers) -> Result<()> {
+        self.repeat(subscribers, &[]).await
+    }
+
+    /// Greets some subscribers that came too late for `payloads`, and gives those to them alone.
     ///
-    /// A latched writer would keep that message and hand it to a late subscriber, so a volatile one stands in for it.
-    /// Discovery is in order: whoever has found the stand-in has found the older writer.
-    pub async fn greet(&self, patience: Duration) -> Result<()> {
-        if !self.route.is_latched() {
-            self.address_nobody(patience).await?;
-        } else if self.ros.has_volatile_subscriber(self.name) {
-            let stand_in = Self::with_writer(self.ros, self.name, self.route, false)?;
-            // The subscriber may have left meanwhile.
-            if timeout(MATCHING, stand_in.subscribed(1)).await.is_ok() {
-                stand_in.address_nobody(patience).await?;
+    /// A latched writer would keep such messages and hand them to any late subscriber, so a volatile one stands in for it. Only
+    /// volatile subscribers need them. Discovery is in order: whoever has found the stand-in has found the older writer.
+    pub async fn repeat(&self, subscribers: &Subscribers, payloads: &[Bytes]) -> Result<()> {
+        let mut subscribers = subscribers.clone();
+        let stand_in = if self.route.is_latched() {
+            subscribers.retain(|&reader| self.ros.is_volatile(reader));
+            if subscribers.is_empty() {
+                return Ok(());
+            }
+            let stand_in = Self::with_writer(self.ros, &self.name, self.route, false)?;
+            // A subscriber may have left meanwhile.
+            let _ = timeout(MATCHING, stand_in.subscribers_become(|all| all.is_superset(&subscribers))).await;
+            Some(stand_in)
+        } else {
+            None
+        };
+        let topic = stand_in.as_ref().unwrap_or(self);
+        topic.write(Message::empty().into_payload(), Some(GUID::GUID_UNKNOWN)).await?;
+        topic.flush().await?;
+        for reader in subscribers {
+            for payload in payloads {
+                topic.write(payload.clone(), Some(reader)).await?;
             }
         }
-        Ok(())
+        topic.flush().await
     }
 
-    async fn address_nobody(&self, patience: Duration) -> Result<()> {
-        let to_nobody = WriteOptionsBuilder::new().to_single_reader(GUID::GUID_UNKNOWN).build();
-        let greeting = self.writer.async_write_with_options(Message::empty(), to_nobody);
-        greeting.await.map_err(|error| anyhow!("cannot publish on {}: {error}", self.name))?;
-        self.flush(patience).await;
-        Ok(())
+    pub fn subscribers(&self) -> Subscribers {
+        self.ros.subscribers(self.writer.guid())
     }
 
-    /// Waits until there are `wanted` subscribers.
-    pub async fn subscribed(&self, wanted: u8) {
-        self.subscribers_become(|count| count >= wanted.into()).await;
-    }
-
-    /// Waits until the last subscriber leaves.
-    pub async fn deserted(&self) {
-        self.subscribers_become(|count| count == 0).await;
-    }
-
-    async fn subscribers_become(&self, wanted: impl Fn(i32) -> bool) {
-        let is_wanted = async |change| match change {
-            DataWriterStatus::PublicationMatched { current, .. } => wanted(current.count()),
-            _ => false,
-        };
-        self.writer.as_async_status_stream().any(is_wanted).await;
+    /// Waits until the subscribers are as wanted, and gives them.
+    pub async fn subscribers_become(&self, wanted: impl Fn(&Subscribers) -> bool) -> Subscribers {
+        loop {
+            let subscribers = self.subscribers();
+            if wanted(&subscribers) {
+                return subscribers;
+            }
+            self.ros.next_match().await;
+        }
     }
 }

@@ -1,0 +1,118 @@
+//! Runs the flows of all topics, joins the ROS domain anew when that is needed, and stops without loss.
+
+use std::future::pending;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::{join_all, try_join, try_join_all};
+use rille_client::Client;
+use tokio::sync::RwLock;
+use tokio::time::timeout;
+
+use crate::clock::{self, Arrivals};
+use crate::inbound;
+use crate::outbound::Outbound;
+use crate::ros::Ros;
+use crate::routes::{Qos, Route};
+use crate::state::State;
+
+/// How long a stop waits for subscribers to acknowledge their messages, and then for the node to save the robot's.
+const GRACE: Duration = Duration::from_secs(5);
+/// After a pause this long, programs may have given the bridge up. It announces itself every 10 s, with a lease of 50.
+const LEASE_AT_RISK: Duration = Duration::from_secs(35);
+
+pub struct Bridge {
+    /// It waits out any restart of the node.
+    pub client: Client,
+    /// The node's name.
+    pub me: String,
+    /// The text of the bridge file.
+    pub file: String,
+    pub routes: Vec<Route>,
+    pub state: State,
+    pub domain: u16,
+    pub distro: String,
+    pub patience: Duration,
+    /// Whoever holds it for writing knows that no backlog is in the middle of a batch.
+    pub turn: RwLock<()>,
+}
+
+impl Bridge {
+    pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
+        let mut stop = pin!(stop);
+        let open = self.routes.iter().map(|route| Outbound::open(&self.client, route, &self.me, &self.state));
+        let (outbound, ledgers): (Vec<_>, Vec<_>) = tokio::select! {
+            opened = try_join_all(open) => opened?.into_iter().unzip(),
+            () = &mut stop => return Ok(()),
+        };
+        let mut saving = pin!(try_join_all(outbound.iter().zip(ledgers).map(|(it, ledger)| it.save(ledger))));
+        let arrivals = Arrivals::new();
+        let (best_effort, reliable): (Vec<_>, Vec<_>) =
+            outbound.iter().partition(|it| it.route.qos == Qos::BestEffort);
+        let stopped = async {
+            stop.await;
+            timeout(GRACE, self.turn.write()).await
+        };
+        let outcome = tokio::select! {
+            biased;
+            failure = self.carry_reliably(&reliable, &arrivals) => failure,
+            failure = self.listen_best_effort(&best_effort, &arrivals) => failure,
+            failure = &mut saving, if !outbound.is_empty() => return failure.map(drop),
+            // Last, so that what DDS has acknowledged is in the outboxes.
+            _turn = stopped => Ok(()),
+        };
+        tokio::select! {
+            _ = timeout(GRACE, join_all(outbound.iter().map(Outbound::emptied))) => {}
+            failure = saving => drop(failure?),
+        }
+        outbound.iter().for_each(Outbound::abandon);
+        outcome
+    }
+
+    /// Runs the participant of all but the best-effort subscriptions. Returns only with an error.
+    async fn carry_reliably(&self, outbound: &[&Outbound<'_>], arrivals: &Arrivals) -> Result<()> {
+        loop {
+            let ros = self.join(&self.distro)?;
+            let cause = tokio::select! {
+                failure = try_join(listen(&ros, outbound, arrivals), inbound::carry(self, &ros)) => return failure.map(drop),
+                cause = given_up(&ros, arrivals) => cause?,
+            };
+            tracing::warn!("{cause}, so the bridge joins the domain anew");
+        }
+    }
+
+    /// After a step back of the wall clock, RustDDS withholds best-effort messages for as long, unless the participant is
+    /// new. So they have one of their own, whose end costs the other topics nothing. Returns only with an error.
+    async fn listen_best_effort(&self, outbound: &[&Outbound<'_>], arrivals: &Arrivals) -> Result<()> {
+        if outbound.is_empty() {
+            return pending().await;
+        }
+        loop {
+            let ros = self.join("")?;
+            let cause = tokio::select! {
+                biased;
+                () = clock::stepped_back() => "the clock was set back",
+                cause = given_up(&ros, arrivals) => cause?,
+                failure = listen(&ros, outbound, arrivals) => return failure,
+            };
+            tracing::warn!("{cause}, so the bridge subscribes to best-effort topics anew");
+        }
+    }
+
+    fn join(&self, distro: &str) -> Result<Ros> {
+        Ros::join(self.domain, distro).context("cannot join the ROS domain")
+    }
+}
+
+async fn listen(ros: &Ros, outbound: &[&Outbound<'_>], arrivals: &Arrivals) -> Result<()> {
+    try_join_all(outbound.iter().map(|it| it.listen(ros, arrivals))).await.map(drop)
+}
+
+/// Returns, with the cause, once the participant and a program may have given each other up.
+async fn given_up(ros: &Ros, arrivals: &Arrivals) -> Result<&'static str> {
+    tokio::select! {
+        found = ros.watch() => found.map(|()| "a ROS program was silent for longer than its lease"),
+        () = arrivals.paused_for(LEASE_AT_RISK) => Ok("the bridge was paused for most of its lease"),
+    }
+}

@@ -1,0 +1,116 @@
+//! Publishes teammates' current values, and their time-sensitive records that have yet to expire.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use anyhow::Result;
+use bytes::Bytes;
+use rille_client::{Client, Deletion, Event, Policy, Record, Start, clock};
+use tokio::time::timeout;
+
+use crate::latches;
+use crate::ros::Ros;
+use crate::routes::Route;
+use crate::topic::Topic;
+
+/// The writer of one origin and [place](latches), so that a late subscriber gets the message of each.
+struct Outlet<'a> {
+    topic: Topic<'a>,
+    /// Of the newest message that it was given.
+    version: u64,
+    /// A message that waits for a subscriber. Without one, RustDDS would keep every replaced message for it.
+    held: Option<Bytes>,
+    is_used: bool,
+}
+
+/// `teammates` are some nodes, and the topic on which each one's messages appear. Returns only with an error.
+pub async fn publish(
+    ros: &Ros,
+    client: &Client,
+    route: &Route,
+    teammates: &[(String, String)],
+) -> Result<()> {
+    let mut outlets = BTreeMap::new();
+    for (origin, name) in teammates {
+        outlets.insert((origin.as_str(), 0), Outlet::new(ros, name, route)?);
+    }
+    let mut events = client.subscribe([&route.kind], Start::beginning()).await?;
+    loop {
+        // It is made first, so that a match during the releases is not missed.
+        let matched = ros.next_match();
+        for outlet in outlets.values_mut() {
+            outlet.release().await?;
+        }
+        let event = tokio::select! {
+            event = events.next() => event?,
+            () = matched => continue,
+        };
+        match event {
+            Some(Event::Record(record)) => {
+                let Some(place) = latches::place(&route.topic, &record.key) else { continue };
+                let Some((origin, name)) = teammates.iter().find(|it| it.0 == record.id.origin) else {
+                    continue;
+                };
+                match outlets.entry((origin, place)) {
+                    Entry::Occupied(vacated) if place > 0 && record.payload.is_empty() => {
+                        drop(vacated.remove())
+                    }
+                    Entry::Vacant(_) if record.payload.is_empty() => {}
+                    Entry::Occupied(mut outlet) => outlet.get_mut().take(record).await?,
+                    Entry::Vacant(free) => free.insert(Outlet::new(ros, name, route)?).take(record).await?,
+                }
+            }
+            Some(Event::Deletion(Deletion { key, version, .. })) => {
+                let deleted = latches::place(&route.topic, &key);
+                for ((_, place), outlet) in &mut outlets {
+                    if Some(*place) == deleted && outlet.version < version {
+                        outlet.clear()?;
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl<'a> Outlet<'a> {
+    fn new(ros: &'a Ros, name: &str, route: &'a Route) -> Result<Self> {
+        Ok(Self { topic: Topic::advertise(ros, name, route)?, version: 0, held: None, is_used: false })
+    }
+
+    async fn take(&mut self, record: Record) -> Result<()> {
+        // A value comes again after a deletion, and after some faults of a disk.
+        if record.policy == Policy::Latest && record.version <= self.version {
+            return Ok(());
+        }
+        self.version = record.version;
+        let Some(expires) = record.expires else {
+            if self.topic.subscribers().is_empty() {
+                self.clear()?;
+            }
+            self.held = Some(record.payload);
+            return Ok(());
+        };
+        // A subscriber that has fallen behind holds a message up, but not past its expiry.
+        timeout(expires.saturating_sub(clock::now()), self.topic.publish(record.payload))
+            .await
+            .unwrap_or(Ok(()))
+    }
+
+    async fn release(&mut self) -> Result<()> {
+        if let Some(payload) = self.held.take_if(|_| !self.topic.subscribers().is_empty()) {
+            self.is_used = true;
+            self.topic.publish(payload).await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves nothing for a late subscriber.
+    fn clear(&mut self) -> Result<()> {
+        self.held = None;
+        if std::mem::take(&mut self.is_used) {
+            self.topic.renew()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! Which of a topic's messages the node has saved, so that none is written twice.
+//!
+//! When the node or the bridge stops during a write, the node's own stream says whether the batch is there.
+//! Transient-local publishers offer their history to the next run of the bridge, so their positions are kept in a file.
+
+use rille_client::{Client, Error, Event, Receipt, Start, Token};
+use serde::{Deserialize, Serialize};
+
+use crate::outbox::Waiting;
+use crate::positions::{Position, Positions};
+use crate::routes::{Qos, Route};
+use crate::state::{State, StateFile};
+
+pub struct Ledger<'a> {
+    client: Client,
+    route: &'a Route,
+    me: &'a str,
+    file: Option<StateFile>,
+    entries: Entries,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Entries {
+    saved: Positions,
+    open: Option<Attempt>,
+}
+
+/// A write to an `all` or `none` type whose outcome is not known yet.
+#[derive(Serialize, Deserialize)]
+struct Attempt {
+    /// The token of all that the node held before it.
+    after: Vec<u8>,
+    first_checksum: u32,
+    positions: Vec<Position>,
+}
+
+impl<'a> Ledger<'a> {
+    pub async fn open(client: &Client, route: &'a Route, me: &'a str, state: &State) -> Self {
+        let has_history = route.qos == Qos::TransientLocal && !route.is_urgent;
+        let file = has_history.then(|| state.file(&route.topic, "saved"));
+        let entries = file.as_ref().map(StateFile::load).unwrap_or_default();
+        let mut ledger = Self { client: client.clone(), route, me, file, entries };
+        ledger.settle().await;
+        ledger
+    }
+
+    pub fn saved(&self) -> &Positions {
+        &self.entries.saved
+    }
+
+    /// Runs the write of `batch`. After an error the batch is not saved, or is safe to write again.
+    pub async fn enter(
+        &mut self,
+        batch: &[Waiting],
+        write: impl Future<Output = Result<Vec<Receipt>, Error>>,
+    ) -> Result<(), Error> {
+        let positions = batch.iter().filter_map(|waiting| waiting.position);
+        if !self.route.has_backlog() {
+            // First, so that no older message can follow it. The next run takes the last one again anyway.
+            self.entries.saved.extend(positions);
+            self.store().await;
+            return write.await.map(drop);
+        }
+        let after = self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes();
+        let first_checksum = crc32fast::hash(&batch[0].payload);
+        self.entries.open = Some(Attempt { after, first_checksum, positions: positions.collect() });
+        self.store().await;
+        let outcome = write.await.map(drop);
+        if let Err(Error::OutcomeUnknown(_)) = outcome {
+            return if self.settle().await { Ok(()) } else { outcome };
+        }
+        self.close(outcome.is_ok()).await;
+        outcome
+    }
+
+    /// Finds out whether the open attempt was saved. If the node cannot say, a repeat is better than a loss.
+    async fn settle(&mut self) -> bool {
+        let Some(attempt) = &self.entries.open else { return false };
+        let is_saved = self.is_saved(attempt).await.unwrap_or(false);
+        self.close(is_saved).await;
+        is_saved
+    }
+
+    /// A batch is saved whole or not at all, so its first message stands for it.
+    async fn is_saved(&self, attempt: &Attempt) -> Result<bool, Error> {
+        let start = Start::Token(Token::from_bytes(&attempt.after)?);
+        let mut events = self.client.replay([&self.route.kind], start).await?;
+        while let Some(event) = events.next().await? {
+            if let Event::Record(record) = event
+                && record.id.origin == self.me
+                && record.key == self.route.topic
+                && crc32fast::hash(&record.payload) == attempt.first_checksum
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn close(&mut self, is_saved: bool) {
+        if let Some(attempt) = self.entries.open.take().filter(|_| is_saved) {
+            self.entries.saved.extend(attempt.positions);
+        }
+        self.store().await;
+    }
+
+    async fn store(&self) {
+        if let Some(file) = &self.file {
+            file.store(&self.entries).await;
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! How far the bridge has got in each publisher's messages.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+/// Far more than a topic has at one time.
+const MAX_REMEMBERED: usize = 1024;
+
+/// A publisher's GUID in DDS. No later publisher has the same.
+pub type PublisherId = [u8; 16];
+
+/// A message's publisher, and its sequence number there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub publisher: PublisherId,
+    pub number: i64,
+}
+
+/// The position of each publisher, with the most recent first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Positions(VecDeque<Position>);
+
+impl Positions {
+    pub fn of(&self, publisher: PublisherId) -> Option<i64> {
+        self.0.iter().find(|known| known.publisher == publisher).map(|known| known.number)
+    }
+
+    pub fn advance(&mut self, mut position: Position) {
+        let known = self.0.iter().position(|known| known.publisher == position.publisher);
+        if let Some(known) = known.and_then(|index| self.0.remove(index)) {
+            position.number = position.number.max(known.number);
+        }
+        self.0.push_front(position);
+        self.0.truncate(MAX_REMEMBERED);
+    }
+}
+
+impl Extend<Position> for Positions {
+    fn extend<T: IntoIterator<Item = Position>>(&mut self, positions: T) {
+        positions.into_iter().for_each(|position| self.advance(position));
+    }
+}
