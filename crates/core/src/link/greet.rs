@@ -176,15 +176,15 @@ impl Links {
         self.fill_report(now, audience, draft);
     }
 
-    /// Adds the lines of the type table that `audience` has asked for.
-    pub fn fill_types(&mut self, audience: NodeSet, draft: &mut Draft) {
-        let count = self.schema.types.len() as u8;
+    /// Adds the lines of the type table that `audience` has asked for, in up to `most_bytes`.
+    pub fn fill_types(&mut self, audience: NodeSet, most_bytes: usize, draft: &mut Draft) {
+        let (count, spare) = (self.schema.types.len() as u8, draft.room().saturating_sub(most_bytes));
         let lines = self.schema.ids().zip(&mut self.type_askers);
         for (kind, askers) in lines.filter(|(_, askers)| !(**askers & audience).is_empty()) {
             let def = &self.schema[kind];
             let radio = (kind.0 + 1 == count).then_some(self.schema.team.radio);
-            if !draft.push(&Item::Type { kind, count, fingerprint: fingerprint(def), name: &def.name, radio })
-            {
+            let line = Item::Type { kind, count, fingerprint: fingerprint(def), name: &def.name, radio };
+            if !draft.push_sparing(&line, spare) {
                 break;
             }
             *askers -= audience;

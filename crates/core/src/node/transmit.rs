@@ -10,7 +10,8 @@ use crate::scheduler::{Grant, Reason, Reports, Sent, Traffic};
 use crate::tempo::Class;
 use crate::wire::{Draft, Envelope, Item, TICK_MICROS};
 
-/// The most that a frame without bulk carries of claim messages and summaries.
+/// The most that a frame without bulk carries of claim messages and summaries, and any of the type table
+/// ahead of its parts.
 const REPORT_BYTES: usize = 150;
 /// The room that a frame has for feedback, however short its slot is.
 const FEEDBACK_BYTES: usize = 32;
@@ -51,7 +52,7 @@ impl Node {
             Reports::InSlot => room.min(REPORT_BYTES),
             Reports::Always => REPORT_BYTES,
         });
-        self.links.fill_types(grant.audience, &mut draft);
+        self.links.fill_types(grant.audience, draft.room(), &mut draft);
         let has_more_reports = (!grant.is_doubtful).then(|| self.fill_bulk(now, grant, offers, &mut draft));
         self.outbox.note_frame(grant.outlet, (has_more_urgent, crowded_out), has_more_reports);
 
@@ -82,6 +83,8 @@ impl Node {
         self.links.fill(now, grant.audience, echo_gap, self.urgent.is_racing(now), draft, |node, boot| {
             self.urgent.past_version(node, boot)
         });
+        // No part is of use to a listener that lacks the table, so parts must not keep it out.
+        self.links.fill_types(grant.audience, REPORT_BYTES, draft);
         if grant.is_guarded {
             let room = grant.bytes.saturating_sub(draft.bytes.total() as usize);
             let is_pressing = grant.is_home || grant.reason != Reason::Bulk;

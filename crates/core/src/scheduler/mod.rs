@@ -32,6 +32,7 @@ mod timing;
 mod tuning;
 mod unicast;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rille_types::{MAX_NODES, NodeId, NodeSet, Team, Time};
@@ -57,6 +58,10 @@ const QUEUE_UNIT: [f64; 2] = [0.012, 0.014];
 const SERIAL_QUEUE: f64 = 0.7;
 /// Bulk stays back this long after a backlog of warnings has left, while its losses are denied and repeated.
 const WAY_MARGIN: Duration = ms(80);
+/// It makes way for this long on end at most, and then has a turn of this length. A backlog that takes longer is late
+/// anyway, and one that never crosses must not stop claims.
+const LONGEST_WAY: Duration = ms(2000);
+const BULKS_TURN: Duration = ms(1000);
 
 pub struct Scheduler {
     me: NodeId,
@@ -73,6 +78,8 @@ pub struct Scheduler {
     worth: Worth,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
     pressed_until: Time,
+    /// The last unbroken time for which bulk has made way.
+    way: Range<Time>,
     /// Whether this node or one that it knows of has bulk to send.
     is_busy: bool,
     is_alone: bool,
@@ -112,6 +119,7 @@ impl Scheduler {
             unicast: Unicast::new(me, size, tuning, now),
             worth: Worth::default(),
             pressed_until: Time::ZERO,
+            way: now..now,
             is_busy: false,
             is_alone: true,
             has_writers: false,
@@ -260,8 +268,13 @@ impl Scheduler {
     /// Stops bulk while an origin works through a backlog, or saves a record from being late. Returns until when.
     pub fn make_way(&mut self, now: Time) -> Time {
         let time = self.tempo.full_frame * 3 + self.delay.long_wait().min(WAY_MARGIN) + WAY_MARGIN;
-        self.pacer.pause(now, time.as_secs_f64());
-        now + time
+        let has_had_turn = now >= self.way.start + LONGEST_WAY + BULKS_TURN;
+        if has_had_turn || now > self.way.end && self.way.end < self.way.start + LONGEST_WAY {
+            self.way.start = now;
+        }
+        self.way.end = (now + time).min(self.way.start + LONGEST_WAY);
+        self.pacer.pause(now, (self.way.end - now).as_secs_f64());
+        self.way.end.max(now)
     }
 
     /// Whether bulk can hold up or destroy a pressing frame. Among neighbours it costs that no more than the short queue.

@@ -11,15 +11,15 @@ use super::grid::Grid;
 use super::plan::{Plan, Round};
 use super::slowdown::Slowdown;
 use super::table::{Entry, Table};
-use super::{Tuning, share};
+use super::{Scheduler, Tuning, share};
 use crate::tempo::{Tempo, ms};
 use crate::wire::{Bid, Schedule};
 
 const TUNING: &Tuning = &Tuning::DEFAULT;
 const ENDLESS: Bid = Bid { worth: 128, backlog: Bid::MOST_BACKLOG };
 
-fn grid(nodes: usize, rate_bps: u64, mtu: usize) -> Grid {
-    let team = Team {
+fn team(nodes: usize, rate_bps: u64, mtu: usize) -> Team {
+    Team {
         nodes: (0..nodes).map(|node| node.to_string()).collect(),
         radio: Radio { rate_bps, mtu, broadcast: true },
         name: String::new(),
@@ -27,8 +27,11 @@ fn grid(nodes: usize, rate_bps: u64, mtu: usize) -> Grid {
         types: Vec::new(),
         disk_faults: 1,
         disk_budget: None,
-    };
-    Grid::new(&Tempo::new(&team), nodes, 0, TUNING)
+    }
+}
+
+fn grid(nodes: usize, rate_bps: u64, mtu: usize) -> Grid {
+    Grid::new(&Tempo::new(&team(nodes, rate_bps, mtu)), nodes, 0, TUNING)
 }
 
 /// Eight nodes in a row, each of which hears the next, with endless backlogs.
@@ -163,4 +166,16 @@ fn a_slow_channel_is_told_from_a_queue() {
     assert!((factor(|_, bytes_time| bytes_time - 0.0012) - 2.0).abs() < 0.05);
     assert_eq!(factor(|_, _| 0.02), 1.0);
     assert_eq!(factor(|frame, _| f64::from(frame % 7) * 0.005), 1.0);
+}
+
+#[test]
+fn a_backlog_that_never_ends_leaves_turns_for_bulk() {
+    let team = team(2, 1_000_000, 1500);
+    let mut scheduler = Scheduler::new(&team, &Tempo::new(&team), *TUNING, NodeId(0), Time::ZERO);
+    let is_free = |now: &Time| {
+        scheduler.make_way(*now);
+        scheduler.pacer.paused_until() <= *now
+    };
+    let free: Vec<_> = (1..=900).map(|step| Time::ZERO + ms(step * 10)).filter(is_free).collect();
+    assert!(free.len() > 250 && free[0] > Time::ZERO + ms(1900), "{free:?}");
 }

@@ -1,5 +1,7 @@
 //! Time-sensitive `all` streams tell of every gap, and of no other.
 
+mod air;
+
 use std::time::Duration;
 
 use rille_core::{Keys, Mark, Start, SubscriptionId, Token};
