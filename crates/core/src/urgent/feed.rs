@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::bases::Bases;
+use super::feedback::NEAR_TIME;
 use super::{DEADLINE, LAST_CALL, coding};
 use crate::Record;
 use crate::schema::Schema;
@@ -31,6 +32,10 @@ pub struct Feed {
     expiry_margin: Duration,
     /// In order. Superseded parts stay a moment, because they show how long a neighbour has gone without.
     pub parts: VecDeque<Held>,
+    /// How long a listener may go on acknowledging a part by its low bits, and the oldest part that was here at two
+    /// moments so far apart, with the time of the second.
+    recent_time: Duration,
+    were_oldest: ([u64; 2], Time),
     /// The parts that have arrived or are dead.
     done: RangeSet<u64>,
     /// For each key of a `latest` type, its highest version and the first part of that.
@@ -112,6 +117,8 @@ impl Feed {
             is_current: false,
             expiry_margin: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / EXPIRY_MARGIN_DIVISOR),
             parts: VecDeque::new(),
+            recent_time: def.limits.map_or(NEAR_TIME, |limits| NEAR_TIME.min(limits.expiry + DEADLINE)),
+            were_oldest: ([u64::MAX; 2], Time::ZERO),
             done: RangeSet::new(),
             newest: BTreeMap::new(),
             bases: Bases::default(),
@@ -149,6 +156,12 @@ impl Feed {
 
     pub fn islands(&self) -> impl Iterator<Item = &Range<u64>> {
         self.done.iter().filter(|range| range.start > 0)
+    }
+
+    /// The oldest part that is here, or that was so lately that a listener may still hold it.
+    pub fn oldest_recent(&self) -> u64 {
+        let oldest = self.parts.front().map_or(self.top(), |part| part.seq);
+        self.were_oldest.0.into_iter().fold(oldest, u64::min)
     }
 
     /// Whether a part has arrived or is dead.
@@ -280,6 +293,10 @@ impl Feed {
 
     /// Drops the parts that have expired by anybody's clock, or were superseded a while ago.
     pub fn sweep(&mut self, now: Time) {
+        let ([_, last], noted_at) = self.were_oldest;
+        if now >= noted_at + self.recent_time {
+            self.were_oldest = ([last, self.parts.front().map_or(self.top(), |part| part.seq)], now);
+        }
         self.parts.retain(|part| {
             now < part.expires + part.doubt && (!part.superseded || now < part.arrived + DEADLINE)
         });

@@ -20,6 +20,8 @@ const NEAR_MASK: u64 = 0x7f;
 /// It is used while the parts held span fewer than this many, times the half seconds since the last came.
 const NEAR_SPAN: u64 = 32;
 const NEAR_STEP: Duration = ms(500);
+/// So it tells of no part that came longer ago than this.
+pub const NEAR_TIME: Duration = NEAR_STEP.saturating_mul(NEAR_SPAN as u32);
 /// How long a question may take to reach its listener.
 const ANSWER_PATIENCE: Duration = ms(200);
 /// The most islands that a holding lists, for an origin that has asked and otherwise.
@@ -39,6 +41,9 @@ pub struct Questions {
     asked_at: [Time; MAX_NODES],
     /// For each node, when it was last heard to ask any other.
     overheard_at: [Time; MAX_NODES],
+    /// The nodes whose last frontiers were ambiguous here, and those that have said the same of this node's.
+    ambiguous: NodeSet,
+    unsure: NodeSet,
     /// Whether an origin has sent a part since the last acknowledgements left.
     pub has_news: bool,
     /// How many holdings to pass over, so that each comes first in turn when not all fit.
@@ -56,6 +61,14 @@ impl Questions {
         if !nodes.is_empty() && draft.push(&Item::Feedback(Feedback::Ask(nodes))) && has_more {
             self.asked |= nodes;
             nodes.iter().for_each(|node| self.asked_at[node.index()] = now);
+        }
+    }
+
+    /// Asks for exact frontiers from those in `audience` whose last were ambiguous.
+    pub fn ask_for_exact(&mut self, audience: NodeSet, draft: &mut Draft) {
+        let nodes = self.ambiguous & audience;
+        if !nodes.is_empty() && draft.push(&Item::Feedback(Feedback::Unsure(nodes))) {
+            self.ambiguous -= nodes;
         }
     }
 
@@ -113,6 +126,7 @@ impl Urgent {
                         self.questions.need_way.insert(from);
                     }
                 }
+                Feedback::Unsure(nodes) if nodes.contains(self.me) => self.questions.unsure.insert(from),
                 Feedback::Answer { node, stamp } if node == self.me => {
                     if links.born.0 + stamp.0 + TICK_MICROS >= self.questions.asked_at[from.index()].0 {
                         self.questions.asked.remove(from);
@@ -156,7 +170,9 @@ impl Urgent {
                 let (holding, is_own) = (place.ok().map(|place| &holdings[place]), feed.origin == self.me);
                 // An answer leaves out nothing that its sender has of the node that asked.
                 if holding.is_some() || is_whole || is_own && is_answer {
-                    acknowledge(feed, from, holding, is_own, covers);
+                    if !acknowledge(feed, from, holding, is_own, covers) {
+                        self.questions.ambiguous.insert(from);
+                    }
                     if is_own && links.neighbours.contains(from) && session.kinds.shares(feed.kind) {
                         self.lateness.check(feed, from, session);
                     }
@@ -175,7 +191,7 @@ impl Urgent {
         let feeds = self.active_feeds().map(|(_, feed)| feed);
         let holding = |feed: &Feed| {
             let islands = if askers.contains(feed.origin) { asked_islands } else { USUAL_ISLANDS };
-            (feed.kind, holding(now, feed, islands))
+            (feed.kind, holding(now, feed, islands, !(self.questions.unsure & audience).is_empty()))
         };
         let mut list: Vec<_> =
             feeds.filter(|feed| feed.origin != self.me && !is_outlived(feed)).map(holding).collect();
@@ -215,6 +231,9 @@ impl Urgent {
             self.questions.rotation += count;
             draft.push(&Item::Feedback(Feedback::Withheld));
         }
+        if count > 0 {
+            self.questions.unsure -= audience;
+        }
         holdings.sort_by_key(|(kind, holding)| (*kind, holding.origin));
         for holdings in holdings.chunk_by(|a, b| a.0 == b.0) {
             let (kind, holdings) =
@@ -235,7 +254,7 @@ impl Urgent {
 
 /// What this node has of a feed. Of too many holes it shows the oldest, which are filled first, and the newest.
 /// Those between are passed off as filled until their turn comes, or all around them would be sent again.
-fn holding(now: Time, feed: &Feed, most_islands: usize) -> Holding {
+fn holding(now: Time, feed: &Feed, most_islands: usize, is_exact: bool) -> Holding {
     let frontier = feed.frontier();
     let mut islands: Vec<_> =
         feed.islands().map(|island| island.start - frontier..island.end - frontier).collect();
@@ -247,30 +266,38 @@ fn holding(now: Time, feed: &Feed, most_islands: usize) -> Holding {
     }
     let span = feed.top() - feed.parts.front().map_or(0, |part| part.seq).min(frontier);
     let steps = 1 + ((now - feed.updated).as_millis() / NEAR_STEP.as_millis()) as u64;
-    let frontier = match span.saturating_mul(steps) < NEAR_SPAN {
+    let frontier = match span.saturating_mul(steps) < NEAR_SPAN && !is_exact {
         true => Frontier::Near((frontier & NEAR_MASK) as u8),
         false => Frontier::Exact(frontier),
     };
     Holding { origin: feed.origin, frontier, islands }
 }
 
-fn acknowledge(feed: &mut Feed, from: NodeId, holding: Option<&Holding>, is_own: bool, covers: Time) {
+/// Returns false if the frontier could stand for several numbers. It is then taken for the lowest, so that a long burst
+/// which has not reached the listener never looks as if it had.
+fn acknowledge(feed: &mut Feed, from: NodeId, holding: Option<&Holding>, is_own: bool, covers: Time) -> bool {
     // A listener that has yet to meet this boot tells of an earlier one, whose parts may have higher numbers.
     let holding = holding
         .filter(|holding| !matches!(holding.frontier, Frontier::Exact(seq) if is_own && seq > feed.top()));
     let highest = feed.top() + if is_own { 0 } else { NEAR_AHEAD };
+    let oldest = feed.oldest_recent();
     let ack = &mut feed.acks[from.index()];
+    let mut is_sure = true;
     ack.frontier = match holding.map(|holding| holding.frontier) {
         None => 0,
         Some(Frontier::Exact(seq)) => seq,
-        // A long burst that has not reached the listener yet must not look as if it had.
-        Some(Frontier::Near(low)) if ack.frontier > 0 && ack.frontier & NEAR_MASK == u64::from(low) => {
-            ack.frontier
+        Some(Frontier::Near(low)) => {
+            let most = highest.saturating_sub(highest.wrapping_sub(low.into()) & NEAR_MASK);
+            let is_unchanged = ack.frontier > 0 && ack.frontier & NEAR_MASK == u64::from(low);
+            let least = if is_unchanged { ack.frontier } else { ack.frontier.max(oldest) };
+            let doubt = most.saturating_sub(least.saturating_sub(NEAR_SPAN)) & !NEAR_MASK;
+            is_sure = doubt == 0;
+            most - doubt
         }
-        Some(Frontier::Near(low)) => highest.saturating_sub(highest.wrapping_sub(low.into()) & NEAR_MASK),
     };
     let islands = holding.iter().flat_map(|holding| &holding.islands);
     ack.islands.clear();
     ack.islands.extend(islands.map(|island| ack.frontier + island.start..ack.frontier + island.end));
     ack.covers = ack.covers.max(covers);
+    is_sure
 }

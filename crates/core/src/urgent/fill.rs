@@ -36,6 +36,7 @@ impl Urgent {
         draft: &mut Draft,
     ) -> Filled {
         self.fill_report(now, links, audience, draft);
+        self.questions.ask_for_exact(audience, draft);
         self.questions.has_news = false;
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();

@@ -227,6 +227,8 @@ pub enum Feedback {
     More,
     /// These nodes are to say at once what they have.
     Ask(NodeSet),
+    /// A [`Frontier::Near`] of each of these nodes could stand for several numbers, so they are to give exact ones.
+    Unsure(NodeSet),
     /// This frame was made after that of `node` with this stamp, which asked.
     Answer {
         node: NodeId,
@@ -379,6 +381,10 @@ impl Feedback {
                 out.push(tag([false, true, false]));
                 out.put_varint(nodes.0.into());
             }
+            Self::Unsure(nodes) => {
+                out.push(tag([false, true, true]));
+                out.put_varint(nodes.0.into());
+            }
             Self::Answer { node, stamp } => {
                 out.extend([tag([true, true, false]), node.0]);
                 out.put_varint(stamp.0 / TICK_MICROS);
@@ -416,7 +422,8 @@ impl Feedback {
             }
             [true, false, false, _] => Self::Withheld,
             [true, false, true, _] => Self::More,
-            [false, true, ..] => Self::Ask(take_nodes(input)?),
+            [false, true, false, _] => Self::Ask(take_nodes(input)?),
+            [false, true, true, _] => Self::Unsure(take_nodes(input)?),
             [true, true, ..] => Self::Answer { node: take_node(input)?, stamp: Time(take_micros(input)?) },
         })
     }

@@ -1,5 +1,6 @@
 //! Time-sensitive records on a radio of which a test decides, frame by frame, who hears what.
 
+mod acknowledgements;
 mod type_tables;
 
 use std::time::Duration;
