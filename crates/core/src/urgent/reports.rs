@@ -3,6 +3,7 @@
 //! - A node keeps the newest report of each teammate, and passes it on to neighbours that do not hear that teammate.
 //! - A report's age is an upper bound, so no copy ever looks newer than the report was.
 //! - Reports take a fixed share of the air. Only a demand that has changed enough to matter is told at once.
+//! - A demand beyond an equal share counts only while its report is fresh, so such a report is told again and again.
 
 use std::time::Duration;
 
@@ -22,6 +23,9 @@ const REPORT_BYTES: usize = 12;
 const LEAST_PERIOD: Duration = Duration::from_secs(2);
 /// A teammate that has been away for longer leaves its share to the others. Most outages are shorter.
 const ABSENCE: Duration = Duration::from_secs(300);
+/// A report is fresh for this long. One that needs to be is told at this gap, which allows for losses and relays.
+const FRESH_TIME: Duration = Duration::from_secs(2);
+const FRESH_GAP: Duration = ms(400);
 /// News is told for this long, at this gap: three times, in case of loss.
 const NEWS_TIME: Duration = ms(300);
 const NEWS_GAP: Duration = ms(100);
@@ -48,6 +52,10 @@ struct Entry {
 impl Entry {
     fn age(&self, now: Time) -> Duration {
         Duration::from_micros((now.0 as i64 - self.made_at).max(0) as u64)
+    }
+
+    fn total(&self) -> f64 {
+        self.demands.iter().map(Demand::total).sum()
     }
 }
 
@@ -112,16 +120,12 @@ impl Reports {
         Some(Waiting { age: entry.age(now), mission_critical, key, for_this_node })
     }
 
-    /// The teammates' flows. An absent one may be back at any moment, so it keeps its demand for a while, up to an equal
-    /// share among the writers.
+    /// The teammates' flows. One whose report is old may be back at any moment, so it keeps its demand for a while, up
+    /// to an equal share among the writers.
     pub fn demands(&self, now: Time) -> impl Iterator<Item = Demand> {
-        let is_writer = move |(node, entry): &(NodeId, &Entry)| {
-            *node != self.me && !entry.demands.is_empty() && entry.age(now) < ABSENCE
-        };
-        let equal_share = MOST_SHARE / (self.known().filter(is_writer).count() + 1) as f64;
-        self.known().filter(is_writer).flat_map(move |(_, entry)| {
-            let total: f64 = entry.demands.iter().map(Demand::total).sum();
-            let kept = if self.is_present(now, entry) { 1.0 } else { (equal_share / total).min(1.0) };
+        let equal_share = MOST_SHARE / (self.writers(now, self.me).count() + 1) as f64;
+        self.writers(now, self.me).flat_map(move |entry| {
+            let kept = if entry.age(now) < FRESH_TIME { 1.0 } else { (equal_share / entry.total()).min(1.0) };
             let scaled = move |&demand: &Demand| Demand {
                 need: demand.need * kept,
                 optional: demand.optional * kept,
@@ -129,6 +133,19 @@ impl Reports {
             };
             entry.demands.iter().map(scaled)
         })
+    }
+
+    /// The reports of the nodes other than `node` that have a demand.
+    fn writers(&self, now: Time, node: NodeId) -> impl Iterator<Item = &Entry> {
+        let others = self.known().filter(move |(other, _)| *other != node).map(|(_, entry)| entry);
+        others.filter(move |entry| !entry.demands.is_empty() && entry.age(now) < ABSENCE)
+    }
+
+    /// Whether a report asks for more than a listener, which counts itself among the writers, would grant an old one.
+    fn is_large(&self, now: Time, node: NodeId) -> bool {
+        let Some(entry) = self.entries[node.index()].as_ref() else { return false };
+        let writers = (self.writers(now, node).count() + 1).max(2);
+        entry.age(now) < FRESH_TIME && entry.total() > MOST_SHARE / writers as f64
     }
 
     /// Adds this node's report, if it is due.
@@ -163,8 +180,13 @@ impl Reports {
         listeners: NodeSet,
         draft: &mut Draft,
     ) -> bool {
-        let (me, least_news, period) =
-            (self.me, self.least_news(), if node == self.me { self.period } else { self.relay_period });
+        let (me, least_news) = (self.me, self.least_news());
+        let period = match () {
+            () if listeners.is_empty() => return false,
+            () if self.is_large(now, node) => FRESH_GAP,
+            () if node == me => self.period,
+            () => self.relay_period,
+        };
         let Some(entry) = &mut self.entries[node.index()] else { return false };
         let is_due = |listener: NodeId| {
             let (told, met_at) = (entry.told[listener.index()], links.session(listener).since);
@@ -199,10 +221,6 @@ impl Reports {
     /// If eight nodes' demands are off by this much, the team's is off by a quarter of what it may take.
     fn least_news(&self) -> f64 {
         MOST_SHARE / 4.0 / self.entries.len().min(8) as f64
-    }
-
-    fn is_present(&self, now: Time, entry: &Entry) -> bool {
-        entry.age(now) < self.relay_period * 3
     }
 
     fn entry(&mut self, node: NodeId) -> &mut Entry {
