@@ -17,6 +17,8 @@ const PRESSED_TIME: Duration = ms(1000);
 const LAG_GAP: Duration = ms(1000);
 /// A neighbour whose promised frame is this late may be drowned out. One that is later has left.
 const DROWNED: Range<Duration> = ms(60)..ms(400);
+/// The arrival of a frame that has waited in the host for this long is too uncertain to show anything of the channel.
+const STALE_TIME: Duration = ms(50);
 /// In seconds: the wait that takes a frame out of its slot, and what a pause adds to the wait that it is to drain.
 const SLOT_ERROR: f64 = 0.003;
 const DRAIN_MARGIN: f64 = 0.02;
@@ -163,9 +165,11 @@ impl Scheduler {
         let Heard { from, arrived, bytes, preamble: Preamble { congestion, .. }, .. } = *heard;
         let (bytes_time, wait) = (self.tempo.packet_time(bytes).as_secs_f64(), wait.as_secs_f64());
         let reported = congestion.map_or(0.0, |congestion| f64::from(congestion.queue) / 1000.0);
-        self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
-        let queued = wait - bytes_time * (self.slots.slowdown() - 1.0);
-        self.delay.hear(arrived, from, queued.max(0.0), bytes_time, reported);
+        if now - arrived < STALE_TIME {
+            self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
+            let queued = wait - bytes_time * (self.slots.slowdown() - 1.0);
+            self.delay.hear(arrived, from, queued.max(0.0), bytes_time, reported);
+        }
         let excess = self.delay.queue(now).max(reported) - self.queue_target() * self.tuning.pause_at;
         self.pacer.pause(now, excess * self.tuning.pause_gain);
         self.slots.note_bid(from, congestion.map(|congestion| congestion.bid).unwrap_or_default());

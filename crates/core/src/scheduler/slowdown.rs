@@ -1,7 +1,11 @@
 //! Measures how many times longer bytes take than the team file says.
 //!
 //! On a slow channel no large frame comes as promptly as small ones do. A queue holds up both alike.
+//!
+//! Frames that were held up together, by a radio that had stalled or by a frozen node's socket, seem slow too. But they
+//! come closer together than so slow a channel could bring them.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rille_types::{MAX_NODES, NodeId, Time};
@@ -18,6 +22,8 @@ const SMALL_SHARE: f64 = 0.2;
 const BASELINE_TIME: Duration = Duration::from_secs(2);
 /// A lesser slowdown cannot be told from noise, and a larger one is not believed.
 const BOUNDS: [f64; 2] = [1.15, 32.0];
+/// Jitter moves frames closer together too, but not most of them by this factor.
+const SPACING_SLACK: f64 = 1.5;
 
 /// The grid stays slow for this long after it was last seen to need to.
 const STEP_MEMORY: Duration = Duration::from_secs(10);
@@ -32,6 +38,8 @@ pub struct Slowdown {
     samples: u32,
     least: f64,
     prompt: u32,
+    /// For the last of the large ones, the most slowdown that the time since the frame before allows.
+    spacings: VecDeque<f64>,
     factor: f64,
     /// When that was estimated, and when a frame was last heard.
     estimated_at: Time,
@@ -49,6 +57,7 @@ impl Slowdown {
             samples: 0,
             least: f64::MAX,
             prompt: 0,
+            spacings: VecDeque::new(),
             factor: 1.0,
             estimated_at: Time::ZERO,
             heard_at: Time::ZERO,
@@ -58,18 +67,23 @@ impl Slowdown {
 
     /// Notes a frame that took `wait` longer than its sender's quickest, beside `bytes_time` and at most `jitter`.
     pub fn hear(&mut self, now: Time, from: NodeId, bytes_time: f64, wait: f64, jitter: f64) {
-        self.heard_at = now;
+        let gap = now - std::mem::replace(&mut self.heard_at, now);
         if bytes_time < self.small {
             self.small_at[from.index()] = now + BASELINE_TIME;
             self.prompt += u32::from(wait < self.small / 4.0);
         } else if now < self.small_at[from.index()] {
             self.least = self.least.min(1.0 + (wait - jitter) / (bytes_time - self.small / 2.0));
             self.samples += 1;
+            self.spacings.push_front(gap.as_secs_f64() / bytes_time);
+            self.spacings.truncate(SAMPLES as usize);
         }
         if self.samples >= SAMPLES
             && (self.prompt >= PROMPT_SAMPLES || self.least < BOUNDS[0].max(self.factor))
         {
-            self.factor = if self.least < BOUNDS[0] { 1.0 } else { self.least.min(BOUNDS[1]) };
+            let spacings = self.spacings.make_contiguous();
+            let (_, spacing, _) = spacings.select_nth_unstable_by(spacings.len() / 2, f64::total_cmp);
+            let least = if self.least > *spacing * SPACING_SLACK { *spacing } else { self.least };
+            self.factor = if least < BOUNDS[0] { 1.0 } else { least.min(BOUNDS[1]) };
             self.estimated_at = now;
             self.hear_step(now, self.own_step());
             (self.samples, self.least, self.prompt) = (0, f64::MAX, 0);
