@@ -75,7 +75,7 @@ impl Bulk {
 
     /// Gives up on what the neighbours have pruned. Returns whether there was any.
     ///
-    /// This node had acknowledged those bytes before its disk lost them, so they are owed to nobody. An inquiry
+    /// All who were owed those bytes have acknowledged them: this node has lost its disk since, or is new. An inquiry
     /// could stand for ever: a node beyond the neighbours may still hold them, and no neighbour would pass them on.
     /// So in the end only those count who would send them. A holder on a faint link leaves that to the well heard.
     fn skip_pruned(&mut self, cx: &mut Context, no: RunNo) -> bool {
@@ -92,6 +92,7 @@ impl Bulk {
         let gone = run.prefix()..pruned;
         let skips = !gone.is_empty() && view.known.covers(awaited) && run.ancestry != Ancestry::Unknown;
         if skips {
+            cx.store.note_skipped(no, gone.clone());
             self.give_up(cx, no, gone, "the neighbours have pruned these bytes");
         }
         skips

@@ -77,6 +77,7 @@ impl Bulk {
                     self.take_verdict(cx, no, range, *whole);
                 }
             }
+            Item::Probe { probe, via } => self.take_probe(cx, from, probe, *via),
             Item::Boots(boots) => self.take_boots(cx, from, boots),
             Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),
             Item::AskLevel { round } => self.level.asked(cx, from, *round),

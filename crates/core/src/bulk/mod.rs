@@ -22,6 +22,7 @@ mod mix;
 mod mix_cache;
 mod names;
 mod offer;
+mod probes;
 mod queries;
 mod repair;
 mod route;
@@ -56,6 +57,7 @@ use self::lineage::Lineage;
 use self::mix_cache::MixCache;
 use self::names::Names;
 pub use self::offer::Offers;
+use self::probes::Probes;
 use self::queries::Queries;
 use self::repair::Repair;
 use self::spread::Spread;
@@ -97,8 +99,9 @@ pub struct Bulk {
     reports: Vec<Report>,
     standings: Standings,
     pub level: Level,
-    pub repair: Repair,
+    repair: Repair,
     pub confirmations: Confirmations,
+    pub probes: Probes,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
     /// The mission-critical bytes that have passed waiting key records, and that those have not had their share of.
@@ -189,6 +192,7 @@ impl Bulk {
             level: Level::new(store),
             repair: Repair::default(),
             confirmations: Confirmations::default(),
+            probes: Probes::default(),
             news: false,
             ahead_of_key: 0,
             large_frames: LargeFrames::default(),
@@ -343,6 +347,7 @@ impl Bulk {
         self.fill_inquiries(cx, listeners, draft);
         self.fill_queries(cx, listeners, draft);
         self.fill_confirmations(cx, listeners, draft);
+        self.probes.fill(cx, listeners, draft);
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
         self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
         self.level.fill(cx, listeners, draft);

@@ -14,8 +14,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::bisect::Bisection;
 use super::{Bulk, Context};
-use crate::store::Store;
-use crate::tempo::Class;
+use crate::store::{Current, Store};
 use crate::wire::{Contents, Draft, Item, ValueItem};
 
 /// The least time between two digests of one stream, so that one which keeps changing costs under a byte a second.
@@ -60,14 +59,6 @@ struct Search {
 }
 
 impl Repair {
-    /// Whether a teammate has been found to have just the values of a stream that this node has now.
-    pub fn is_agreed(&self, store: &Store, kind: TypeId, origin: NodeId) -> bool {
-        self.streams.get(&(kind, origin)).is_some_and(|compared| {
-            compared.digest == store.digests.of(kind, origin)
-                && !(compared.agreed & store.teammates()).is_empty()
-        })
-    }
-
     pub(super) fn forget(&mut self, node: NodeId) {
         for compared in self.streams.values_mut() {
             compared.agreed.remove(node);
@@ -155,9 +146,6 @@ impl Bulk {
         let compared = self.repair.compared(cx.store, stream);
         if compared.digest == digest {
             compared.agreed.insert(from);
-            if origin == cx.store.me {
-                cx.store.stream(kind, origin).take(1).for_each(|no| self.hearsay.note_own(no));
-            }
             let reply = ValueItem::Digest { kind, origin, digest, asked: NodeSet::EMPTY };
             match self.repair.outbox.iter_mut().find(|(_, item)| *item == reply) {
                 _ if !asks => {}
@@ -212,26 +200,33 @@ impl Bulk {
         self.repair.outbox.truncate(MOST_STEPS);
     }
 
+    /// Sends a copy of a value in a proxy run. Returns whether it could be read, and there was room.
+    pub fn send_copy(&mut self, cx: &mut Context, value: Current) -> bool {
+        let proxy = cx.store.has_room(cx.class(value.run)).then(|| cx.store.copy_to_proxy(value)).flatten();
+        if let Some(no) = proxy {
+            self.add_views(cx);
+            self.introduce(cx, no);
+        }
+        proxy.is_some()
+    }
+
     fn write_copies(&mut self, cx: &mut Context) {
         let Some(Search { stream: (kind, origin), bisection, until, .. }) = &mut self.repair.search else {
             return;
         };
-        let (mut bytes, mut proxy) = (0, None);
+        let (mut bytes, mut values) = (0, Vec::new());
         while bytes < COPY_BYTES
             && let Some((key, version)) = bisection.take_lacked()
         {
             let value = cx.store.current(*kind, key, *origin).filter(|value| value.version == version);
-            if let Some(value) = value.filter(|_| cx.store.has_room(Class::of(&cx.store.schema, *kind))) {
-                proxy = cx.store.copy_to_proxy(value).or(proxy);
-                bytes += value.end - value.start;
-            }
+            bytes += value.map_or(0, |value| value.end - value.start);
+            values.extend(value);
         }
         if bytes == 0 && *until < cx.now {
             self.repair.search = None;
         }
-        if let Some(no) = proxy {
-            self.add_views(cx);
-            self.introduce(cx, no);
+        for value in values {
+            self.send_copy(cx, value);
         }
     }
 }

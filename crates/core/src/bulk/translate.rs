@@ -46,6 +46,7 @@ impl Stretch {
         GivenUp {
             holes: theirs.holes.iter().filter_map(|hole| self.range(hole)).collect(),
             vague: self.range(&theirs.vague).unwrap_or_default(),
+            skipped: self.range(&theirs.skipped).unwrap_or_default(),
             forfeit: theirs
                 .forfeit
                 .filter(|start| *start < self.theirs.end)

@@ -7,7 +7,7 @@ use rille_log::RunNo;
 use rille_types::TypeId;
 
 use super::{Run, Store, table};
-use crate::wire::{Ancestry, GivenUp, RunName};
+use crate::wire::{Ancestry, RunName};
 
 impl Store {
     /// Finds or adds a boot, and learns its ancestry. Returns the run in which it starts.
@@ -93,7 +93,7 @@ impl Store {
             && run.prefix() == run.end
             && run.last_span().start < run.end
             && run.children.is_empty()
-            && self.given_up(no) == GivenUp::default()
+            && !self.given_up(no).has_losses()
             && (run.applied == run.end || !self.schema.is_tabled(kind))
     }
 

@@ -149,6 +149,12 @@ impl Store {
         (fits && is_intact).then_some((Content { key: String::new(), version: 0, payload }, chain))
     }
 
+    /// How far after the end of its base a delta of an own `all` run may end.
+    pub(super) fn reach_of_deltas(&self, no: RunNo) -> u64 {
+        let has_deltas = self.is_ordered(no) && self.schema[self[no].name.kind].compress;
+        if has_deltas { 1 << self.window_bits() } else { 0 }
+    }
+
     fn window_bits(&self) -> u8 {
         let team = &self.schema.team;
         let types = team.types.iter().filter(|def| def.policy == Policy::All && def.limits.is_none()).count();

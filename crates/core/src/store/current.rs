@@ -7,7 +7,8 @@ use rille_types::{NodeId, TypeId};
 use super::Store;
 use super::record::{Content, Decoded};
 use super::table::{self, Current};
-use super::tombstone::plain_key;
+use super::tombstone::{deleted_key, plain_key};
+use crate::wire::ShortKey;
 
 /// The keys in one page of a scan, and the bytes after which it ends early.
 pub const PAGE_KEYS: usize = 1000;
@@ -69,6 +70,20 @@ impl Store {
         self.entries(kind, key)
             .take_while(move |(of, ..)| plain_key(of) == key)
             .map(|(of, _, value)| (of, value))
+    }
+
+    /// Whether this node can read `origin`'s value of a key at `version`, or else a tombstone at `version`, or has
+    /// anything that supersedes that.
+    pub fn has_version(&self, kind: TypeId, key: &ShortKey, origin: Option<NodeId>, version: u64) -> bool {
+        let is_near = |other: &str| other == key.start || key.hash.is_some() && other.starts_with(&key.start);
+        let near = self.entries(kind, &key.start).take_while(|(other, ..)| is_near(plain_key(other)));
+        near.filter(|(other, ..)| ShortKey::of(plain_key(other)) == *key).any(|(other, of, value)| {
+            let suffices = match deleted_key(other) {
+                Some(_) => value.version > version || value.version == version && origin.is_none(),
+                None => value.version >= version && origin == Some(of),
+            };
+            suffices && self.is_intact(value)
+        })
     }
 
     /// The keys from `first` on, as long as they are `wanted`.

@@ -83,21 +83,26 @@ impl Store {
     /// Whether the whole `all` record that ends at `end` is a delta whose base the team has given up. `None` while
     /// that cannot be told.
     pub fn has_lost_base(&mut self, no: RunNo, end: u64) -> Option<bool> {
-        let is_lossless = |no: RunNo| self.log.voids(no).is_empty();
-        if end <= self[no].pruned
-            || is_lossless(no) && self[no].parent.is_none_or(|(parent, _)| is_lossless(parent))
-        {
-            return Some(false);
-        }
-        let start = self.boundary_before(no, end - 1);
-        let Ok((stored, _)) = self.read_base(no, start) else { return Some(false) };
-        match self.resolve(Place { run: no, start, end }, stored) {
-            Ok(_) => Some(false),
+        match self.find_base(no, end) {
+            Ok(()) => Some(false),
             Err(NoBase::NotYet) => None,
             Err(NoBase::Gone(None)) => Some(true),
             // A void that is not lost was skipped as pruned.
             Err(NoBase::Gone(Some((run, position)))) => self.given_up(run).cuts(position + 1),
         }
+    }
+
+    /// Fails if that record is an unpruned delta that cannot be read for want of its base.
+    pub(super) fn find_base(&mut self, no: RunNo, end: u64) -> Result<(), NoBase> {
+        let is_lossless = |no: RunNo| self.log.voids(no).is_empty();
+        if end <= self[no].pruned
+            || is_lossless(no) && self[no].parent.is_none_or(|(parent, _)| is_lossless(parent))
+        {
+            return Ok(());
+        }
+        let start = self.boundary_before(no, end - 1);
+        let Ok((stored, _)) = self.read_base(no, start) else { return Ok(()) };
+        self.resolve(Place { run: no, start, end }, stored).map(drop)
     }
 
     /// The run and position that lie `distance` bytes before a record in its boot.

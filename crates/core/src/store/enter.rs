@@ -19,6 +19,7 @@ impl Store {
     /// Enters a run's newly durable records. Returns the values that this node must write again, under these versions.
     pub fn apply(&mut self, no: RunNo) -> Vec<Content> {
         let (mut reader, mut again, before) = (Reader::default(), Vec::new(), self[no].applied);
+        let mut is_read = false;
         while !self.is_deferred(no) {
             let start = self[no].applied;
             self[no].applied = match reader.next(self, no, start) {
@@ -38,8 +39,16 @@ impl Store {
                     }
                     end
                 }
-                Step::Wait { .. } => break,
+                Step::Wait { .. } => {
+                    is_read = true;
+                    break;
+                }
             };
+        }
+        let RunName { kind, origin, .. } = self[no].name;
+        if !is_read && origin != self.me && self.schema.is_bulk(kind) && !self.log.voids(no).is_empty() {
+            // These bytes are acknowledged before anything shows whether their deltas have bases.
+            self.note_skipped(no, self[no].applied..self[no].durable());
         }
         if self[no].applied != before {
             self.save_run(no);
@@ -90,6 +99,12 @@ impl Store {
 
     fn give_way(&mut self, key: &str, loser: Current, winner: Current, again: &mut Vec<Content>) {
         again.extend(self.weigh_own_loss(key, loser, winner));
+        let RunName { kind, origin, .. } = self[loser.run].name;
+        // Waits for a deleted value follow its tombstone, and their node need not know that one's successor.
+        if self.schema.is_bulk(kind) && (origin != self[winner.run].name.origin || deleted_key(key).is_some())
+        {
+            self.note_skipped(loser.run, loser.start..loser.end);
+        }
         self.supersede(loser, winner);
     }
 

@@ -3,6 +3,10 @@
 //! An acknowledgement passes over voids, and a void does not say why it is there: its bytes may be lost, or delivered
 //! to all and pruned. So a run's [`GivenUp`] goes ahead of whatever a node says of that run. Whoever is past a hole that
 //! was given up knows of it, and so does whoever hears that from them.
+//!
+//! Invariant: whoever voids a record for any reason but a newer value of its own origin notes it as *skipped*, before it
+//! says anything more of that run. An origin can see its own newer values, and nothing else would tell it to doubt an
+//! acknowledgement.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,6 +14,7 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_types::{NodeSet, Policy};
 
+use super::deltas::NoBase;
 use super::{Store, table};
 use crate::wire::GivenUp;
 
@@ -31,9 +36,11 @@ impl Store {
                 holes: Vec::new(),
                 vague: if self.is_ordered(no) { bytes } else { 0..0 },
                 forfeit,
+                skipped: 0..0,
             })
         };
-        if let Some(given_up) = table::load(&self.log, &key(no)).or_else(presume) {
+        let saved = self.log.get(&key(no)).map(table::decode_extended::<_, Range<u64>>);
+        if let Some(given_up) = saved.map(|(lost, skipped)| GivenUp { skipped, ..lost }).or_else(presume) {
             self.remember_given_up(no, given_up);
         }
     }
@@ -50,16 +57,43 @@ impl Store {
     /// Notes that the team has given up `bytes`. `is_forfeit`: without asking their origin.
     pub fn note_lost(&mut self, no: RunNo, bytes: Range<u64>, is_forfeit: bool) {
         let forfeit = is_forfeit.then_some(bytes.start);
-        // Where the voids of a `latest` run lie is of no use: most stand for superseded values.
-        let holes = self.is_ordered(no).then_some(bytes).into_iter().collect();
-        self.learn_given_up(no, &GivenUp { holes, vague: 0..0, forfeit });
+        // Where the voids of a `latest` run lie is of no use to readers: most stand for superseded values.
+        let (holes, skipped) = if self.is_ordered(no) { (vec![bytes], 0..0) } else { (Vec::new(), bytes) };
+        self.learn_given_up(no, &GivenUp { holes, vague: 0..0, forfeit, skipped });
+    }
+
+    /// Notes that this node may acknowledge `bytes` without having had their records, or have others do so.
+    pub fn note_skipped(&mut self, no: RunNo, bytes: Range<u64>) {
+        if !bytes.is_empty() {
+            self.learn_given_up(no, &GivenUp { skipped: bytes, ..GivenUp::default() });
+        }
+    }
+
+    /// Whether a node that has acknowledged the record that ends at `end` may have skipped it, or its base.
+    pub fn may_be_skipped(&self, no: RunNo, end: u64) -> bool {
+        let (given_up, reach) = (self.given_up(no), self.reach_of_deltas(no));
+        let Range { start, end: last } = given_up.skipped;
+        start < last && start < end && end <= last + reach
+    }
+
+    /// Whether this node can read the `all` record that ends at `end`, or could until it was pruned. `None` if that
+    /// cannot be told yet.
+    pub fn has_record(&mut self, no: RunNo, end: u64) -> Option<bool> {
+        if end > self[no].durable() || !self.is_whole(no, end)? {
+            return (end <= self[no].durable()).then_some(false);
+        }
+        match self.find_base(no, end) {
+            Ok(()) => Some(true),
+            Err(NoBase::NotYet) => None,
+            Err(NoBase::Gone(_)) => Some(false),
+        }
     }
 
     pub fn learn_given_up(&mut self, no: RunNo, news: &GivenUp) {
         let known = self.given_up.by_run.get(&no);
         let given_up = known.map_or(news.clone(), |known| known.join(news));
         if known != Some(&given_up) {
-            table::save(&mut self.log, &key(no), &given_up);
+            table::save(&mut self.log, &key(no), &(&given_up, &given_up.skipped));
             self.repeat_run(no);
             self.remember_given_up(no, given_up);
         }

@@ -125,7 +125,7 @@ impl Store {
     /// Drops the deleted values on which their origins will build no more, once all that those wrote is entered.
     ///
     /// An acknowledgement may come a little before the news of the last deltas, so this must hold at two calls in a row.
-    /// A delta that is later still is void here, and repair brings its value.
+    /// A delta that is later still is void here and noted as skipped, and a copy brings its value.
     pub fn drop_deleted(&mut self) {
         let is_unneeded = |(value, tombstone): &(Place, Place)| {
             let Some(run) = self.get(value.run) else { return true };
@@ -163,6 +163,7 @@ impl Store {
 
     /// Voids a delta whose base is gone. If it was a current value, that is lost here as damage would lose it.
     pub(super) fn void_orphan(&mut self, Place { run, start, end }: Place) {
+        self.note_skipped(run, start..end);
         self.log.void(run, start..end);
         self.put_void(run, &(start..end));
         self.wound_values(run);

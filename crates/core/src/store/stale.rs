@@ -60,7 +60,8 @@ impl Store {
             if self.get(winner.run).is_some() && self.acked_by_any(winner.run) >= winner.end {
                 self.log.delete(&table::place_key(table::REPLACED, winner));
                 // A teammate acknowledges a void too.
-                match self.holds(winner.run, &(winner.start..winner.end)) {
+                let is_held = self.holds(winner.run, &(winner.start..winner.end));
+                match is_held && !self.may_be_skipped(winner.run, winner.end) {
                     // Damage has taken its run's name, and the bytes went with that.
                     _ if self.get(loser.run).is_none() => {}
                     true => self.drop_superseded(loser.run, loser.start..loser.end),

@@ -9,7 +9,7 @@ use rille_types::{BootId, NodeId, NodeSet, Radio, TypeId};
 
 use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_offset, take_range};
 use super::said::Said;
-use super::{Boots, Echo, Feedback, GivenUp, Label, Mix, Part, Schedule, Summary, ValueItem};
+use super::{Boots, Echo, Feedback, GivenUp, Label, Mix, Part, Probe, Schedule, Summary, ValueItem, probe};
 use crate::codec::{Put, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,6 +120,11 @@ pub enum Item<'a> {
         kinds: &'a [u8],
     },
     Value(ValueItem),
+    Probe {
+        probe: Probe,
+        /// The listeners that are to pass it on.
+        via: NodeSet,
+    },
 }
 
 impl<'a> Item<'a> {
@@ -164,7 +169,7 @@ impl<'a> Item<'a> {
                 put_range(out, 0, range);
             }
             Self::GivenUp { run, given_up } => {
-                out.push(tagged(tag::VOID, &[false, false, true]));
+                out.push(tagged(tag::VOID, &[false, false, true, !given_up.skipped.is_empty()]));
                 run.encode(out, said);
                 given_up.encode(out);
             }
@@ -211,6 +216,7 @@ impl<'a> Item<'a> {
             }
             Self::Full { mission_critical } => out.push(tagged(tag::FULL, &[*mission_critical])),
             Self::Value(item) => item.encode(out),
+            Self::Probe { probe, via } => probe.encode(*via, out),
             Self::AskLevel { round } => out.extend([tagged(tag::LEVEL, &[false, true]), *round]),
             Self::Level { node, round, behind, kinds } => {
                 out.extend([tagged(tag::LEVEL, &[*behind]), node.0, *round]);
@@ -253,9 +259,10 @@ impl<'a> Item<'a> {
             tag::VOID if flags[1] => {
                 Self::Dropped { run: Label::decode(input, said)?, range: take_range(input, 0)? }
             }
-            tag::VOID if flags[2] => {
-                Self::GivenUp { run: Label::decode(input, said)?, given_up: GivenUp::decode(input)? }
-            }
+            tag::VOID if flags[2] => Self::GivenUp {
+                run: Label::decode(input, said)?,
+                given_up: GivenUp::decode(input, flags[3])?,
+            },
             tag::VOID => Self::Void {
                 run: Label::decode(input, said)?,
                 range: take_range(input, 0)?,
@@ -301,6 +308,9 @@ impl<'a> Item<'a> {
                     is_second: flags[3],
                 },
             },
+            tag::VALUES if first == probe::TAG => {
+                Probe::decode(input).map(|(probe, via)| Self::Probe { probe, via })?
+            }
             tag::VALUES => Self::Value(ValueItem::decode(input, first >> 4)?),
             tag::LEVEL if flags[1] => Self::AskLevel { round: input.byte()? },
             tag::LEVEL => Self::Level {

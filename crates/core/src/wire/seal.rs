@@ -9,7 +9,7 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use super::Draft;
 use crate::codec::Take;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 pub(super) const HEADER_BYTES: usize = 12;
 pub(super) const TAG_BYTES: usize = 16;
 /// What sealing adds to a body.

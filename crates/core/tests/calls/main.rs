@@ -24,3 +24,4 @@ mod tokens;
 mod unicast;
 mod urgent;
 mod urgent_coding;
+mod waits;

@@ -25,6 +25,8 @@ pub struct Script {
     pub disks: Vec<SimDisk>,
     /// For each node, whether it is in range of the others that are.
     pub in_range: Vec<bool>,
+    /// The senders and listeners between which no frame passes even then.
+    pub cut: Vec<(usize, usize)>,
     /// For each node, what its present boot has told.
     pub notices: Vec<Vec<Notice>>,
     /// Whether a commit lasts until the next step, so that calls can come while it runs.
@@ -63,6 +65,7 @@ impl Script {
             nodes: Vec::new(),
             disks,
             in_range,
+            cut: Vec::new(),
             notices,
             slow_commits: false,
             wall_ms: 1,
@@ -146,6 +149,11 @@ impl Script {
         disk.flip_bits(&name, position as u64, 1).unwrap();
     }
 
+    /// Leaves only these nodes in range.
+    pub fn group(&mut self, nodes: &[usize]) {
+        self.in_range = (0..self.nodes.len()).map(|node| nodes.contains(&node)).collect();
+    }
+
     /// Each node sends what is due, and makes one commit.
     pub fn step(&mut self) {
         self.now += STEP;
@@ -154,6 +162,7 @@ impl Script {
                 for to in (0..self.nodes.len())
                     .filter(|to| transmit.to.is_none_or(|addressee| addressee.index() == *to))
                     .filter(|to| *to != from && self.in_range[*to] && self.in_range[from])
+                    .filter(|to| !self.cut.contains(&(from, *to)))
                 {
                     self.nodes[to].handle_frame(self.now, &transmit.frame);
                 }

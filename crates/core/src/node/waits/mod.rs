@@ -1,13 +1,18 @@
 //! Waits for replication (P2).
+//!
+//! Invariant: an acknowledgement ends a wait only if its node cannot have skipped the record. Otherwise that node is asked.
+
+mod probing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Policy, Time};
 
+use self::probing::{Question, value_subject};
 use super::Node;
-use crate::store::{Presence, Store};
-use crate::wire::RunName;
+use crate::store::{Current, Presence, Store, epoch_of};
+use crate::wire::{RunName, Subject};
 use crate::{CallId, Notice, Receipt, RecordId, Refusal};
 
 #[derive(Default)]
@@ -17,6 +22,8 @@ pub struct Waits {
     places: BTreeMap<CallId, (RunNo, u64)>,
     /// The waits that are for one node, and not for any.
     named: BTreeMap<CallId, NodeId>,
+    /// Of the waits that have moved, or that an acknowledgement could not end.
+    questions: BTreeMap<CallId, Question>,
     /// The receipts whose records this disk does not know, by boot.
     unplaced: BTreeMap<RunName, BTreeMap<CallId, Receipt>>,
     /// At the last search for stalled waits: when that was, and each run's first wait that no keeper had acknowledged.
@@ -36,6 +43,16 @@ impl Waits {
         self.receipts.range((no, 0, CallId(0))..).next().map(|(&(no, ..), _)| no)
     }
 
+    fn receipt(&self, call: CallId) -> Option<&Receipt> {
+        self.places.get(&call).and_then(|&(no, end)| self.receipts.get(&(no, end, call)))
+    }
+
+    fn forget(&mut self, call: CallId) {
+        self.remove(call);
+        self.named.remove(&call);
+        self.questions.remove(&call);
+    }
+
     fn remove(&mut self, call: CallId) -> Option<Receipt> {
         let (no, end) = self.places.remove(&call)?;
         self.receipts.remove(&(no, end, call))
@@ -49,7 +66,7 @@ impl Node {
         self.wait(now, receipt, None)
     }
 
-    /// The same, until `node` has the record. Of a `latest` type, that is the key's newest value.
+    /// The same, until `node` has the record. Of a `latest` type, that is its value or a newer one.
     pub fn wait_received(&mut self, now: Time, receipt: Receipt, node: NodeId) -> Result<CallId, Refusal> {
         let def = self.type_def(receipt.id.kind)?;
         if node == self.store.me || !def.to.unwrap_or(self.schema.team.everyone()).contains(node) {
@@ -117,15 +134,13 @@ impl Node {
     }
 
     fn end_wait(&mut self, call: CallId, notice: Notice) {
-        self.waits.remove(call);
-        self.waits.named.remove(&call);
+        self.waits.forget(call);
         self.notices.push_back(notice);
     }
 
     /// Forgets a wait whose caller has gone.
     pub fn cancel_wait(&mut self, call: CallId) {
-        self.waits.remove(call);
-        self.waits.named.remove(&call);
+        self.waits.forget(call);
         self.waits.unplaced.values_mut().for_each(|waits| drop(waits.remove(&call)));
         self.urgent.cancel_wait(call);
     }
@@ -149,20 +164,25 @@ impl Node {
             let mut from = (no, 0, CallId(0));
             let last = (no, replicated(&self.store, no).min(self.store[no].durable()), CallId(u64::MAX));
             while let Some((&(_, end, call), receipt)) = self.waits.receipts.range(from..=last).next() {
-                let named = self.waits.named.get(&call).copied();
-                let nodes = named.map_or(self.store.keepers(no), NodeSet::of) - self.store.retired;
+                let (is_named, nodes) = (self.waits.named.contains_key(&call), self.waited_for(call));
                 let verdict = match self.store.is_ordered(no) {
                     _ if nodes.is_empty() => Verdict::Lost,
-                    _ if named.is_some() && acknowledged(&self.store, no, nodes) < end => Verdict::Open,
-                    true => self.judge_record(no, end),
-                    false => self.judge_value(no, end, &receipt.clone(), named.is_some()),
+                    _ if is_named && acknowledged(&self.store, no, nodes) < end => Verdict::Open,
+                    true => self.judge_record(no, end, is_named.then_some(call)),
+                    false => self.judge_value(no, end, &receipt.clone(), is_named),
                 };
                 from = (no, end, CallId(call.0 + 1));
                 match verdict {
                     Verdict::Replicated => self.end_wait(call, Notice::Replicated(call)),
                     Verdict::Lost => self.end_wait(call, Notice::Expired(call)),
                     Verdict::AfterGap => self.end_wait(call, Notice::Retired(call)),
-                    Verdict::Moved(run, new_end) => {
+                    Verdict::Doubtful(subject) => {
+                        self.waits.questions.entry(call).or_insert(Question::new(subject)).start_asking();
+                    }
+                    Verdict::Moved(Current { run, end: new_end, .. }, subject) => {
+                        // A key that is rewritten faster than it is acknowledged would move the wait for ever.
+                        let question = self.waits.questions.entry(call);
+                        question.and_modify(Question::start_asking).or_insert(Question::new(subject));
                         let receipt = self.waits.remove(call).expect("it was just found");
                         self.waits.insert(call, (run, new_end), receipt);
                         next = if (run, new_end) < (no, end) { next.min(run) } else { next };
@@ -174,8 +194,14 @@ impl Node {
         }
     }
 
+    /// The nodes that can end a wait that has a place.
+    fn waited_for(&self, call: CallId) -> NodeSet {
+        let keepers = || self.store.keepers(self.waits.places[&call].0);
+        self.waits.named.get(&call).map_or_else(keepers, |node| NodeSet::of(*node)) - self.store.retired
+    }
+
     /// What has become of an `all` record whose place a peer has acknowledged. A peer acknowledges a void too.
-    fn judge_record(&mut self, no: RunNo, end: u64) -> Verdict {
+    fn judge_record(&mut self, no: RunNo, end: u64, named: Option<CallId>) -> Verdict {
         let store = &mut self.store;
         let confirmation =
             needs_confirmation(store, no, end).then(|| self.bulk.confirmations.verdict(no, end));
@@ -184,6 +210,18 @@ impl Node {
             Some(true) => store.has_lost_base(no, end).map(|is_lost| !is_lost),
             other => other,
         };
+        // What was skipped as pruned has been replicated, and only a named node's own word is in doubt.
+        let is_in_doubt =
+            store.may_be_skipped(no, end) || confirmation.is_some() && store.given_up(no).has_losses();
+        if let Some(call) = named.filter(|_| is_in_doubt && is_kept != Some(false)) {
+            let RecordId { boot, seq, .. } = store[no].id_at(end);
+            return match self.waits.questions.get(&call).and_then(|question| question.answer) {
+                None => Verdict::Doubtful(Subject::Record { boot, seq }),
+                Some(false) => Verdict::Lost,
+                Some(true) if store.given_up(no).is_forfeit(end) => Verdict::AfterGap,
+                Some(true) => Verdict::Replicated,
+            };
+        }
         match (is_kept.or(confirmation.flatten()), confirmation) {
             (None, _) | (Some(true), Some(None)) => Verdict::Unconfirmed,
             (Some(false), _) | (_, Some(Some(false))) => Verdict::Lost,
@@ -205,14 +243,23 @@ impl Node {
         let is_known = !self.bulk.level.awaits_past(kind) && store.hold_stage().is_none();
         let Some(is_kept) = store.is_kept(no, end).filter(|_| is_known) else { return Verdict::Unconfirmed };
         let written = store.locate(*id).unwrap_or((no, end));
-        let tombstone = store.tombstone(kind, key).filter(|value| store.rank(*value) >= (*version, origin));
+        let own = store.current(kind, key, origin).filter(|value| value.version >= *version);
+        let deletes =
+            |tombstone: &Current| tombstone.version >= version.saturating_add(u64::from(own.is_some()));
+        let tombstone = store.tombstone(kind, key).filter(deletes);
+        // The copy that ends a hold has a higher version than its receipt, and may beat the tombstone.
+        let is_copied = own.is_some_and(|value| epoch_of(value.version) > epoch_of(*version));
         // The teammate that has deleted the value has a newer version. A named one may not have that yet.
-        if let Some(theirs) = tombstone.filter(|tombstone| store[tombstone.run].name.origin != origin) {
-            let has_moved = is_named && (theirs.run, theirs.end) != (no, end);
-            return if has_moved { Verdict::Moved(theirs.run, theirs.end) } else { Verdict::Replicated };
+        if let Some(theirs) = tombstone.filter(|theirs| store[theirs.run].name.origin != origin && !is_copied)
+        {
+            let subject = value_subject(key, theirs, true);
+            return match is_named {
+                true if (theirs.run, theirs.end) != (no, end) => Verdict::Moved(theirs, subject),
+                true if store.may_be_skipped(no, end) => Verdict::Doubtful(subject),
+                _ => Verdict::Replicated,
+            };
         }
-        let current =
-            store.current(kind, key, origin).filter(|value| value.version >= *version).or(tombstone);
+        let current = own.or(tombstone);
         let Some(value) = current.filter(|value| !store.has_overtaken(*value, written)) else {
             let may_come = current.is_none() && !store.stream(kind, origin).all(|run| store[run].is_whole());
             return if may_come || store.versions.is_pending(kind, key) {
@@ -221,20 +268,23 @@ impl Node {
                 Verdict::Lost
             };
         };
+        let (has_moved, subject) =
+            ((value.run, value.end) != (no, end), value_subject(key, value, own.is_none()));
+        let is_plain = is_kept && !store.may_be_skipped(no, end);
         match needs_confirmation(store, no, end).then(|| self.bulk.confirmations.verdict(no, end)) {
             // A relay that has the successor may have told the node to skip this place.
-            _ if is_named && (value.run, value.end) != (no, end) => Verdict::Moved(value.run, value.end),
-            None | Some(Some(true)) if is_kept => Verdict::Replicated,
-            Some(None) if is_kept => Verdict::Unconfirmed,
-            _ if (value.run, value.end) != (no, end) => Verdict::Moved(value.run, value.end),
-            // The neighbour has skipped this place, so repair sends it a copy.
-            _ if self.bulk.repair.is_agreed(store, kind, origin) => Verdict::Replicated,
-            _ => Verdict::Open,
+            _ if is_named && has_moved => Verdict::Moved(value, subject),
+            None | Some(Some(true)) if is_plain => Verdict::Replicated,
+            Some(None) if is_plain => Verdict::Unconfirmed,
+            _ if has_moved => Verdict::Moved(value, subject),
+            _ => Verdict::Doubtful(subject),
         }
     }
 
-    /// Asks the neighbours that waits name, and that have not acknowledged their records.
+    /// Asks the nodes whose acknowledgements are in doubt, and the named neighbours that have given none.
     pub(super) fn ask_named(&mut self, now: Time) {
+        self.take_probe_answers(now);
+        self.send_probes(now);
         for (call, &node) in
             self.waits.named.iter().filter(|(_, node)| self.links.neighbours.contains(**node))
         {
@@ -291,8 +341,10 @@ enum Verdict {
     Lost,
     /// A peer holds the record, but the team has given up an earlier one of this retired node.
     AfterGap,
-    /// The wait goes on for a newer value or a copy, which ends at this place.
-    Moved(RunNo, u64),
+    /// The wait goes on for a newer value or a copy.
+    Moved(Current, Subject),
+    /// The nodes that have acknowledged it may have skipped it.
+    Doubtful(Subject),
     /// A successor or a copy is on its way.
     Open,
     /// No neighbour has said yet whether it holds the bytes, or has returned those that are lacking here.

@@ -1,0 +1,113 @@
+//! Settles the waits that acknowledgements cannot, by [probes](crate::wire::Probe).
+
+use std::time::Duration;
+
+use rille_types::{NodeSet, Time};
+
+use super::Node;
+use crate::store::Current;
+use crate::wire::{Probe, ShortKey, Subject};
+use crate::{CallId, Notice, Receipt};
+
+/// The time between two probes for one wait doubles from the first to the second of these.
+const FIRST_GAP: Duration = Duration::from_millis(500);
+const LONGEST_GAP: Duration = Duration::from_secs(8);
+/// A tick sends one probe for each so many bits a second of the radio, which with its answer takes 2% of the air.
+const RATE_BPS: u64 = 50_000;
+const MOST_AT_ONCE: u64 = 32;
+
+/// What a wait may ask about. It never changes, so that later writes of the key cannot keep the wait from ending.
+pub struct Question {
+    subject: Subject,
+    /// When to ask next. `None` while acknowledgements may still do.
+    due: Option<Time>,
+    gap: Duration,
+    /// For an `all` record, what the named node has said.
+    pub answer: Option<bool>,
+    /// The value of which a copy has been sent.
+    copied: Option<Current>,
+}
+
+impl Question {
+    pub fn new(subject: Subject) -> Self {
+        Self { subject, due: None, gap: FIRST_GAP, answer: None, copied: None }
+    }
+
+    pub fn start_asking(&mut self) {
+        self.due.get_or_insert(Time::ZERO);
+    }
+}
+
+pub fn value_subject(key: &str, value: Current, is_tombstone: bool) -> Subject {
+    Subject::Value { key: ShortKey::of(key), is_tombstone, version: value.version }
+}
+
+impl Node {
+    /// Sends the probes that are due, oldest first.
+    pub(super) fn send_probes(&mut self, now: Time) {
+        let neighbours = self.links.neighbours;
+        let due = self.waits.questions.iter().filter_map(|(call, question)| Some((question.due?, *call)));
+        let mut due: Vec<_> = due.filter(|(due, _)| *due <= now && !neighbours.is_empty()).collect();
+        due.sort_unstable();
+        let most = (self.schema.team.radio.rate_bps / RATE_BPS).clamp(1, MOST_AT_ONCE);
+        for (_, call) in due.into_iter().take(most as usize) {
+            let Some(&Receipt { id, .. }) = self.waits.receipt(call) else { continue };
+            let nodes = match self.waits.named.contains_key(&call) {
+                true => self.waited_for(call),
+                false => self.waited_for(call) & neighbours,
+            };
+            let Some(question) = self.waits.questions.get_mut(&call) else { continue };
+            (question.due, question.gap) = (Some(now + question.gap), LONGEST_GAP.min(question.gap * 2));
+            let subject = question.subject.clone();
+            let (bulk, cx) = self.bulk(now);
+            bulk.send_probe(&cx, Probe { origin: id.origin, nodes, kind: id.kind, subject, answer: None });
+        }
+    }
+
+    /// Acts on the answers that have come.
+    pub(super) fn take_probe_answers(&mut self, now: Time) {
+        for Probe { nodes, kind, subject, answer, .. } in self.bulk.probes.take_answers() {
+            let is_answered = |(call, question): &(&CallId, &Question)| {
+                question.subject == subject
+                    && self.waits.receipt(**call).is_some_and(|receipt| receipt.id.kind == kind)
+                    && !(self.waited_for(**call) & nodes).is_empty()
+            };
+            let calls: Vec<_> =
+                self.waits.questions.iter().filter(is_answered).map(|(call, _)| *call).collect();
+            match (&subject, answer) {
+                (Subject::Record { .. }, _) => {
+                    let runs: Vec<_> = calls.iter().map(|call| self.waits.places[call].0).collect();
+                    self.change_questions(&calls, |question| {
+                        (question.answer, question.due) = (answer, None)
+                    });
+                    self.check_waits(&runs);
+                }
+                (_, Some(true)) => {
+                    calls.into_iter().for_each(|call| self.end_wait(call, Notice::Replicated(call)))
+                }
+                _ => self.resend_skipped(now, &calls, nodes),
+            }
+        }
+    }
+
+    /// Sends a copy of a value that `nodes` lack although they are past it. Repair would wait for the stream to rest.
+    fn resend_skipped(&mut self, now: Time, calls: &[CallId], nodes: NodeSet) {
+        let Some(Receipt { id, key, .. }) = calls.first().and_then(|call| self.waits.receipt(*call)) else {
+            return;
+        };
+        let is_skipped = |value: &Current| {
+            nodes.iter().all(|node| self.store[value.run].acked[node.index()] >= value.end)
+                && calls.iter().all(|call| self.waits.questions[call].copied != Some(*value))
+        };
+        if let Some(value) = self.store.current(id.kind, key, id.origin).filter(is_skipped) {
+            let (bulk, mut cx) = self.bulk(now);
+            if bulk.send_copy(&mut cx, value) {
+                self.change_questions(calls, |question| question.copied = Some(value));
+            }
+        }
+    }
+
+    fn change_questions(&mut self, calls: &[CallId], change: impl Fn(&mut Question)) {
+        calls.iter().for_each(|call| _ = self.waits.questions.entry(*call).and_modify(&change));
+    }
+}

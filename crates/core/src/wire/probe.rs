@@ -1,0 +1,117 @@
+//! An origin's question whether teammates hold one of its records, and their answers.
+
+use rille_types::{BootId, NodeId, NodeSet, TypeId};
+
+use super::fields::{tag, take_node, take_nodes, take_offset};
+use crate::codec::{Put, Take};
+use crate::store::digest::key_hash;
+
+/// The first byte of a probe.
+pub(super) const TAG: u8 = tag::VALUES | 12 << 4;
+/// A longer key is named by its start and its hash, so that a probe fits in any frame.
+const KEY_BYTES: usize = 32;
+
+const ANSWERED: u8 = 1;
+const HOLDS: u8 = 2;
+const VALUE: u8 = 4;
+const TOMBSTONE: u8 = 8;
+const HASHED: u8 = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Probe {
+    pub origin: NodeId,
+    /// The nodes that are asked, or the one that answers.
+    pub nodes: NodeSet,
+    pub kind: TypeId,
+    pub subject: Subject,
+    pub answer: Option<bool>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// An `all` record, by its identity.
+    Record { boot: BootId, seq: u64 },
+    /// A version of the origin's value of a key or of anybody's tombstone, or whatever supersedes that.
+    Value { key: ShortKey, is_tombstone: bool, version: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShortKey {
+    pub start: String,
+    /// Of the whole key, if that is longer.
+    pub hash: Option<u64>,
+}
+
+impl ShortKey {
+    pub fn of(key: &str) -> Self {
+        let start = &key[..key.floor_char_boundary(KEY_BYTES)];
+        Self { start: start.into(), hash: (start != key).then(|| key_hash(key)) }
+    }
+}
+
+impl Probe {
+    /// `via`: the listeners that are to pass it on.
+    pub(super) fn encode(&self, via: NodeSet, out: &mut Vec<u8>) {
+        let answer = self.answer.map_or(0, |holds| ANSWERED + HOLDS * u8::from(holds));
+        let subject = match &self.subject {
+            Subject::Record { .. } => 0,
+            Subject::Value { key, is_tombstone, .. } => {
+                VALUE + TOMBSTONE * u8::from(*is_tombstone) + HASHED * u8::from(key.hash.is_some())
+            }
+        };
+        out.extend([TAG, answer + subject, self.origin.0, self.kind.0]);
+        out.put_varint(self.nodes.0.into());
+        out.put_varint(via.0.into());
+        match &self.subject {
+            Subject::Record { boot, seq } => {
+                out.extend(boot.0);
+                out.put_varint(*seq);
+            }
+            Subject::Value { key, version, .. } => {
+                out.put_sized(key.start.as_bytes());
+                out.extend(key.hash.iter().flat_map(|hash| hash.to_le_bytes()));
+                out.put_varint(*version);
+            }
+        }
+    }
+
+    pub(super) fn decode(input: &mut Take) -> Option<(Self, NodeSet)> {
+        let (flags, origin, kind) = (input.byte()?, take_node(input)?, TypeId(input.byte()?));
+        let (has, nodes, via) = (|flag: u8| flags & flag != 0, take_nodes(input)?, take_nodes(input)?);
+        let subject = match has(VALUE) {
+            false => Subject::Record { boot: input.boot()?, seq: take_offset(input).filter(|seq| *seq > 0)? },
+            true => Subject::Value {
+                key: ShortKey {
+                    start: input.text().filter(|start| start.len() <= KEY_BYTES)?.into(),
+                    hash: if has(HASHED) { Some(u64::from_le_bytes(input.array()?)) } else { None },
+                },
+                is_tombstone: has(TOMBSTONE),
+                version: input.varint()?,
+            },
+        };
+        Some((Self { origin, nodes, kind, subject, answer: has(ANSWERED).then_some(has(HOLDS)) }, via))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probe_is_read_as_it_was_written_and_never_from_less() {
+        let value = |key: &str, is_tombstone| Subject::Value {
+            key: ShortKey::of(key),
+            is_tombstone,
+            version: 1 << 55,
+        };
+        let record = Subject::Record { boot: BootId::from_u64(7), seq: 300 };
+        let subjects = [record, value("tile", true), value(&"€".repeat(85), false)];
+        for (subject, answer) in subjects.into_iter().zip([None, Some(false), Some(true)]) {
+            let probe = Probe { origin: NodeId(31), nodes: NodeSet(5), kind: TypeId(99), subject, answer };
+            let mut out = Vec::new();
+            probe.encode(NodeSet(2), &mut out);
+            assert!((1..out.len()).all(|len| Probe::decode(&mut Take(&out[1..len])).is_none()));
+            assert_eq!(Probe::decode(&mut Take(&out[1..])), Some((probe, NodeSet(2))));
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! A wait ends when a node has the record, and not when it has only skipped its place.
+
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng};
+use rille_content::{Content, Source};
+use rille_core::{CallId, Notice};
+use rille_log::SimDisk;
+use rille_types::NodeId;
+
+use crate::team::*;
+
+fn delete(team: &mut Script, node: usize, key: &str) {
+    let call = team.nodes[node].delete(team.now, team.wall_ms, LATEST, key, 0).unwrap();
+    team.receipts(node, call);
+}
+
+/// Writes values that take about a second of air.
+pub fn backlog(team: &mut Script, node: usize) {
+    for tile in 0..100 {
+        let noise: Vec<u8> = rand_pcg::Pcg64::seed_from_u64(tile).random_iter().take(20_000).collect();
+        team.write(node, LATEST, &format!("other-{tile}"), &noise);
+    }
+}
+
+/// Leaves only `nodes` in range, until the first of them has the start of a [`backlog`].
+pub fn short_contact(team: &mut Script, nodes: [usize; 2]) {
+    team.group(&[]);
+    team.run(10);
+    team.group(&nodes);
+    while team.get(nodes[0], LATEST, "other-5").is_none() {
+        team.step();
+    }
+    team.group(&[]);
+}
+
+fn run_until_answer(team: &mut Script, node: usize, call: CallId) {
+    let end = team.now + std::time::Duration::from_secs(60);
+    while !team.notices[node].contains(&Notice::Replicated(call)) {
+        assert!(team.now < end, "{:?}", team.notices[node]);
+        team.step();
+    }
+}
+
+/// Node 0 has written a tile, whose next version is a delta. Node 1 has deleted it, and dropped it as a base.
+fn dropped_base() -> (Script, Vec<u8>) {
+    let (mut team, mut source) = (Script::new(2, None), Source::new(Content::Terrain, 16 << 10, 1));
+    team.team.types[LATEST.index()].compress = true;
+    (0..2).for_each(|node| team.restart(node));
+    team.write(0, LATEST, "tile", &source.next_version());
+    team.run(5);
+    team.group(&[]);
+    team.run(10);
+    delete(&mut team, 1, "tile");
+    backlog(&mut team, 1);
+    delete(&mut team, 1, "tile");
+    short_contact(&mut team, [0, 1]);
+    // Only the acknowledgement crosses.
+    (team.in_range, team.cut) = (vec![true; 2], vec![(1, 0)]);
+    team.run(1);
+    team.cut.clear();
+    team.group(&[]);
+    team.run(70);
+    team.wall_ms += 1000;
+    (team, source.next_version())
+}
+
+#[test]
+fn a_delta_whose_base_a_teammate_has_dropped_is_replicated_only_by_a_copy() {
+    for is_named in [false, true] {
+        let (mut team, tile) = dropped_base();
+        let receipt = team.write(0, LATEST, "tile", &tile);
+        let call = match is_named {
+            true => team.nodes[0].wait_received(team.now, receipt, NodeId(1)),
+            false => team.nodes[0].wait_replicated(team.now, receipt),
+        };
+        team.group(&[0, 1]);
+        run_until_answer(&mut team, 0, call.unwrap());
+        assert!(team.get(1, LATEST, "tile") == Some(tile));
+    }
+}
+
+/// Node 0 has node 1's "old", and has skipped its "new" for a deletion that it has not got.
+pub fn skipped_for_a_deletion(key: &str) -> (Script, rille_core::Receipt) {
+    let mut team = Script::new(4, None);
+    team.write(1, LATEST, key, b"old");
+    team.run(5);
+    team.group(&[1, 2]);
+    team.run(10);
+    let receipt = team.write(1, LATEST, key, b"new");
+    team.run(10);
+    team.group(&[2, 3]);
+    backlog(&mut team, 2);
+    delete(&mut team, 2, key);
+    team.run(10);
+    short_contact(&mut team, [0, 2]);
+    team.run(10);
+    assert_eq!(team.get(0, LATEST, key).unwrap(), b"old");
+    (team, receipt)
+}
+
+#[test]
+fn a_node_that_has_skipped_a_value_for_a_third_nodes_deletion_has_not_received_it() {
+    for key in ["key".to_owned(), "long".repeat(60)] {
+        let (mut team, receipt) = skipped_for_a_deletion(&key);
+        (0..2).for_each(|node| team.restart(node));
+        team.group(&[0, 1]);
+        let call = team.nodes[1].wait_received(team.now, receipt, NodeId(0)).unwrap();
+        run_until_answer(&mut team, 1, call);
+        assert_eq!(team.get(0, LATEST, &key).unwrap(), b"new");
+    }
+    let (mut team, receipt) = skipped_for_a_deletion("key");
+    team.group(&[0, 1]);
+    let call = team.nodes[1].wait_received(team.now, receipt, NodeId(0)).unwrap();
+    run_until_answer(&mut team, 1, call);
+    assert_eq!(team.get(0, LATEST, "key").unwrap(), b"new");
+}
+
+#[test]
+fn a_newcomer_has_not_received_what_was_pruned_before_it_came() {
+    let mut team = Script::new(2, BUDGET);
+    let pruned = team.write(0, ALL, "", b"before its time");
+    while team.history(0, ALL)[0].is_some() || team.history(1, ALL).first() != Some(&None) {
+        team.fill(0);
+        team.run(5);
+    }
+    team.add_node(SimDisk::new(9));
+    (0..2).for_each(|node| team.restart(node));
+    let kept = team.write(0, ALL, "", b"in its time");
+    let [pruned, kept] =
+        [pruned, kept].map(|receipt| team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap());
+    team.run(30);
+    let told = &team.notices[0];
+    assert!(told.contains(&Notice::Expired(pruned)) && told.contains(&Notice::Replicated(kept)), "{told:?}");
+}
+
+/// Node 0 writes a key at 20 Hz.
+fn rewrite(team: &mut Script, versions: Range<u32>) -> Vec<rille_core::Receipt> {
+    let write = |version: u32| {
+        (0..24).for_each(|_| team.step());
+        team.write(0, LATEST, "battery", &version.to_le_bytes())
+    };
+    versions.map(write).collect()
+}
+
+#[test]
+fn waits_on_a_busy_key_end_while_it_is_being_rewritten() {
+    let mut team = Script::new(3, None);
+    team.cut = vec![(0, 2), (2, 0)];
+    team.run(5);
+    let mut calls = Vec::new();
+    for receipt in rewrite(&mut team, 0..30).split_off(25) {
+        let node = &mut team.nodes[0];
+        calls.push(node.wait_replicated(team.now, receipt.clone()).unwrap());
+        calls.extend([1, 2].map(|to| node.wait_received(team.now, receipt.clone(), NodeId(to)).unwrap()));
+    }
+    rewrite(&mut team, 30..400);
+    calls.retain(|call| !team.notices[0].contains(&Notice::Replicated(*call)));
+    assert_eq!(calls, []);
+}

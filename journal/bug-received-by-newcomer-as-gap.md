@@ -1,0 +1,25 @@
+# `wait_received` said True for a newcomer that had only a gap
+
+## Who found it
+A model tester of histories, and one of claims (`received-by-newcomer-after-pruning`).
+
+## How it showed
+A newcomer skipped what its neighbours had pruned, and acknowledged it. The origin's wait for that node ended True.
+
+## Cause
+`skip_pruned` assumed that the node had once held the bytes, and `judge_record` asked only whether the origin had the record.
+
+## Fix
+`skip_pruned` marks the bytes as skipped, as in [the dropped base](bug-delta-on-deleted-base.md). A named wait there, or within a
+delta's reach behind it, asks that node, and ends `expired` if it has a gap. So does a named wait for an earlier boot's record in a
+run with losses, which took any neighbour's word.
+
+The newcomer still gives the bytes up after 30 s although their origin, which is away, may hold them. Waiting for the origin would
+block the stream, and every node's pruning of it, for as long as the origin is away. In a chain it would never end, because
+neighbours do not pass on what they have pruned.
+
+## Cost
+A named wait for a node that has lost its disk now ends `expired` too, if it has skipped the record since.
+
+## Test
+`a_newcomer_has_not_received_what_was_pruned_before_it_came` in `crates/core/tests/calls/waits.rs`.
