@@ -14,6 +14,9 @@ const WINDOW: u8 = 64;
 const DELTA: u8 = 128;
 /// A delta that is not smaller than this share of the whole payload is not worth the longer read.
 const MOST_DELTA_PERCENT: usize = 85;
+/// A chain is stored whole if its base goes, and in a copy. Beyond this it must not be longer than its plain payload,
+/// by which a record's size is limited and its room is counted.
+const FREE_CHAIN_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Payload {
@@ -70,7 +73,8 @@ impl Base {
                 return Err(whole);
             }
         }
-        Ok(Payload::coded(rille_codec::chain(links.into_iter().chain([&delta[..]]))))
+        let chain = Payload::coded(rille_codec::chain(links.into_iter().chain([&delta[..]])));
+        if chain.is_oversized(bytes.len()) { Err(rille_codec::encode(bytes)) } else { Ok(chain) }
     }
 }
 
@@ -90,6 +94,15 @@ impl Payload {
 
     fn coded(bytes: Vec<u8>) -> Self {
         Self { bytes: bytes.into(), compressed: true }
+    }
+
+    fn is_oversized(&self, plain_len: usize) -> bool {
+        self.compressed && self.bytes.len() > plain_len.max(FREE_CHAIN_BYTES)
+    }
+
+    /// The plain payload, if this is a longer chain than any node would read. Versions up to 0.4.0 let chains grow so.
+    pub(super) fn flattened(&self) -> Option<Self> {
+        self.is_oversized(MAX_RECORD_BYTES).then(|| self.clone().open().map(Self::plain))?
     }
 
     fn tag(&self) -> Option<u8> {

@@ -60,9 +60,12 @@ fn checksum(name: &RunName, offset: u64, bytes: &[u8]) -> [u8; 4] {
 /// Adds to `out` the bytes of `content` at `offset` of a run.
 pub fn encode(name: &RunName, offset: u64, content: &Content, out: &mut Vec<u8>) {
     let Content { key, version, payload } = content;
+    let flat = payload.flattened();
+    let payload = flat.as_ref().unwrap_or(payload);
     let keyed = *version > 0 || !key.is_empty();
     let label_len = if keyed { varint_len(key.len() as u64) + key.len() + varint_len(*version) } else { 0 };
     let (start, body_len) = (out.len(), label_len + payload.bytes.len());
+    debug_assert!(body_len <= MAX_BODY_BYTES, "no node could read this record");
     let flags = u64::from(keyed) * KEYED + u64::from(payload.compressed) * COMPRESSED;
     out.reserve(body_len + MAX_HEAD_BYTES);
     out.put_varint((body_len as u64) << 2 | flags);
@@ -132,11 +135,33 @@ pub fn decode(name: &RunName, offset: u64, bytes: &Bytes) -> Decoded {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
     use rille_types::{BootId, NodeId, TypeId};
 
     use super::*;
 
     const NAME: RunName = RunName { kind: TypeId(0), origin: NodeId(3), boot: BootId([1, 2, 3, 4, 5, 6]) };
+
+    #[test]
+    fn a_chain_that_is_too_long_to_be_read_is_stored_plain() {
+        let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+        let mut map = vec![0u8; 3 << 20];
+        let (first, mut deltas) = (Payload::code(&map, None).unwrap().0, Vec::<Bytes>::new());
+        while deltas.iter().map(Bytes::len).sum::<usize>() <= MAX_BODY_BYTES {
+            let old = map.clone();
+            map[..2 << 20].fill_with(|| rng.random_range(0..64));
+            deltas.push(rille_codec::encode_delta(&map, &old).unwrap().into());
+        }
+        let mut bytes = Vec::new();
+        encode(
+            &NAME,
+            0,
+            &Content { key: String::new(), version: 0, payload: first.with_deltas(&deltas) },
+            &mut bytes,
+        );
+        let Decoded::Whole(stored, _) = decode(&NAME, 0, &bytes.into()) else { panic!("it does not decode") };
+        assert!(stored.payload == Payload::plain(map.into()));
+    }
 
     #[test]
     fn a_record_decodes_only_whole_and_in_its_own_place() {

@@ -309,3 +309,21 @@ fn a_delta_beyond_a_backup_waits_for_its_base_in_another_run() {
     let got = team.drain(2, subscription).into_iter().map(|event| event.record.unwrap().payload);
     assert!(got.eq(&versions[1..]));
 }
+
+#[test]
+fn a_write_that_loses_its_base_takes_no_more_room_than_its_payload() {
+    let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+    let mut map: Vec<u8> = (0..200_000).map(|_| rng.random_range(0..32)).collect();
+    let mut team = coding_team(2, None);
+    write_slowly(&mut team, LATEST, std::slice::from_ref(&map));
+    map[..140_000].fill_with(|| rng.random_range(0..32));
+    let write = Write { kind: LATEST, key: "tile".into(), payload: map.clone().into(), after: 0 };
+    let mut batch = Batch::new(&team.team, vec![write]);
+    team.nodes[0].find_bases(team.now, &mut batch);
+    batch.compress();
+    let before = team.write(0, LATEST, "tile", b"flat");
+    let call = team.nodes[0].write_batch(team.now, 1, batch).unwrap();
+    let stored = team.receipts(0, call)[0].id.seq - before.id.seq;
+    assert!(stored <= 200_000, "{stored}");
+    assert!(team.get(0, LATEST, "tile").as_ref() == Some(&map));
+}
