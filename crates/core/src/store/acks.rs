@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rille_log::RunNo;
-use rille_types::NodeId;
+use rille_types::{NodeId, NodeSet};
 
 use super::{Store, table};
 
@@ -15,6 +15,14 @@ impl Store {
             self.unsaved_acks.insert(no);
         }
         changed
+    }
+
+    /// Voids, with the next commit, what all but the origin have acknowledged of a run.
+    pub(super) fn forget_acks(&mut self, no: RunNo) {
+        for node in (self.schema.team.everyone() - NodeSet::of(self[no].name.origin)).iter() {
+            self.set_acked(no, node, 0);
+        }
+        self.save_acks();
     }
 
     /// Acknowledgements are only a memory aid after a restart, so they are saved now and then.

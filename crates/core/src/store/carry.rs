@@ -6,12 +6,14 @@
 //! Invariants:
 //! - A carrier counts what it has let go as done, so that it asks for none of it. That is never saved, and ends when a
 //!   keeper turns out to lack the bytes again.
-//! - So a carrier's acknowledgement proves nothing, and no wait or pruning rests on one.
+//! - So a carrier's acknowledgement proves nothing, and no wait or pruning rests on one. It could pass for a keeper's once
+//!   the type's `to` has changed, so a change voids all that was acknowledged.
+//! - What a node held as a keeper stays when it becomes a carrier, until pruning would take it. The file may be wrong.
 
 use rille_log::RunNo;
 use rille_types::{NodeSet, Policy};
 
-use super::Store;
+use super::{Store, table};
 
 impl Store {
     /// The unretired nodes that are owed a run, with its origin.
@@ -40,12 +42,49 @@ impl Store {
             && self.schema[name.kind].to.is_some_and(|to| !to.contains(self.me))
     }
 
+    /// Follows the changes that the team file has made to the types' recipients.
+    pub(super) fn load_recipients(&mut self) {
+        for kind in self.schema.ids().filter(|kind| self.schema.is_bulk(*kind)).collect::<Vec<_>>() {
+            let (key, def) = (self.type_key(table::RECIPIENTS, kind), &self.schema[kind]);
+            let (before, to) = (table::load::<NodeSet>(&self.log, &key), def.to);
+            if def.policy != Policy::All || before == to {
+                continue;
+            }
+            match to {
+                Some(to) => table::save(&mut self.log, &key, &to),
+                None => self.log.delete(&key),
+            }
+            for no in self.by_kind[kind.index()].clone() {
+                self.forget_acks(no);
+                if self.is_carried(no) && before.is_none_or(|to| to.contains(self.me)) {
+                    let top = self[no].top();
+                    table::save(&mut self.log, &kept_key(no), &top);
+                }
+            }
+        }
+    }
+
+    /// How much of a carried run this node held as a keeper, and still keeps.
+    fn kept(&self, no: RunNo) -> u64 {
+        table::load(&self.log, &kept_key(no)).unwrap_or(0)
+    }
+
+    /// Lets go of that too, if its readers have `passed` it. Returns whether there was any.
+    pub(super) fn prune_kept(&mut self, no: RunNo, passed: u64) -> bool {
+        let may_go = (1..=passed).contains(&self.kept(no));
+        if may_go {
+            self.log.delete(&kept_key(no));
+            self.log.discard(no, 0..self[no].delivered);
+        }
+        may_go
+    }
+
     /// Lets go of what the keepers of a carried run have, and needs again what they have lost.
     pub fn follow_keepers(&mut self, no: RunNo) {
         let delivered = self.acked_by_all(no).min(self[no].end);
         let before = std::mem::replace(&mut self[no].delivered, delivered);
         if delivered > before {
-            self.log.discard(no, 0..delivered);
+            self.log.discard(no, self.kept(no).min(delivered)..delivered);
             self[no].done.insert(0..delivered);
             self[no].settled.insert(0..delivered);
             self.update_rooted(no);
@@ -53,4 +92,8 @@ impl Store {
             self.recount(no);
         }
     }
+}
+
+fn kept_key(no: RunNo) -> Vec<u8> {
+    table::key(table::KEPT, &no.to_be_bytes())
 }

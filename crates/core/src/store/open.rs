@@ -80,6 +80,7 @@ impl Store {
             table::delete_tagged(&mut store.log, table::WRITTEN);
         }
         store.load_runs(damaged);
+        store.load_recipients();
         // Format 1 has no holds, and may have left the writes of a node that was catching up below its lost past.
         let is_behind = blank || damaged || restored || stored_format == Some(1) && store.is_behind();
         store.first_stage = Some(match () {

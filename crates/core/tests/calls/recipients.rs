@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rille_core::{Notice, Refusal};
+use rille_log::SimDisk;
 use rille_types::{NodeId, NodeSet, Policy};
 
 use crate::team::*;
@@ -88,4 +89,57 @@ fn carriers_help_to_give_up_damaged_bytes_that_were_never_sent() {
     assert_eq!(team.history(2, ALL), []);
     team.run(30);
     assert_eq!(team.history(2, ALL), [None, Some(b"the other record".to_vec())]);
+}
+
+/// Stops the team, and starts it with other recipients.
+fn readdress(team: &mut Script, to: &[u8]) {
+    team.team.types[ALL.index()].to = Some(to.iter().copied().map(NodeId).collect());
+    (0..3).for_each(|node| team.restart(node));
+}
+
+#[test]
+fn a_former_carrier_does_not_count_as_having_what_it_has_let_go() {
+    let mut team = addressed(None);
+    let receipt = team.write(0, ALL, "", b"sample");
+    team.run(40);
+    assert!(team.export(1, ALL).iter().all(Option::is_none));
+    team.group(&[0, 2]);
+    readdress(&mut team, &[1]);
+    team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+    team.run(10);
+    assert_eq!(team.notices[0], []);
+
+    team.replace_disk(0, SimDisk::new(9));
+    team.group(&[0, 1, 2]);
+    team.run(30);
+    assert_eq!(team.history(1, ALL), records(["sample"]));
+}
+
+#[test]
+fn a_wrong_list_of_recipients_discards_nothing_that_a_node_has_kept() {
+    let mut team = addressed(None);
+    readdress(&mut team, &[1, 2]);
+    team.write(0, ALL, "", b"sample");
+    team.run(40);
+    for _ in 0..2 {
+        readdress(&mut team, &[2]);
+        team.run(40);
+    }
+    team.group(&[]);
+    readdress(&mut team, &[1, 2]);
+    assert_eq!(team.history(1, ALL), records(["sample"]));
+}
+
+#[test]
+fn a_former_recipient_lets_its_records_go_once_room_is_short() {
+    let mut team = addressed(BUDGET);
+    team.write(0, ALL, "", b"sample");
+    team.run(5);
+    readdress(&mut team, &[1]);
+    team.run(10);
+    assert_eq!(team.export(2, ALL), records(["sample"]));
+    team.in_range[2] = false;
+    team.fill(2);
+    team.run(15);
+    assert!(!team.export(2, ALL).contains(&Some(b"sample".to_vec())));
 }
