@@ -7,6 +7,8 @@
 //! What keeps a base from going while it is needed is in [`pins`](super::pins) for `latest` types, and in
 //! [`is_window_passed`](Store::is_window_passed) for `all` types. [`chains`](super::chains) chooses the bases.
 
+use std::ops::Range;
+
 use rille_log::RunNo;
 use serde::{Deserialize, Serialize};
 
@@ -135,21 +137,24 @@ impl Store {
             .map_or(NoBase::NotYet, |_| NoBase::Gone(Some((no, readable_end)))))
     }
 
-    /// Whether no delta can need the `all` record that ends at `end`, once each run may be pruned up to its `limit`.
+    /// Whether no delta can need the `all` record at `place`, once each run may be pruned up to its `limit`.
     ///
     /// Each node prunes by itself, and cannot know which deltas are still to come. So the origin marks each record that
     /// it may build on with a *window*: the boot's bytes after it, up to the next multiple of 2 to the `bits`. All deltas
-    /// of its chain end within that, and the record stays until the whole window could go.
+    /// of its chain end within that, and the record stays until the whole window could go. A record that is longer than the
+    /// rest of its window is never [built on](Self::base_for).
     pub(super) fn is_window_passed(
         &self,
         no: RunNo,
-        end: u64,
+        place: &Range<u64>,
         bits: u8,
         limit: &impl Fn(&Self, RunNo) -> u64,
     ) -> bool {
-        let span = self[no].span_before(end);
-        let end = window_end(span.offset_at(end), bits);
-        if span.position(end) <= span.end {
+        let span = self[no].span_before(place.end);
+        let end = window_end(span.offset_at(place.end), bits);
+        if place.end - place.start > span.position(end) - place.end {
+            return true;
+        } else if span.position(end) <= span.end {
             return span.position(end) <= limit(self, no);
         }
         // The boot ended inside the window, unless a backup has cut it short here.

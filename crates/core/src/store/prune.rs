@@ -76,7 +76,7 @@ impl Store {
             let may_go = content
                 .payload
                 .window_bits()
-                .is_none_or(|bits| store.is_window_passed(no, place.end, bits, limit));
+                .is_none_or(|bits| store.is_window_passed(no, &place, bits, limit));
             has_freed |= may_go;
             may_go.then_some(0)
         });

@@ -327,3 +327,16 @@ fn a_write_that_loses_its_base_takes_no_more_room_than_its_payload() {
     assert!(stored <= 200_000, "{stored}");
     assert!(team.get(0, LATEST, "tile").as_ref() == Some(&map));
 }
+
+#[test]
+fn a_streams_last_record_is_pruned_if_it_is_too_large_to_be_a_base() {
+    let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+    let map: Vec<u8> = (0..800_000).map(|_| rng.random_range(0..32)).collect();
+    let mut team = coding_team(2, BUDGET);
+    team.write(0, ALL, "map", &map);
+    team.run(5);
+    team.in_range[1] = false;
+    team.fill(1);
+    team.run(5);
+    assert!(!team.history(1, ALL).contains(&Some(map)));
+}
