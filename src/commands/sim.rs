@@ -72,7 +72,7 @@ fn setting(text: &str) -> Result<(String, f64), String> {
 }
 
 fn focus(text: &str) -> Result<Focus, &'static str> {
-    text.parse().or(Err("expected `everything` or `disks`"))
+    text.parse().or(Err("expected `everything`, `disks` or `contacts`"))
 }
 
 fn seed_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {

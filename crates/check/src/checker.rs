@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rille_types::{NodeId, Policy, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 
 use crate::facts::Facts;
 use crate::figures::{self, Air, Shares, Tally, Usage};
@@ -87,6 +87,7 @@ impl Checker {
                     p2_replicated::replicated(&self.facts, &mut self.violations, at, &entry);
                     if self.is_latest(id.kind) {
                         self.latest.deletions.note_replicated(&self.facts, &entry);
+                        self.value_held(at, &entry, self.facts.setup.team.everyone());
                     }
                     let with_earlier = p2_replicated::vouches_for_earlier(&self.facts, &entry);
                     self.facts.history.mark_replicated(&entry, with_earlier);
@@ -95,6 +96,9 @@ impl Checker {
             Observation::Received(id, node) => {
                 if let Some(entry) = self.facts.history.find(id) {
                     p2_replicated::received(&self.facts, &mut self.violations, at, &entry, node);
+                    if self.is_latest(id.kind) {
+                        self.value_held(at, &entry, NodeSet::of(node));
+                    }
                 }
             }
             Observation::Expired(id) => {
@@ -180,6 +184,10 @@ impl Checker {
                 self.violations.add(Promise::Service, at, node, || evidence)
             }
         }
+    }
+
+    fn value_held(&mut self, at: Time, entry: &Entry, nodes: NodeSet) {
+        p2_replicated::value_held(&self.facts, &self.latest, &mut self.violations, at, entry, nodes);
     }
 
     fn is_latest(&self, kind: TypeId) -> bool {

@@ -248,6 +248,7 @@ pub struct FaultTable {
     pub sync: Option<DurationText>,
     pub free: Option<u64>,
     pub disk_faults: Option<usize>,
+    pub disk_budget: Option<ByteSize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -277,4 +278,8 @@ pub enum FaultWord {
     Delete,
     ForeignToken,
     AbsurdFloor,
+    DeleteAgain,
+    Mirror,
+    Compare,
+    Budget,
 }

@@ -255,6 +255,10 @@ pub enum Quirk {
     LoseFloors,
     /// The application deletes a `latest` key that it has seen.
     Delete,
+    /// It deletes the key that it last deleted once more.
+    DeleteAgain,
+    /// A further application keeps a copy of the bulk `latest` values from now on.
+    Mirror,
     /// A client subscribes with a token that is not of this team.
     ForeignToken,
     /// A client presents versions that nobody wrote.
@@ -287,6 +291,10 @@ pub enum Trouble {
     Revoke,
     /// Its operator sets the disk faults that the team survives.
     DiskFaults(usize),
+    /// It starts again with this disk budget.
+    Budget(u64),
+    /// It must hold the same bulk `latest` values as its neighbours.
+    Compare,
     /// Its clients do this, as soon as it is running.
     Client(Quirk),
 }

@@ -15,6 +15,7 @@
 mod air;
 mod application;
 mod clock;
+mod comparison;
 mod crew;
 mod judge;
 mod machine;

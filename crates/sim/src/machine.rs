@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
-use rille_check::{NodeChange, Observation, TypeBytes};
+use rille_check::{Digest, NodeChange, Observation, Record, TypeBytes};
 use rille_claims::TaskView;
 use rille_core::{Config, Counters, Node, Status, Tuning};
 use rille_log::Commit;
@@ -13,7 +13,7 @@ use rille_scenario::{Notice, Scenario, Trouble};
 use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 
 use crate::air::Frame;
-use crate::application::{self, Application, Context};
+use crate::application::{self, Application, Context, Versions};
 use crate::clock::Clock;
 use crate::recorder::{Cause, Effect, Path, Recorder};
 use crate::setup::Prepared;
@@ -279,12 +279,20 @@ impl Machine {
 
     /// Shows the checker all `latest` values that the node holds.
     pub fn record_holdings(&mut self, now: Time) {
-        let local = self.clock.monotonic(now);
-        let records =
-            self.process.as_mut().map(|process| application::holdings(&mut process.node, &self.team, local));
-        self.recorder
-            .observe(now, Observation::Holds { node: self.me, records: records.unwrap_or_default() });
+        let records = self.holdings(now).unwrap_or_default();
+        self.recorder.observe(now, Observation::Holds { node: self.me, records });
         self.nudge(now);
+    }
+
+    /// Its lasting `latest` values, without the deletions. `None` while it is not running.
+    pub fn versions(&mut self, now: Time) -> Option<Versions> {
+        let values = self.holdings(now)?.into_iter().filter(|record| record.payload != Digest::DELETION);
+        Some(values.map(|record| ((record.id.kind, record.key, record.id.origin), record.version)).collect())
+    }
+
+    fn holdings(&mut self, now: Time) -> Option<Vec<Record>> {
+        let local = self.clock.monotonic(now);
+        self.process.as_mut().map(|process| application::holdings(&mut process.node, &self.team, local))
     }
 
     /// Ends the boot, if there is one. Returns the commit that was in flight.
@@ -385,7 +393,15 @@ impl Machine {
                 self.tell(NodeChange::Damage, now);
             }
             Trouble::Stall => self.application.stalls += 1,
-            Trouble::Retire | Trouble::Join | Trouble::Revoke | Trouble::DiskFaults(_) => {}
+            Trouble::Budget(bytes) => {
+                self.team = Arc::new(Team { disk_budget: Some(bytes), ..(*self.team).clone() });
+                if self.process.is_some() {
+                    self.power_off(now);
+                    self.power_on(now);
+                }
+            }
+            Trouble::Compare | Trouble::Retire | Trouble::Join | Trouble::Revoke | Trouble::DiskFaults(_) => {
+            }
             Trouble::Client(quirk) => {
                 self.application.quirks.push(quirk);
                 self.nudge(now);

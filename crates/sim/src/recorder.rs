@@ -58,6 +58,8 @@ pub enum Path {
     CursorRepeat,
     EventForLateSubscriber,
     DeletionDelivered,
+    MirrorResumed,
+    NeighboursCompared,
     FloorsLost,
     ForeignToken,
     AbsurdFloor,

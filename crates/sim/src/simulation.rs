@@ -14,10 +14,10 @@ use crate::air::{Air, Arrival, Frame};
 use crate::crew::Crew;
 use crate::judge::Judge;
 use crate::machine::{Machine, Stint};
-use crate::operator;
 use crate::recorder::{Path, PathCounts};
 use crate::setup::{SetupError, prepare};
 use crate::trace;
+use crate::{comparison, operator};
 
 /// All simulated nodes share the codec's cache, and with this much room most tiles are decoded only once.
 const CACHE_BYTES: usize = 256 << 20;
@@ -212,6 +212,9 @@ impl Simulation {
         }
         if !self.scenario.settle.is_zero() {
             self.demand_waits();
+            self.alive()
+                .iter()
+                .for_each(|node| comparison::with_mirror(&mut self.crew, &self.scenario, node, self.now));
         }
         self.record_counters();
         Outcome { paths: self.paths(), report: self.judge.finish(self.now) }
@@ -309,6 +312,9 @@ impl Simulation {
                     }
                     machine.nudge(now);
                 });
+            }
+            Change::Trouble(node, Trouble::Compare) => {
+                comparison::with_neighbours(crew, &self.scenario, node, now)
             }
             Change::Trouble(node, trouble) => crew.with(node, |machine| machine.start_trouble(trouble, now)),
             Change::TroubleOver(node, trouble) => {

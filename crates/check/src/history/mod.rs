@@ -4,7 +4,7 @@
 //! in a delivery. So streams are in the origin's order even if calls overlap, and a write that a crash cut
 //! off is owed to nobody until it turns up.
 //!
-//! No two writes of a stream may have the same key and payload. That is how a record without a receipt, or a copy of
+//! No two writes of a stream may have the same key and payload, but for a deletion after one that has its receipt. That is how a record without a receipt, or a copy of
 //! a `latest` value under another identity, is tied to its write.
 
 mod conditions;
@@ -244,9 +244,15 @@ impl History {
                 Ok(Match { entry, first_sight: None })
             };
         }
+        // A node may delete a key several times, and a copy of such a deletion is known by its version.
+        let is_twin = |entry: &Entry| (entry.write.content, entry.write.version) == (content, record.version);
+        let deletions =
+            (record.payload == Digest::DELETION).then(|| self.stream(id.origin, id.kind).entries());
+        let twin = deletions.into_iter().flatten().find(is_twin);
         let is_its_call = |call: &&mut Call| {
-            (call.origin, call.kind, call.write.content, call.turned_up)
-                == (id.origin, id.kind, content, None)
+            twin.is_none()
+                && (call.origin, call.kind, call.write.content, call.turned_up)
+                    == (id.origin, id.kind, content, None)
         };
         let mut calls = self.open.values_mut().chain(self.cut_off.iter_mut().map(|(_, call)| call));
         if let Some(call) = calls.find(is_its_call) {
@@ -256,7 +262,8 @@ impl History {
             return Ok(Match { entry: self.find(id).expect("it has just been inserted"), first_sight });
         }
         let stream = self.stream(id.origin, id.kind);
-        let entry = { stream.entries().find(|entry| entry.write.content == content) }
+        let entry = twin
+            .or_else(|| stream.entries().filter(|entry| entry.write.content == content).last())
             .ok_or("no application wrote it, or its write was refused")?;
         // Without a receipt, what was seen first may have been the copy.
         let least = if entry.write.saved() == Time::NEVER { record.version } else { u64::MAX };

@@ -3,6 +3,7 @@
 use rille_types::{NodeId, NodeSet, Policy, Time};
 
 use super::p1_saved;
+use super::p4_latest::Latest;
 use crate::facts::Facts;
 use crate::history::Entry;
 use crate::violation::Violations;
@@ -34,6 +35,28 @@ pub fn received(facts: &Facts, violations: &mut Violations, at: Time, entry: &En
     if !entry.write.given.contains(node) && !may_hold {
         violations.add(Promise::P2, at, entry.origin, || {
             format!("was told that {} has {}, but it has not", facts.name(node), facts.describe(entry))
+        });
+    }
+}
+
+/// A wait for a bulk `latest` value ended in "replicated", for one of `nodes`. An application that reads is given the
+/// value, or what has replaced it, once its node has that.
+pub fn value_held(
+    facts: &Facts,
+    latest: &Latest,
+    violations: &mut Violations,
+    at: Time,
+    entry: &Entry,
+    nodes: NodeSet,
+) {
+    let world = &facts.world;
+    if facts.setup.applications_may_lag || facts.expiry(entry.kind).is_some() || !world.losses.is_empty() {
+        return;
+    }
+    let may_hold = |node| !world.now().awake.contains(node) || latest.has_seen(facts, node, entry);
+    if !(nodes - NodeSet::of(entry.origin)).iter().any(may_hold) {
+        violations.add(Promise::P2, at, entry.origin, || {
+            format!("was told that a teammate has {}, which reads an older value", facts.describe(entry))
         });
     }
 }

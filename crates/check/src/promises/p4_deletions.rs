@@ -37,8 +37,8 @@ impl Deletion {
 pub struct Deletions {
     /// For each type and key, its deletions under each version that has been seen.
     by_key: FxHashMap<(TypeId, String), Vec<Deletion>>,
-    /// The slots whose deletions were reported as replicated before any later write.
-    replicated: FxHashSet<u32>,
+    /// The slot and the time of each deletion that was reported as replicated before any later write.
+    replicated: FxHashSet<(u32, Time)>,
 }
 
 impl Deletions {
@@ -67,7 +67,7 @@ impl Deletions {
         if facts.history.is_deletion(entry)
             && facts.history.writes_of(slot as usize).all(|other| other.write.called <= called)
         {
-            self.replicated.insert(slot);
+            self.replicated.insert((slot, called));
         }
     }
 
@@ -76,6 +76,12 @@ impl Deletions {
         let Slot { kind, key, .. } = &facts.history.slots[slot];
         let known = (!self.by_key.is_empty()).then(|| self.by_key.get(&(*kind, key.clone()))).flatten();
         known.into_iter().flatten().map(|deletion| ((deletion.version, deletion.entry.origin), deletion))
+    }
+
+    /// Whether `node`'s application has seen a deletion that covers this version.
+    pub fn has_covered(&self, facts: &Facts, node: NodeId, slot: usize, version: u64) -> bool {
+        self.of(facts, slot)
+            .any(|((deleted, _), deletion)| deleted >= version && deletion.seen.contains_key(&node))
     }
 
     pub fn may_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {
@@ -106,7 +112,7 @@ impl Deletions {
 
     fn survives(&self, facts: &Facts, Entry { write, run, .. }: &Entry) -> bool {
         let mut deletion = facts.history.write_of(write.slot as usize, *run, write.seq);
-        deletion.write.replicated &= self.replicated.contains(&write.slot);
+        deletion.write.replicated &= self.replicated.contains(&(write.slot, write.called));
         !may_be_lost(facts, &deletion)
     }
 }

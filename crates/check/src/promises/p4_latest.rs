@@ -117,6 +117,13 @@ impl Latest {
         self.slots[slot].seen[node.index()].floor.filter(|floor| self.binds(facts, now, (node, slot), floor))
     }
 
+    /// Whether `node`'s application has seen this write, a later version of it, or a deletion that covers it.
+    pub fn has_seen(&self, facts: &Facts, node: NodeId, entry: &Entry) -> bool {
+        let (slot, version) = (entry.write.slot as usize, entry.write.version);
+        self.slots[slot].seen[node.index()].highest >= version
+            || self.deletions.has_covered(facts, node, slot, version)
+    }
+
     pub fn called(&mut self, facts: &Facts, call: &Call) {
         let slots = &facts.history.slots;
         self.slots.resize_with(slots.len(), || Values {

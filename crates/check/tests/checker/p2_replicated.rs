@@ -25,10 +25,23 @@ fn objects_to_losing_a_replicated_write_or_those_before_it_with_one_disk() {
 fn objects_to_losing_a_replicated_value() {
     let mut story = Story::new();
     let value = story.at(1.0).write(A, TILE);
+    // So that B may have the value unread.
+    story.change(B, NodeChange::Pause);
     story.observe(Observation::Replicated(value.id));
+    story.change(B, NodeChange::Resume);
     story.at(2.0).write(A, TILE);
     story.at(4.0).wipe(A);
     story.breaks(Promise::P2, "did not end with a's tile written at 1.000 s");
+}
+
+#[test]
+fn objects_to_a_wait_for_a_value_that_the_teammate_does_not_read() {
+    let mut story = Story::unsettled();
+    let [skipped, newer] = [1.0, 2.0].map(|at| story.at(at).write(A, TILE));
+    story.deliver(&newer, &[B]);
+    story.observe(Observation::Received(skipped.id, B));
+    story.observe(Observation::Received(skipped.id, C));
+    assert_eq!(story.breaks(Promise::P2, "which reads an older value").violation_count, 1);
 }
 
 #[test]

@@ -329,6 +329,7 @@ impl FaultTable {
             ("sync", self.sync.is_some(), self.kind == SlowSync),
             ("free", self.free.is_some(), self.kind == FullDisk),
             ("disk_faults", self.disk_faults.is_some(), self.kind == ChangeDiskFaults),
+            ("disk_budget", self.disk_budget.is_some(), self.kind == Budget),
         ];
         if let Some((key, stated, _)) = keys.into_iter().find(|(_, stated, needed)| stated != needed) {
             return Err(if stated {
@@ -359,6 +360,22 @@ impl FaultTable {
             LoseFloors => FaultKind::Trouble(Trouble::Client(Quirk::LoseFloors)),
             ForeignToken => FaultKind::Trouble(Trouble::Client(Quirk::ForeignToken)),
             AbsurdFloor => FaultKind::Trouble(Trouble::Client(Quirk::AbsurdFloor)),
+            DeleteAgain => FaultKind::Trouble(Trouble::Client(Quirk::DeleteAgain)),
+            Mirror => FaultKind::Trouble(Trouble::Client(Quirk::Mirror)),
+            Compare => FaultKind::Trouble(Trouble::Compare),
+            Budget => match (team.disk_budget, self.disk_budget) {
+                (Some(least), Some(budget)) if budget.as_u64() >= least => {
+                    FaultKind::Trouble(Trouble::Budget(budget.as_u64()))
+                }
+                _ => {
+                    let cause = "a node's budget cannot be below the scenario's `disk_budget`";
+                    return Err(Mistake::new(
+                        "disk_budget",
+                        cause,
+                        "give the scenario the least budget of any node",
+                    ));
+                }
+            },
             Crash => FaultKind::Trouble(Trouble::Crash),
             ClockStep => FaultKind::Trouble(Trouble::ClockStep(self.by.unwrap_or_default().micros / 1000)),
             SlowSync => FaultKind::Trouble(Trouble::SlowSync(length("sync", self.sync.unwrap_or_default())?)),

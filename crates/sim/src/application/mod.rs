@@ -3,6 +3,7 @@
 
 mod joiner;
 mod memory;
+mod mirror;
 mod stranger;
 mod subscriber;
 
@@ -10,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 use std::time::Duration;
 
-use rand::Rng;
 use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, Observation, Outcome, Phase, Request};
 use rille_core::{CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Values, Write};
@@ -20,6 +21,7 @@ use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeId};
 
 use self::joiner::Joiner;
 use self::memory::Memory;
+use self::mirror::Mirror;
 use self::stranger::Stranger;
 use self::subscriber::Subscriber;
 use crate::recorder::{self, Path, Recorder};
@@ -63,6 +65,9 @@ impl Context<'_> {
     }
 }
 
+/// The version of each origin's value of each key.
+pub type Versions = BTreeMap<(TypeId, String, NodeId), u64>;
+
 type Plan<T> = Peekable<Box<dyn Iterator<Item = T> + Send>>;
 
 pub struct Application {
@@ -73,13 +78,18 @@ pub struct Application {
     batch_every: Option<Duration>,
     /// The bulk records for the next batches.
     gathered: Vec<PlannedWrite>,
-    /// The keys that it has deleted. The checker could not tell two deletions of one apart.
+    /// The keys that it has deleted.
     deleted: BTreeSet<(TypeId, String)>,
+    /// The last of them to be saved. Without that receipt, the checker could not tell two deletions of a key apart.
+    last_deleted: Option<(TypeId, String)>,
+    open_deletions: BTreeSet<u64>,
     /// What it is to do at the next chance.
     pub quirks: Vec<Quirk>,
     /// A planted bug.
     withholds_floors: bool,
     joiner: Joiner,
+    /// It starts afresh after a fault of the disk, which may take values that it has.
+    pub mirror: Option<Mirror>,
     stranger: Stranger,
     pub tasks: TaskKeeper,
     memory: Memory,
@@ -113,6 +123,9 @@ impl Application {
             batch_every: scenario.nodes[me.index()].batch_every,
             gathered: Vec::new(),
             deleted: BTreeSet::new(),
+            last_deleted: None,
+            open_deletions: BTreeSet::new(),
+            mirror: None,
             quirks: Vec::new(),
             withholds_floors: false,
             joiner: Joiner::default(),
@@ -140,6 +153,7 @@ impl Application {
             self.memory.lose_floors();
         }
         self.joiner.connect(cx);
+        self.mirror.iter_mut().for_each(|mirror| mirror.connect(cx));
         self.show_quirks(cx);
         self.subscriber.connect(&mut self.memory, cx);
         for receipt in std::mem::take(&mut self.cut_waits) {
@@ -158,6 +172,7 @@ impl Application {
         self.gathered.clear();
         self.subscriber.disconnect();
         self.joiner.disconnect();
+        self.mirror.iter_mut().for_each(Mirror::disconnect);
         self.stranger.disconnect();
     }
 
@@ -183,6 +198,7 @@ impl Application {
         self.memory = Memory::new(self.limited.len(), Token::default());
         self.subscriber.wipe();
         self.joiner = Joiner::default();
+        self.quirks.extend(self.mirror.take().map(|_| Quirk::Mirror));
         self.cut_waits.clear();
         self.tasks.wiped();
     }
@@ -190,6 +206,7 @@ impl Application {
     /// The node's disk has lost some of what it had saved.
     pub fn disk_went_back(&mut self) {
         self.subscriber.forget_acknowledgements();
+        self.quirks.extend(self.mirror.take().map(|_| Quirk::Mirror));
     }
 
     /// The records whose replication it is waiting for.
@@ -222,7 +239,13 @@ impl Application {
                 Quirk::SubscribeNow => self.joiner.join(cx),
                 Quirk::ForeignToken => self.stranger.present_token(&self.memory, &mut self.rng, cx),
                 Quirk::AbsurdFloor => self.stranger.present_floors(&self.memory, &mut self.rng, cx),
-                Quirk::Delete => self.delete(cx),
+                Quirk::Delete => self.delete_new_key(cx),
+                Quirk::DeleteAgain => {
+                    self.last_deleted.take().into_iter().for_each(|(kind, key)| self.delete(kind, key, cx))
+                }
+                Quirk::Mirror => {
+                    self.mirror.insert(Mirror::new(Pcg64Mcg::from_rng(&mut self.rng))).connect(cx)
+                }
                 Quirk::LoseFloors => {
                     self.memory.lose_floors();
                     cx.recorder.count(Path::FloorsLost);
@@ -273,6 +296,7 @@ impl Application {
         if self.subscriber.readable && self.stalls == 0 {
             self.subscriber.drain(&mut self.memory, cx);
             self.joiner.drain(cx);
+            self.mirror.iter_mut().for_each(|mirror| mirror.drain(cx));
             self.stranger.drain(cx);
             heard = true;
         }
@@ -323,11 +347,16 @@ impl Application {
         self.follow_write(batch[0].kind, calls, outcome, cx);
     }
 
-    fn delete(&mut self, cx: &mut Context) {
+    fn delete_new_key(&mut self, cx: &mut Context) {
         let Some(kind) = lasting_latest(cx.team).choose(&mut self.rng) else { return };
         let key = self.memory.draw_key(kind, &mut self.rng).map(str::to_owned);
         let Some(key) = key.filter(|key| self.deleted.insert((kind, key.clone()))) else { return };
+        self.delete(kind, key, cx);
+    }
+
+    fn delete(&mut self, kind: TypeId, key: String, cx: &mut Context) {
         let (call, node, payload) = (cx.recorder.new_call(), cx.me, Digest::DELETION);
+        self.open_deletions.insert(call);
         cx.observe(Observation::WriteCalled {
             call,
             node,
@@ -390,6 +419,9 @@ impl Application {
             id: recorder::record_id(receipt.id),
             version: receipt.version,
         });
+        if self.open_deletions.remove(&call) {
+            self.last_deleted = Some((receipt.id.kind, receipt.key.clone()));
+        }
         let definition = &cx.team.types[receipt.id.kind.index()];
         if definition.policy != Policy::All {
             self.memory.see(receipt.id, &receipt.key, receipt.version, false);

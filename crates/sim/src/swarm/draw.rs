@@ -8,26 +8,16 @@ use rand_pcg::Pcg64Mcg;
 use rille_scenario::{HEADER_BYTES, Scenario};
 
 use super::Focus;
+use super::contacts::QUIET;
 use super::deadline::deadline_is_possible;
 
 /// The scenario file of the swarm's case `seed`.
 pub fn swarm_case(focus: Focus, seed: u64) -> String {
     let mut draw = Draw::new(focus, seed);
-    draw.radio();
-    draw.nodes();
-    if !draw.is_spaced {
-        draw.links();
-    }
-    draw.types();
-    draw.claims();
     match focus {
-        _ if draw.is_spaced => draw.spaced_disk_faults(),
-        Focus::Everything => draw.faults(),
-        Focus::Disks => draw.disk_faults(),
+        Focus::Everything | Focus::Disks => draw.anything(),
+        Focus::Contacts => draw.calm_team(),
     }
-    draw.aside(Draw::clients);
-    draw.aside(Draw::operators);
-    draw.aside(Draw::tiles);
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
     format!("check_deadline = {}\n{text}", deadline_is_possible(&scenario))
@@ -130,6 +120,49 @@ impl Draw {
         }
     }
 
+    fn anything(&mut self) {
+        self.radio();
+        self.nodes();
+        if !self.is_spaced {
+            self.links();
+        }
+        self.types();
+        self.claims();
+        match self.focus {
+            _ if self.is_spaced => self.spaced_disk_faults(),
+            Focus::Everything => self.faults(),
+            _ => self.disk_faults(),
+        }
+        self.aside(Self::clients);
+        self.aside(Self::operators);
+        self.aside(Self::tiles);
+    }
+
+    /// Its radio leaves no excuse for a slow answer, and its nodes sleep only before the quiet time.
+    fn calm_team(&mut self) {
+        self.theme = if self.chance(0.15) { Theme::Budget } else { Theme::Mixed };
+        (self.size, self.disk_faults) = (self.one_of([2, 3, 4, 4, 5, 5]), 1);
+        self.duration = self.any_scale(15.0..=150.0).round() + QUIET;
+        self.rate_bps = if self.theme == Theme::Budget { 20e6 } else { self.one_of([100e3, 250e3, 1e6]) };
+        (self.mtu, self.overhead, self.broadcast) = (1500, 100e-6, self.chance(0.7));
+        self.table("[radio]");
+        self.set("rate_bps", self.rate_bps);
+        self.set("frame_overhead_us", 100);
+        self.set("broadcast", self.broadcast);
+        let loss = self.one_of([0.0, 0.1]);
+        self.set_share("loss", loss);
+        for node in 0..self.size {
+            self.table("[[node]]");
+            self.set("name", name(node));
+            let (has_cursor, is_ahead) = (self.chance(0.25), self.chance(0.1));
+            self.set("cursor", has_cursor);
+            if is_ahead {
+                self.set("clock", "{ offset = \"60s\" }");
+            }
+        }
+        self.contacts();
+    }
+
     /// The values that the tables so far give to `key`.
     pub fn values_of(&self, key: &str) -> impl Iterator<Item = &str> {
         self.tables.lines().filter_map(move |line| line.strip_prefix(key)?.strip_prefix(" = "))
@@ -206,7 +239,8 @@ impl Draw {
             self.disk_faults
         );
         if self.theme == Theme::Budget {
-            head += &format!("disk_budget = \"{} MiB\"\n", self.rng.random_range(4..=6));
+            let most = if self.focus == Focus::Contacts { 4 } else { 6 };
+            head += &format!("disk_budget = \"{} MiB\"\n", self.rng.random_range(4..=most));
         }
         head
     }

@@ -9,14 +9,16 @@ pub enum Focus {
     Everything,
     /// Small teams with little traffic, whose disks are lost, restored and damaged again and again.
     Disks,
+    /// Small teams that meet briefly behind backlogs, sleep, rewrite and delete a few keys, and may stay apart.
+    Contacts,
 }
 
 impl Focus {
-    /// The value for this focus, of the two.
-    pub(super) fn pick<T>(self, everything: T, disks: T) -> T {
+    /// The value for this focus: one for the widest, and one for those with small cases.
+    pub(super) fn pick<T>(self, everything: T, small: T) -> T {
         match self {
             Self::Everything => everything,
-            Self::Disks => disks,
+            Self::Disks | Self::Contacts => small,
         }
     }
 

@@ -62,7 +62,7 @@ impl Draw {
     }
 
     /// Addresses one type in five to a few nodes.
-    fn recipients(&mut self) {
+    pub fn recipients(&mut self) {
         if self.chance(0.2) {
             let count = self.rng.random_range(1..=self.size.min(3));
             let nodes = self.some_nodes(count);
