@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 
+use crate::bad_blocks::{BadBlocks, OnError};
 use crate::format::{self, CHECKPOINTS, FIRST_FRAME, Scan, Span};
 use crate::write::CHECKPOINT_SALT;
 use crate::{Disk, Log, OpenError, RunNo};
@@ -81,7 +82,9 @@ impl Checker<'_> {
         let bytes = match self.disk.open(file) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             opened => {
-                opened.and_then(|opened| opened.forget_cache().and_then(|()| format::read_whole(&*opened)))?
+                let opened = opened?;
+                opened.forget_cache()?;
+                BadBlocks::default().read_whole(&*opened, OnError::Skip)?
             }
         };
         self.report.file_bytes += bytes.len() as u64;

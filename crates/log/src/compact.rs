@@ -42,7 +42,8 @@ impl Log {
     fn next_step(&self) -> Option<(Step, &Segment)> {
         let share = if self.room() < 2 * self.reserve() { SHARE_KEPT_WHEN_SHORT } else { SHARE_KEPT };
         let room = self.room_for_upkeep();
-        self.store.catalog.wasteful(share).filter(|segment| segment.name.number < self.covered).find_map(
+        let is_ready = |number| number < self.covered && !self.failed.segments.contains(&number);
+        self.store.catalog.wasteful(share).filter(|segment| is_ready(segment.name.number)).find_map(
             |segment| {
                 if segment.share_kept(segment.live) <= share && u64::from(segment.live) <= room {
                     Some((Step::Evacuate, segment))
@@ -66,6 +67,9 @@ impl Log {
             Step::Evacuate => self.evacuate(&segment),
         };
         self.drop_lost();
+        if compaction.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::InvalidData) {
+            self.failed.segments.insert(segment.name.number);
+        }
         compaction.unwrap_or_default()
     }
 

@@ -19,12 +19,14 @@
 //!
 //! `docs/disk-format.md` describes the files, and the faults that they survive.
 
+mod bad_blocks;
 mod check;
 mod commit;
 mod compact;
 mod disk;
 mod format;
 mod open;
+mod retry;
 mod room;
 mod runs;
 mod staged;
@@ -38,6 +40,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use bad_blocks::RETRY_PAUSE;
 pub use check::{Damage, Loss, Report, check};
 pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, SimDisk};
 use format::{Entry, SegmentNo};
@@ -66,12 +69,19 @@ pub enum OpenError {
         /// Its version.
         version: u32,
     },
+    /// Reads of a file keep failing, in so much of it that the fault may lie elsewhere than in its blocks.
+    #[error(
+        "cannot read {0}: {1}; nothing was changed, so check the disk and start again. If the file stays unreadable, \
+         replace it with what `ddrescue` saves of it, and teammates refill the rest"
+    )]
+    Unreadable(String, io::Error),
     /// Two segments have the same number.
     #[error("{0} and {1} belong to different logs; restore a backup into an empty directory")]
     Mixed(String, String),
 }
 
-/// Bytes could not be read. The log has taken what is damaged out of [`Log::held`].
+/// Bytes could not be read. The log has taken what is damaged out of [`Log::held`]. If they are all still held, the disk
+/// has failed for now: see [`Log::retry_reads`].
 #[derive(Debug, thiserror::Error)]
 #[error("stored bytes are damaged or missing")]
 pub struct Unreadable;
@@ -94,6 +104,7 @@ pub struct Log {
     /// The keys that opening found put after the last commit that it had to skip.
     put_since_damage: BTreeSet<Vec<u8>>,
     damaged_runs: BTreeSet<RunNo>,
+    failed: retry::Failed,
     /// See [`describe_runs_by`](Self::describe_runs_by).
     run_tag: Option<u8>,
 }
@@ -201,7 +212,8 @@ impl Log {
             if next < staged.start {
                 // An error, such as a lack of file descriptors, fails the read without condemning the bytes.
                 let stored = RangeSet::from_iter(std::iter::once(next..staged.start));
-                intact &= self.store.read(run, stored, search, &mut sink).unwrap_or(false);
+                let outcome = self.store.read(run, stored, search, &mut sink);
+                intact &= outcome.inspect_err(|error| self.failed.note_read(run, error)).unwrap_or(false);
             }
             if !bytes.is_empty() {
                 sink(Chunk { offset: staged.start, bytes, wall_ms: 0 });

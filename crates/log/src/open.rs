@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use crate::bad_blocks::{BadBlocks, OnError};
 use crate::format::{
     self, CHECKPOINTS, Entry, FIRST_FRAME, NEW_CHECKPOINTS, Salt, Scan, SegmentName, SegmentNo, Span,
     keep_newest, proof_of_sync,
 };
+use crate::retry::Failed;
 use crate::room::{Limits, Usage};
 use crate::runs::Runs;
 use crate::staged::Staged;
-use crate::store::{Catalog, Store, Tail};
+use crate::store::{Catalog, Files, Store, Tail};
 use crate::write::{Checkpoint, CheckpointCopy, Reserve, TailFile, Writer};
 use crate::{Disk, Log, OpenError, witness};
 
@@ -77,8 +79,9 @@ impl Log {
         log.note_skipped(covered > 0 && uncovered.peek().is_none());
         while let Some(name) = uncovered.next() {
             log.note_skipped(name.number != log.store.tail.name.number);
-            let bytes = read_durable(&**disk, &name.file(), access)?;
-            tail_exists = log.replay(name, &bytes, uncovered.peek().is_none())?;
+            let (bytes, bad_blocks) = read_durable(&**disk, &name.file(), access)?;
+            tail_exists = log.replay(name, &bytes, &bad_blocks, uncovered.peek().is_none())?;
+            log.store.files.adopt(name, bad_blocks);
         }
         log.table.take_staged(|entry| checkpoint.record(entry));
 
@@ -96,8 +99,7 @@ impl Log {
         limits: Limits,
         access: Access,
     ) -> Result<(Self, Checkpoint), OpenError> {
-        let [first, second] = CHECKPOINTS.map(|name| read_durable(&**disk, name, access));
-        let (first, second) = (first?, second?);
+        let [first, second] = read_checkpoints(&**disk, access)?;
         let mut copies =
             [CheckpointCopy::parse(CHECKPOINTS[0], &first)?, CheckpointCopy::parse(CHECKPOINTS[1], &second)?];
         copies.sort_by_key(|copy| copy.tail);
@@ -121,12 +123,13 @@ impl Log {
         let table = table.collect();
         catalog.forget_changes();
         let tail = Tail::new(SegmentName { number: checkpoint.covered(), salt: Salt(disk.random()) });
+        let on_error = if access == Access::Write { OnError::Fail } else { OnError::Skip };
         let log = Self {
             disk: disk.clone(),
             runs,
             table,
             staged: Staged::default(),
-            store: Store::new(disk.clone(), catalog, tail),
+            store: Store::new(Files::new(disk.clone(), on_error), catalog, tail),
             writer: None,
             limits,
             usage: Usage::default(),
@@ -135,15 +138,23 @@ impl Log {
             opened_damaged: false,
             put_since_damage: BTreeSet::new(),
             damaged_runs: BTreeSet::new(),
+            failed: Failed::default(),
             run_tag: None,
         };
         Ok((log, checkpoint))
     }
 
     /// Applies a segment's commits. Returns whether it can be appended to.
-    fn replay(&mut self, name: SegmentName, bytes: &[u8], is_last: bool) -> Result<bool, OpenError> {
+    fn replay(
+        &mut self,
+        name: SegmentName,
+        bytes: &[u8],
+        bad_blocks: &BadBlocks,
+        is_last: bool,
+    ) -> Result<bool, OpenError> {
         let header_intact = format::header_is_intact(&name.file(), bytes)?;
-        let scan = if is_last { Scan::growing(name.salt, bytes) } else { Scan::closed(name.salt, bytes) };
+        let scan =
+            if is_last { scan_tail(name.salt, bytes, bad_blocks) } else { Scan::closed(name.salt, bytes) };
         if is_last && !header_intact && scan.end == FIRST_FRAME {
             // Its creation was cut short, unless the checkpoint that follows a creation says otherwise.
             self.note_skipped(self.covered > 0 && name.number == self.covered);
@@ -246,18 +257,43 @@ fn segments_among(files: &[String]) -> Result<BTreeMap<SegmentNo, SegmentName>, 
     Ok(segments)
 }
 
+/// Blocks that cannot be read may have held synced commits, so they are never taken for a torn write. The next commit
+/// goes behind them.
+fn scan_tail<'a>(salt: Salt, bytes: &'a [u8], bad_blocks: &BadBlocks) -> Scan<'a> {
+    let scan = Scan::growing(salt, bytes);
+    match u32::try_from(bad_blocks.end()) {
+        Ok(end) if end > scan.end && !scan.ends_in_proof => Scan::synced_until(salt, bytes, end),
+        _ => scan,
+    }
+}
+
+/// Both copies. One that cannot be read counts as empty, if the other is intact.
+fn read_checkpoints(disk: &dyn Disk, access: Access) -> Result<[Vec<u8>; 2], OpenError> {
+    match CHECKPOINTS.map(|name| read_durable(disk, name, access).map(|(bytes, _)| bytes)) {
+        [Ok(bytes), Err(OpenError::Unreadable(..))] | [Err(OpenError::Unreadable(..)), Ok(bytes)]
+            if CheckpointCopy::parse("a checkpoint", &bytes)?.is_intact() =>
+        {
+            Ok([bytes, Vec::new()])
+        }
+        [first, second] => Ok([first?, second?]),
+    }
+}
+
 /// What the medium holds of a file, or nothing if there is no such file.
 ///
 /// The page cache may hold more: bytes that a killed process never synced, which are synced here, and bytes
 /// whose fsync failed, which no later fsync will write and which are dropped here.
-fn read_durable(disk: &dyn Disk, name: &str, access: Access) -> io::Result<Vec<u8>> {
+fn read_durable(disk: &dyn Disk, name: &str, access: Access) -> Result<(Vec<u8>, BadBlocks), OpenError> {
+    let mut bad_blocks = BadBlocks::default();
     let file = match disk.open(name) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok((Vec::new(), bad_blocks)),
         file => file?,
     };
     if access == Access::Write {
         file.sync()?;
     }
     file.forget_cache()?;
-    format::read_whole(&*file)
+    let on_error = if access == Access::Write { OnError::Wait(disk) } else { OnError::Skip };
+    let bytes = bad_blocks.read_whole(&*file, on_error);
+    Ok((bytes.map_err(|error| OpenError::Unreadable(name.to_owned(), error))?, bad_blocks))
 }

@@ -98,6 +98,10 @@ impl Bulk {
             if open.is_empty() {
                 break;
             }
+            if cx.store.has_failed_reads(no) {
+                // It would spoil every mix that it is in.
+                continue;
+            }
             let view = &self.views[no as usize];
             if !view.survey.is_fresh(cx.now, setting) {
                 let lacking = self.lacking(cx, no);

@@ -41,7 +41,7 @@ use crate::wire::Sealer;
 use crate::{CallId, Counters, FrameBytes, Notice, SubscriptionId};
 
 /// How often chores are done, and every how many times the slow ones.
-const TICK: Duration = Duration::from_millis(500);
+const TICK: Duration = rille_log::RETRY_PAUSE;
 const SLOW_TICKS: u64 = 60;
 const REPORT_TICKS: u64 = 4;
 
@@ -264,6 +264,10 @@ impl Node {
     }
 
     fn tick(&mut self, now: Time) {
+        let unread = self.store.retry_reads();
+        if !unread.is_empty() {
+            self.runs_grew(now, &unread);
+        }
         self.watch_claims(now);
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));

@@ -97,6 +97,10 @@ impl Node {
                 "this node's disk is empty or old, and it has yet to regain {name:?} from a peer"
             )));
         }
+        let unreadable = || Refusal::CatchingUp(format!("this node's disk fails to read {name:?} just now"));
+        if self.store.has_unread_values(read.kind) {
+            return Err(unreadable());
+        }
         let (page, mut next) = self.store.page(read.kind, first, &wanted);
         let rank = |value: &Current| self.store.rank(*value);
         let on_page =
@@ -148,6 +152,7 @@ impl Node {
                     bytes += record.payload.len() as u64;
                     records.push(record);
                 }
+                None if self.store.has_failed_reads(value.run) => return Err(unreadable()),
                 None if is_local => {}
                 None => {
                     return Err(Refusal::CatchingUp(format!(

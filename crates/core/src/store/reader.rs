@@ -97,7 +97,8 @@ impl Store {
                         return Some(true);
                     }
                 }
-                (!self.events.contains(&super::Event::Damaged(no))).then_some(false)
+                (!self.events.contains(&super::Event::Damaged(no)) && !self.has_failed_reads(no))
+                    .then_some(false)
             }
         }
     }

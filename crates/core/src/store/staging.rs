@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rille_log::RunNo;
+use rille_types::TypeId;
 
 use super::{Event, Run, Staged, Store, table};
 use crate::tempo::Class;
@@ -133,6 +134,25 @@ impl Store {
         let outcome = self.log.read(no, range, &mut bytes);
         self.note_damage();
         outcome.ok().map(|()| bytes)
+    }
+
+    /// Tries again what the disk has failed to read. Returns the runs whose readers must look again.
+    pub fn retry_reads(&mut self) -> Vec<RunNo> {
+        let failed = self.log.retry_reads();
+        self.note_damage();
+        failed.into_iter().filter(|no| self.get(*no).is_some()).collect()
+    }
+
+    /// Whether the disk has just failed to read bytes of a run that it still holds.
+    pub fn has_failed_reads(&self, no: RunNo) -> bool {
+        self.log.has_failed_reads(no)
+    }
+
+    /// Whether such a failure keeps saved values of a type from the table.
+    pub fn has_unread_values(&self, kind: TypeId) -> bool {
+        // A delta's base may lie in another run.
+        self.runs_of(kind).any(|(no, _)| self.has_failed_reads(no))
+            && self.runs_of(kind).any(|(_, run)| run.applied < run.durable())
     }
 
     /// Makes damaged bytes needed again.

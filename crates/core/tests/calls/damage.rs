@@ -1,5 +1,7 @@
 //! Damage must hold up no subscriber and no claim, and cost no value that has a copy.
 
+mod read_errors;
+
 use rille_claims::{Outcome, Request};
 use rille_core::{Notice, Start, Token};
 use rille_log::SimDisk;

@@ -5,6 +5,7 @@ mod sim;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use fs::FsDisk;
 pub use sim::{Archive, SimDisk};
@@ -31,6 +32,8 @@ pub trait Disk: Send + Sync {
     fn free_space(&self) -> io::Result<u64>;
     /// Bits that no writer of payloads can guess. They come from here so that a simulation can seed them.
     fn random(&self) -> u64;
+    /// Blocks between two tries of a read.
+    fn pause(&self, time: Duration);
 }
 
 /// When a file last changed, in Unix nanoseconds modulo 2^64.

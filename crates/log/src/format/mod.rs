@@ -4,7 +4,6 @@ mod entry;
 mod frame;
 mod scan;
 
-use std::io;
 use std::ops::Range;
 
 pub use entry::{Entry, keep_newest};
@@ -12,7 +11,7 @@ pub use frame::{FRAME_BYTES, Frame, FrameWriter, Salt, proof_of_sync};
 pub use scan::Scan;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskFile, OpenError};
+use crate::OpenError;
 
 /// The version of the format that this code reads and writes.
 pub const VERSION: u32 = 1;
@@ -76,20 +75,6 @@ pub fn header_is_intact(file: &str, bytes: &[u8]) -> Result<bool, OpenError> {
         Some(version) => Err(OpenError::Version { file: file.to_owned(), version }),
         None => Ok(false),
     }
-}
-
-/// Reads a whole file. Blocks that the device cannot read come back as zeros, which no checksum accepts.
-pub fn read_whole(file: &dyn DiskFile) -> io::Result<Vec<u8>> {
-    let size = u32::try_from(file.size()?).map_err(|_| io::Error::from(io::ErrorKind::FileTooLarge))?;
-    let mut bytes = vec![0; size as usize];
-    if file.read_at(0, &mut bytes).is_err() {
-        for (block, position) in bytes.chunks_mut(BLOCK as usize).zip((0..).step_by(BLOCK as usize)) {
-            if file.read_at(position, block).is_err() {
-                block.fill(0);
-            }
-        }
-    }
-    Ok(bytes)
 }
 
 /// The room that a file of this size takes.

@@ -3,6 +3,7 @@
 use super::{FIRST_FRAME, Frame, Salt, Span};
 
 /// What a file holds.
+#[derive(Default)]
 pub struct Scan<'a> {
     /// The frames that count, in order.
     pub frames: Vec<Frame<'a>>,
@@ -12,6 +13,8 @@ pub struct Scan<'a> {
     pub end: u32,
     /// Bytes after `end` that an unfinished commit left.
     pub torn_bytes: u32,
+    /// Whether a proof of sync lies at `end`, with nothing behind it.
+    pub ends_in_proof: bool,
 }
 
 impl<'a> Scan<'a> {
@@ -19,7 +22,7 @@ impl<'a> Scan<'a> {
     pub fn closed(salt: Salt, bytes: &'a [u8]) -> Self {
         // Zeros at the end are room that was set aside.
         let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u32 + 1);
-        let mut scan = Self { frames: Vec::new(), damage: Vec::new(), end: FIRST_FRAME, torn_bytes: 0 };
+        let mut scan = Self { end: FIRST_FRAME, ..Self::default() };
         while scan.end < written {
             let position = scan.end;
             if let Some(frame) = Frame::parse(salt, position, &bytes[position as usize..]) {
@@ -41,18 +44,27 @@ impl<'a> Scan<'a> {
     /// A commit starts only once the one before it is synced. So a hole before the start of the last commit
     /// is damage, and a hole in the last commit is a write that never finished.
     pub fn growing(salt: Salt, bytes: &'a [u8]) -> Self {
+        Self::synced_until(salt, bytes, FIRST_FRAME)
+    }
+
+    /// The same if all before `synced` counts as synced, whatever the frames say.
+    pub fn synced_until(salt: Salt, bytes: &'a [u8], synced: u32) -> Self {
         let mut scan = Self::closed(salt, bytes);
-        let last_start = scan.frames.iter().map(|frame| frame.commit_start).fold(FIRST_FRAME, u32::max);
+        if scan.end < synced {
+            scan.damage.push(std::mem::replace(&mut scan.end, synced)..synced);
+        }
+        let starts = scan.frames.iter().map(|frame| frame.commit_start);
+        let last_start = starts.fold(synced.max(FIRST_FRAME), u32::max);
         let last_commit = &scan.frames[scan.frames.partition_point(|frame| frame.span.start < last_start)..];
         let mut next = last_start;
         let mut unbroken = last_commit
             .iter()
             .take_while(|frame| std::mem::replace(&mut next, frame.span.end) == frame.span.start);
         let end = unbroken.find(|frame| frame.ends_commit).map_or(last_start, |frame| frame.span.end);
-        let only_proof_follows =
+        scan.ends_in_proof =
             matches!(last_commit, [proof] if proof.body.is_empty() && proof.span.end == scan.end);
 
-        scan.torn_bytes = if only_proof_follows { 0 } else { scan.end - end };
+        scan.torn_bytes = if scan.ends_in_proof { 0 } else { scan.end - end };
         scan.end = end;
         scan.frames.retain(|frame| frame.span.end <= end);
         scan.damage.retain_mut(|span| {

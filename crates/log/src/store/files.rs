@@ -9,7 +9,8 @@ use lru::LruCache;
 use rustc_hash::FxBuildHasher;
 
 use super::index::{Page, Rows};
-use crate::format::{self, SegmentName, SegmentNo, Span};
+use crate::bad_blocks::{self, BadBlocks, OnError};
+use crate::format::{SegmentName, SegmentNo, Span};
 use crate::{Disk, DiskFile};
 
 const OPEN_FILES: NonZero<usize> = NonZero::new(256).unwrap();
@@ -31,42 +32,56 @@ enum Kind {
     Index,
 }
 
-/// Errors say only that a file could not be opened just now. Missing and unreadable contents are damage, and
-/// come back as zeros for the checksums to find.
+/// Errors say only that a file could not be opened or read just now. Contents that are missing or
+/// [given up](bad_blocks) are damage, and come back as zeros for the checksums to find.
 pub struct Files {
     disk: Arc<dyn Disk>,
     open: LruCache<(SegmentNo, Kind), Arc<dyn DiskFile>, FxBuildHasher>,
     pages: LruCache<(SegmentNo, u32), Rows, FxBuildHasher>,
     cached_bytes: usize,
+    bad_blocks: BTreeMap<SegmentName, BadBlocks>,
+    on_error: OnError<'static>,
     pub in_flight: Option<InFlight>,
     /// Index files that are not on the disk yet.
     pub unwritten: BTreeMap<SegmentName, Arc<Vec<u8>>>,
 }
 
 impl Files {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, on_error: OnError<'static>) -> Self {
         Self {
             disk,
             open: LruCache::with_hasher(OPEN_FILES, FxBuildHasher),
             pages: LruCache::unbounded_with_hasher(FxBuildHasher),
             cached_bytes: 0,
+            bad_blocks: BTreeMap::new(),
+            on_error,
             in_flight: None,
             unwritten: BTreeMap::new(),
         }
     }
 
-    fn file(&mut self, name: SegmentName, kind: Kind) -> io::Result<Option<&dyn DiskFile>> {
+    fn file(&mut self, name: SegmentName, kind: Kind) -> io::Result<Option<Arc<dyn DiskFile>>> {
         let open = || self.disk.open(&if kind == Kind::Index { name.index_file() } else { name.file() });
         match self.open.try_get_or_insert((name.number, kind), open) {
-            Ok(file) => Ok(Some(&**file)),
+            Ok(file) => Ok(Some(file.clone())),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }
     }
 
     fn fill(&mut self, name: SegmentName, kind: Kind, position: u32, buffer: &mut [u8]) -> io::Result<()> {
-        if self.file(name, kind)?.is_none_or(|file| file.read_at(position.into(), buffer).is_err()) {
-            buffer.fill(0);
+        match self.file(name, kind)? {
+            Some(file) if file.read_at(position.into(), buffer).is_ok() => {}
+            Some(file) if kind == Kind::Segment => {
+                self.bad_blocks.entry(name).or_default().read(
+                    &*file,
+                    position.into(),
+                    buffer,
+                    self.on_error,
+                )?;
+            }
+            // An index can be made again.
+            _ => buffer.fill(0),
         }
         Ok(())
     }
@@ -87,7 +102,30 @@ impl Files {
     }
 
     pub fn read_whole(&mut self, name: SegmentName) -> io::Result<Vec<u8>> {
-        self.file(name, Kind::Segment)?.map_or(Ok(Vec::new()), format::read_whole)
+        let Some(file) = self.file(name, Kind::Segment)? else { return Ok(Vec::new()) };
+        self.bad_blocks.entry(name).or_default().read_whole(&*file, self.on_error)
+    }
+
+    /// Takes over what opening has found out about a segment.
+    pub fn adopt(&mut self, name: SegmentName, bad_blocks: BadBlocks) {
+        self.bad_blocks.insert(name, bad_blocks);
+    }
+
+    /// Makes one more try of each segment that fails, if it is still `needed`. Returns whether much of the `tail` does.
+    pub fn retry(&mut self, tail: SegmentName, needed: impl Fn(SegmentNo) -> bool) -> bool {
+        self.bad_blocks.retain(|name, _| *name == tail || needed(name.number));
+        for name in self.failing().collect::<Vec<_>>() {
+            let Ok(Some(file)) = self.file(name, Kind::Segment) else { continue };
+            let disk_reads =
+                || self.disk.open(&tail.file()).is_ok_and(|file| bad_blocks::is_readable(&*file));
+            self.bad_blocks.entry(name).or_default().retry(&*file, disk_reads);
+        }
+        self.bad_blocks.get(&tail).is_some_and(BadBlocks::is_widespread)
+    }
+
+    /// The segments in which a block is being tried.
+    pub fn failing(&self) -> impl Iterator<Item = SegmentName> {
+        self.bad_blocks.iter().filter(|(_, blocks)| blocks.is_failing()).map(|(name, _)| *name)
     }
 
     /// The extents of a page, or `None` if it is damaged.

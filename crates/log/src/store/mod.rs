@@ -17,7 +17,7 @@ pub use index::{OpenIndex, Page};
 use rangemap::RangeSet;
 
 use crate::format::{Entry, FIRST_FRAME, FRAME_BYTES, Frame, Salt, Scan, SegmentName, SegmentNo, Span};
-use crate::{Disk, RunNo, intersect};
+use crate::{RunNo, intersect};
 
 /// The most that one system call fetches.
 const READ_BYTES: usize = 128 << 10;
@@ -82,8 +82,7 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(disk: Arc<dyn Disk>, catalog: Catalog, tail: Tail) -> Self {
-        let files = Files::new(disk);
+    pub fn new(files: Files, catalog: Catalog, tail: Tail) -> Self {
         Self { tail, catalog, files, lost: Vec::new(), suspect: Vec::new(), buffer: Vec::new() }
     }
 

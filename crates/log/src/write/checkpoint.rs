@@ -53,6 +53,10 @@ impl<'a> CheckpointCopy<'a> {
         })
     }
 
+    pub fn is_intact(&self) -> bool {
+        self.intact
+    }
+
     /// Oldest first.
     pub fn entries(&self) -> impl Iterator<Item = Entry<'a>> {
         self.bodies.iter().flat_map(|body| Entry::decode_all(body))

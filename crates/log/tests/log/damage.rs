@@ -8,27 +8,27 @@ use rille_log::{Disk, Log, OpenError, SimDisk, check};
 use crate::crashes::work;
 use crate::model::{Model, SMALL_BUDGET, open, random, read};
 
-fn files(disk: &SimDisk, ending: &str) -> Vec<String> {
+pub fn files(disk: &SimDisk, ending: &str) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.ends_with(ending)).collect()
 }
 
-fn contents(disk: &SimDisk, name: &str) -> Vec<u8> {
+pub fn contents(disk: &SimDisk, name: &str) -> Vec<u8> {
     let file = disk.open(name).unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     bytes
 }
 
-fn overwrite(disk: &SimDisk, name: &str, position: u64, bytes: &[u8]) {
+pub fn overwrite(disk: &SimDisk, name: &str, position: u64, bytes: &[u8]) {
     let file = disk.open(name).unwrap();
     file.write_at(position, bytes).and_then(|()| file.sync()).unwrap();
 }
 
-fn is_clean(disk: &SimDisk) -> bool {
+pub fn is_clean(disk: &SimDisk) -> bool {
     check(Arc::new(disk.clone())).unwrap().is_clean()
 }
 
-fn finish_upkeep(log: &mut Log) {
+pub fn finish_upkeep(log: &mut Log) {
     for _ in 0..200 {
         log.commit(0).unwrap();
     }
@@ -36,7 +36,7 @@ fn finish_upkeep(log: &mut Log) {
 }
 
 /// A log with a history, closed and opened once so that all of it is known to have been synced.
-fn aged(seed: u64) -> (SimDisk, Model) {
+pub fn aged(seed: u64) -> (SimDisk, Model) {
     let disk = SimDisk::new(seed);
     let (model, _) = work(&mut open(&disk, SMALL_BUDGET), Model::new(), 300, &mut random(seed));
     drop(open(&disk, SMALL_BUDGET));
@@ -47,7 +47,7 @@ fn aged(seed: u64) -> (SimDisk, Model) {
 const TILE: u64 = 1300;
 
 /// Tiles in one run, ten to a commit, with a table entry for each commit.
-fn tiles(commits: u64, budget: Option<u64>) -> (SimDisk, Vec<u8>) {
+pub fn tiles(commits: u64, budget: Option<u64>) -> (SimDisk, Vec<u8>) {
     let disk = SimDisk::new(0);
     let (mut log, mut bytes) = (open(&disk, budget), vec![0; (commits * 10 * TILE) as usize]);
     random(0).fill_bytes(&mut bytes);
@@ -60,7 +60,7 @@ fn tiles(commits: u64, budget: Option<u64>) -> (SimDisk, Vec<u8>) {
 }
 
 /// Reads every tile, and inserts again what is lost. Returns how many bytes that was.
-fn refill(log: &mut Log, bytes: &[u8]) -> u64 {
+pub fn refill(log: &mut Log, bytes: &[u8]) -> u64 {
     for (start, tile) in (0..).step_by(TILE as usize).zip(bytes.chunks(TILE as usize)) {
         assert!(read(log, 0, start..start + TILE).is_none_or(|found| found == tile));
     }

@@ -4,4 +4,5 @@ mod crashes;
 mod damage;
 mod files;
 mod model;
+mod read_errors;
 mod room;

@@ -1,6 +1,8 @@
 //! One simulated file: a medium, and a page cache in front of it that behaves like Linux's.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use rand::Rng;
 
@@ -25,6 +27,8 @@ pub struct SimFile {
     /// The lowest unsynced truncation. The medium's bytes from here on are hidden, but not yet gone.
     truncated_to: Option<u64>,
     pages: BTreeMap<usize, Page>,
+    /// Where reads fail, and for how much longer.
+    pub unreadable: Vec<(Range<u64>, Duration)>,
 }
 
 impl SimFile {

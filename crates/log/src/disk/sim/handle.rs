@@ -33,8 +33,12 @@ impl DiskFile for Handle {
 
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<()> {
         let file = lock(&self.file);
-        if position.saturating_add(buffer.len() as u64) > file.size {
+        let end = position.saturating_add(buffer.len() as u64);
+        if end > file.size {
             return Err(ErrorKind::UnexpectedEof.into());
+        }
+        if file.unreadable.iter().any(|(bytes, _)| bytes.start < end && position < bytes.end) {
+            return Err(io::Error::other("simulated read error"));
         }
         file.read(position, buffer);
         Ok(())

@@ -8,8 +8,10 @@ mod spill;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -53,6 +55,8 @@ struct Faults {
     /// Operations that may still succeed before the machine halts.
     halt_in: Option<u64>,
     halted: bool,
+    /// Opens that fail before one succeeds.
+    failing_opens: u64,
 }
 
 struct State {
@@ -217,6 +221,25 @@ impl SimDisk {
         lock(&self.state).faults.fail_sync = true;
     }
 
+    /// Makes reads of a file fail if they touch `bytes`, also after a power cut. They work again once the log has
+    /// [paused](Disk::pause) for `time`, or after [`mend_reads`](Self::mend_reads).
+    pub fn fail_reads(&self, name: &str, bytes: Range<u64>, time: Duration) -> io::Result<()> {
+        let file = lock(&self.state).file(name)?;
+        lock(&file).unreadable.push((bytes, time));
+        Ok(())
+    }
+
+    /// Makes so many opens of a file fail.
+    pub fn fail_opens(&self, count: u64) {
+        lock(&self.state).faults.failing_opens = count;
+    }
+
+    /// Ends all failures of reads and opens.
+    pub fn mend_reads(&self) {
+        self.fail_opens(0);
+        self.pause(Duration::MAX);
+    }
+
     /// Lets this many more writes, syncs and changes of names succeed. All later ones fail without effect,
     /// until [`crash`](Self::crash) or [`resume`](Self::resume).
     pub fn halt_after(&self, operations: u64) {
@@ -287,7 +310,11 @@ impl Disk for SimDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let state = lock(&self.state);
+        let mut state = lock(&self.state);
+        if let Some(left) = state.faults.failing_opens.checked_sub(1) {
+            state.faults.failing_opens = left;
+            return Err(io::Error::other("simulated lack of file descriptors"));
+        }
         Ok(self.handle(&state, state.file(name)?))
     }
 
@@ -341,5 +368,14 @@ impl Disk for SimDisk {
 
     fn random(&self) -> u64 {
         lock(&self.state).random.random()
+    }
+
+    fn pause(&self, time: Duration) {
+        for file in lock(&self.state).names.values() {
+            lock(file).unreadable.retain_mut(|(_, left)| {
+                *left = left.saturating_sub(time);
+                !left.is_zero()
+            });
+        }
     }
 }

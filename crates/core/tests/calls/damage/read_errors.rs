@@ -1,0 +1,66 @@
+//! A read that fails is tried again. It costs no record, and gives no wrong answer meanwhile.
+
+use std::time::Duration;
+
+use rille_core::{Keys, Read, Refusal};
+use rille_log::Disk;
+use rille_types::TypeId;
+
+use crate::team::*;
+
+fn fail_reads(team: &Script, bytes: std::ops::Range<u64>) {
+    let disk = &team.disks[0];
+    for segment in disk.list().unwrap().iter().filter(|name| name.ends_with(".log")) {
+        disk.fail_reads(segment, bytes.clone(), Duration::MAX).unwrap();
+    }
+}
+
+fn is_put_off(team: &mut Script, kind: TypeId) -> bool {
+    let read = Read { kind, keys: Keys::One("key".into()), each_origin: false, floors: Vec::new() };
+    matches!(team.nodes[0].read(team.now, &read), Err(Refusal::CatchingUp(_)))
+}
+
+#[test]
+fn a_minute_of_read_errors_costs_no_record() {
+    let mut team = Script::new(2, None);
+    team.in_range[1] = false;
+    (0..100).for_each(|number| drop(team.write(0, ALL, "", &[number; 1000])));
+    team.write(0, NONE, "key", b"local");
+    fail_reads(&team, 0..u64::MAX);
+    team.in_range[1] = true;
+    team.run(60);
+    assert!(is_put_off(&mut team, NONE));
+
+    team.disks[0].mend_reads();
+    team.run(5);
+    assert_eq!(team.history(1, ALL), (0..100).map(|number| Some(vec![number; 1000])).collect::<Vec<_>>());
+    assert_eq!(team.get(0, NONE, "key").unwrap(), b"local");
+    assert!(team.nodes[0].problems(team.now).is_empty());
+}
+
+#[test]
+fn a_block_that_stays_unreadable_becomes_a_gap_of_its_own_size() {
+    let mut team = Script::new(2, None);
+    team.in_range[1] = false;
+    (0..100).for_each(|number| drop(team.write(0, ALL, "", &[number; 1000])));
+    fail_reads(&team, 40_960..45_056);
+    team.in_range[1] = true;
+    team.run(40);
+    let history = team.history(1, ALL);
+    assert!(history.contains(&None) && history.iter().flatten().count() >= 92, "{}", history.len());
+}
+
+#[test]
+fn a_saved_value_that_could_not_be_read_back_is_never_passed_over() {
+    for kind in [LATEST, NONE] {
+        let mut team = Script::new(2, None);
+        team.run(2);
+        team.write(0, kind, "key", b"old");
+        fail_reads(&team, 0..u64::MAX);
+        team.write(0, kind, "key", b"new");
+        team.disks[0].mend_reads();
+        assert!(is_put_off(&mut team, kind));
+        team.run(1);
+        assert_eq!(team.get(0, kind, "key").unwrap(), b"new");
+    }
+}
