@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rille_core::Node;
-use rille_log::{Disk, FileTimes, FsDisk, remove_witnesses};
+use rille_log::{Disk, FileTimes, FsDisk, void_witnesses};
 use rille_types::{
     Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKey, Transport, parse_toml, read_text_file,
 };
@@ -170,7 +170,7 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<Arc<dyn Disk>> {
 /// Has the log count as put back if the whole directory was moved. Binding the socket in it erases that sign.
 pub(crate) fn notice_move(dir: &NodeDir) -> Result<()> {
     if !FileTimes::of(dir.path())?.are_from_a_write() {
-        remove_witnesses(&*open_disk(dir)?)?;
+        void_witnesses(&*open_disk(dir)?)?;
     }
     Ok(())
 }

@@ -42,15 +42,15 @@ impl Log {
         // The copy outpaces the table's growth, so a rewrite always ends.
         let piece_bytes = self.limits.checkpoint_piece().max(2 * self.table.staged_bytes());
         let repairs = self.opened_damaged && self.wants_seal();
-        let (bytes, seals) = self.encode(wall_ms, &compaction, &mut writer);
-        let bytes = Arc::new(bytes);
+        let (bytes, next_salt) = self.encode(wall_ms, &compaction, &mut writer);
+        let (bytes, seals) = (Arc::new(bytes), next_salt.is_some());
         self.store.files.in_flight =
             Some(InFlight { segment: segment.number, position, bytes: bytes.clone() });
         self.usage.in_flight = bytes.len() as u64;
         let reserve = self.reserve_after(self.usage.in_flight);
         let rewritten = !writer.is_sealing() && writer.checkpoint.copy_table(&self.table, piece_bytes, seals);
         self.seal_soon |= rewritten;
-        let seal = seals.then(|| self.seal(rewritten, &mut writer));
+        let seal = next_salt.map(|salt| self.seal(salt, rewritten, &mut writer));
         // One seal must end before the next begins, so it is not spread out if the new tail fills fast.
         let filled = bytes.len().max(self.store.tail.end as usize) as u64;
         let finishes_seal = repairs || filled >= self.limits.segment / 4;
@@ -61,13 +61,18 @@ impl Log {
         Commit(Box::new((writer, plan)))
     }
 
-    /// The commit's bytes, and whether it is its segment's last.
-    fn encode(&mut self, wall_ms: u64, compaction: &Compaction, writer: &mut Writer) -> (Vec<u8>, bool) {
+    /// The commit's bytes, and the next segment's salt if it is this one's last.
+    fn encode(
+        &mut self,
+        wall_ms: u64,
+        compaction: &Compaction,
+        writer: &mut Writer,
+    ) -> (Vec<u8>, Option<Salt>) {
         let size =
             self.staged_bytes() + compaction.moved.iter().map(|moved| moved.bytes.len()).sum::<usize>();
         let wants_seal = self.wants_seal() && !writer.is_sealing();
         if size == 0 && compaction.removed.is_empty() && !wants_seal {
-            return (Vec::new(), false);
+            return (Vec::new(), None);
         }
         let mut commit = Encoder::new(&mut self.store.tail, Vec::with_capacity(size + size / 64 + 64));
         self.staged.encode(wall_ms, &mut commit);
@@ -80,15 +85,16 @@ impl Log {
         });
         compaction.removed.iter().for_each(|name| commit.push(&Entry::Removed(name.number)));
         let seals = wants_seal || u64::from(commit.end()) >= self.limits.segment && !writer.is_sealing();
-        if seals {
-            commit.push(&Entry::Sealed);
+        let next_salt = seals.then(|| Salt(self.disk.random()));
+        if let Some(salt) = next_salt {
+            [Entry::Sealed, Entry::Next(salt)].iter().for_each(|entry| commit.push(entry));
         }
-        (commit.finish(), seals)
+        (commit.finish(), next_salt)
     }
 
     /// Nothing is staged now, so the snapshot is exactly what the segments up to this one add up to.
-    fn seal(&mut self, everything: bool, writer: &mut Writer) -> Seal {
-        self.store.seal_tail(Salt(self.disk.random()));
+    fn seal(&mut self, next_salt: Salt, everything: bool, writer: &mut Writer) -> Seal {
+        self.store.seal_tail(next_salt);
         let next = self.store.tail.name;
         self.seal_soon = false;
 

@@ -25,6 +25,7 @@ mod commit;
 mod compact;
 mod disk;
 mod format;
+mod mixture;
 mod open;
 mod retry;
 mod room;
@@ -46,7 +47,7 @@ pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, SimDisk};
 use format::{Entry, SegmentNo};
 use rangemap::RangeSet;
 use store::Chunk;
-pub use witness::{Witness, remove_witnesses};
+pub use witness::{Witness, void_witnesses};
 pub use write::{Commit, Committed};
 
 /// The caller's number for a sparse sequence of bytes. Numbers are small and dense.
@@ -75,8 +76,11 @@ pub enum OpenError {
          replace it with what `ddrescue` saves of it, and teammates refill the rest"
     )]
     Unreadable(String, io::Error),
-    /// Two segments have the same number.
-    #[error("{0} and {1} belong to different logs; restore a backup into an empty directory")]
+    /// The files are not all of one history.
+    #[error(
+        "{0} and {1} belong to different logs, as when a backup is copied over existing files; nothing was changed, so \
+         move the log's directory away, and restore the backup into an empty one"
+    )]
     Mixed(String, String),
 }
 

@@ -9,6 +9,7 @@ use crate::format::{
     self, CHECKPOINTS, Entry, FIRST_FRAME, NEW_CHECKPOINTS, Salt, Scan, SegmentName, SegmentNo, Span,
     keep_newest, proof_of_sync,
 };
+use crate::mixture::{self, Ending};
 use crate::retry::Failed;
 use crate::room::{Limits, Usage};
 use crate::runs::Runs;
@@ -32,7 +33,7 @@ impl Log {
         let (mut log, checkpoint, tail_exists) =
             Self::load(&disk, &files, Limits::new(budget), Access::Write)?;
         log.drop_lost();
-        witness::remove_witnesses_if_handled(&*disk, &files)?;
+        witness::void_witnesses_if_handled(&*disk, &files)?;
         log.remove_leftovers(&files);
         let tail = tail_exists.then(|| log.cut_tail()).transpose()?;
         let (reserve, zeros_ahead, free) =
@@ -73,14 +74,21 @@ impl Log {
         let segments = segments_among(files)?;
         let (mut log, mut checkpoint) = Self::from_checkpoint(disk, limits, access)?;
         let covered = checkpoint.covered();
-        let mut tail_exists = false;
+        let has_two_witnesses = witness::count(files) > 1;
+        if has_two_witnesses {
+            log.store.catalog.iter().try_for_each(|segment| mixture::check_sealed(&**disk, segment))?;
+        }
+        let mut last = None;
         let mut uncovered = segments.range(covered..).map(|(_, &name)| name).peekable();
         // The tail is created before the checkpoint that names it.
         log.note_skipped(covered > 0 && uncovered.peek().is_none());
         while let Some(name) = uncovered.next() {
+            last.map_or(Ok(()), |last| mixture::check_order(last, name, has_two_witnesses))?;
             log.note_skipped(name.number != log.store.tail.name.number);
             let (bytes, bad_blocks) = read_durable(&**disk, &name.file(), access)?;
-            tail_exists = log.replay(name, &bytes, &bad_blocks, uncovered.peek().is_none())?;
+            last = log
+                .replay(name, &bytes, &bad_blocks, uncovered.peek().is_none())?
+                .map(|ending| (name, ending));
             log.store.files.adopt(name, bad_blocks);
         }
         log.table.take_staged(|entry| checkpoint.record(entry));
@@ -91,6 +99,7 @@ impl Log {
         }
         let tail = log.store.tail.name.number;
         log.seal_soon |= log.opened_damaged || tail > covered || tail > 0 && checkpoint.needs_everything();
+        let tail_exists = last.is_some_and(|(name, _)| name == log.store.tail.name);
         Ok((log, checkpoint, tail_exists))
     }
 
@@ -144,14 +153,14 @@ impl Log {
         Ok((log, checkpoint))
     }
 
-    /// Applies a segment's commits. Returns whether it can be appended to.
+    /// Applies a segment's commits. Returns how it ends, unless it has yet to be created.
     fn replay(
         &mut self,
         name: SegmentName,
         bytes: &[u8],
         bad_blocks: &BadBlocks,
         is_last: bool,
-    ) -> Result<bool, OpenError> {
+    ) -> Result<Option<Ending>, OpenError> {
         let header_intact = format::header_is_intact(&name.file(), bytes)?;
         let scan =
             if is_last { scan_tail(name.salt, bytes, bad_blocks) } else { Scan::closed(name.salt, bytes) };
@@ -159,16 +168,20 @@ impl Log {
             // Its creation was cut short, unless the checkpoint that follows a creation says otherwise.
             self.note_skipped(self.covered > 0 && name.number == self.covered);
             self.store.tail = Tail::new(name);
-            return Ok(false);
+            return Ok(None);
         }
 
         self.note_skipped(!scan.damage.is_empty());
         let intact_from = scan.damage.last().map_or(0, |span| span.end);
         self.store.tail = Tail::new(name);
-        let mut sealed = false;
+        let mut ending = if scan.ends_in_proof { Ending::Proof } else { Ending::Open };
         for frame in &scan.frames {
             for entry in self.store.tail.entries_of(frame) {
-                sealed |= matches!(entry, Entry::Sealed);
+                match entry {
+                    Entry::Sealed => ending = Ending::Sealed(None),
+                    Entry::Next(salt) => ending = Ending::Sealed(Some(salt)),
+                    _ => {}
+                }
                 if let Entry::Put { key, .. } = entry
                     && self.opened_damaged
                     && frame.span.start >= intact_from
@@ -178,15 +191,17 @@ impl Log {
                 self.apply(entry, &frame.span);
             }
         }
+        let sealed = matches!(ending, Ending::Sealed(_));
         let lost_end = !is_last && !sealed;
         self.note_skipped(lost_end);
         let lost_commits = !scan.damage.is_empty() || lost_end;
         (self.store.tail.end, self.store.tail.damaged) = (scan.end, lost_commits || !header_intact);
-        let growing = is_last && !sealed;
-        if !growing {
-            self.store.seal_tail(Salt(self.disk.random()));
+        match ending {
+            Ending::Sealed(Some(salt)) => self.store.seal_tail(salt),
+            _ if sealed || !is_last => self.store.seal_tail(Salt(self.disk.random())),
+            _ => {}
         }
-        Ok(growing)
+        Ok(Some(ending))
     }
 
     /// Notes whether commits are missing that came after all that have been applied.
@@ -262,7 +277,9 @@ fn segments_among(files: &[String]) -> Result<BTreeMap<SegmentNo, SegmentName>, 
 fn scan_tail<'a>(salt: Salt, bytes: &'a [u8], bad_blocks: &BadBlocks) -> Scan<'a> {
     let scan = Scan::growing(salt, bytes);
     match u32::try_from(bad_blocks.end()) {
-        Ok(end) if end > scan.end && !scan.ends_in_proof => Scan::synced_until(salt, bytes, end),
+        Ok(end) if end > scan.end && !scan.ends_in_proof => {
+            Scan::synced_until(salt, bytes, end.max(scan.end + scan.torn_bytes))
+        }
         _ => scan,
     }
 }

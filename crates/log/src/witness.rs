@@ -10,7 +10,7 @@
 //! Invariants:
 //! - Times are only compared for equality, so a step of the clock is no sign.
 //! - A witness is durable before it is noted, and is removed only after its successor's note, so a power cut is no sign.
-//! - A sign lasts until a new witness has been noted, because the old one is removed before any write could erase it.
+//! - A sign lasts until a new witness has been noted, because the old one is voided before any write could erase it.
 
 use std::io;
 
@@ -20,6 +20,7 @@ use crate::format::SegmentName;
 use crate::{Disk, Log};
 
 const PREFIX: &str = "witness-";
+const VOID: &str = "-void";
 
 /// A file, and when it was made.
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,21 +50,28 @@ impl Log {
 }
 
 /// Has a log that is not open count as put back.
-pub fn remove_witnesses(disk: &dyn Disk) -> io::Result<()> {
-    witnesses(disk)?.try_for_each(|file| disk.remove(&file))?;
+pub fn void_witnesses(disk: &dyn Disk) -> io::Result<()> {
+    // Their number still shows a [mixture](crate::mixture).
+    let mut valid = witnesses(disk)?.filter(|file| !file.ends_with(VOID));
+    valid.try_for_each(|file| disk.rename(&file, &format!("{file}{VOID}")))?;
     disk.sync_names()
 }
 
-/// Removes the witnesses if the directory or the newest of its `files` was last changed by something else than a write.
-pub(crate) fn remove_witnesses_if_handled(disk: &dyn Disk, files: &[String]) -> io::Result<()> {
+/// Voids the witnesses if the directory or the newest of its `files` was last changed by something else than a write.
+pub(crate) fn void_witnesses_if_handled(disk: &dyn Disk, files: &[String]) -> io::Result<()> {
     let segments = files.iter().filter(|file| file.ends_with(".log"));
     let tail = segments.filter(|file| SegmentName::parse(file).is_some()).max();
     for name in tail.map(String::as_str).into_iter().chain(["."]) {
         if !disk.times(name)?.are_from_a_write() {
-            return remove_witnesses(disk);
+            return void_witnesses(disk);
         }
     }
     Ok(())
+}
+
+/// How many of `files` are witnesses, valid or not.
+pub(crate) fn count(files: &[String]) -> usize {
+    files.iter().filter(|file| file.starts_with(PREFIX)).count()
 }
 
 fn witnesses(disk: &dyn Disk) -> io::Result<impl Iterator<Item = String> + use<>> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::{LAST_SEGMENT, SegmentNo};
+use super::{LAST_SEGMENT, Salt, SegmentNo};
 use crate::RunNo;
 use crate::store::Segment;
 
@@ -48,6 +48,8 @@ pub enum Entry<'a> {
     Segment(Cow<'a, Segment>),
     /// In a checkpoint: the first segment that it does not cover.
     Tail(SegmentNo),
+    /// After [`Sealed`](Self::Sealed): the salt of the next segment.
+    Next(Salt),
 }
 
 /// What an entry of a checkpoint is about. A later entry on the same subject replaces it.

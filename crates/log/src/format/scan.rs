@@ -13,7 +13,7 @@ pub struct Scan<'a> {
     pub end: u32,
     /// Bytes after `end` that an unfinished commit left.
     pub torn_bytes: u32,
-    /// Whether a proof of sync lies at `end`, with nothing behind it.
+    /// Whether the last that was written is a proof of sync.
     pub ends_in_proof: bool,
 }
 
@@ -36,6 +36,8 @@ impl<'a> Scan<'a> {
                 _ => scan.damage.push(position..position + 1),
             }
         }
+        scan.ends_in_proof =
+            scan.frames.last().is_some_and(|last| last.body.is_empty() && last.span.end == scan.end);
         scan
     }
 
@@ -61,8 +63,7 @@ impl<'a> Scan<'a> {
             .iter()
             .take_while(|frame| std::mem::replace(&mut next, frame.span.end) == frame.span.start);
         let end = unbroken.find(|frame| frame.ends_commit).map_or(last_start, |frame| frame.span.end);
-        scan.ends_in_proof =
-            matches!(last_commit, [proof] if proof.body.is_empty() && proof.span.end == scan.end);
+        scan.ends_in_proof &= last_commit.len() == 1;
 
         scan.torn_bytes = if scan.ends_in_proof { 0 } else { scan.end - end };
         scan.end = end;

@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod files;
+mod mixtures;
 mod model;
 mod read_errors;
 mod room;
