@@ -151,7 +151,13 @@ fn read_back(log: &mut Log, report: &mut Report) {
     const STEP: u64 = 1 << 20;
     let expected: Vec<_> = log.runs().into_iter().map(|run| (run, log.held(run).clone())).collect();
     // Whatever no index lists goes first, so that the reading is bounded by the files and not by their claims.
-    log.store.suspect.extend(expected.iter().map(|&(run, _)| (run, 0..u64::MAX)));
+    log.drop_lost();
+    for (run, held) in &expected {
+        let mut unlisted = held.clone();
+        if log.store.subtract_stored(*run, &mut unlisted, 0).is_ok() {
+            log.store.lost.extend(unlisted.into_iter().map(|range| (*run, range)));
+        }
+    }
     log.drop_lost();
     for (run, expected) in expected {
         for range in log.held(run).clone() {

@@ -67,7 +67,8 @@ impl Log {
             Step::Evacuate => self.evacuate(&segment),
         };
         self.drop_lost();
-        if compaction.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::InvalidData) {
+        let has_failed = compaction.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::InvalidData);
+        if has_failed || !self.store.suspect.is_empty() {
             self.failed.segments.insert(segment.name.number);
         }
         compaction.unwrap_or_default()

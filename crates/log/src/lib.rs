@@ -46,7 +46,7 @@ pub use check::{Damage, Loss, Report, check};
 pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, SimDisk};
 use format::{Entry, SegmentNo};
 use rangemap::RangeSet;
-use store::Chunk;
+use store::{Chunk, Suspect};
 pub use witness::{Witness, void_witnesses};
 pub use write::{Commit, Committed};
 
@@ -207,35 +207,56 @@ impl Log {
         if range.is_empty() {
             return Ok(());
         }
-        if !covers(self.held(run), &range) {
-            return Err(Unreadable);
-        }
-        let search = self.runs.search_order(run, &range);
-        let (mut next, mut intact) = (range.start, true);
-        for (staged, bytes) in self.staged.within(run, &range).chain([(range.end..range.end, &[][..])]) {
-            if next < staged.start {
-                // An error, such as a lack of file descriptors, fails the read without condemning the bytes.
-                let stored = RangeSet::from_iter(std::iter::once(next..staged.start));
-                let outcome = self.store.read(run, stored, search, &mut sink);
-                intact &= outcome.inspect_err(|error| self.failed.note_read(run, error)).unwrap_or(false);
+        let mut next = range.start;
+        let outcome = loop {
+            if !covers(self.held(run), &range) {
+                return Err(Unreadable);
+            }
+            let outcome = self.visit_from(run, &mut next, range.end, &mut sink);
+            let had_suspects = !self.store.suspect.is_empty();
+            self.drop_lost();
+            if outcome.is_ok() || !had_suspects || !self.store.suspect.is_empty() {
+                break outcome;
+            }
+        };
+        // An error, such as a lack of file descriptors, fails the read without condemning the bytes.
+        let intact = outcome.inspect_err(|error| self.failed.note_read(run, error)).unwrap_or(false);
+        if intact { Ok(()) } else { Err(Unreadable) }
+    }
+
+    /// Passes on held bytes, and moves `next` past them. Returns whether all were intact.
+    fn visit_from(
+        &mut self,
+        run: RunNo,
+        next: &mut u64,
+        end: u64,
+        sink: &mut impl FnMut(Chunk),
+    ) -> io::Result<bool> {
+        let range = *next..end;
+        let (search, mut intact) = (self.runs.search_order(run, &range), true);
+        for (staged, bytes) in self.staged.within(run, &range).chain([(end..end, &[][..])]) {
+            if *next < staged.start {
+                intact &=
+                    self.store.read(run, std::iter::once(*next..staged.start).collect(), search, sink)?;
             }
             if !bytes.is_empty() {
                 sink(Chunk { offset: staged.start, bytes, wall_ms: 0 });
             }
-            next = staged.end;
+            *next = staged.end;
         }
-        self.drop_lost();
-        if intact { Ok(()) } else { Err(Unreadable) }
+        Ok(intact)
     }
 
     /// Stops holding what the store has found to be unreadable.
     fn drop_lost(&mut self) {
-        while let Some((run, range)) = self.store.suspect.pop() {
+        while let Some(suspect) = self.store.suspect.pop() {
             self.seal_soon = true;
-            let mut unfound: RangeSet<_> = self.runs.held_within(run, &range).collect();
-            self.staged.within(run, &range).for_each(|(staged, _)| unfound.remove(staged));
-            if self.store.subtract_stored(run, &mut unfound, 0).is_ok() {
-                self.store.lost.extend(unfound.into_iter().map(|range| (run, range)));
+            match self.unfound(&suspect) {
+                Ok(unfound) => self.store.lost.extend(unfound.into_iter().map(|range| (suspect.run, range))),
+                Err(_) => {
+                    self.store.suspect.push(suspect);
+                    break;
+                }
             }
         }
         for (run, range) in std::mem::take(&mut self.store.lost) {
@@ -244,6 +265,21 @@ impl Log {
                 self.damaged_runs.insert(run);
             }
         }
+    }
+
+    /// The held bytes among the suspects of which no copy is left. One in an older segment counts only where it cannot
+    /// be a dead copy, from before other bytes took the place.
+    fn unfound(&mut self, &Suspect { run, ref ranges, segment }: &Suspect) -> io::Result<RangeSet<u64>> {
+        let mut unfound: RangeSet<_> = ranges.intersection(self.runs.held(run)).collect();
+        for range in ranges.iter() {
+            self.staged.within(run, range).for_each(|(staged, _)| unfound.remove(staged));
+        }
+        self.store.subtract_stored(run, &mut unfound, segment)?;
+        let is_reused = |range: &&Range<u64>| self.runs.may_have_dead_copy(run, range);
+        let reused: Vec<_> = unfound.iter().filter(is_reused).cloned().collect();
+        self.store.subtract_stored(run, &mut unfound, 0)?;
+        unfound.extend(reused);
+        Ok(unfound)
     }
 
     /// Runs that have lost held bytes to damage since the last call. Reads and commits both find damage.

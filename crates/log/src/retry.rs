@@ -26,6 +26,7 @@ impl Log {
     /// Tries again the blocks that have failed, and gives up those that are lost. Call it every
     /// [`RETRY_PAUSE`](crate::RETRY_PAUSE). Returns the runs of which a read has failed since the last call.
     pub fn retry_reads(&mut self) -> Vec<RunNo> {
+        self.drop_lost();
         let store = &mut self.store;
         // A new tail shows whether the disk can read at all.
         self.seal_soon |= store.files.retry(store.tail.name, |number| store.catalog.get(number).is_some());

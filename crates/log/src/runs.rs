@@ -73,11 +73,15 @@ impl Runs {
 
     /// The order in which to search the segments for held bytes.
     pub fn search_order(&self, run: RunNo, range: &Range<u64>) -> Search {
-        let clean = self
-            .runs
-            .get(&run)
-            .is_some_and(|run| run.discarded_below <= range.start && !run.voids.overlaps(range));
-        if clean { Search::OldestFirst } else { Search::NewestFirst { down_to: 0 } }
+        if self.may_have_dead_copy(run, range) {
+            Search::NewestFirst { down_to: 0 }
+        } else {
+            Search::OldestFirst
+        }
+    }
+
+    pub fn may_have_dead_copy(&self, run: RunNo, range: &Range<u64>) -> bool {
+        self.runs.get(&run).is_none_or(|run| range.start < run.discarded_below || run.voids.overlaps(range))
     }
 
     pub fn void(&mut self, run: RunNo, range: Range<u64>) {

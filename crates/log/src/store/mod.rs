@@ -70,14 +70,21 @@ pub enum Search {
     OldestFirst,
 }
 
+/// Bytes that a segment may have had the newest copy of.
+pub struct Suspect {
+    pub run: RunNo,
+    pub ranges: RangeSet<u64>,
+    pub segment: SegmentNo,
+}
+
 pub struct Store {
     pub tail: Tail,
     pub catalog: Catalog,
     pub files: Files,
     /// Bytes that turned out to be unreadable.
     pub lost: Vec<(RunNo, Range<u64>)>,
-    /// Ranges in which some bytes may no longer be found, because a segment was indexed again.
-    pub suspect: Vec<(RunNo, Range<u64>)>,
+    /// Bytes that may no longer be found, because a damaged segment was indexed again.
+    pub suspect: Vec<Suspect>,
     buffer: Vec<u8>,
 }
 
@@ -111,21 +118,33 @@ impl Store {
     /// Builds a sealed segment's index again from whatever is left of the segment.
     pub fn reindex(&mut self, name: SegmentName) -> io::Result<()> {
         let bytes = self.files.read_whole(name)?;
-        let Some(old) = self.remove(name.number) else { return Ok(()) };
+        let Some(old) = self.catalog.get(name.number).cloned() else { return Ok(()) };
         let scan = Scan::closed(name.salt, &bytes);
+        let is_damaged = !scan.damage.is_empty() || scan.end != old.size;
+        for page in old.pages.iter().filter(|_| is_damaged) {
+            let ranges = match self.files.page(name, page) {
+                Ok(Some(rows)) => rows.overlapping(&page.range).map(|extent| extent.range).collect(),
+                _ => std::iter::once(page.range.clone()).collect(),
+            };
+            self.suspect.push(Suspect { run: page.run, ranges, segment: name.number });
+        }
+        self.remove(name.number);
         let mut segment = Tail::new(name);
         for frame in &scan.frames {
             for entry in segment.entries_of(frame) {
-                if let Entry::Data { run, offset, bytes } = entry {
-                    segment.index.add(run, offset..offset + bytes.len() as u64, frame.span.clone());
+                match entry {
+                    Entry::Data { run, offset, bytes } => {
+                        segment.index.add(run, offset..offset + bytes.len() as u64, frame.span.clone());
+                    }
+                    Entry::Discard(run, range) | Entry::Void(run, range) => segment.index.remove(run, &range),
+                    _ => {}
                 }
             }
         }
-        segment.damaged = old.damaged || !scan.damage.is_empty() || scan.end != old.size;
+        segment.damaged = old.damaged || is_damaged;
         segment.end = old.size;
         self.add_sealed(segment);
         self.catalog.reassess(name.number, |segment| segment.doubt = segment.live);
-        self.suspect.extend(old.pages.iter().map(|page| (page.run, page.range.clone())));
         Ok(())
     }
 
@@ -185,6 +204,7 @@ impl Store {
     }
 
     /// Passes on the bytes of `ranges` in order. Returns whether all were intact, and lists the others as lost.
+    /// Passes on none while the run has [suspects](Self::suspect).
     pub fn read(
         &mut self,
         run: RunNo,
@@ -195,6 +215,10 @@ impl Store {
         let lost_before = self.lost.len();
         let mut pieces = Vec::new();
         self.locate(run, &mut ranges, search, |piece| pieces.push(piece))?;
+        if self.suspect.iter().any(|suspect| suspect.run == run) {
+            // A piece may be a dead copy.
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         self.lost.extend(ranges.into_iter().map(|range| (run, range)));
         pieces.sort_unstable_by_key(|piece| piece.wanted.start);
 

@@ -282,3 +282,32 @@ fn an_unknown_version_and_a_mixture_of_logs_are_refused() {
     disk.create("0000000000-0000000000000001.log").unwrap();
     assert!(matches!(Log::open(Arc::new(disk), None), Err(OpenError::Mixed(..))));
 }
+
+#[test]
+fn discarded_bytes_never_stand_in_for_those_that_took_their_place() {
+    fn fill_segment(log: &mut Log) {
+        let end = log.held(1).last().map_or(0, |range| range.end);
+        log.insert(1, end, &[0xee; 600_000]);
+        finish_upkeep(log);
+    }
+    let base = SimDisk::new(0);
+    let mut log = open(&base, Some(16 << 20));
+    log.insert(0, 0, &[1; 30_000]);
+    fill_segment(&mut log);
+    log.discard(0, 10_000..30_000);
+    log.insert(0, 10_000, &[2; 15_000]);
+    fill_segment(&mut log);
+    let (segment, index) = (&files(&base, ".log")[1], &files(&base, ".index")[1]);
+    for (loses_segment, loses_index) in [(true, false), (true, true), (false, true)] {
+        let disk = base.snapshot();
+        if loses_segment { disk.remove(segment) } else { disk.flip_bits(segment, 6000, 1) }.unwrap();
+        if loses_index {
+            disk.remove(index).unwrap();
+        }
+        assert!(check(Arc::new(disk.clone())).unwrap().lost.iter().any(|loss| loss.run == 0));
+        let mut log = open(&disk, Some(16 << 20));
+        assert_eq!(read(&mut log, 0, 10_000..25_000), None);
+        assert_eq!(read(&mut log, 0, 0..10_000), Some(vec![1; 10_000]));
+        assert!(log.take_damaged().contains(&0));
+    }
+}
