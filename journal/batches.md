@@ -27,3 +27,5 @@ so the bytes stay if a damaged commit follows the mark. A crash in the middle of
 therefore leave a part of it, as damage alone can. At first any damage kept the bytes, and seed 3000101 tore a batch with
 a flipped bit that was 12 s older than the batch. The log now says which entries were put after the last commit that it
 skipped, and those marks hold.
+
+[Repeating the marks](bug-crash-and-flip-tear-batch.md) has since replaced that rule.

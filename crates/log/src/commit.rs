@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use crate::compact::{Compaction, Moved};
-use crate::format::{Entry, Salt};
+use crate::format::{Entry, FRAME_BYTES, Salt};
 use crate::staged::Encoder;
 use crate::store::{Chunk, InFlight};
 use crate::write::{Plan, Seal, Snapshot, Writer};
@@ -75,6 +75,10 @@ impl Log {
             return (Vec::new(), None);
         }
         let mut commit = Encoder::new(&mut self.store.tail, Vec::with_capacity(size + size / 64 + 64));
+        // A commit of one frame is lost whole. A longer one must not keep its bytes and lose what they are.
+        let may_be_cut = size > FRAME_BYTES / 2;
+        self.table.take_repeated().filter(|_| may_be_cut).for_each(|entry| commit.push(&entry));
+        let discarded: Vec<_> = self.staged.discarded().filter(|_| may_be_cut).collect();
         self.staged.encode(wall_ms, &mut commit);
         for &Moved { run, offset, ref bytes, wall_ms } in &compaction.moved {
             commit.data(run, Chunk { offset, bytes, wall_ms });
@@ -83,6 +87,9 @@ impl Log {
             commit.push(entry);
             writer.checkpoint.record(entry);
         });
+        for (run, range) in discarded {
+            self.runs.held(run).gaps(&range).for_each(|gap| commit.push(&Entry::Discard(run, gap)));
+        }
         compaction.removed.iter().for_each(|name| commit.push(&Entry::Removed(name.number)));
         let seals = wants_seal || u64::from(commit.end()) >= self.limits.segment && !writer.is_sealing();
         let next_salt = seals.then(|| Salt(self.disk.random()));

@@ -292,12 +292,10 @@ impl Log {
         self.table.put(key, value);
     }
 
-    /// Has the next commit write an entry again, so that it outlives damage to the commit that first wrote it.
+    /// Has an entry, or its absence, outlive damage. The next commit writes it again, at both of its ends if it has
+    /// several frames, and so does the commit after that.
     pub fn repeat(&mut self, key: &[u8]) {
-        if let Some(value) = self.table.get(key).map(<[u8]>::to_vec) {
-            self.table.delete(key);
-            self.table.put(key, &value);
-        }
+        self.table.repeat(key);
     }
 
     /// Says that the entry whose key is `tag` and a run's big-endian number tells what that run's bytes are. Compaction

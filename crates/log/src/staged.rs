@@ -63,6 +63,14 @@ impl Staged {
         }
     }
 
+    /// The ranges that are discarded and not void.
+    pub fn discarded(&self) -> impl Iterator<Item = (RunNo, Range<u64>)> {
+        self.discards.iter().filter_map(|entry| match entry {
+            Entry::Discard(run, range) => Some((*run, range.clone())),
+            _ => None,
+        })
+    }
+
     /// Leaves nothing staged.
     pub fn encode(&mut self, wall_ms: u64, commit: &mut Encoder) {
         std::mem::take(&mut self.discards).iter().for_each(|entry| commit.push(entry));

@@ -22,6 +22,9 @@ pub struct Table {
     /// Keys that the next commit writes, once each however often they changed.
     staged: Vec<Bytes>,
     staged_bytes: usize,
+    /// Keys that were repeated since the last commit, and those that were repeated before it.
+    repeated: Vec<Bytes>,
+    repeated_before: Vec<Bytes>,
 }
 
 impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
@@ -64,6 +67,34 @@ impl Table {
         if let Some(value) = self.values.remove(key) {
             self.stage(key, value.staged.then_some(value.bytes.len()), 0);
         }
+    }
+
+    pub fn repeat(&mut self, key: &[u8]) {
+        self.restage(key);
+        self.repeated.push(Bytes::from_slice(key));
+    }
+
+    fn restage(&mut self, key: &[u8]) {
+        match self
+            .values
+            .get_mut(key)
+            .map(|value| (std::mem::replace(&mut value.staged, true), value.bytes.len()))
+        {
+            Some((true, _)) => {}
+            Some((false, length)) => self.stage(key, None, length),
+            None => self.stage(key, None, 0),
+        }
+    }
+
+    /// Stages once more what the last commit repeated, and returns what this one does.
+    pub fn take_repeated(&mut self) -> impl Iterator<Item = Entry<'_>> {
+        self.repeated.sort_unstable();
+        self.repeated.dedup();
+        for key in std::mem::replace(&mut self.repeated_before, std::mem::take(&mut self.repeated)) {
+            self.restage(&key);
+        }
+        let keys = self.repeated_before.iter();
+        keys.map(|key| self.get(key).map_or(Entry::Delete { key }, |value| Entry::Put { key, value }))
     }
 
     /// `replaced` is the length of the value that was already staged for this key, if any.

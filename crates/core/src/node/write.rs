@@ -22,6 +22,8 @@ const SHORT_COMMIT_BYTES: usize = 1 << 20;
 const QUIET_COMMIT_BYTES: usize = 8 << 20;
 /// A write this small joins the next commit whatever else is in it.
 const SMALL_WRITE_BYTES: usize = 64 << 10;
+/// The least that is left of a write for its last commit, so that a ruined block cannot take all of that.
+const LAST_PIECE_BYTES: usize = 16 << 10;
 
 pub struct Writer {
     queue: VecDeque<Accepted>,
@@ -78,10 +80,10 @@ impl Accepted {
         self.encoded.len() - self.staged
     }
 
-    /// Stages up to `allowed` bytes. Returns how many it did. None of them counts until the last is staged.
+    /// Stages about `allowed` bytes. Returns how many it did. None of them counts until the last is staged.
     fn stage(&mut self, store: &mut Store, allowed: usize) -> usize {
-        let (start, end) = (self.staged, self.staged + allowed.min(self.unstaged()));
-        let is_last = end == self.encoded.len();
+        let is_last = self.unstaged() < allowed + LAST_PIECE_BYTES;
+        let (start, end) = (self.staged, if is_last { self.encoded.len() } else { self.staged + allowed });
         if is_last {
             std::mem::take(&mut self.unfinished).into_iter().for_each(|no| store.finish(no));
         }

@@ -48,6 +48,7 @@ mod unfinished;
 mod upgrade;
 mod versions;
 mod wounds;
+mod written;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, Range};

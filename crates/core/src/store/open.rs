@@ -75,10 +75,7 @@ impl Store {
             unsaved_acks: BTreeSet::new(),
             events: BTreeSet::new(),
         };
-        if damaged {
-            // An own run may have been longer than it looks, so no boot is to continue it.
-            table::delete_tagged(&mut store.log, table::WRITTEN);
-        }
+        super::written::review(&mut store.log);
         store.load_runs(damaged);
         store.load_recipients();
         // Format 1 has no holds, and may have left the writes of a node that was catching up below its lost past.
@@ -137,7 +134,7 @@ impl Store {
             run.end = run.top().max(stored.applied).max(run.last_span().start);
             self.load_given_up(no);
             // Otherwise a next boot could start below what teammates have said, which would then count for its bytes.
-            self[no].end = self[no].end.max(self.furthest_said(no));
+            self[no].end = self[no].end.max(self.furthest_said(no)).max(self.end_before_damage(no));
             // A crash may have come between the two commits that write a page.
             self.touch_last_page(no);
             match self[no].span(0).offset {

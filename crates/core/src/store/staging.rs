@@ -57,8 +57,7 @@ impl Store {
                 self.log.repeat(&self.type_key(table::HEAD, kind));
             }
             if self.is_current(no) {
-                let (key, written) = (self.type_key(table::WRITTEN, kind), (no, self[no].reached));
-                table::save(&mut self.log, &key, &written);
+                self.save_written(no);
             }
             self.repeat_run(no);
         }

@@ -38,6 +38,8 @@ pub const UNFINISHED: u8 = b'u';
 pub const BOOTS: u8 = b'p';
 /// Type number: the run that this disk last wrote to, and where its last whole write ends.
 pub const WRITTEN: u8 = b'n';
+/// Run number: where that was when the log was found damaged.
+pub const WRITTEN_BEFORE_DAMAGE: u8 = b'm';
 /// Type number, origin and boot: a query about a place that a client has presented.
 pub const QUERY: u8 = b'q';
 /// Run number: how long an own run was last heard to be, beyond what this disk had of it.

@@ -1,5 +1,6 @@
 //! Damage must hold up no subscriber and no claim, and cost no value that has a copy.
 
+mod flips;
 mod read_errors;
 
 use rille_claims::{Outcome, Request};
