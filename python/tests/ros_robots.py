@@ -261,7 +261,7 @@ def play_latches(lander: Robot, rover: Robot) -> None:
     publishers.popitem()[1].close()
     rover.start_bridge()
     late_subscriber_gets(*publishers)
-    assert list(stored()) == ["/tf_static"]
+    assert list(stored().values()) == list(publishers)
 
 
 def play_graph(robot: Robot, info: type[IdlStruct]) -> None:

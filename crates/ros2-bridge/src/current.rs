@@ -52,7 +52,7 @@ pub async fn publish(
                     continue;
                 };
                 match outlets.entry((origin, place)) {
-                    Entry::Occupied(vacated) if place > 0 && record.payload.is_empty() => {
+                    Entry::Occupied(vacated) if !route.is_urgent && record.payload.is_empty() => {
                         drop(vacated.remove())
                     }
                     Entry::Vacant(_) if record.payload.is_empty() => {}

@@ -1,8 +1,12 @@
 //! The last message of each publisher of a transient-local `latest` topic, such as `/tf_static`.
 //!
-//! Each publisher has a *place*, which is a key of the type: `/topic`, `/topic#1` and so on. The places in use are
-//! always the first ones, so a lone publisher has the topic's own name, and restarts leave no keys behind. An empty
-//! payload vacates a place. As in ROS, a message goes with its publisher, except that the very last one stays.
+//! Each publisher has a *place*, which is a key of the type: `/topic`, `/topic#1` and so on. An empty payload vacates a
+//! place. As in ROS, a message goes with its publisher, except that the very last one stays. Teammates publish whatever
+//! is written, so only the topic's newest message may move to another place.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 
 /// Far more than robots have. It bounds the keys, and the writers that teammates make for them.
 pub const MAX_PUBLISHERS: usize = 64;
@@ -19,58 +23,73 @@ pub fn place(topic: &str, key: &str) -> Option<usize> {
     }
 }
 
-pub struct Latches<Publisher, Message> {
-    places: Vec<Latch<Publisher, Message>>,
-    /// How many places may have a message in the node.
-    stored: usize,
+/// The payloads to write, in order, each with its place.
+pub type Changes = Vec<(usize, Bytes)>;
+
+pub struct Latches<Publisher> {
+    places: BTreeMap<usize, Latch<Publisher>>,
+    turns: u64,
 }
 
-struct Latch<Publisher, Message> {
-    publisher: Publisher,
-    message: Message,
-    is_stored: bool,
+struct Latch<Publisher> {
+    /// `None` if it has gone, or has not been heard in this run.
+    publisher: Option<Publisher>,
+    message: Bytes,
+    /// Counts this run's messages from 1.
+    turn: u64,
 }
 
-impl<Publisher: Eq, Message: Clone + Eq> Latches<Publisher, Message> {
-    /// `stored`: the places that an earlier run of the bridge has left in the node.
-    pub fn new(stored: usize) -> Self {
-        Self { places: Vec::new(), stored }
+impl<Publisher: Eq> Latches<Publisher> {
+    /// `stored`: what an earlier run of the bridge has left in the node.
+    pub fn new(stored: BTreeMap<usize, Bytes>) -> Self {
+        let latch = |(place, message)| (place, Latch { publisher: None, message, turn: 0 });
+        Self { places: stored.into_iter().map(latch).collect(), turns: 0 }
     }
 
-    pub fn put(&mut self, publisher: Publisher, message: Message) -> Result<(), &'static str> {
-        let place = self.places.iter().position(|latch| latch.publisher == publisher);
-        let latch = Latch { publisher, message, is_stored: false };
-        match place {
-            Some(place) if self.places[place].message == latch.message => {}
-            Some(place) => self.places[place] = latch,
-            None if self.places.len() < MAX_PUBLISHERS => self.places.push(latch),
-            None => return Err("the topic has too many publishers"),
+    pub fn put(&mut self, publisher: Publisher, message: Bytes) -> Result<Changes, &'static str> {
+        let owner = |place: &usize| self.places.get(place).and_then(|latch| latch.publisher.as_ref());
+        let own = self.places.keys().copied().find(|place| owner(place) == Some(&publisher));
+        let free = || (0..MAX_PUBLISHERS).find(|place| owner(place).is_none());
+        let place = own.or_else(free).ok_or("the topic has too many publishers")?;
+        self.turns += 1;
+        self.places
+            .insert(place, Latch { publisher: Some(publisher), message: message.clone(), turn: self.turns });
+        Ok(vec![(place, message)])
+    }
+
+    /// Takes a message that has been put before, maybe in an earlier run.
+    pub fn put_again(&mut self, publisher: Publisher, message: Bytes) -> Result<Changes, &'static str> {
+        if self.places.values().any(|latch| latch.publisher.as_ref() == Some(&publisher)) {
+            return Ok(Vec::new());
         }
-        Ok(())
+        match self.places.values_mut().find(|latch| latch.publisher.is_none() && latch.message == message) {
+            Some(latch) => latch.publisher = Some(publisher),
+            None => return self.put(publisher, message),
+        }
+        Ok(Vec::new())
     }
 
-    /// Gives the place of each publisher that has gone to the one in the last place.
-    pub fn retain(&mut self, is_alive: impl Fn(&Publisher) -> bool) {
-        while self.places.len() > 1
-            && let Some(gone) = self.places.iter().position(|latch| !is_alive(&latch.publisher))
+    /// Vacates the places of publishers that have gone.
+    pub fn retain(&mut self, is_alive: impl Fn(&Publisher) -> bool) -> Changes {
+        for latch in self.places.values_mut() {
+            latch.publisher.take_if(|publisher| !is_alive(publisher));
+        }
+        let is_deserted = self.places.values().all(|latch| latch.publisher.is_none());
+        let newest = self.places.values().map(|latch| latch.turn).max();
+        let gone = |_: &_, latch: &mut Latch<_>| {
+            latch.publisher.is_none() && !(is_deserted && Some(latch.turn) == newest)
+        };
+        let mut changes: Changes =
+            self.places.extract_if(.., gone).map(|(place, _)| (place, Bytes::new())).collect();
+        // A publisher that was started again beside its predecessor gets the topic's own name.
+        if !self.places.contains_key(&0)
+            && let Some((place, latch)) =
+                self.places.extract_if(.., |_, it| it.turn == self.turns.max(1)).last()
         {
-            self.places.swap_remove(gone);
-            if let Some(moved) = self.places.get_mut(gone) {
-                moved.is_stored = false;
-            }
+            changes.extend([(0, latch.message.clone()), (place, Bytes::new())]);
+            self.places.insert(0, latch);
         }
-    }
-
-    /// The places that must be written, in order, with no message for those to vacate.
-    pub fn take_changes(&mut self) -> Vec<(usize, Option<Message>)> {
-        if self.places.is_empty() {
-            return Vec::new();
-        }
-        let vacated = self.places.len()..std::mem::replace(&mut self.stored, self.places.len());
-        let changed = self.places.iter_mut().enumerate().filter_map(|(place, latch)| {
-            (!std::mem::replace(&mut latch.is_stored, true)).then(|| (place, Some(latch.message.clone())))
-        });
-        changed.chain(vacated.map(|place| (place, None))).collect()
+        changes
     }
 }
 
@@ -78,35 +97,49 @@ impl<Publisher: Eq, Message: Clone + Eq> Latches<Publisher, Message> {
 mod tests {
     use super::*;
 
-    fn put(latches: &mut Latches<char, &str>, publisher: char, message: &'static str) {
-        latches.put(publisher, message).unwrap();
+    fn changes<const N: usize>(changes: [(usize, &'static str); N]) -> Changes {
+        changes.map(|(place, message)| (place, message.into())).into()
     }
 
-    #[test]
-    fn each_publisher_keeps_its_place_and_the_last_message_outlives_them_all() {
-        let mut latches = Latches::new(0);
-        for (publisher, message) in [('a', "old"), ('b', "lidar"), ('c', "arm"), ('a', "camera")] {
-            put(&mut latches, publisher, message);
+    fn three() -> Latches<char> {
+        let mut latches = Latches::new(BTreeMap::new());
+        for (publisher, place, message) in
+            [('a', 0, "old"), ('b', 1, "lidar"), ('c', 2, "arm"), ('a', 0, "camera")]
+        {
+            assert_eq!(latches.put(publisher, message.into()), Ok(changes([(place, message)])));
         }
-        assert_eq!(latches.take_changes(), [(0, Some("camera")), (1, Some("lidar")), (2, Some("arm"))]);
-        assert_eq!(latches.take_changes(), []);
-
-        latches.retain(|&publisher| publisher != 'a');
-        assert_eq!(latches.take_changes(), [(0, Some("arm")), (2, None)]);
-        latches.retain(|_| false);
-        assert_eq!(latches.take_changes(), [(0, Some("lidar")), (1, None)]);
-
-        put(&mut latches, 'd', "restarted");
-        latches.retain(|&publisher| publisher == 'd');
-        assert_eq!(latches.take_changes(), [(0, Some("restarted"))]);
+        latches
     }
 
     #[test]
-    fn an_earlier_runs_messages_stay_until_somebody_publishes() {
-        let mut latches = Latches::new(2);
-        assert_eq!(latches.take_changes(), []);
-        put(&mut latches, 'a', "new");
-        assert_eq!(latches.take_changes(), [(0, Some("new")), (1, None)]);
+    fn no_older_message_is_written_again_when_a_publisher_leaves() {
+        let mut latches = three();
+        assert_eq!(latches.retain(|_| true), []);
+        assert_eq!(latches.retain(|&publisher| publisher != 'a'), changes([(0, "")]));
+        assert_eq!(latches.retain(|_| false), changes([(1, "")]));
+    }
+
+    #[test]
+    fn the_last_message_outlives_all_publishers_until_there_is_another() {
+        let mut latches = three();
+        assert_eq!(latches.retain(|_| false), changes([(1, ""), (2, "")]));
+        assert_eq!(latches.put('d', "restarted".into()), Ok(changes([(0, "restarted")])));
+    }
+
+    #[test]
+    fn a_publisher_that_replaces_the_others_gets_the_first_place() {
+        let mut latches = three();
+        latches.put('d', "new".into()).unwrap();
+        let expected = changes([(0, ""), (1, ""), (2, ""), (0, "new"), (3, "")]);
+        assert_eq!(latches.retain(|&publisher| publisher == 'd'), expected);
+    }
+
+    #[test]
+    fn an_earlier_runs_messages_keep_their_places_and_stay_until_somebody_publishes() {
+        let mut latches = Latches::new(changes([(0, "arm"), (1, "lidar")]).into_iter().collect());
+        assert_eq!(latches.retain(|_| true), []);
+        assert_eq!(latches.put_again('b', "lidar".into()), Ok(Vec::new()));
+        assert_eq!(latches.retain(|_| true), changes([(0, "")]));
     }
 
     #[test]

@@ -153,7 +153,9 @@ async fn stored_places(client: &Client, route: &Route, me: &str) -> Result<BTree
             }
             Ok(None) => return Ok(stored),
             // A node that is catching up cannot say, so every place is vacated.
-            Err(Error::CatchingUp(_)) => return Ok([(latches::MAX_PUBLISHERS - 1, Bytes::new())].into()),
+            Err(Error::CatchingUp(_)) => {
+                return Ok((0..latches::MAX_PUBLISHERS).map(|place| (place, Bytes::new())).collect());
+            }
             Err(error) => return Err(error.into()),
         }
     }

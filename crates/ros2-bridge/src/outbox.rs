@@ -2,6 +2,7 @@
 //!
 //! DDS acknowledges a message on arrival, and forgets it with its publisher or the participant. So it waits here.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ pub struct Waiting {
     pub payload: Bytes,
     /// When it arrived, by the clock of records.
     pub arrived: Duration,
-    /// `None` if it only vacates its place.
+    /// `None` if it only vacates a place, or moves.
     pub position: Option<Position>,
 }
 
@@ -43,17 +44,14 @@ pub struct Outbox<'a> {
     bytes: usize,
     turns: u64,
     seen: Positions,
-    latches: Option<Latches<PublisherId, (Bytes, Position)>>,
-    /// What an earlier run has left in the places that this one has not written.
-    stored: BTreeMap<usize, Bytes>,
+    latches: Option<Latches<PublisherId>>,
     pub drops: Drops,
 }
 
 impl<'a> Outbox<'a> {
     /// An earlier run of the bridge has saved the messages up to `saved`, and has left some `stored` in their places.
     pub fn new(route: &'a Route, saved: Positions, stored: BTreeMap<usize, Bytes>) -> Self {
-        let places = stored.last_key_value().map_or(0, |(place, _)| place + 1);
-        let latches = route.has_latches().then(|| Latches::new(places));
+        let latches = route.has_latches().then(|| Latches::new(stored));
         Self {
             route,
             queue: VecDeque::new(),
@@ -61,7 +59,6 @@ impl<'a> Outbox<'a> {
             turns: 0,
             seen: saved,
             latches,
-            stored,
             drops: Drops::default(),
         }
     }
@@ -71,12 +68,15 @@ impl<'a> Outbox<'a> {
         let last = self.seen.of(position.publisher);
         self.seen.advance(position);
         if let Some(latches) = &mut self.latches {
-            // The last one is taken again, since its place may have been vacated.
-            if last.is_none_or(|last| position.number >= last) {
-                if let Err(cause) = latches.put(position.publisher, (payload, position)) {
-                    self.drops.note(&self.route.topic, cause);
-                }
-                self.queue_latches(arrived, last == Some(position.number));
+            let changes = match last.map(|last| position.number.cmp(&last)) {
+                Some(Ordering::Less) => return,
+                Some(Ordering::Equal) => latches.put_again(position.publisher, payload),
+                Some(Ordering::Greater) | None => latches.put(position.publisher, payload),
+            };
+            for (place, payload) in
+                changes.inspect_err(|cause| self.drops.note(&self.route.topic, cause)).unwrap_or_default()
+            {
+                self.push(place, payload, arrived, Some(position));
             }
         } else if last.is_none_or(|last| position.number > last) {
             if self.route.has_backlog() && last.is_some_and(|last| position.number > last + 1) {
@@ -88,19 +88,10 @@ impl<'a> Outbox<'a> {
 
     /// Withdraws the latched messages of publishers that have gone.
     pub fn roll_call(&mut self, alive: &[PublisherId], now: Duration) {
-        if let Some(latches) = &mut self.latches {
-            latches.retain(|publisher| alive.contains(publisher));
-            self.queue_latches(now, false);
-        }
-    }
-
-    fn queue_latches(&mut self, now: Duration, is_repeat: bool) {
-        for (place, message) in self.latches.as_mut().map(Latches::take_changes).unwrap_or_default() {
-            let (payload, position) = message.unzip();
-            let is_stored = self.stored.remove(&place).is_some_and(|stored| Some(stored) == payload);
-            if !(is_repeat && is_stored) {
-                self.push(place, payload.unwrap_or_default(), now, position);
-            }
+        let changes =
+            self.latches.as_mut().map(|latches| latches.retain(|publisher| alive.contains(publisher)));
+        for (place, payload) in changes.unwrap_or_default() {
+            self.push(place, payload, now, None);
         }
     }
 
