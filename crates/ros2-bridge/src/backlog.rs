@@ -15,7 +15,7 @@ use rille_client::{Client, Event, Start, Subscription, Token, proto};
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::ros::{BULK_DEPTH, Subscribers};
+use crate::ros::{DEPTH, Subscribers};
 use crate::routes::Route;
 use crate::state::StateFile;
 use crate::topic::Topic;
@@ -217,7 +217,7 @@ impl Backlog<'_> {
 
 impl Batch {
     fn has_room(&self) -> bool {
-        self.messages.len() < BULK_DEPTH as usize
+        self.messages.len() < DEPTH as usize
             && self.messages.iter().map(Bytes::len).sum::<usize>() < BATCH_BYTES
     }
 }

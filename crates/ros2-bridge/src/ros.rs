@@ -25,9 +25,8 @@ pub type Subscribers = BTreeSet<GUID>;
 
 /// A write that a subscriber holds up for longer is tried again.
 const RELIABLE: Reliability = Reliability::Reliable { max_blocking_time: Duration::from_secs(5) };
-/// Messages of an `all` type that DDS keeps. Few if they are time-sensitive, as they only get older.
-const URGENT_DEPTH: i32 = 10;
-pub const BULK_DEPTH: i32 = 1000;
+/// Messages of an `all` type that DDS keeps. Of a longer burst it may discard some, unsent or unread.
+pub const DEPTH: i32 = 1000;
 
 pub struct Ros {
     _announcement: Box<dyn Any>,
@@ -136,12 +135,7 @@ fn dds_name(topic: &str) -> String {
 
 /// A writer keeps more than this while a reliable subscriber has yet to acknowledge it.
 fn history(route: &Route) -> History {
-    let depth = match (route.policy, route.is_urgent) {
-        (Policy::Latest, _) => 1,
-        (_, true) => URGENT_DEPTH,
-        (_, false) => BULK_DEPTH,
-    };
-    History::KeepLast { depth }
+    History::KeepLast { depth: if route.policy == Policy::Latest { 1 } else { DEPTH } }
 }
 
 fn durability(latched: bool) -> Durability {
