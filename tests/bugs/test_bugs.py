@@ -25,6 +25,7 @@ TRIES = 3
 VARIANTS = [
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-publisher-exit-loses-waiting --latest",
+    "bridge-restart-beside-other-subscriber-loses --echo",
     "bridge-stale-after-own-pause --long",
     "export-mcap-out-of-order --clock",
 ]

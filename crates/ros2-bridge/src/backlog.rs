@@ -6,6 +6,7 @@
 //! A topic that nobody wants must not keep the node from ever pruning. When its patience ends, it notes its place as
 //! *arrears* and lets the cursor go. A subscriber that comes later gets all from there that the node still has.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ pub struct Delivery<'a> {
     pub patience: Duration,
     /// Held for reading from a batch's publication until the cursor has passed it. The bridge stops between those.
     pub turn: &'a RwLock<()>,
+    /// Whether the topic has had a reliable subscriber, so that best-effort ones, which prove nothing, are not enough.
+    pub needs_proof: Cell<bool>,
 }
 
 /// Some of an origin's records.
@@ -131,7 +134,10 @@ impl Delivery<'_> {
     }
 
     fn is_enough(&self, subscribers: &Subscribers) -> bool {
-        subscribers.len() >= self.backlog.route.subscribers.map_or(1, |wanted| wanted.get().into())
+        let has_proof = subscribers.iter().any(|&reader| self.topic.ros.is_reliable(reader));
+        self.needs_proof.update(|needed| needed || has_proof);
+        has_proof == self.needs_proof.get()
+            && subscribers.len() >= self.backlog.route.subscribers.map_or(1, |wanted| wanted.get().into())
     }
 
     /// Waits for subscribers. Past the patience, the cursor moves on meanwhile.
@@ -145,6 +151,9 @@ impl Delivery<'_> {
             return result;
         }
         tracing::info!("{} lacks subscribers, and the node may now prune its messages", self.topic.name);
+        // Best-effort subscribers have waited long enough.
+        self.needs_proof.set(false);
+        self.topic.ros.look_again();
         if arrears.is_none() {
             self.note(arrears, Some(self.backlog.follow().await?.token().clone())).await;
         }

@@ -87,7 +87,16 @@ async fn carry_route(
     let deliveries = teammates.iter().map(async |(origin, name)| {
         let (backlog, topic) = (Backlog { client, route, origin }, Topic::advertise(ros, name, route)?);
         let arrears = bridge.state.file(name, "arrears");
-        Delivery { backlog, topic, arrears, patience: bridge.patience, turn: &bridge.turn }.run().await
+        Delivery {
+            backlog,
+            topic,
+            arrears,
+            patience: bridge.patience,
+            turn: &bridge.turn,
+            needs_proof: false.into(),
+        }
+        .run()
+        .await
     });
     try_join_all(deliveries).await.map(drop)
 }

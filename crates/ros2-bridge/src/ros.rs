@@ -60,7 +60,7 @@ impl Ros {
         let events = listener.as_async_status_stream().inspect(|event| match event {
             Event::RemoteReaderMatched { local_writer, remote_reader } => {
                 self.matches.borrow_mut().insert((*local_writer, *remote_reader));
-                self.matched.notify_waiters();
+                self.look_again();
             }
             Event::ReaderLost { .. } | Event::ParticipantLost { .. } => {
                 let alive = self.readers();
@@ -83,6 +83,11 @@ impl Ros {
         self.matched.notified()
     }
 
+    /// Wakes those that wait for a match.
+    pub fn look_again(&self) {
+        self.matched.notify_waiters();
+    }
+
     fn readers(&self) -> Subscribers {
         self.participant.discovered_readers().iter().map(|it| it.reader_proxy.remote_reader_guid).collect()
     }
@@ -98,10 +103,17 @@ impl Ros {
 
     /// Whether a subscriber does not ask for what was published before it came.
     pub fn is_volatile(&self, reader: GUID) -> bool {
-        self.participant.discovered_readers().iter().any(|it| {
-            it.reader_proxy.remote_reader_guid == reader
-                && matches!(it.subscription_topic_data.qos().durability(), None | Some(Durability::Volatile))
-        })
+        self.qos(reader).is_some_and(|qos| matches!(qos.durability(), None | Some(Durability::Volatile)))
+    }
+
+    /// Whether a subscriber acknowledges messages.
+    pub fn is_reliable(&self, reader: GUID) -> bool {
+        self.qos(reader).is_some_and(|qos| qos.is_reliable())
+    }
+
+    fn qos(&self, reader: GUID) -> Option<QosPolicies> {
+        let mut readers = self.participant.discovered_readers().into_iter();
+        Some(readers.find(|it| it.reader_proxy.remote_reader_guid == reader)?.subscription_topic_data.qos())
     }
 
     /// Subscribes to the robot's own topic. A time-sensitive one leaves out the history, whose age is unknown.

@@ -18,7 +18,7 @@ const MATCHING: Duration = Duration::from_secs(5);
 
 pub struct Topic<'a> {
     pub name: String,
-    ros: &'a Ros,
+    pub ros: &'a Ros,
     route: &'a Route,
     writer: Writer,
     pub drops: Drops,
