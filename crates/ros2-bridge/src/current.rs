@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -12,6 +13,9 @@ use crate::latches;
 use crate::ros::Ros;
 use crate::routes::Route;
 use crate::topic::Topic;
+
+/// How long a new writer's first message waits for volatile subscribers to find it.
+const GREETING: Duration = Duration::from_secs(2);
 
 /// The writer of one origin and [place](latches), so that a late subscriber gets the message of each.
 struct Outlet<'a> {
@@ -99,7 +103,9 @@ impl<'a> Outlet<'a> {
 
     async fn release(&mut self) -> Result<()> {
         if let Some(payload) = self.held.take_if(|_| !self.topic.subscribers().is_empty()) {
-            self.is_used = true;
+            if !std::mem::replace(&mut self.is_used, true) {
+                timeout(GREETING, self.topic.greet(&self.topic.subscribers())).await.unwrap_or(Ok(()))?;
+            }
             self.topic.publish(payload).await?;
         }
         Ok(())
