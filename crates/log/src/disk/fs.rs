@@ -162,6 +162,11 @@ impl DiskFile for FsFile {
         Ok(self.file.metadata()?.len())
     }
 
+    fn allocated(&self) -> io::Result<u64> {
+        let found = self.file.metadata()?;
+        Ok(found.len().min(found.blocks() * 512))
+    }
+
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_exact_at(buffer, position)
     }

@@ -56,6 +56,10 @@ impl FileTimes {
 pub trait DiskFile: Send + Sync {
     /// Its length in bytes.
     fn size(&self) -> io::Result<u64>;
+    /// How much of that length has room on the disk. A sparse copy has less than all.
+    fn allocated(&self) -> io::Result<u64> {
+        self.size()
+    }
     /// Fills all of `buffer`, or fails.
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `bytes`. After an error any part of them may have been written.

@@ -22,7 +22,7 @@ pub struct Reserve {
 impl Reserve {
     pub fn open(disk: &dyn Disk) -> Self {
         let file = disk.open(RESERVE).ok();
-        Self { size: file.as_ref().and_then(|file| file.size().ok()).unwrap_or(0), file }
+        Self { size: file.as_ref().and_then(|file| file.allocated().ok()).unwrap_or(0), file }
     }
 
     pub fn size(&self) -> u64 {
@@ -61,7 +61,7 @@ impl Reserve {
         }
         let Some(file) = &self.file else { return false };
         file.allocate(size).and_then(|()| file.sync()).ok();
-        self.size = file.size().unwrap_or(self.size);
+        self.size = file.allocated().unwrap_or(self.size);
         true
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -139,4 +140,19 @@ fn a_simulated_fsync_that_failed_is_not_made_good_by_the_next() {
     assert!(!bytes.contains(&0));
     file.forget_cache().and_then(|()| file.read_at(0, &mut bytes)).unwrap();
     assert!(bytes.contains(&0));
+}
+
+#[test]
+fn a_reserve_that_a_sparse_copy_has_left_hollow_gets_its_room_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let reserve = directory.path().join("reserve");
+    let commit = || {
+        let mut log = Log::open(Arc::new(FsDisk::open(directory.path()).unwrap()), None).unwrap();
+        log.put(b"key", b"value");
+        log.commit(0).unwrap();
+        fs::metadata(&reserve).unwrap()
+    };
+    let whole = commit().len();
+    fs::File::create(&reserve).unwrap().set_len(whole).unwrap();
+    assert!(whole > 0 && commit().blocks() * 512 >= whole);
 }
