@@ -223,6 +223,8 @@ impl Claims {
             }
             (Request::Retire(dead), Outcome::Done) => return Some(dead),
             (Request::Change(_) | Request::Revoke(..), Outcome::Done) => {}
+            (Request::Change(change), Outcome::Impossible(_))
+                if change.disk_faults > Some(self.least_faults(facts)) => {}
             (Request::Revoke(title, terms), Outcome::Revoked { from, fence }) => {
                 let has_claimed = self
                     .calls_of(&title)
@@ -257,6 +259,19 @@ impl Claims {
         }
         objections.into_iter().for_each(|evidence| violations.add(Promise::P7, at, node, || evidence));
         None
+    }
+
+    /// The fewest disk faults that the team may survive by now, which no change can raise.
+    fn least_faults(&self, facts: &Facts) -> usize {
+        let team = &facts.setup.team;
+        let asked = self.calls.iter().filter_map(|call| match &call.request {
+            Request::Change(change) => change.disk_faults,
+            _ => None,
+        });
+        asked.fold(
+            team.disk_faults.min(team.founders().len().saturating_sub(self.retiring.len()) / 2),
+            usize::min,
+        )
     }
 
     fn calls_of(&self, title: &str) -> impl Iterator<Item = &Call> + Clone {

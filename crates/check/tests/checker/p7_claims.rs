@@ -1,5 +1,5 @@
 use rille_check::{Outcome, Promise, Request};
-use rille_claims::Revocation;
+use rille_claims::{Change, Revocation};
 use rille_types::NodeId;
 
 use crate::story::*;
@@ -225,4 +225,18 @@ fn a_claim_that_ends_refused_has_held_the_task_only_if_that_was_taken_away_meanw
     };
     refused_for_a(Outcome::Revoked { from: A, fence: 1 }).keeps_all();
     refused_for_a(Outcome::Done).breaks(Promise::P7, "has not held it since");
+}
+
+#[test]
+fn a_change_may_be_refused_only_if_it_raises_the_disk_faults() {
+    let refused = |disk_faults| {
+        let mut story = Story::new();
+        let change = Request::Change(Change { add: Vec::new(), disk_faults });
+        story.at(1.0).exchange(A, change, Outcome::Impossible(String::new()));
+        story
+    };
+    refused(Some(2)).keeps_all();
+    for disk_faults in [None, Some(0), Some(1)] {
+        refused(disk_faults).breaks(Promise::P7, "was answered Impossible");
+    }
 }
