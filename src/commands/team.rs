@@ -26,7 +26,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Add nodes, or set how many lost disks claims survive. No other robot needs any editing
+    /// Add nodes, or lower how many lost disks claims survive. No other robot needs any editing
     Change(Change),
 }
 
@@ -38,7 +38,7 @@ struct Change {
     /// Where to make each new node's directory, to be copied to its robot
     #[arg(long, value_name = "DIR", default_value = ".")]
     into: PathBuf,
-    /// How many disks may be lost or rolled back at once without a double grant
+    /// How many disks may be lost or rolled back at once without a double grant. It cannot be raised again
     #[arg(long, value_name = "NUMBER")]
     disk_faults: Option<u32>,
     #[command(flatten)]

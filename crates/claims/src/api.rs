@@ -13,7 +13,7 @@ pub struct Config {
     pub boot: BootId,
     /// The size of the team before any change.
     pub founders: usize,
-    /// The disk faults to survive, until a change says otherwise.
+    /// The disk faults to survive, unless the roster allows fewer.
     pub disk_faults: usize,
 }
 
@@ -32,7 +32,7 @@ pub enum Request {
     Retire(NodeId),
     /// Take a task away from whoever has it. One call ends at most one grant.
     Revoke(String, Revocation),
-    /// Add nodes, or set the disk faults to survive.
+    /// Add nodes, or lower the disk faults to survive.
     Change(Change),
 }
 

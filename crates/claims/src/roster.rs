@@ -1,6 +1,9 @@
 //! Who is in the team, who votes, and how many of them it takes.
 //!
 //! Places are only appended and never used again. A place that has stopped voting never votes again.
+//!
+//! No change raises the disk faults that the team survives. A lost disk takes the changes with it, and its node then
+//! recovers by the rule of an earlier roster.
 
 use std::net::SocketAddrV4;
 
@@ -18,7 +21,7 @@ pub struct Roster {
     pub size: usize,
     /// The places whose votes count. All others are retired.
     pub voters: NodeSet,
-    /// The disk faults to survive, once a change has overridden the team file's number.
+    /// The most disk faults that the team survives, whatever its team files say, once a change has set a limit.
     pub disk_faults: Option<usize>,
     /// The nodes that changes have added, in the order of their places.
     pub newcomers: Vec<Newcomer>,
@@ -38,7 +41,7 @@ pub struct Newcomer {
 pub struct Change {
     /// Nodes that are to be in the team. The host checks that no founder has one of their names.
     pub add: Vec<Newcomer>,
-    /// The disk faults to survive.
+    /// The disk faults to survive, which must not be more than now.
     pub disk_faults: Option<usize>,
 }
 
@@ -63,9 +66,14 @@ impl Roster {
         node.index() < self.size
     }
 
-    /// The disk faults that the team survives. A grant is gone with the disks of a whole majority.
+    /// A grant is gone with the disks of a whole majority.
+    pub(crate) fn most_faults(&self) -> usize {
+        self.disk_faults.unwrap_or(usize::MAX).min(self.majority() - 1)
+    }
+
+    /// The disk faults that the team survives.
     pub(crate) fn faults(&self, config: &Config) -> usize {
-        self.disk_faults.unwrap_or(config.disk_faults).min(self.majority() - 1)
+        config.disk_faults.min(self.most_faults())
     }
 
     /// How many other voters must acknowledge a boot, if `recovering` of them have not recovered themselves.
@@ -91,7 +99,7 @@ impl Roster {
     }
 
     /// The next roster, with `change` made as well, or why there can be none.
-    pub(crate) fn changed(&self, retired: NodeSet, change: &Change) -> Result<Self, String> {
+    pub(crate) fn changed(&self, config: &Config, retired: NodeSet, change: &Change) -> Result<Self, String> {
         let mut next = self.without(retired);
         let stayers = next.voters.len();
         change.add.iter().try_for_each(|newcomer| next.add(newcomer))?;
@@ -105,7 +113,16 @@ impl Roster {
             let (voters, most) = (next.voters.len(), next.majority() - 1);
             return Err(format!("{voters} voters cannot survive {faults} lost disks: give 0 to {most}"));
         }
-        next.disk_faults = change.disk_faults.or(self.disk_faults);
+        let present = self.faults(config);
+        if change.disk_faults.is_some_and(|faults| faults > present) {
+            return Err(format!(
+                "the team survives {present} lost disks, and a change cannot raise that, because a lost disk takes \
+                 the change with it: give 0 to {present}"
+            ));
+        }
+        // Disks that go back to before a growth can still be a majority of the smaller team.
+        let limit = if next.size > self.size { Some(self.most_faults()) } else { self.disk_faults };
+        next.disk_faults = change.disk_faults.or(limit);
         Ok(next)
     }
 
@@ -141,11 +158,11 @@ impl Roster {
 
     /// How many of its voters must be running for the team to go on working under `next`.
     ///
-    /// Dropping the retired and lowering `disk_faults` make nothing harder. Anything else must leave a majority, and
+    /// Dropping the retired and lowering `disk_faults` make nothing harder. Adding nodes must leave a majority, and
     /// with the newcomers enough nodes to recover if all restart, as they do when the team grows.
     pub(crate) fn needed_for(&self, next: &Self, config: &Config) -> usize {
         let added = next.size - self.size;
-        if added == 0 && next.faults(config) <= self.faults(config) {
+        if added == 0 {
             return 0;
         }
         next.majority().max((next.replies_needed(config, next.size) + 1).saturating_sub(added))

@@ -157,7 +157,7 @@ impl Claims {
     }
 
     fn explain_change(&self, call: &ChangeCall) -> Wait {
-        let next = self.roster.changed(self.retired, &call.change);
+        let next = self.roster.changed(&self.config, self.retired, &call.change);
         let needed = next.map_or(0, |next| self.roster.needed_for(&next, &self.config));
         let running = self.running(call.barrier) - self.retired;
         if !self.barriers.has_passed(call.barrier) {

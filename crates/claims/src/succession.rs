@@ -82,7 +82,7 @@ impl Claims {
     fn review_changes(&mut self) -> Option<Roster> {
         let mut asked = None;
         for mut call in std::mem::take(&mut self.calls.changes) {
-            match self.roster.changed(self.retired, &call.change) {
+            match self.roster.changed(&self.config, self.retired, &call.change) {
                 // Adding is never undone, and no barrier may pass until this answer has let the newcomers start.
                 Ok(next) if !call.change.add.is_empty() && !self.roster.differs_from(&next) => {
                     self.calls.answer(call.call, Outcome::Done)
@@ -127,6 +127,8 @@ impl Claims {
 
     /// Takes up a later roster. The registers must hold all that earlier ones decided before this node next ticks.
     pub(crate) fn enter(&mut self, roster: Roster) {
+        // Version 0.4.0 let a roster survive more disk faults than the one before.
+        self.recovered_while_open &= roster.faults(&self.config) <= self.disk_faults();
         self.peers.enter(&roster);
         self.roster = roster;
         self.succession = Succession { just_entered: true, ..Succession::default() };
@@ -140,7 +142,7 @@ impl Claims {
 
         self.calls.start_over(|| self.barriers.request());
         let is_made = |call: &mut ChangeCall| {
-            let next = self.roster.changed(NodeSet::EMPTY, &call.change);
+            let next = self.roster.changed(&self.config, NodeSet::EMPTY, &call.change);
             call.is_due && next.is_ok_and(|next| !self.roster.differs_from(&next))
         };
         let made: Vec<_> = self.calls.changes.extract_if(.., is_made).collect();

@@ -6,16 +6,16 @@ use super::scripts::{A, B, C, D, E, call, call_within, claim, group, release, st
 use super::world::{Disk, World};
 use crate::{Change, Newcomer, Obstacle, Outcome, Request, TaskState};
 
-fn add(names: &[&str]) -> Request {
+pub fn add(names: &[&str]) -> Request {
     let add = names.iter().map(|name| Newcomer { name: (*name).into(), address: None }).collect();
     Request::Change(Change { add, disk_faults: None })
 }
 
-fn survive(disk_faults: usize) -> Request {
+pub fn survive(disk_faults: usize) -> Request {
     Request::Change(Change { add: Vec::new(), disk_faults: Some(disk_faults) })
 }
 
-fn assert_impossible(outcome: Outcome, words: &str) {
+pub fn assert_impossible(outcome: Outcome, words: &str) {
     assert!(matches!(&outcome, Outcome::Impossible(cause) if cause.contains(words)), "{outcome:?}");
 }
 

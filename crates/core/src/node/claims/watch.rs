@@ -56,6 +56,10 @@ impl Node {
     pub(in crate::node) fn claims_problem(&self, now: Time) -> Option<String> {
         let machine = &self.claims.machine;
         let (voters, majority) = (machine.roster().voters.len(), machine.roster().majority());
+        let team = &self.schema.team;
+        let names = |nodes: NodeSet| {
+            (nodes & team.everyone()).iter().map(|node| &team.nodes[node.index()]).collect::<Vec<_>>()
+        };
         Some(match machine.obstacle() {
             Some(Obstacle::Copy) => "Another robot runs this node too, from a copy of its directory, so this one neither \
                                      votes nor claims. Stop the other and give it a name of its own, then restart this node."
@@ -65,17 +69,12 @@ impl Node {
                 "Claims cannot be granted: so many of the {voters} voters have been retired at once that the rest are \
                  no majority. If a retired node still runs, bring it into range until the majority has shrunk."
             ),
-            Some(Obstacle::NoRecovery) => format!(
-                "Claims cannot be granted: too few nodes are left for this one to vote again after its restart. {}",
-                match machine.roster().disk_faults {
-                    None => "Lower `disk_faults` in every team file.",
-                    Some(_) => "Lowering `disk_faults` takes a majority too, since a change of the team has set it.",
-                }
-            ),
+            Some(Obstacle::NoRecovery) => "Claims cannot be granted: too few nodes are left for this one to vote again \
+                                           after its restart. Lower `disk_faults` in every team file."
+                .into(),
             Some(Obstacle::Silence(_)) | None => {
                 let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
-                let team = &self.schema.team;
-                let names: Vec<_> = (missing & team.everyone()).iter().map(|node| &team.nodes[node.index()]).collect();
+                let names = names(missing);
                 format!(
                     "Claims cannot be granted here just now. They take {majority} of the {voters} voters, and {names:?} \
                      are out of reach or cannot vote yet after a restart. Bring them into range, and retire each dead \
