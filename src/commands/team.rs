@@ -84,7 +84,8 @@ impl Change {
         }
         let roster = client.status().await?.roster.unwrap_or_default();
         for (node, dir) in self.add.iter().zip(&dirs) {
-            rille_daemon::furnish_newcomer(dir, &source, &node.name).with_context(|| {
+            let has_run = !roster.unstarted.contains(&node.name);
+            rille_daemon::furnish_newcomer(dir, &source, &node.name, has_run).with_context(|| {
                 format!("{} has been added, but has no directory: repeat the command", node.name)
             })?;
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rille_client::{Client, Error, Event, Outcome, Start};
 
-use crate::commands::{finish, text};
+use crate::commands::{finish, objects, text};
 use crate::team::{self, LONG, Node};
 
 fn add(operator: &Node, name: &str, into: &Path) -> Command {
@@ -38,6 +38,19 @@ fn a_stuck_rovers_task_is_taken_away_and_the_rover_is_told_later() {
     assert!(text(&lander, &["revoke", "pit"], 3).contains("--reopen"));
     text(&lander, &["revoke", "pit", "--reopen"], 0);
     assert_eq!(text(&stuck, &["claim", "pit"], 0), "granted pit, with fencing number 3\n");
+}
+
+#[test]
+fn a_newcomer_starts_no_epoch_until_its_disk_is_replaced() {
+    let (team, [lander, _rover, _spare]) = team::running();
+    let epoch_of_newcomer = |into: &str| {
+        finish(&mut add(&lander, "new", &team.path().join(into)), 0);
+        let mut new = Node::at(team.path().join(into).join("new"));
+        new.start();
+        text(&new, &["put", "map.coarse", into, "tile", "--received-by", "lander"], 0);
+        objects(&lander, &["get", "map.coarse", into], 0)[0]["version"].as_u64().unwrap() >> 43
+    };
+    assert_eq!([epoch_of_newcomer("first"), epoch_of_newcomer("again")], [0, 1]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ pub fn text(node: &Node, arguments: &[&str], status: i32) -> String {
     finish(&mut node.command(arguments), status).0
 }
 
-fn objects(node: &Node, arguments: &[&str], status: i32) -> Vec<Value> {
+pub fn objects(node: &Node, arguments: &[&str], status: i32) -> Vec<Value> {
     let lines = finish(node.command(arguments).arg("--json"), status).0;
     lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }

@@ -84,12 +84,25 @@ pub fn furnish_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -
     Ok(team)
 }
 
-/// Makes the directory of a node that has been added to the team of the node in `teammate`. It has no log.
-pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str) -> Result<()> {
+/// Makes the directory of a node that has been added to the team of the node in `teammate`. It has no log, so one that
+/// `has_run` starts as on a replaced disk.
+pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str, has_run: bool) -> Result<()> {
     let Identity { team, key, .. } = Identity::read(teammate)?;
     ensure!(team.node_id(name).is_some(), "{} does not list {name:?}", teammate.newcomer_file().display());
     furnish(dir, &read_text(&teammate.team_file())?, &key, name)?;
-    write_newcomers(dir, &read_newcomers(teammate)?)
+    write_newcomers(dir, &read_newcomers(teammate)?)?;
+    let mark = dir.first_start_file();
+    if has_run { remove_file(&mark) } else { replace_file(&mark, "", READABLE) }
+}
+
+/// Gives a node that has just been added its log. From then on, a missing log is a lost one.
+pub(crate) fn prepare_first_start(dir: &NodeDir, Identity { team, me, .. }: &Identity) -> Result<()> {
+    if !dir.first_start_file().exists() {
+        return Ok(());
+    }
+    Node::format_newcomer(team, *me, open_disk(dir)?)
+        .with_context(|| format!("cannot format {}", dir.log().display()))?;
+    remove_file(&dir.first_start_file())
 }
 
 fn furnish(dir: &NodeDir, team_file: &str, key: &TeamKey, name: &str) -> Result<()> {
@@ -214,6 +227,12 @@ fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
         sync_parent(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn remove_file(path: &Path) -> Result<()> {
+    let remove =
+        || if path.try_exists()? { fs::remove_file(path).and_then(|()| sync_parent(path)) } else { Ok(()) };
+    remove().with_context(|| format!("cannot remove {}", path.display()))
 }
 
 /// A new name is durable only once its directory is.

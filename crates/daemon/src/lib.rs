@@ -79,6 +79,7 @@ async fn serve_team(
     let identity = Identity::read(dir)?;
     let _lock = directory::lock(dir)?;
     directory::notice_move(dir)?;
+    directory::prepare_first_start(dir, &identity)?;
     // Bound before the log is opened, so that an early client waits its turn and is not turned away.
     let sockets: Vec<_> = [dir.socket()].into_iter().chain(options.socket.clone()).collect();
     let (listeners, _socket_files): (Vec<_>, Vec<_>) =

@@ -34,6 +34,11 @@ impl NodeDir {
         self.0.join("newcomers.toml")
     }
 
+    /// Present until the first start of a node that has been added to a running team.
+    pub fn first_start_file(&self) -> PathBuf {
+        self.0.join("first-start")
+    }
+
     /// The team's key, as 64 hexadecimal digits.
     pub fn key_file(&self) -> PathBuf {
         self.0.join(Self::KEY_FILE)

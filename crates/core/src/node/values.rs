@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_log::{Disk, Log, RunNo};
-use rille_types::{NodeId, Team, Time};
+use rille_types::{NodeId, NodeSet, Team, Time};
 
 use super::{Node, OpenError};
 use crate::Floor;
@@ -18,6 +18,23 @@ use crate::wire::RunName;
 const COPY_BYTES: u64 = 1 << 20;
 
 impl Node {
+    /// Marks a disk, if it is empty, as that of a node that has been added to a running team. Blocks on the disk.
+    pub fn format_newcomer(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<(), OpenError> {
+        let mut log = Log::open(disk, team.disk_budget)?;
+        if store::check_identity(&log, team, me)?.is_some() || log.opened_damaged() {
+            return Ok(());
+        }
+        store::format(&mut log, team, me);
+        store::mark_newcomer(&mut log);
+        let outcome = log.begin_commit(0).run();
+        Ok(log.finish_commit(outcome)?)
+    }
+
+    /// The nodes that are known to have met a teammate. An empty disk of any other has lost nothing.
+    pub fn have_met(&self) -> NodeSet {
+        self.store.versions.standing().met
+    }
+
     /// Marks a stopped node's disk as a backup, so that its next start knows that it is behind. Blocks on the disk.
     pub fn mark_restored(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<(), OpenError> {
         let mut log = Log::open(disk, team.disk_budget)?;

@@ -2,7 +2,7 @@
 //!
 //! A node that has lost its past cannot know which versions it has used. So every start begins a *hold*, which ends with
 //! a neighbour's [`Answer`]. If the node turns out to be behind, it starts a new epoch and copies the held writes into
-//! it. Otherwise they are sent as they are.
+//! it. A node that has just been added copies them into the team's present epoch. Otherwise they are sent as they are.
 //!
 //! Invariants:
 //! - No held byte is sent, so no teammate ever sees a version that is then replaced.
@@ -37,6 +37,15 @@ pub enum Stage {
     Ending,
     /// The end is in the running commit.
     Committing,
+    /// The log is that of a node that has just been added. It has no past of its own, and knows none of the team's.
+    Newcomer,
+}
+
+impl Stage {
+    /// Whether the node's word on the team's past counts for nothing.
+    fn lacks_past(self) -> bool {
+        matches!(self, Self::Behind | Self::Newcomer)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,11 +72,21 @@ pub struct Answer {
     pub clock: u64,
     /// Whether it has values of the hold's first boot, or of one that follows that.
     pub knows_boot: bool,
-    /// Whether it is in a hold of [`Stage::Behind`] itself.
+    /// Whether it is in a hold of [`Stage::Behind`] or [`Stage::Newcomer`] itself.
     pub is_behind: bool,
 }
 
+/// Stages the hold of a node that has just been added. Like one that is behind, it catches up before it is read.
+pub fn mark_newcomer(log: &mut Log) {
+    table::save(log, &[table::HOLD], &Hold::new(Stage::Newcomer, 0));
+    log.put(&[table::BEHIND], &[]);
+}
+
 impl Hold {
+    fn new(stage: Stage, top: u64) -> Self {
+        Self { stage, top, first_boot: None, from: BTreeMap::new(), answered: NodeSet::EMPTY }
+    }
+
     pub(super) fn load(log: &Log) -> Option<Self> {
         table::load(log, &[table::HOLD])
     }
@@ -106,8 +125,7 @@ impl Store {
     }
 
     fn begin_hold(&mut self, stage: Stage) {
-        let (top, from) = (self.versions.top(self.me), BTreeMap::new());
-        self.hold = Some(Hold { stage, top, first_boot: None, from, answered: NodeSet::EMPTY });
+        self.hold = Some(Hold::new(stage, self.versions.top(self.me)));
         self.set_stage(stage);
     }
 
@@ -135,10 +153,10 @@ impl Store {
 
     fn save_hold(&mut self) {
         match &self.hold {
-            Some(hold @ Hold { stage: Stage::NewLog | Stage::Behind | Stage::Copying(_), .. }) => {
-                table::save(&mut self.log, &[table::HOLD], hold)
+            None | Some(Hold { stage: Stage::Start | Stage::Ending | Stage::Committing, .. }) => {
+                self.log.delete(&[table::HOLD])
             }
-            _ => self.log.delete(&[table::HOLD]),
+            Some(hold) => table::save(&mut self.log, &[table::HOLD], hold),
         }
     }
 
@@ -148,7 +166,7 @@ impl Store {
 
     /// Whether the hold goes on only because every neighbour that has answered is behind too.
     pub fn is_hold_stuck(&self) -> bool {
-        self.hold.as_ref().is_some_and(|hold| hold.stage == Stage::Behind && !hold.answered.is_empty())
+        self.hold.as_ref().is_some_and(|hold| hold.stage.lacks_past() && !hold.answered.is_empty())
     }
 
     /// The offset from which a run's bytes must not be sent.
@@ -178,7 +196,8 @@ impl Store {
 
     /// If the hold waits for an answer, the boot to ask about.
     pub fn hold_question(&self) -> Option<Option<BootId>> {
-        let asks = |hold: &&Hold| matches!(hold.stage, Stage::Start | Stage::NewLog | Stage::Behind);
+        let asks =
+            |hold: &&Hold| matches!(hold.stage, Stage::Start | Stage::NewLog) || hold.stage.lacks_past();
         self.hold.as_ref().filter(asks).map(|hold| hold.first_boot.filter(|boot| *boot != self.boot))
     }
 
@@ -196,7 +215,7 @@ impl Store {
             top: self.versions.top(asker),
             clock: self.clock.max(self.versions.at(self.wall_ms)),
             knows_boot: descendants.any(|(no, start)| self[no].top() > start),
-            is_behind: self.hold_stage() == Some(Stage::Behind),
+            is_behind: self.hold_stage().is_some_and(Stage::lacks_past),
         }
     }
 
@@ -205,12 +224,14 @@ impl Store {
         let Some(Hold { stage, top, .. }) = self.hold else { return };
         let has_met = self.versions.standing().met.contains(self.me);
         match stage {
-            Stage::Start | Stage::NewLog if answer.top > top || stage == Stage::NewLog && has_met => {
+            Stage::Start | Stage::NewLog | Stage::Newcomer
+                if answer.top > top || stage != Stage::Start && has_met =>
+            {
                 self.set_stage(Stage::Behind);
                 self.note_lost_past();
             }
             Stage::Start | Stage::NewLog => return self.set_stage(Stage::Ending),
-            Stage::Behind => {}
+            Stage::Behind | Stage::Newcomer => {}
             _ => return,
         }
         // Time-sensitive writes are not held, and no epoch is above a version that a client has made up.
@@ -231,15 +252,19 @@ impl Store {
         }
     }
 
-    /// Starts a new epoch from what is known by now. Returns whether the node was behind and waiting for that.
+    /// Goes on from what is known by now, in a new epoch if the node has lost a past. Returns whether it was waiting.
     pub fn release_hold(&mut self) -> bool {
-        let is_behind = self.hold_stage() == Some(Stage::Behind);
-        if is_behind {
-            let start = self.versions.start_epoch(self.me);
-            tracing::info!(epoch = self.versions.standing().epoch, "starting a new epoch");
-            self.set_stage(Stage::Copying(start));
-        }
-        is_behind
+        let start = match self.hold_stage() {
+            Some(Stage::Behind) => {
+                let start = self.versions.start_epoch(self.me);
+                tracing::info!(epoch = self.versions.standing().epoch, "starting a new epoch");
+                start
+            }
+            Some(Stage::Newcomer) => self.versions.at(0),
+            _ => return false,
+        };
+        self.set_stage(Stage::Copying(start));
+        true
     }
 
     /// The held values that are ready to be written again, each with its new version. Ends the hold once none is left.

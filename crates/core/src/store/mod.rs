@@ -60,7 +60,7 @@ use rille_types::{BootId, NodeId, NodeSet, TypeId};
 pub use access::Section;
 pub use current::{PAGE_BYTES, PAGE_KEYS};
 pub use event::Event;
-pub use hold::{Answer, Stage};
+pub use hold::{Answer, Stage, mark_newcomer};
 pub use open::{check_identity, format};
 pub use restore::mark_restored;
 pub use run::Run;

@@ -12,6 +12,7 @@ mod disks;
 mod epochs;
 mod gaps;
 mod links;
+mod newcomers;
 mod overload;
 mod piles;
 mod reading;

@@ -38,7 +38,11 @@ pub fn roster(team: &Team, node: &Node) -> proto::Roster {
     let roster = node.roster();
     let names = team.founders().iter().chain(roster.newcomers.iter().map(|newcomer| &newcomer.name));
     let voters = (0..).map(NodeId).zip(names).filter(|(place, _)| roster.voters.contains(*place));
+    let is_unstarted = |(place, _): &(NodeId, _)| {
+        place.index() >= team.founders().len() && !node.have_met().contains(*place)
+    };
     proto::Roster {
+        unstarted: voters.clone().filter(is_unstarted).map(|(_, name)| name.clone()).collect(),
         number: roster.number,
         voters: voters.map(|(_, name)| name.clone()).collect(),
         majority: roster.majority() as u32,

@@ -50,7 +50,9 @@ pub fn prepare(scenario: &Scenario, judge: &mut Judge) -> Result<Vec<Prepared>, 
     let archive = Archive::default();
     let disks: Vec<_> = scenario.node_ids().map(|me| Storage::new(scenario, me, &archive)).collect();
     for (me, storage) in scenario.node_ids().zip(&disks) {
-        Node::format(&scenario.team, me, storage.disk())?;
+        let is_founder = me.index() < scenario.team.founders().len();
+        let format = if is_founder { Node::format } else { Node::format_newcomer };
+        format(&scenario.team, me, storage.disk())?;
     }
     let mut recorders: Vec<_> = scenario.node_ids().map(Recorder::new).collect();
     if scenario.loads.iter().any(|load| load.history > 0) {

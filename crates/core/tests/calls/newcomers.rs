@@ -1,0 +1,107 @@
+//! A node that has been added is no disk fault, and no witness of the team's past either.
+
+use std::sync::Arc;
+
+use rille_claims::{Change, Newcomer, Request};
+use rille_core::Node;
+use rille_log::SimDisk;
+use rille_types::NodeId;
+
+use crate::team::*;
+
+const EPOCH: u64 = 1 << 43;
+
+/// A team of three that has met.
+fn met() -> Script {
+    let mut team = Script::new(3, None);
+    team.wall_ms = 1000;
+    team.run(7);
+    team
+}
+
+fn first_log(team: &Script) -> SimDisk {
+    let (mut grown, disk) = (team.team.clone(), SimDisk::new(8));
+    grown.nodes.resize(4, "n3".into());
+    grown.newcomers = 1;
+    Node::format_newcomer(&grown, NodeId(3), Arc::new(disk.clone())).unwrap();
+    disk
+}
+
+/// Adds a fourth node, which starts out of range.
+fn grow(team: &mut Script) {
+    let add = vec![Newcomer { name: "n3".into(), address: None }];
+    team.nodes[0].claim(team.now, Request::Change(Change { add, disk_faults: None })).unwrap();
+    team.run(3);
+    team.add_node(first_log(team));
+    (0..3).for_each(|node| team.restart(node));
+    team.in_range[3] = false;
+    team.run(3);
+}
+
+fn put(team: &mut Script, node: usize, wall_ms: u64, payload: &str) -> u64 {
+    team.wall_ms = wall_ms;
+    team.write(node, LATEST, "key", payload.as_bytes()).version
+}
+
+#[track_caller]
+fn assert_ends_with(team: &mut Script, payload: &str) {
+    team.in_range.fill(true);
+    team.run(10);
+    for node in 0..team.nodes.len() {
+        assert_eq!(team.get(node, LATEST, "key").unwrap(), payload.as_bytes(), "node {node}");
+    }
+}
+
+#[test]
+fn the_later_write_wins_although_its_node_has_not_seen_the_newcomer_start() {
+    let mut team = met();
+    grow(&mut team);
+    team.in_range = vec![true, true, false, true];
+    team.run(5);
+    assert_eq!(put(&mut team, 0, 2000, "earlier"), 2000);
+    put(&mut team, 2, 3000, "later");
+    assert_ends_with(&mut team, "later");
+}
+
+#[test]
+fn a_newcomers_first_write_counts_in_the_teams_present_epoch() {
+    let mut team = met();
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(7);
+    grow(&mut team);
+    assert_eq!(put(&mut team, 0, 2000, "earlier") / EPOCH, 1);
+    put(&mut team, 3, 3000, "later");
+    team.restart(3);
+    assert_ends_with(&mut team, "later");
+    assert_eq!(put(&mut team, 3, 4000, "last") / EPOCH, 1);
+}
+
+#[test]
+fn an_emptied_node_goes_on_waiting_beside_a_newcomer() {
+    let mut team = met();
+    put(&mut team, 0, 5000, "older");
+    grow(&mut team);
+    team.in_range = vec![true, false, false, true];
+    // With the newcomers in its directory.
+    team.replace_disk(0, SimDisk::new(9));
+    put(&mut team, 0, 2000, "newer");
+    team.run(10);
+    assert_eq!(team.history(3, LATEST), []);
+    assert!([0, 3].iter().all(|node| team.nodes[*node].status(team.now).catching_up == [LATEST]));
+    assert_ends_with(&mut team, "newer");
+}
+
+#[test]
+fn a_newcomers_first_log_in_place_of_a_used_one_is_a_disk_fault() {
+    let mut team = met();
+    grow(&mut team);
+    assert!(!team.nodes[0].have_met().contains(NodeId(3)));
+    put(&mut team, 3, 5000, "older");
+    assert_ends_with(&mut team, "older");
+    assert!(team.nodes[0].have_met().contains(NodeId(3)));
+    team.in_range[3] = false;
+    team.replace_disk(3, first_log(&team));
+    put(&mut team, 3, 2000, "newer");
+    team.restart(3);
+    assert_ends_with(&mut team, "newer");
+}
