@@ -53,6 +53,12 @@ impl Kinds {
         }
     }
 
+    /// The names of the peer's types that we do not share.
+    pub fn unshared(&self) -> impl Iterator<Item = &str> {
+        let lines = if let Self::Listed(lines) = self { &lines[..] } else { &[] };
+        lines.iter().flatten().filter(|line| line.ours.is_none()).map(|line| line.name.as_str())
+    }
+
     /// In words, the types that do not flow between the two nodes.
     pub fn differences(&self, schema: &Schema) -> Vec<String> {
         let Self::Listed(lines) = self else { return Vec::new() };

@@ -282,6 +282,7 @@ impl Node {
         self.ask_named(now);
         self.check_all_waits();
         self.copy_held_values(now);
+        self.note_missed_types();
         self.store.drop_replaced();
         self.store.refresh_room();
         let tight = self.store.is_tight(self.writer.refused_bytes);

@@ -98,6 +98,16 @@ impl Node {
         self.check_waits(&runs);
     }
 
+    /// Notes the neighbours' types that this node could not catch up with, because its team file lacks them.
+    pub(super) fn note_missed_types(&mut self) {
+        for node in self.links.neighbours.iter().filter(|_| self.bulk.level.was_behind()) {
+            let unshared = self.links.session(node).kinds.unshared();
+            unshared
+                .filter(|name| self.schema.team.type_id(name).is_none())
+                .for_each(|name| self.store.note_missed(name));
+        }
+    }
+
     /// Keeps readers from going back, now that damage has taken current values for good.
     pub(super) fn bar_older_values(&mut self) {
         for (key, value) in self.store.take_lost_values() {

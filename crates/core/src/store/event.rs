@@ -26,6 +26,7 @@ impl Store {
     /// Notes a sign that this node has written more than its disk has.
     pub fn note_lost_past(&mut self) {
         self.end_earlier_inquiries();
+        self.note_all_missed(false);
         self.events.insert(Event::LostPast);
     }
 }

@@ -286,10 +286,36 @@ impl Store {
             }
         }
         if is_done {
+            self.shelve_left_out_writes(start);
             self.set_stage(Stage::Ending);
         }
         ready.sort_unstable_by_key(|(_, version)| *version);
         ready
+    }
+
+    /// Keeps the held writes of the types that the team file lacks for a later hold.
+    fn shelve_left_out_writes(&mut self, start: u64) {
+        let held = self.hold.iter().flat_map(|hold| hold.from.clone());
+        for (no, from) in held.filter(|(no, _)| self.is_left_out(*no)).collect::<Vec<_>>() {
+            table::save(&mut self.log, &table::key(table::SHELVED, &no.to_be_bytes()), &(no, from, start));
+        }
+    }
+
+    /// Holds the shelved writes again whose types have come back, and copies them to the epoch that they have missed.
+    pub(super) fn take_shelved_writes(&mut self) {
+        let shelved = table::tagged(&self.log, table::SHELVED)
+            .map(|(_, entry)| table::decode::<(RunNo, u64, u64)>(entry));
+        for (no, from, start) in shelved.filter(|(no, ..)| self.get(*no).is_some()).collect::<Vec<_>>() {
+            self.log.delete(&table::key(table::SHELVED, &no.to_be_bytes()));
+            self.hold_earlier_writes(no, from, Stage::Copying(start));
+        }
+    }
+
+    /// Holds an earlier boot's run from `offset` on. Unless there is a saved hold, one begins at `stage`.
+    pub(super) fn hold_earlier_writes(&mut self, no: RunNo, offset: u64, stage: Stage) {
+        let hold = self.hold.get_or_insert(Hold::new(stage, self.versions.top(self.me)));
+        hold.from.entry(no).and_modify(|from| *from = offset.min(*from)).or_insert(offset);
+        self.save_hold();
     }
 
     /// Panics if this boot has sent held bytes.

@@ -1,5 +1,7 @@
 //! Builds the store from what the log holds, and checks it against the team file.
 
+mod left_out;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -76,10 +78,15 @@ impl Store {
             events: BTreeSet::new(),
         };
         super::written::review(&mut store.log);
-        store.load_runs(damaged);
+        let was_behind = store.is_behind();
+        let missed_damage = store.take_missed();
+        if damaged || was_behind {
+            store.note_all_missed(damaged);
+        }
+        store.load_runs(|kind| damaged || missed_damage.contains(&kind));
         store.load_recipients();
         // Format 1 has no holds, and may have left the writes of a node that was catching up below its lost past.
-        let is_behind = blank || damaged || restored || stored_format == Some(1) && store.is_behind();
+        let is_behind = blank || damaged || restored || stored_format == Some(1) && was_behind;
         store.first_stage = Some(match () {
             () if is_behind => Stage::Behind,
             () if store.runs.is_empty() && store.log.get(&[table::STANDING]).is_none() => Stage::NewLog,
@@ -88,6 +95,8 @@ impl Store {
         store.upgrade(stored_format.unwrap_or(table::FORMAT));
         store.load_values();
         store.load_pins();
+        missed_damage.into_iter().for_each(|kind| store.read_values(kind));
+        store.take_shelved_writes();
         store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();
         Ok(store)
     }
@@ -97,7 +106,7 @@ impl Store {
         self.type_numbers.iter().position(|number| *number == type_number).map(|index| TypeId(index as u8))
     }
 
-    fn load_runs(&mut self, damaged: bool) {
+    fn load_runs(&mut self, is_damaged: impl Fn(TypeId) -> bool) {
         let stored: Vec<(RunNo, (StoredRun, usize))> = table::tagged(&self.log, table::RUN)
             .filter_map(|(key, value)| {
                 Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode_extended(value)))
@@ -122,7 +131,7 @@ impl Store {
             let name = RunName { kind, origin: stored.origin, boot: stored.boot };
             let mut run = Run::new(name, stored.ancestry, self.schema.team.nodes.len());
             (run.later_boots, run.pruned) = (later_boots, stored.pruned);
-            run.applied = if damaged { 0 } else { stored.applied };
+            run.applied = if is_damaged(kind) { 0 } else { stored.applied };
             run.acked =
                 table::load(&self.log, &table::key(table::ACKED, &no.to_be_bytes())).unwrap_or(run.acked);
             // The team may have grown since.
@@ -151,7 +160,7 @@ impl Store {
         links.into_iter().for_each(|no| self.link(no, self[no].ancestry));
         for no in self.runs().map(|(no, _)| no).collect::<Vec<_>>() {
             // The next boot must read the run anew too, if a hole keeps this one from it.
-            if damaged && self.schema.is_tabled(self[no].name.kind) {
+            if is_damaged(self[no].name.kind) && self.schema.is_tabled(self[no].name.kind) {
                 self.save_run(no);
             }
         }

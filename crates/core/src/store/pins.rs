@@ -51,7 +51,9 @@ impl Store {
         pinning.iter().for_each(|(_, base)| self.pins.add(*base));
         for (delta, base) in pinning {
             // A crash can cut off a write that has pinned its base, and damage can take a run's name.
-            if self.get(delta.run).is_none_or(|run| run.end < delta.end) || self.get(base.run).is_none() {
+            let is_lost =
+                self.get(delta.run).is_none_or(|run| run.end < delta.end) || self.get(base.run).is_none();
+            if is_lost && !self.is_left_out(delta.run) {
                 self.unpin(delta.run, delta.start);
             }
         }
@@ -128,7 +130,7 @@ impl Store {
     /// A delta that is later still is void here and noted as skipped, and a copy brings its value.
     pub fn drop_deleted(&mut self) {
         let is_unneeded = |(value, tombstone): &(Place, Place)| {
-            let Some(run) = self.get(value.run) else { return true };
+            let Some(run) = self.get(value.run) else { return !self.is_left_out(value.run) };
             let origin = run.name.origin;
             let knows =
                 self.get(tombstone.run).is_some_and(|deleter| deleter.acked[origin.index()] >= tombstone.end);

@@ -18,6 +18,10 @@ pub const BEHIND: u8 = b'B';
 pub const STANDING: u8 = b'e';
 /// The [hold](super::hold), if it must last through a restart.
 pub const HOLD: u8 = b'h';
+/// Run number: where the held writes of a left-out type start, and the epoch's first version that they are to get.
+pub const SHELVED: u8 = b's';
+/// Type name: present if the team file lacked it while the disk was behind. Whether commits were damaged then.
+pub const MISSED: u8 = b'l';
 /// The last boot's [witness](super::restore), or that the log is a backup.
 pub const WITNESS: u8 = b'b';
 /// The highest version that this node has given out, of time-sensitive and `none` types.

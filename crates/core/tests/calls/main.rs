@@ -11,6 +11,7 @@ mod deltas;
 mod disks;
 mod epochs;
 mod gaps;
+mod left_out;
 mod links;
 mod newcomers;
 mod overload;
