@@ -3,7 +3,7 @@
 //! Each boot notes its [`Witness`], which no copy of the files can bring along. A disk image can, so there the operator
 //! says so instead.
 //!
-//! Invariant: a false alarm, as after `chown`, loses nothing. Only the operator's word drops the writes of a saved hold.
+//! Invariant: a false alarm, as after `chown` or from the operator, loses nothing.
 
 use rille_log::{Log, Witness};
 use serde::{Deserialize, Serialize};
@@ -19,8 +19,6 @@ enum Note {
 /// Stages the operator's word that the log is a backup.
 pub fn mark_restored(log: &mut Log) {
     table::save(log, &[table::WITNESS], &Note::Restored);
-    // The hold that the backup was taken in has had its turn.
-    log.delete(&[table::HOLD]);
 }
 
 /// Whether the log may be a backup.

@@ -132,6 +132,19 @@ fn a_false_alarm_of_a_restore_keeps_the_writes_of_a_hold_above_the_lost_past() {
 }
 
 #[test]
+fn marking_a_node_as_restored_keeps_the_writes_of_its_hold() {
+    let (mut team, backup) = met(2);
+    put(&mut team, 0, HOUR_MS, "old");
+    team.run(2);
+    team.in_range[0] = false;
+    strike(&mut team, Fault::Copied, &backup);
+    put(&mut team, 0, 0, "new");
+    let disk = team.disks[0].snapshot();
+    strike(&mut team, Fault::Announced, &disk);
+    assert_ends_with(&mut team, "new");
+}
+
+#[test]
 fn a_power_cut_during_a_start_neither_hides_a_restore_nor_passes_for_one() {
     for seed in 0.. {
         let (is_copied, operations) = (seed % 2 == 0, seed / 12);
