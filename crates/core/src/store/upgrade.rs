@@ -5,16 +5,18 @@
 
 use rille_types::NodeSet;
 
-use super::Store;
 use super::table::{self, Current};
 use super::versions::Standing;
+use super::{Stage, Store};
 
 /// Run number and start of a value that was sent again: its next place, as a [`Current`].
 const SPARE: u8 = b'X';
+/// The highest version that the node had given out when it first knew that its disk was behind.
+const FIRST_LOSS: u8 = b'D';
 /// How many spares of a value are followed. Damage can make their list a ring.
 const MOST_SPARES: usize = 8;
 /// The entries by which format 1 guessed the order of a node's boots.
-const RETIRED_TAGS: [u8; 9] = [b'D', b'd', b'J', b'K', b'O', b'Q', b'W', b'w', SPARE];
+const RETIRED_TAGS: [u8; 9] = [FIRST_LOSS, b'd', b'J', b'K', b'O', b'Q', b'W', b'w', SPARE];
 
 impl Store {
     /// Runs once the runs are loaded, and before the values are.
@@ -41,6 +43,37 @@ impl Store {
         }
         let met = self.runs().fold(NodeSet::EMPTY, |met, (_, run)| met | NodeSet::of(run.name.origin));
         self.versions.learn(Standing { epoch: 0, met });
+        if let Some(version) = table::load(&self.log, &[FIRST_LOSS]).filter(|_| self.is_behind()) {
+            self.hold_writes_above(version);
+        }
         RETIRED_TAGS.into_iter().for_each(|tag| table::delete_tagged(&mut self.log, tag));
+    }
+
+    /// Format 1 has no holds: a write made while catching up rose once the lost past came back. So those that no teammate
+    /// has acknowledged are held now.
+    fn hold_writes_above(&mut self, version: u64) {
+        let heads = self
+            .schema
+            .ids()
+            .filter(|kind| self.schema.is_bulk_latest(*kind))
+            .filter_map(|kind| self.head(kind));
+        for head in heads.collect::<Vec<_>>() {
+            let values = self.values_of(self[head].name.kind, self.me).map(|(_, value)| value);
+            let is_due = |value: &Current| {
+                value.version > version
+                    && value.end > self.acked_by_any(value.run)
+                    && self.precedes((value.run, value.end), (head, u64::MAX))
+            };
+            let mut starts: Vec<_> = values.filter(is_due).map(|value| (value.run, value.start)).collect();
+            // The last writes may have yet to be entered.
+            let has_more = self[head].applied < self[head].top() && !self.opened_damaged();
+            starts.extend(has_more.then_some((head, self[head].applied)));
+            for (no, start) in starts {
+                // A run that teammates have made longer has the lost past at its end.
+                if self.log.get(&table::key(table::HEARD_END, &no.to_be_bytes())).is_none() {
+                    self.hold_earlier_writes(no, start, Stage::Behind);
+                }
+            }
+        }
     }
 }

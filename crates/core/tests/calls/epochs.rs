@@ -6,7 +6,7 @@ use std::time::Duration;
 use rille_core::{
     Config, Floor, Keys, MAX_VERSION, Node, Notice, Read, Receipt, Refusal, Start, Token, Write,
 };
-use rille_log::SimDisk;
+use rille_log::{Log, SimDisk};
 use rille_types::{BootId, NodeId, Policy, TeamKey, TypeId};
 
 use crate::team::*;
@@ -142,6 +142,30 @@ fn marking_a_node_as_restored_keeps_the_writes_of_its_hold() {
     let disk = team.disks[0].snapshot();
     strike(&mut team, Fault::Announced, &disk);
     assert_ends_with(&mut team, "new");
+}
+
+#[test]
+fn a_write_that_format_1_took_while_catching_up_beats_the_lost_past() {
+    for is_entered in [false, true] {
+        let (mut team, backup) = met(2);
+        put(&mut team, 0, HOUR_MS, "old");
+        team.run(2);
+        team.in_range[0] = false;
+        strike(&mut team, Fault::Emptied, &backup);
+        put(&mut team, 0, 0, "new");
+        team.run(if is_entered { 10 } else { 0 });
+        // That format has no hold, and notes the highest version from before the loss.
+        let disk = team.disks[0].snapshot();
+        let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
+        let identity = [&[1], &log.get(b"I").unwrap()[1..]].concat();
+        log.put(b"I", &identity);
+        log.put(b"D", &[0]);
+        [b"h", b"b", b"e"].into_iter().for_each(|key| log.delete(key));
+        let outcome = log.begin_commit(0).run();
+        log.finish_commit(outcome).unwrap();
+        team.replace_disk(0, disk);
+        assert_ends_with(&mut team, "new");
+    }
 }
 
 #[test]
