@@ -186,6 +186,11 @@ impl Claims {
         &self.roster
     }
 
+    /// The places in use, with those of a next roster that has been chosen.
+    pub fn places(&self) -> usize {
+        self.successor().map_or(self.roster.size, |next| next.size)
+    }
+
     /// The disk faults that the team survives.
     pub fn disk_faults(&self) -> usize {
         self.roster.faults(&self.config)

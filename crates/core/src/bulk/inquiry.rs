@@ -12,6 +12,8 @@
 //! disk turns out to be an old one. They also name the retired nodes, which do not sign: with each signature goes a
 //! pledge not to take the bytes from them.
 //!
+//! Newcomers sign before those who were there first, so that a node which does not know of them gives nothing up.
+//!
 //! A complete inquiry is kept on disk and told on until everybody is past the hole, even by a restored backup that has
 //! the bytes. A node that has not heard by the time that it meets the backup would take records that are a gap to the rest.
 
@@ -191,7 +193,7 @@ impl Bulk {
                 is_complete(cx, terms, inquiry.signed | NodeSet::of(me))
                     && (boot == cx.store.boot || has_waited(inquiry.grown))
             }
-            None => true,
+            None => cx.store.may_sign_after(inquiry.signed | terms.excused | NodeSet::of(origin)),
         };
         if is_turn && cx.store.pledge(no, inquiry.end, terms.excused) {
             inquiry.signed.insert(me);

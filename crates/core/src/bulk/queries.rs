@@ -2,6 +2,7 @@
 //!
 //! A node that knows the place introduces its run, which is how any run spreads. One that does not signs the query and
 //! carries it on. A query changes nothing in any stream: its only effect is that the asker stops waiting.
+//! As in an inquiry, newcomers sign first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,7 +48,11 @@ impl Bulk {
             let fresh =
                 Query { signed: NodeSet::EMPTY, heard_at: cx.now, told_at: cx.now, untold: NodeSet::EMPTY };
             let query = self.queries.known.entry(key).or_insert(fresh);
-            let all = query.signed | signed | NodeSet::of(cx.store.me);
+            let mut all = query.signed | signed;
+            // A query without a signature is this node's own.
+            if signed.is_empty() || cx.store.may_sign_after(all | cx.store.retired) {
+                all.insert(cx.store.me);
+            }
             if all != query.signed || all != signed {
                 query.untold = team;
             }

@@ -124,6 +124,7 @@ impl Node {
             }
         }
         self.store.retired = self.retired();
+        self.store.set_outgrown(self.claims.machine.places() > self.schema.team.nodes.len());
     }
 
     /// The roster's newcomers, if they are more than the team that this node was opened with has.

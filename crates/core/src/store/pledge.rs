@@ -17,6 +17,8 @@ pub struct Pledges {
     /// The runs whose pledges wait for the next commit, and for the running one.
     staged: BTreeSet<RunNo>,
     committing: BTreeSet<RunNo>,
+    /// The team has, or is about to have, nodes that this boot does not know.
+    is_outgrown: bool,
 }
 
 impl Pledges {
@@ -24,7 +26,12 @@ impl Pledges {
         let given = table::tagged(log, table::PLEDGE).filter_map(|(key, value)| {
             Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode(value)))
         });
-        Self { given: given.collect(), staged: BTreeSet::new(), committing: BTreeSet::new() }
+        Self {
+            given: given.collect(),
+            staged: BTreeSet::new(),
+            committing: BTreeSet::new(),
+            is_outgrown: false,
+        }
     }
 
     pub fn begin_commit(&mut self) {
@@ -37,6 +44,20 @@ impl Pledges {
 }
 
 impl Store {
+    pub fn set_outgrown(&mut self, is_outgrown: bool) {
+        self.pledges.is_outgrown = is_outgrown;
+    }
+
+    /// Whether this node may say that it lacks something, once `others` have said so or are excused.
+    ///
+    /// It goes after all the newcomers behind its own place. A node that has missed or forgotten a newcomer takes fewer
+    /// signatures for the whole team's, and this keeps it from getting those.
+    pub fn may_sign_after(&self, others: NodeSet) -> bool {
+        let team = &self.schema.team;
+        let later = team.everyone() - NodeSet::all(team.founders().len().max(self.me.index() + 1));
+        !self.pledges.is_outgrown && others.covers(later)
+    }
+
     /// The boot in which this disk began to inquire. As far as it knows, no other disk has run since.
     pub fn inquiring_since(&self) -> Option<BootId> {
         table::load(&self.log, &[table::INQUIRING])

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rille_claims::{Change, Newcomer, Request};
-use rille_core::Node;
+use rille_core::{Node, Notice};
 use rille_log::SimDisk;
 use rille_types::NodeId;
 
@@ -104,4 +104,58 @@ fn a_newcomers_first_log_in_place_of_a_used_one_is_a_disk_fault() {
     put(&mut team, 3, 2000, "newer");
     team.restart(3);
     assert_ends_with(&mut team, "newer");
+}
+
+/// Gives node 0 a directory that is made anew, which has no log and lists no newcomer.
+fn remake_directory(team: &mut Script) {
+    let grown = team.team.clone();
+    team.team.nodes.pop();
+    team.team.newcomers = 0;
+    team.replace_disk(0, SimDisk::new(9));
+    team.team = grown;
+}
+
+#[test]
+fn a_founder_that_has_forgotten_the_newcomer_gives_up_nothing_that_the_newcomer_holds() {
+    for is_announced in [false, true] {
+        let mut team = met();
+        grow(&mut team);
+        team.in_range = vec![true, false, false, true];
+        team.run(3);
+        let receipt = team.write(0, ALL, "", b"replicated");
+        team.run(3);
+        team.in_range = vec![true, true, true, false];
+        if is_announced {
+            team.in_range[0] = false;
+            team.restart(0);
+            team.damage_first(0, b"replicated");
+            team.in_range[0] = true;
+            team.run(2);
+        }
+        remake_directory(&mut team);
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(60);
+        assert!(!team.notices[0].contains(&Notice::Expired(call)), "announced: {is_announced}");
+        team.restart(0);
+        team.in_range[3] = true;
+        team.run(20);
+        (0..4).for_each(|node| assert_eq!(team.history(node, ALL), records(["replicated"]), "node {node}"));
+    }
+}
+
+#[test]
+fn a_grown_team_gives_up_what_nobody_holds() {
+    let mut team = met();
+    grow(&mut team);
+    team.in_range = vec![true, false, false, false];
+    let lost = team.write(0, ALL, "", b"lost");
+    team.announce(b"lost");
+    team.in_range[0] = false;
+    let unheard = team.write(0, ALL, "", b"unheard");
+    team.replace_disk(0, SimDisk::new(9));
+    let calls = [lost, unheard].map(|receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap());
+    team.in_range.fill(true);
+    team.run(60);
+    assert!(calls.iter().all(|call| team.notices[0].contains(&Notice::Expired(*call))));
+    assert_eq!(team.history(3, ALL), [None]);
 }
