@@ -2,10 +2,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::fs;
 use std::net::UdpSocket;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rille_client::{Client, Error, Event, Outcome, Start};
 
@@ -51,6 +52,42 @@ fn a_newcomer_starts_no_epoch_until_its_disk_is_replaced() {
         objects(&lander, &["get", "map.coarse", into], 0)[0]["version"].as_u64().unwrap() >> 43
     };
     assert_eq!([epoch_of_newcomer("first"), epoch_of_newcomer("again")], [0, 1]);
+}
+
+/// Returns once a node's status has these words.
+fn await_status(node: &Node, words: &str) {
+    let deadline = Instant::now() + LONG;
+    while !text(node, &["status"], 0).contains(words) {
+        assert!(Instant::now() < deadline, "status does not say {words:?}");
+    }
+}
+
+#[test]
+fn a_growth_stops_no_node_that_cannot_take_it_up_and_reads_no_edited_file() {
+    let (team, [mut lander, mut rover, mut spare]) = team::stopped();
+    // One node's file has the newcomer's address for a teammate, which it hears anyway.
+    let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let file = fs::read_to_string(rover.path.join("team.toml")).unwrap();
+    let line = file.lines().rfind(|line| line.starts_with("address = ")).unwrap();
+    fs::write(rover.path.join("team.toml"), file.replace(line, &format!("address = '{address}'"))).unwrap();
+    [&mut lander, &mut rover, &mut spare].into_iter().for_each(Node::start);
+    // Another cannot write its list of newcomers, and has been handed a file for a later start.
+    text(&spare, &["status"], 0);
+    let obstacle = spare.path.join("newcomers.toml.new");
+    fs::create_dir(&obstacle).unwrap();
+    fs::write(spare.path.join("team.toml"), "half a file").unwrap();
+
+    let mut change = lander.command(&["team", "change", "--add", &format!("new={address}")]);
+    finish(change.arg("--into").arg(team.path()), 0);
+    await_status(&rover, "its team file does not fit them");
+    await_status(&spare, "cannot write");
+    for node in [&rover, &spare] {
+        text(node, &["put", "finding", "site", "basalt", "--replicated"], 0);
+    }
+    fs::remove_dir(obstacle).unwrap();
+    let mut new = Node::at(team.path().join("new"));
+    new.start();
+    text(&new, &["put", "finding", "site", "water", "--received-by", "rover-2"], 0);
 }
 
 #[test]

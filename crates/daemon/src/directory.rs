@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -19,6 +19,7 @@ const OWNER_ONLY: u32 = 0o600;
 const READABLE: u32 = 0o644;
 
 /// What a node's directory says about who it is.
+#[derive(Clone)]
 pub struct Identity {
     /// Its team.
     pub team: Arc<Team>,
@@ -28,33 +29,71 @@ pub struct Identity {
     pub key: TeamKey,
     /// How its frames travel, if the team file says.
     pub transport: Option<Transport>,
+    pub(crate) files: TeamFiles,
+}
+
+/// A team file and the list of newcomers beside it, as they were when they were read.
+#[derive(Clone)]
+pub(crate) struct TeamFiles {
+    path: PathBuf,
+    text: String,
+    pub newcomers: NewcomerFile,
+}
+
+impl TeamFiles {
+    fn read(dir: &NodeDir) -> Result<Self> {
+        Ok(Self {
+            path: dir.team_file(),
+            text: read_text(&dir.team_file())?,
+            newcomers: read_newcomers(dir)?,
+        })
+    }
+
+    pub fn check(&self) -> Result<Deployment> {
+        parse_toml(&self.text, |file: TeamFile| file.check_with(&self.newcomers))
+            .with_context(|| self.path.display().to_string())
+    }
 }
 
 impl Identity {
     /// Reads the team file, the key and the node's name.
     pub fn read(dir: &NodeDir) -> Result<Self> {
-        let (Deployment { team, transports }, me) = Self::read_keyless(dir)?;
-        let key = read_key(&dir.key_file())?;
-        Ok(Self { team: Arc::new(team), me, key, transport: transports.into_iter().nth(me.index()) })
+        let (files, me) = Self::read_files(dir)?;
+        Self::new(files, me, read_key(&dir.key_file())?)
+    }
+
+    fn new(files: TeamFiles, me: NodeId, key: TeamKey) -> Result<Self> {
+        let Deployment { team, transports } = files.check()?;
+        Ok(Self { team: Arc::new(team), me, key, transport: transports.into_iter().nth(me.index()), files })
+    }
+
+    /// The same node in a team that has grown. Files that have been edited since wait for the next start.
+    pub(crate) fn with_newcomers(&self, newcomers: NewcomerFile) -> Result<Self> {
+        Self::new(TeamFiles { newcomers, ..self.files.clone() }, self.me, self.key.clone())
     }
 
     /// Reads the team file and the node's name, which is all that reading its log takes.
     pub fn read_keyless(dir: &NodeDir) -> Result<(Deployment, NodeId)> {
+        let (files, me) = Self::read_files(dir)?;
+        Ok((files.check()?, me))
+    }
+
+    fn read_files(dir: &NodeDir) -> Result<(TeamFiles, NodeId)> {
         ensure!(
             dir.name_file().try_exists().with_context(|| format!("cannot read {}", dir.path().display()))?,
             "{} is not a node's directory: there is no {}\n  fix: give one of the directories that `rille init` makes, such as team/rover-1",
             dir.path().display(),
             dir.name_file().display(),
         );
-        let deployment = read_deployment(dir, &read_newcomers(dir)?)?;
-        let team = &deployment.team;
+        let files = TeamFiles::read(dir)?;
+        let team = files.check()?.team;
         let name = read_text(&dir.name_file())?;
         let name = name.trim_end_matches(['\r', '\n']);
         let me = team.node_id(name).with_context(|| {
             let (file, nodes) = (dir.name_file(), team.nodes.join(", "));
             format!("{} names {name:?}, and the team file has only: {nodes}", file.display())
         })?;
-        Ok((deployment, me))
+        Ok((files, me))
     }
 
     /// The node's name.
@@ -87,10 +126,10 @@ pub fn furnish_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -
 /// Makes the directory of a node that has been added to the team of the node in `teammate`. It has no log, so one that
 /// `has_run` starts as on a replaced disk.
 pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str, has_run: bool) -> Result<()> {
-    let Identity { team, key, .. } = Identity::read(teammate)?;
+    let Identity { team, key, files, .. } = Identity::read(teammate)?;
     ensure!(team.node_id(name).is_some(), "{} does not list {name:?}", teammate.newcomer_file().display());
-    furnish(dir, &read_text(&teammate.team_file())?, &key, name)?;
-    write_newcomers(dir, &read_newcomers(teammate)?)?;
+    furnish(dir, &files.text, &key, name)?;
+    write_newcomers(dir, &files.newcomers)?;
     let mark = dir.first_start_file();
     if has_run { remove_file(&mark) } else { replace_file(&mark, "", READABLE) }
 }
@@ -113,14 +152,7 @@ fn furnish(dir: &NodeDir, team_file: &str, key: &TeamKey, name: &str) -> Result<
     replace_file(&dir.name_file(), &format!("{name}\n"), READABLE)
 }
 
-/// What a node's team file says, for a team that has grown by `newcomers`.
-pub(crate) fn read_deployment(dir: &NodeDir, newcomers: &NewcomerFile) -> Result<Deployment> {
-    let path = dir.team_file();
-    parse_toml(&read_text(&path)?, |file: TeamFile| file.check_with(newcomers))
-        .with_context(|| path.display().to_string())
-}
-
-pub(crate) fn read_newcomers(dir: &NodeDir) -> Result<NewcomerFile> {
+fn read_newcomers(dir: &NodeDir) -> Result<NewcomerFile> {
     let path = dir.newcomer_file();
     let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
     let text = if exists { read_text(&path)? } else { String::new() };

@@ -11,14 +11,16 @@ use rille_types::Time;
 use crate::boot::Boot;
 use crate::clock::Alarm;
 use crate::commits::Commits;
+use crate::directory::Identity;
+use crate::growth::Growth;
+use crate::heap;
 use crate::link::Link;
 use crate::shared::Shared;
-use crate::{growth, heap};
 
 /// A flood of datagrams must leave room for timers and applications.
 const FRAMES_PER_TURN: usize = 64;
 /// A disk that keeps failing would otherwise use up boots as fast as it can fail.
-const REOPEN_PAUSE: Duration = Duration::from_millis(500);
+pub const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 /// The commit that is running when the signal comes, and one for what was staged meanwhile.
 const COMMITS_WHILE_STOPPING: usize = 2;
 
@@ -28,6 +30,8 @@ pub struct Driver {
     alarm: Alarm,
     commits: Commits,
     trim_at: Time,
+    growth: Growth,
+    link_problems: Vec<String>,
 }
 
 /// How a boot came to its end.
@@ -37,17 +41,24 @@ enum End {
 }
 
 /// Why the driver has returned.
-#[derive(Clone, Copy, PartialEq)]
 pub enum Exit {
     Stopped,
     /// The team has grown, and the node's directory says so by now.
-    Outgrown,
+    Outgrown(Box<Identity>),
 }
 
 impl Driver {
     pub fn new(shared: Arc<Shared>, link: Link) -> io::Result<Self> {
         let (alarm, commits) = (Alarm::new(shared.clock)?, Commits::new()?);
-        Ok(Self { shared, link, alarm, commits, trim_at: Time::ZERO })
+        Ok(Self {
+            shared,
+            link,
+            alarm,
+            commits,
+            trim_at: Time::ZERO,
+            growth: Growth::default(),
+            link_problems: Vec::new(),
+        })
     }
 
     /// Drives one boot after another, until `stop` or until the team grows.
@@ -66,7 +77,7 @@ impl Driver {
         };
         let reason = match exit {
             Exit::Stopped => "the node is stopping",
-            Exit::Outgrown => "the team has grown, and the node is reopening its log",
+            Exit::Outgrown(_) => "the team has grown, and the node is reopening its log",
         };
         self.shared.end_boot(reason.to_owned());
         Ok(exit)
@@ -75,10 +86,15 @@ impl Driver {
     async fn drive_boot(&mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> anyhow::Result<End> {
         loop {
             let (wake_at, more_frames) = self.turn();
-            let outgrown_by = |boot: &mut Boot, _| boot.node.outgrown_by().map(<[_]>::to_vec);
-            if let Ok(Some(newcomers)) = self.shared.with_boot(outgrown_by) {
-                growth::record(self.shared.dir(), &newcomers)?;
-                return self.finish_commits(Exit::Outgrown).await;
+            let problem = self.growth.problem.clone();
+            if let Some(grown) = self.growth.take_up(&self.shared) {
+                // The next boot finds out by itself whether the disk works.
+                if let Err(error) = self.finish_commits().await {
+                    tracing::error!("a commit failed: {error}");
+                }
+                return Ok(End::Exit(Exit::Outgrown(Box::new(grown))));
+            } else if self.growth.problem != problem {
+                self.show_problems();
             }
             if more_frames {
                 tokio::task::yield_now().await;
@@ -92,7 +108,7 @@ impl Driver {
                         return Ok(End::CommitFailed(error));
                     }
                 }
-                () = &mut stop => return self.finish_commits(Exit::Stopped).await,
+                () = &mut stop => return Ok(self.finish_commits().await.map(|()| End::Exit(Exit::Stopped))?),
             }
         }
     }
@@ -117,14 +133,20 @@ impl Driver {
         };
         let next = shared.with_boot(turn).expect("only the driver ends a boot");
         if let Some(problems) = link.changed_problems() {
-            shared.set_link_problems(problems);
+            self.link_problems = problems;
+            self.show_problems();
         }
-        shared.end_turn();
+        self.shared.end_turn();
         if self.trim_at <= clock.now() {
             heap::trim();
             self.trim_at = clock.now() + heap::TRIM_PERIOD;
         }
         next
+    }
+
+    fn show_problems(&self) {
+        self.shared
+            .set_link_problems(self.link_problems.iter().chain(&self.growth.problem).cloned().collect());
     }
 
     fn take_outcome(&self, outcome: Committed) -> io::Result<()> {
@@ -133,7 +155,7 @@ impl Driver {
     }
 
     /// Lets the writes that were accepted before a stop be saved and answered.
-    async fn finish_commits(&mut self, exit: Exit) -> anyhow::Result<End> {
+    async fn finish_commits(&mut self) -> io::Result<()> {
         for _ in 0..COMMITS_WHILE_STOPPING {
             self.turn();
             if self.commits.is_running() {
@@ -142,7 +164,7 @@ impl Driver {
             }
         }
         let _ = self.shared.with_boot(|boot, _| boot.hand_out_notices());
-        Ok(End::Exit(exit))
+        Ok(())
     }
 
     async fn reopen(&self) {

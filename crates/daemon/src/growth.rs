@@ -1,25 +1,30 @@
 //! Adding nodes to a running team.
 //!
 //! A node's tables have the size of its team, so when the roster outgrows that, the node lists the newcomers in its
-//! directory and opens again.
+//! directory and opens again. While it cannot, it goes on with the team that it has, and says why.
+
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use rille_claims::Newcomer;
-use rille_types::{Deployment, FileError, NewcomerFile, NodeDir, NodeTable, Transport};
+use rille_types::{FileError, NewcomerFile, NodeTable, Time, Transport};
 
-use crate::directory::{read_deployment, read_newcomers, write_newcomers};
+use crate::directory::{Identity, write_newcomers};
+use crate::shared::Shared;
 
-/// The `nodes` that an operator wants to add, if every node's files would still make sense with them.
-pub fn check(dir: &NodeDir, nodes: Vec<NodeTable>) -> Result<Vec<Newcomer>> {
-    let mut newcomers = read_newcomers(dir)?;
-    let team = read_deployment(dir, &newcomers)?.team;
+/// A try writes a file on the driver's thread.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// The `nodes` that an operator wants to add, if this node's files would still make sense with them.
+pub fn check(identity: &Identity, nodes: Vec<NodeTable>) -> Result<Vec<Newcomer>> {
+    let (team, mut newcomers) = (&identity.team, identity.files.newcomers.clone());
     for node in &nodes {
         ensure!(!team.founders().contains(&node.name), "the team has had {:?} from the start", node.name);
     }
     newcomers.nodes.extend(nodes.iter().filter(|node| team.node_id(&node.name).is_none()).cloned());
-    let Deployment { team, transports } = read_deployment(dir, &newcomers).map_err(without_place)?;
+    let Identity { team, transport, .. } = identity.with_newcomers(newcomers).map_err(without_place)?;
     let newcomer = |NodeTable { name, .. }| {
-        let address = match (transports.first(), team.node_id(&name)) {
+        let address = match (&transport, team.node_id(&name)) {
             (Some(Transport::Unicast { addresses, .. }), Some(node)) => Some(addresses[node.index()]),
             _ => None,
         };
@@ -35,11 +40,38 @@ fn without_place(error: anyhow::Error) -> anyhow::Error {
         .map_or_else(|error| error, |mistake| anyhow!("{}; {}", mistake.cause, mistake.fix))
 }
 
-/// Lists the roster's newcomers in the node's directory.
-pub fn record(dir: &NodeDir, newcomers: &[Newcomer]) -> Result<()> {
-    let table = |Newcomer { name, address }: &Newcomer| NodeTable {
-        address: address.map(|address| address.to_string()),
-        ..NodeTable::named(name)
-    };
-    write_newcomers(dir, &NewcomerFile { nodes: newcomers.iter().map(table).collect() })
+/// A node's tries to take up its roster's newcomers.
+#[derive(Default)]
+pub struct Growth {
+    retry_at: Time,
+    /// Why the last try has failed.
+    pub problem: Option<String>,
+}
+
+impl Growth {
+    /// If the team has grown and the node's directory says so now, who the node is in that team.
+    pub fn take_up(&mut self, shared: &Shared) -> Option<Identity> {
+        let table = |Newcomer { name, address }: &Newcomer| NodeTable {
+            address: address.map(|address| address.to_string()),
+            ..NodeTable::named(name)
+        };
+        let nodes = shared.with_boot(|boot, now| {
+            let newcomers = boot.node.outgrown_by().filter(|_| self.retry_at <= now)?;
+            self.retry_at = now + RETRY_PAUSE;
+            Some(newcomers.iter().map(table).collect())
+        });
+        let newcomers = NewcomerFile { nodes: nodes.ok()?? };
+        let record = || {
+            let grown = shared.identity.with_newcomers(newcomers).map_err(|error| {
+                anyhow!(
+                    "its team file does not fit them, so edit that and restart it: {}",
+                    without_place(error)
+                )
+            })?;
+            write_newcomers(shared.dir(), &grown.files.newcomers).map(|()| grown)
+        };
+        let explain =
+            |error| format!("The team has added nodes, and this node ignores them for now: {error:#}.");
+        record().map_err(|error| self.problem = Some(explain(error))).ok()
+    }
 }

@@ -37,7 +37,7 @@ pub use directory::{
 };
 
 use crate::clock::{Alarm, Clock};
-use crate::driver::{Driver, Exit};
+use crate::driver::{Driver, Exit, REOPEN_PAUSE};
 use crate::link::Link;
 use crate::shared::Shared;
 
@@ -63,29 +63,58 @@ pub fn run(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
 
 async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
     let mut stop = pin!(stop_signal()?);
-    while serve_team(dir, &options, stop.as_mut()).await? == Exit::Outgrown {
-        tracing::info!("the team has grown, so the node starts a new boot");
+    let mut identity = Identity::read(dir)?;
+    let _lock = directory::lock(dir)?;
+    identity.team.warnings().for_each(|warning| tracing::warn!("{warning}"));
+    // Once the node has run, a change of the team must not end it. So it keeps trying what fails then.
+    let (mut has_grown, mut last_error) = (false, String::new());
+    loop {
+        match serve_team(dir, identity.clone(), &options, stop.as_mut()).await {
+            Ok(Exit::Stopped) => break,
+            Ok(Exit::Outgrown(grown)) => {
+                tracing::info!("the team has grown, so the node starts a new boot");
+                (identity, has_grown) = (*grown, true);
+            }
+            Err(Failure::ToStart(error)) if has_grown => {
+                let error = format!("{error:#}");
+                if std::mem::replace(&mut last_error, error.clone()) != error {
+                    tracing::error!("the node is down, and keeps trying: {error}");
+                }
+                if tokio::time::timeout(REOPEN_PAUSE, stop.as_mut()).await.is_ok() {
+                    break;
+                }
+            }
+            Err(Failure::ToStart(error) | Failure::ToRun(error)) => return Err(error),
+        }
     }
     tracing::info!("stopped");
     Ok(())
 }
 
+enum Failure {
+    ToStart(anyhow::Error),
+    ToRun(anyhow::Error),
+}
+
+impl<E: Into<anyhow::Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self::ToStart(error.into())
+    }
+}
+
 /// Serves for as long as the team has the nodes that it has now.
 async fn serve_team(
     dir: &NodeDir,
+    identity: Identity,
     options: &Options,
     stop: Pin<&mut impl Future<Output = ()>>,
-) -> anyhow::Result<Exit> {
-    let identity = Identity::read(dir)?;
-    let _lock = directory::lock(dir)?;
+) -> Result<Exit, Failure> {
     directory::notice_move(dir)?;
     directory::prepare_first_start(dir, &identity)?;
     // Bound before the log is opened, so that an early client waits its turn and is not turned away.
     let sockets: Vec<_> = [dir.socket()].into_iter().chain(options.socket.clone()).collect();
     let (listeners, _socket_files): (Vec<_>, Vec<_>) =
         sockets.iter().map(|path| api::listen(path)).collect::<anyhow::Result<_>>()?;
-
-    identity.team.warnings().for_each(|warning| tracing::warn!("{warning}"));
 
     let clock = Clock::start(options.skew);
     let link = Link::new(&identity, clock);
@@ -101,12 +130,13 @@ async fn serve_team(
     }
     let report = episodes::report(shared.clone(), Alarm::new(clock)?);
     tasks.spawn(async { drop(report.await) });
+    let driver = Driver::new(shared.clone(), link)?;
     let server = api::Server::start(listeners, shared.clone());
     for socket in sockets {
         tracing::info!("{} is serving at {}", shared.identity.name(), socket.display());
     }
 
-    let exit = Driver::new(shared, link)?.run(stop).await?;
+    let exit = driver.run(stop).await.map_err(Failure::ToRun)?;
 
     let _ = tokio::time::timeout(FAREWELL, server.stop()).await;
     tasks.shutdown().await;

@@ -222,7 +222,7 @@ impl node_server::Node for Calls {
     }
 
     async fn change_team(&self, request: Request<proto::ChangeTeamRequest>) -> Reply<Empty> {
-        let change = requests::change(self.shared.dir(), request.into_inner())?;
+        let change = requests::change(&self.shared.identity, request.into_inner())?;
         match self.ask_majority(claims::Request::Change(change)).await? {
             Outcome::Done => Ok(Empty {}.into()),
             Outcome::Impossible(cause) => Err(replies::refusal(Refusal::Invalid(cause))),

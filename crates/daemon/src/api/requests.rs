@@ -3,10 +3,10 @@
 use rille_claims::Change;
 use rille_client::proto::{self, subscribe_request};
 use rille_core::{Floor, Keys, Mark, Read, Receipt, RecordId, Start, Subscribe, Token, Write};
-use rille_types::{BootId, MAX_NAME_BYTES, MAX_NODES, NodeDir, NodeId, NodeTable, Team, TypeId};
+use rille_types::{BootId, MAX_NAME_BYTES, MAX_NODES, NodeId, NodeTable, Team, TypeId};
 use tonic::{Result, Status};
 
-use crate::growth;
+use crate::{Identity, growth};
 
 fn unknown<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a String>) -> Status {
     // The message travels in a header, which clients limit to a few kilobytes.
@@ -27,12 +27,12 @@ pub fn node(team: &Team, name: &str) -> Result<NodeId> {
     team.node_id(name).ok_or_else(|| unknown("node", name, team.nodes.iter()))
 }
 
-pub fn change(dir: &NodeDir, request: proto::ChangeTeamRequest) -> Result<Change> {
+pub fn change(identity: &Identity, request: proto::ChangeTeamRequest) -> Result<Change> {
     if request.add.len() > MAX_NODES {
         return Err(Status::invalid_argument(format!("a team has at most {MAX_NODES} nodes")));
     }
     let table = |proto::Newcomer { name, address }| NodeTable { address, ..NodeTable::named(name) };
-    let add = growth::check(dir, request.add.into_iter().map(table).collect())
+    let add = growth::check(identity, request.add.into_iter().map(table).collect())
         .map_err(|error| Status::invalid_argument(format!("{error:#}")))?;
     Ok(Change { add, disk_faults: request.disk_faults.map(|faults| faults as usize) })
 }
