@@ -54,6 +54,32 @@ fn a_newcomer_starts_no_epoch_until_its_disk_is_replaced() {
     assert_eq!([epoch_of_newcomer("first"), epoch_of_newcomer("again")], [0, 1]);
 }
 
+#[tokio::test]
+async fn tokens_and_floors_that_name_a_newcomer_outlast_a_directory_that_is_made_anew() {
+    let (team, [mut lander, rover, spare]) = team::running();
+    finish(&mut add(&rover, "new", team.path()), 0);
+    let mut new = Node::at(team.path().join("new"));
+    new.start();
+    for kind in ["finding", "map.coarse"] {
+        text(&new, &["put", kind, "first", "basalt", "--received-by", "lander"], 0);
+    }
+    let client = lander.client();
+    let mut findings = client.subscribe(["finding"], Start::beginning()).await.unwrap();
+    findings.next().await.unwrap();
+    assert!(client.get("map.coarse", "first").await.unwrap().record.is_some());
+
+    lander.kill();
+    [&rover, &spare, &new].into_iter().for_each(Node::pause);
+    fs::remove_dir_all(lander.path.join("log")).unwrap();
+    fs::remove_file(lander.path.join("newcomers.toml")).unwrap();
+    lander.start();
+    assert!(matches!(client.get("map.coarse", "first").await, Err(Error::CatchingUp(_))));
+    let mut findings = client.subscribe(["finding"], Start::Token(findings.token().clone())).await.unwrap();
+    [&rover, &spare, &new].into_iter().for_each(Node::resume);
+    text(&new, &["put", "finding", "second", "water"], 0);
+    assert!(matches!(findings.next().await, Ok(Some(Event::Record(record))) if record.key == "second"));
+}
+
 /// Returns once a node's status has these words.
 fn await_status(node: &Node, words: &str) {
     let deadline = Instant::now() + LONG;

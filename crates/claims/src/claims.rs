@@ -176,6 +176,11 @@ impl Claims {
         self.recovered
     }
 
+    /// Whether this boot has learned every roster that was chosen before it began.
+    pub fn has_caught_up(&self) -> bool {
+        self.recovered_while_open
+    }
+
     /// The nodes that are known to be retired.
     pub fn retired(&self) -> NodeSet {
         self.retired

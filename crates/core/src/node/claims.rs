@@ -135,6 +135,12 @@ impl Node {
         (self.roster().size > self.schema.team.nodes.len()).then_some(&self.roster().newcomers)
     }
 
+    /// Whether the team may have added nodes that this boot does not know.
+    pub fn may_lack_nodes(&self) -> bool {
+        let machine = &self.claims.machine;
+        !machine.has_caught_up() || machine.places() > self.schema.team.nodes.len()
+    }
+
     /// The voters, as far as this node knows.
     pub fn roster(&self) -> &Roster {
         self.claims.machine.roster()

@@ -16,7 +16,7 @@ use super::outbox::Outbox;
 use super::streams::Subscriber;
 use super::turns::Turns;
 use super::writes::Writer;
-use super::{packing, replies, requests, status, streams};
+use super::{packing, replies, requests, status, strangers, streams};
 use crate::shared::Shared;
 
 type Reply<T> = Result<Response<T>>;
@@ -159,26 +159,33 @@ impl node_server::Node for Calls {
     async fn wait_received(&self, request: Request<proto::WaitReceivedRequest>) -> Reply<proto::Replication> {
         let proto::WaitReceivedRequest { receipt, node } = request.into_inner();
         let receipt = requests::receipt(self.team(), receipt.unwrap_or_default())?;
+        strangers::defer(&self.shared, [&node])?;
         let by = requests::node(self.team(), &node)?;
         self.wait(|node, now| node.wait_received(now, receipt, by)).await
     }
 
     async fn get(&self, request: Request<proto::GetRequest>) -> Reply<proto::Values> {
+        strangers::defer(&self.shared, request.get_ref().floors.iter().map(|floor| &floor.origin))?;
         self.read(&requests::get(self.team(), request.into_inner())?).await
     }
 
     async fn scan(&self, request: Request<proto::ScanRequest>) -> Reply<proto::Values> {
+        strangers::defer(&self.shared, request.get_ref().floors.iter().map(|floor| &floor.origin))?;
         self.read(&requests::scan(self.team(), request.into_inner())?).await
     }
 
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
-        let until_caught_up = request.get_ref().until_caught_up;
-        self.subscriber.subscribe(requests::subscribe(self.team(), request.into_inner())?, until_caught_up)
+        let mut request = request.into_inner();
+        let (until_caught_up, other_marks) =
+            (request.until_caught_up, strangers::take_from(&self.shared, &mut request));
+        self.subscriber.subscribe(requests::subscribe(self.team(), request)?, until_caught_up, other_marks)
     }
 
     async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<Empty> {
         let proto::AcknowledgeRequest { cursor, token } = request.into_inner();
-        self.set_cursor(&cursor, Some(&requests::token(self.team(), token.unwrap_or_default())?)).await
+        let mut token = token.unwrap_or_default();
+        strangers::take_marks(&self.shared, &mut token);
+        self.set_cursor(&cursor, Some(&requests::token(self.team(), token)?)).await
     }
 
     async fn delete_cursor(&self, request: Request<proto::DeleteCursorRequest>) -> Reply<Empty> {

@@ -13,6 +13,7 @@ mod packing;
 mod replies;
 mod requests;
 mod status;
+mod strangers;
 mod streams;
 mod turns;
 mod writes;

@@ -98,7 +98,13 @@ impl Subscriber {
         Self { urgent_turns: turns(), bulk_turns: turns(), outbox: Outbox::new(), shared }
     }
 
-    pub fn subscribe(&self, request: Subscribe, until_caught_up: bool) -> Result<Response<Unsent<Events>>> {
+    /// The token that it starts with has `other_marks` too.
+    pub fn subscribe(
+        &self,
+        request: Subscribe,
+        until_caught_up: bool,
+        other_marks: Vec<proto::Mark>,
+    ) -> Result<Response<Unsent<Events>>> {
         let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
         let is_urgent = request.kinds.iter().all(|kind| shared.team().types[kind.index()].limits.is_some());
         let turns = if is_urgent { &self.urgent_turns } else { &self.bulk_turns }.clone();
@@ -106,7 +112,8 @@ impl Subscriber {
             let (id, start) = boot.node.subscribe(now, request).map_err(replies::refusal)?;
             Result::<_>::Ok((boot.id, id, start, boot.readiness_of(id)))
         })??;
-        let start = replies::token(shared.team(), start);
+        let mut start = replies::token(shared.team(), start);
+        start.marks.extend(other_marks);
         let subscription = Subscription { shared, boot, id, turns };
         Ok(self.outbox.stream(tokio_stream::empty(), async move |outlet| {
             outlet.send(Events { start: Some(start), events: Vec::new() }, None).await?;

@@ -1,0 +1,42 @@
+//! Names in tokens and floors that are not in this node's team.
+//!
+//! They may be newcomers, which a node forgets with its disk or misses while it is away. So they are a mistake only
+//! once the node knows that its team is whole. Until then it serves nothing of such a node, and when it learns of one it
+//! starts a new boot, to which clients present their tokens and floors again.
+
+use rille_client::proto::{self, subscribe_request::Start};
+use rille_core::Refusal;
+use rille_types::MAX_NAME_BYTES;
+use tonic::Result;
+
+use super::replies;
+use crate::shared::Shared;
+
+/// Whether `name` is not in this node's team, and may yet turn out to be.
+fn may_join(shared: &Shared, name: &str) -> bool {
+    shared.team().node_id(name).is_none()
+        && shared.with_boot(|boot, _| boot.node.may_lack_nodes()).unwrap_or(true)
+}
+
+/// Has a call that depends on one of these nodes try again later.
+pub fn defer<'a>(shared: &Shared, names: impl IntoIterator<Item = &'a String>) -> Result<()> {
+    let Some(name) = names.into_iter().find(|name| may_join(shared, name)) else { return Ok(()) };
+    let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES + 1)];
+    let cause =
+        format!("this node knows no node {name:?}, and has yet to hear whether the team has added it");
+    Err(replies::refusal(Refusal::CatchingUp(cause)))
+}
+
+/// Takes their marks out of a token.
+pub fn take_marks(shared: &Shared, token: &mut proto::Token) -> Vec<proto::Mark> {
+    token.marks.extract_if(.., |mark| may_join(shared, &mark.origin)).collect()
+}
+
+/// Takes their floors and marks out of a request. The subscriber must get the marks back, or records would repeat.
+pub fn take_from(shared: &Shared, request: &mut proto::SubscribeRequest) -> Vec<proto::Mark> {
+    request.floors.retain(|floor| !may_join(shared, &floor.origin));
+    match &mut request.start {
+        Some(Start::Token(token)) => take_marks(shared, token),
+        _ => Vec::new(),
+    }
+}
