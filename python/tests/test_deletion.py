@@ -29,3 +29,12 @@ def test_a_deletion_that_was_read_is_a_floor(alone: Node) -> None:
         reader.get("map.coarse", "a")
         assert not list(scanner.scan("map.coarse"))
         assert reader.save_floors() == scanner.save_floors() == alone.client.save_floors() != b""
+
+
+def test_a_deletion_is_handed_over_although_the_client_has_seen_a_later_value(alone: Node) -> None:
+    alone.client.delete("map.coarse", "a")
+    alone.client.write_batch([("map.coarse", "a", b"later"), ("map.coarse", "a", b"latest")])
+    deletion, value = alone.client.subscribe("map.coarse", follow=False)
+    assert isinstance(deletion, rille.Deletion)
+    assert isinstance(value, rille.Record)
+    assert value.payload == b"latest"

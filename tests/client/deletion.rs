@@ -53,3 +53,16 @@ fn a_deleted_key_leaves_get_and_scan_and_is_no_value_to_sub_and_export() {
         assert!(last.get("bytes").is_none(), "{last}");
     }
 }
+
+#[tokio::test]
+async fn a_deletion_is_handed_over_although_the_client_has_seen_a_later_value() {
+    let (_team, lander) = team::alone();
+    let client = lander.client();
+    client.delete("map.coarse", "3/4").await.unwrap();
+    for payload in ["later", "latest"] {
+        client.write("map.coarse", "3/4", payload).await.unwrap();
+    }
+    let mut tiles = client.replay(["map.coarse"], Start::beginning()).await.unwrap();
+    assert!(matches!(tiles.next().await.unwrap(), Some(Event::Deletion(_))));
+    assert!(matches!(tiles.next().await.unwrap(), Some(Event::Record(tile)) if tile.payload == "latest"));
+}

@@ -123,10 +123,9 @@ impl Subscription {
             let record = record.map(Record::try_from).transpose()?;
             self.token.advance(&place, &replaces, record.as_ref().map_or(0, |record| record.version));
             if let Some(deletion) = deletion.map(Deletion::try_from).transpose()? {
-                if self.client.floors().raise(&place.kind, &deletion.key, &place.origin, deletion.version) {
-                    return Ok(Some(Event::Deletion(deletion)));
-                }
-                continue;
+                // Even below its origin's floor it removes the values of others.
+                self.client.floors().raise(&place.kind, &deletion.key, &place.origin, deletion.version);
+                return Ok(Some(Event::Deletion(deletion)));
             }
             match record {
                 Some(record) if record.policy == Policy::Latest => {

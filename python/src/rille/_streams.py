@@ -149,9 +149,9 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                 if not event.HasField("deletion"):
                     return Gap(place)
                 deletion = deletion_from(event.deletion)
-                if self._floors.lift(place.kind, deletion.key, place.origin, deletion.version):
-                    return deletion
-                continue
+                # Even below its origin's floor it removes the values of others.
+                self._floors.lift(place.kind, deletion.key, place.origin, deletion.version)
+                return deletion
             if version == 0:
                 return bulk_record_from(place, message)
             record = record_from(message)

@@ -87,6 +87,7 @@ impl Level {
 
     /// Starts catching up, because the store has seen signs of a past that it lacks.
     pub fn fall_behind(&mut self, store: &mut Store) {
+        store.begin_incarnation();
         if self.catching_up().is_empty() {
             tracing::info!("this node's disk is behind its own past; catching up");
             (self.open, self.behind, self.round) = (latest_types(store), true, self.round % u8::MAX + 1);

@@ -16,7 +16,7 @@ use super::Node;
 use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
 use crate::store::{Section, Store};
-use crate::subscription::{RunCursor, cursors};
+use crate::subscription::{Floors, RunCursor, cursors};
 use crate::{CallId, Deferred, Notice, Refusal, Token};
 
 pub struct ClaimsHost {
@@ -84,7 +84,9 @@ impl Node {
         let ClaimsHost { machine, inbox, pieces, token, .. } = &mut self.claims;
         let has_mail = grown.iter().filter(|no| inbox.grown(&self.store, **no)).count() > 0;
         if has_mail {
-            while let Some(event) = inbox.next(&mut self.store, &mut Deferred::default(), |_| true) {
+            while let Some(event) =
+                inbox.next(&mut self.store, &mut Deferred::default(), &mut Floors::default())
+            {
                 let (from, boot) = (event.place.origin, event.place.boot);
                 match pieces.join(&event) {
                     // The token stays before it, so that a restart reads it again from its start.

@@ -8,7 +8,7 @@ use super::Node;
 use super::write::check_name;
 use crate::store::Current;
 use crate::store::{PAGE_BYTES, PAGE_KEYS};
-use crate::subscription::{Subscription, cursors};
+use crate::subscription::{self, Subscription, cursors, repeats, stamps};
 use crate::{
     CallId, Deferred, Deletion, Event, Floor, Keys, Notice, Read, Record, RecordId, Refusal, Start,
     Subscribe, SubscriptionId, Token, Values,
@@ -184,9 +184,10 @@ impl Node {
     }
 
     fn check_token(&self, token: &Token) -> Result<(), Refusal> {
-        token.0.iter().try_for_each(|(&(kind, origin, _), mark)| {
+        token.places().zip(token.0.values()).try_for_each(|(place @ RecordId { kind, origin, .. }, mark)| {
             self.check_stream(kind, origin)?;
-            match mark.seq >> 46 {
+            let place = if self.schema.is_bulk_latest(kind) { repeats::split(place).0 } else { place };
+            match place.seq >> repeats::OFFSET_BITS {
                 // The sequence of a time-sensitive value is its version.
                 _ if self.schema.is_urgent(kind) && self.schema[kind].policy == Policy::Latest => {
                     self.check_version(mark.seq.max(mark.version))
@@ -200,52 +201,44 @@ impl Node {
         })
     }
 
-    /// The token without the places in `latest` streams that a disk fault has made unsafe. A node that is catching up may
-    /// give an old value, and then regain the new one at a place that the token has passed. And a value of this node's
-    /// may have been skipped for a successor that is now lost.
-    fn rewound(&self, token: &Token) -> Token {
-        let (level, me, mut rewound) = (&self.bulk.level, self.store.me, token.clone());
-        let is_unsafe = |kind, origin| {
-            let is_of_lost_past =
-                level.was_behind() && origin == me && !token.0.contains_key(&(kind, me, self.store.boot));
-            level.catching_up().contains(&kind) || self.schema.is_bulk_latest(kind) && is_of_lost_past
-        };
-        rewound.0.retain(|&(kind, origin, _), _| !is_unsafe(kind, origin));
-        rewound
-    }
-
     /// Opens a subscription. Also returns the token of its starting place.
     pub fn subscribe(&mut self, now: Time, request: Subscribe) -> Result<(SubscriptionId, Token), Refusal> {
         let Subscribe { kinds, start, floors } = request;
         kinds.iter().try_for_each(|kind| self.type_def(*kind).map(drop))?;
         self.take_floors(now, &floors)?;
-        let token = match &start {
-            Start::Token(token) => self.check_token(token).map(|()| self.rewound(token))?,
-            Start::Now => Subscription::token_of_all(&mut self.store, &self.urgent.board, &kinds),
+        let starts_now = matches!(start, Start::Now);
+        let mut token = match start {
+            Start::Token(token) => self.check_token(&token).map(|()| token)?,
+            Start::Now => {
+                let mut token = Token::default();
+                let marks = Subscription::token_of_all(&mut self.store, &self.urgent.board, &kinds);
+                stamps::renew(&self.store, &mut token, &kinds);
+                token.0.extend(marks.0);
+                token
+            }
             Start::Cursor(name) => {
-                check_cursor_name(name)?;
-                cursors::save(&mut self.store, name, &kinds, &Token::default());
+                check_cursor_name(&name)?;
+                cursors::save(&mut self.store, &name, &kinds, &Token::default());
                 self.commits.within(now, std::time::Duration::ZERO);
-                cursors::load(&self.store, name).1
+                let mut token = cursors::load(&self.store, &name).1;
+                token.0.retain(|(kind, ..), _| kinds.contains(kind));
+                token
             }
         };
-        for place in token.places().filter(|place| kinds.contains(&place.kind)) {
+        stamps::renew(&self.store, &mut token, &kinds);
+        for (place, _) in subscription::places(&token).filter(|(place, _)| kinds.contains(&place.kind)) {
             self.seek_mark(place);
         }
+        // The token itself may have shown a fault.
+        self.follow_store(now);
+        stamps::renew(&self.store, &mut token, &kinds);
         let mut subscription =
             Subscription::new(now, &self.store, &self.urgent.board, &kinds, &token, floors);
-        match start {
-            Start::Now => subscription.skip_posts(),
-            Start::Token(presented) => {
-                let is_dropped =
-                    |mark: &RecordId| !token.0.contains_key(&(mark.kind, mark.origin, mark.boot));
-                subscription.note_rewound(presented.places().filter(is_dropped).collect());
-            }
-            Start::Cursor(_) => {}
+        if starts_now {
+            subscription.skip_posts();
         }
         let id = SubscriptionId(self.next_call().0);
         self.subscriptions.insert(id, subscription);
-        self.follow_store(now);
         Ok((id, token))
     }
 

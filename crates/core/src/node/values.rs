@@ -114,8 +114,7 @@ impl Node {
             let RunName { kind, origin, .. } = self.store[value.run].name;
             let may_go_back = |reader: &&mut Subscription| reader.may_have_had(&self.store, value);
             for reader in self.subscriptions.values_mut().filter(may_go_back) {
-                let version = value.version.saturating_sub(1);
-                reader.raise_floor(Floor { kind, key: plain_key(&key).to_owned(), origin, version });
+                reader.bar(Floor { kind, key: plain_key(&key).to_owned(), origin, version: value.version });
             }
         }
         self.bulk.level.fall_behind(&mut self.store);

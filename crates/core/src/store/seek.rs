@@ -7,6 +7,7 @@
 use rille_log::RunNo;
 use rille_types::BootId;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Span, Store, table};
 use crate::RecordId;
@@ -32,6 +33,17 @@ struct StoredQuery {
 }
 
 impl Store {
+    /// A number of 40 bits that changes whenever this disk turns out to have lost something. At first it is 0.
+    pub fn incarnation(&self) -> u64 {
+        table::load(&self.log, &[table::INCARNATION]).unwrap_or(0)
+    }
+
+    /// It is random, because a counter would go back with the disk.
+    pub fn begin_incarnation(&mut self) {
+        let next = xxh3_64_with_seed(&self.boot.0, self.incarnation()) >> 24;
+        table::save(&mut self.log, &[table::INCARNATION], &next);
+    }
+
     /// Looks for a place in a stream that teammates share, and has them asked if it is not known here.
     pub fn seek(&mut self, place: RecordId) -> Presence {
         if let Some((no, position)) = self.locate(place) {

@@ -80,6 +80,8 @@ pub const RELEASED: u8 = b'z';
 pub const DELETED: u8 = b'k';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';
+/// The disk's [incarnation](super::Store::incarnation), if it has had a fault.
+pub const INCARNATION: u8 = b'i';
 /// Cursor name: its types and marks.
 pub const CURSOR: u8 = b'U';
 /// A key of the claims state machine: its value.

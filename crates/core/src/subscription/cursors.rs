@@ -1,13 +1,13 @@
 //! Named cursors: tokens that the node keeps, and that hold back pruning.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rille_types::{BootId, NodeId, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::RunCursor;
+use super::{RunCursor, repeats, stamps};
 use crate::store::{Section, Store};
-use crate::{Mark, Token};
+use crate::{Mark, RecordId, Token};
 
 /// The cursor of the claims state machine. Applications cannot use this name.
 pub const CLAIMS: &str = "";
@@ -29,22 +29,69 @@ pub fn load(store: &Store, name: &str) -> (Vec<TypeId>, Token) {
     (stored.types.into_iter().filter_map(|number| store.kind_of(number)).collect(), Token(marks.collect()))
 }
 
-/// Adds `kinds` to a cursor's types, and moves it in each stream that `token` has a place in.
+/// Adds `kinds` and the token's types to a cursor's, and moves it on in each stream that `token` has a place in. It does
+/// not move back: acknowledgements may be repeated, and may overtake each other.
 pub fn save(store: &mut Store, name: &str, kinds: &[TypeId], token: &Token) {
     let mut stored: StoredCursor = store.load(Section::Cursors, name.as_bytes()).unwrap_or_default();
     let number = |kind: &TypeId| store.type_numbers[kind.index()];
-    let marks: Vec<_> = token
-        .0
-        .iter()
-        .map(|((kind, origin, boot), mark)| (number(kind), *origin, *boot, mark.seq, mark.version))
-        .collect();
-    let moved: BTreeSet<_> = marks.iter().map(|mark| (mark.0, mark.1)).collect();
-    stored.marks.retain(|old| !moved.contains(&(old.0, old.1)));
-    stored.types.extend(kinds.iter().map(number).chain(marks.iter().map(|mark| mark.0)));
+    let marks = merge(store, &load(store, name).1, token);
+    // The marks of a type that has left the team file stay.
+    stored.marks.retain(|old| store.kind_of(old.0).is_none());
+    stored.marks.extend(
+        marks
+            .0
+            .iter()
+            .map(|((kind, origin, boot), mark)| (number(kind), *origin, *boot, mark.seq, mark.version)),
+    );
+    stored.types.extend(kinds.iter().chain(token.0.keys().map(|(kind, ..)| kind)).map(number));
     stored.types.sort_unstable();
     stored.types.dedup();
-    stored.marks.extend(marks);
     store.save(Section::Cursors, name.as_bytes(), &stored);
+}
+
+/// The marks of `new`, and those of `old` that say more.
+fn merge(store: &Store, old: &Token, new: &Token) -> Token {
+    let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for place in new.places().filter(|place| !stamps::is_stamp(place.boot)) {
+        streams.entry((place.kind, place.origin)).or_default().push(place);
+    }
+    let kinds: BTreeSet<_> = new.0.keys().map(|(kind, ..)| *kind).collect();
+    let mut merged = new.clone();
+    for (place, (key, mark)) in old.places().zip(&old.0) {
+        let incarnation = |token| stamps::incarnation_of(store, token, place.kind);
+        let stays = match streams.get(&(place.kind, place.origin)) {
+            _ if !kinds.contains(&place.kind) => true,
+            _ if store.schema.is_bulk_latest(place.kind) && incarnation(old) != incarnation(new) => false,
+            _ if stamps::is_stamp(place.boot) => !new.0.contains_key(key),
+            None => true,
+            Some(_) if store.schema.is_urgent(place.kind) => {
+                new.0.get(key).is_some_and(|new| (new.seq, new.version) < (mark.seq, mark.version))
+            }
+            Some(places) => is_ahead(store, place, places),
+        };
+        if stays {
+            merged.0.insert(*key, *mark);
+        }
+    }
+    merged
+}
+
+/// Whether a place is known to lie beyond one of the `others` of its stream, and none of them is known to imply it.
+fn is_ahead(store: &Store, place: RecordId, others: &[RecordId]) -> bool {
+    let order = |place: RecordId| {
+        let (start, next) = repeats::split(place);
+        (start.seq, next)
+    };
+    let locate = |place: RecordId| store.locate(repeats::split(place).0);
+    let Some(here) = locate(place) else { return false };
+    match others.iter().find(|other| other.boot == place.boot) {
+        Some(other) => order(*other) < order(place),
+        None => {
+            let known = || others.iter().filter_map(|other| locate(*other));
+            known().any(|other| store.precedes(other, here))
+                && !known().any(|other| store.precedes(here, other))
+        }
+    }
 }
 
 pub fn delete(store: &mut Store, name: &str) {

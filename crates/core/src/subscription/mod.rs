@@ -1,27 +1,28 @@
 //! Subscriptions. Each is a place to read from, not a queue, so one that stops reading costs nothing.
 
 pub mod cursors;
+mod floors;
 mod marks;
 mod posts;
+pub mod repeats;
 mod runs;
-
-use std::collections::BTreeMap;
+pub mod stamps;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, Time, TypeId};
 
+pub use self::floors::Floors;
 use self::posts::PostCursor;
 pub use self::runs::RunCursor;
 use crate::store::Current;
 use crate::store::Store;
-use crate::store::tombstone::plain_key;
 use crate::urgent::Board;
-use crate::{Deferred, Event, Floor, Mark, Record, RecordId, Token};
+use crate::{Deferred, Event, Floor, Mark, RecordId, Token};
 
 pub struct Subscription {
     runs: RunCursor,
     posts: PostCursor,
-    floors: BTreeMap<(TypeId, NodeId), BTreeMap<String, u64>>,
+    floors: Floors,
     /// For each origin, the highest version that the node had met when the subscription began.
     first_tops: Vec<u64>,
     /// Whether its reader waits to be told of more.
@@ -44,12 +45,12 @@ impl Subscription {
         let mut subscription = Self {
             runs: RunCursor::new(store, run_kinds, token),
             posts: PostCursor::new(now, board, urgent_kinds, token),
-            floors: BTreeMap::new(),
+            floors: Floors::default(),
             first_tops: store.versions.tops().to_vec(),
             dry: false,
             was_dry: true,
         };
-        floors.into_iter().for_each(|floor| subscription.raise_floor(floor));
+        floors.into_iter().for_each(|floor| subscription.floors.present(floor));
         subscription
     }
 
@@ -59,10 +60,9 @@ impl Subscription {
             || self.runs.passed(store, value.run) >= value.end
     }
 
-    /// Withholds the values of a key that are not above a version.
-    pub fn raise_floor(&mut self, Floor { kind, key, origin, version }: Floor) {
-        let floor = self.floors.entry((kind, origin)).or_default().entry(key).or_default();
-        *floor = version.max(*floor);
+    /// Withholds the values of a key that are below a version.
+    pub fn bar(&mut self, floor: Floor) {
+        self.floors.bar(floor);
     }
 
     /// The token of a subscriber that has read all that is here.
@@ -89,11 +89,6 @@ impl Subscription {
         self.posts.skip_old();
     }
 
-    /// Notes the marks that were taken out of its reader's token. Nothing below what those imply is given.
-    pub fn note_rewound(&mut self, marks: Vec<RecordId>) {
-        self.runs.note_rewound(marks);
-    }
-
     /// Notes what has changed. Returns whether the reader must be told.
     pub fn wake(&mut self, store: &Store, board: &Board, grown: &[RunNo]) -> bool {
         let news = grown.iter().filter(|no| self.runs.grown(store, **no)).count() > 0
@@ -109,17 +104,15 @@ impl Subscription {
         board: &Board,
         deferred: &mut Deferred,
     ) -> Option<Event> {
-        let is_new = |record: &Record| is_new(&self.floors, record);
-        let event =
-            self.posts.next(now, store, board, is_new).or_else(|| self.runs.next(store, deferred, is_new));
+        let post = self.posts.next(now, store, board, &self.floors);
+        let event = post.or_else(|| self.runs.next(store, deferred, &mut self.floors));
         self.dry = event.is_none();
         self.was_dry |= self.dry;
         event
     }
 }
 
-fn is_new(floors: &BTreeMap<(TypeId, NodeId), BTreeMap<String, u64>>, record: &Record) -> bool {
-    let floor =
-        floors.get(&(record.id.kind, record.id.origin)).and_then(|keys| keys.get(plain_key(&record.key)));
-    floor.is_none_or(|floor| record.version > *floor)
+/// The places of a token's marks in runs, each with the next origin whose value is to [follow a deletion](repeats).
+pub fn places(token: &Token) -> impl Iterator<Item = (RecordId, Option<NodeId>)> {
+    token.places().filter(|place| !stamps::is_stamp(place.boot)).map(repeats::split)
 }

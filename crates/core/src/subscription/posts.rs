@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use rille_types::{BootId, NodeId, Policy, Time, TypeId, UrgentLimits};
 
+use super::{Floors, stamps};
 use crate::store::Store;
 use crate::urgent::{Board, seq_after};
 use crate::{Event, Mark, Record, RecordId, Token};
@@ -39,7 +40,7 @@ fn others<T>(
 impl PostCursor {
     pub fn new(now: Time, board: &Board, kinds: Vec<TypeId>, token: &Token) -> Self {
         let mut marks = token.clone();
-        marks.0.retain(|(kind, ..), _| kinds.contains(kind));
+        marks.0.retain(|(kind, _, boot), _| kinds.contains(kind) && !stamps::is_stamp(*boot));
         let (presented, given, running) = (marks.clone(), BTreeMap::new(), BTreeMap::new());
         Self { kinds, next: 0, first_new: board.next(), began: now, marks, presented, given, running }
     }
@@ -53,14 +54,8 @@ impl PostCursor {
         board.next() > self.next && !self.kinds.is_empty()
     }
 
-    /// The next record or gap. Of a `latest` type, only values that `is_new` accepts.
-    pub fn next(
-        &mut self,
-        now: Time,
-        store: &Store,
-        board: &Board,
-        is_new: impl Fn(&Record) -> bool,
-    ) -> Option<Event> {
+    /// The next record or gap. Of a `latest` type, only values that `floors` admit.
+    pub fn next(&mut self, now: Time, store: &Store, board: &Board, floors: &Floors) -> Option<Event> {
         for (number, post) in board.posts_from(self.next) {
             let (record, id) = (&post.record, post.record.id);
             let is_outdated = post.superseded && number < self.first_new;
@@ -73,7 +68,7 @@ impl PostCursor {
             }
             let key = (id.kind, id.origin, id.boot);
             if store.schema[id.kind].policy == Policy::Latest {
-                if !is_new(record) {
+                if !floors.admit(id.kind, id.origin, &record.key, record.version) {
                     continue;
                 }
             } else {

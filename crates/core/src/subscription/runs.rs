@@ -14,9 +14,11 @@ use rille_types::{NodeId, Policy, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::marks::{Marks, widely_known};
+use super::{Floors, places, repeats};
 use crate::store::reader::{Reader, Step};
 use crate::store::record::Content;
-use crate::store::{Current, Span, Store, epoch_of};
+use crate::store::tombstone::deleted_key;
+use crate::store::{Current, Span, Store};
 use crate::wire::{Ancestry, RunName};
 use crate::{Deferred, Event, Mark, Record, RecordId, Token};
 
@@ -44,16 +46,17 @@ pub struct RunCursor {
     /// The run being read, and for how many more steps.
     turn: (RunNo, u32),
     reader: Reader,
-    /// Values to give once more, each with the place of the older deletion that has just followed it.
-    repeats: Vec<(RecordId, Current)>,
-    /// The marks that were taken out of the subscriber's token, so that it gets current values again.
-    rewound: Vec<RecordId>,
+    /// The starts of the deletions that have been given, each with the next origin whose value is to [follow](repeats).
+    repeating: BTreeMap<RecordId, NodeId>,
+    /// The runs that wait for bytes which this node has had, and cannot read just now.
+    stalled: BTreeSet<RunNo>,
 }
 
 impl RunCursor {
     pub fn new(store: &Store, kinds: Vec<TypeId>, token: &Token) -> Self {
         let mut cursor = Self { kinds, ..Self::default() };
-        for place in token.places().filter(|place| cursor.kinds.contains(&place.kind)) {
+        for (place, next) in places(token).filter(|(place, _)| cursor.kinds.contains(&place.kind)) {
+            cursor.repeating.extend(next.map(|next| (place, next)));
             cursor.pending.entry((place.kind, place.origin)).or_default().push(place);
         }
         for stream in cursor.pending.keys().copied().collect::<Vec<_>>() {
@@ -69,11 +72,6 @@ impl RunCursor {
     pub fn with_local_token(mut self) -> Self {
         self.marks.is_local = true;
         self
-    }
-
-    /// Notes places that the subscriber has passed, although this cursor starts before them.
-    pub fn note_rewound(&mut self, marks: Vec<RecordId>) {
-        self.rewound = marks;
     }
 
     /// The marks of a subscriber that has read all that it can. What waits here behind a hole is still to come.
@@ -133,6 +131,9 @@ impl RunCursor {
             let position = span.position(mark.seq);
             self.marks.set(store, no, span, position);
             self.resume_at(store, no, position.min(span.end).min(store[no].end));
+            if self.repeating.contains_key(mark) {
+                self.turn = (no, TURN_STEPS);
+            }
             let mut earlier = store.ancestors(no);
             while traced.insert(no)
                 && let Some((parent, len)) = earlier.next()
@@ -174,6 +175,8 @@ impl RunCursor {
             return false;
         }
         self.open.insert(no);
+        // What they wait for may lie in this run.
+        self.open.append(&mut self.stalled);
         self.place_marks(store, (kind, origin));
         true
     }
@@ -187,22 +190,8 @@ impl RunCursor {
         !streams.is_empty()
     }
 
-    /// The next record or gap. Of a `latest` type, only values that are current and that `is_new` accepts.
-    pub fn next(
-        &mut self,
-        store: &mut Store,
-        deferred: &mut Deferred,
-        is_new: impl Fn(&Record) -> bool,
-    ) -> Option<Event> {
-        while let Some((place, value)) = self.repeats.pop() {
-            let RecordId { kind, origin, .. } = store[value.run].id_at(value.end);
-            let content =
-                store.fetch(value).filter(|content| store.current(kind, &content.key, origin) == Some(value));
-            let record = content.map(|content| deferred.record(store[value.run].id_at(value.end), content));
-            if record.as_ref().is_some_and(&is_new) {
-                return Some(Event::new(place, Vec::new(), record));
-            }
-        }
+    /// The next record or gap. Of a `latest` type, only what is current, and only values that `floors` admit.
+    pub fn next(&mut self, store: &mut Store, deferred: &mut Deferred, floors: &mut Floors) -> Option<Event> {
         loop {
             let from = self.turn.0 + RunNo::from(self.turn.1 == 0);
             let Some(&no) = self.open.range(from..).next().or(self.open.first()) else {
@@ -247,11 +236,19 @@ impl RunCursor {
             let record = content
                 .filter(|content| !is_latest || self.shows_value(store, no, end, content))
                 .map(|content| deferred.record(place, content));
-            if !is_latest
-                || record
-                    .as_ref()
-                    .is_some_and(|record| is_new(record) && self.may_follow(store, (no, end), record))
-            {
+            let given = match record {
+                _ if !is_latest => Some((place, record)),
+                Some(record) if deleted_key(&record.key).is_some() => {
+                    self.follow_deletion(store, deferred, floors, (no, offset), record)
+                }
+                Some(Record { id, ref key, version, .. })
+                    if floors.admit(id.kind, id.origin, key, version) =>
+                {
+                    Some((place, record))
+                }
+                _ => None,
+            };
+            if let Some((place, record)) = given {
                 let is_new_boot = self.marks.set(store, no, store[no].span_before(end), end);
                 let replaces = if is_new_boot { self.marks.drop_implied(store, no, end) } else { Vec::new() };
                 return Some(Event::new(place, replaces, record));
@@ -259,32 +256,42 @@ impl RunCursor {
         }
     }
 
-    /// Whether the record that ends at `place` may be given, although it is a deletion that later values have undone.
-    /// Its own origin's must all be still to come. Those of others that have been read are given again after it, for a
-    /// subscriber that applies events in order.
-    fn may_follow(&mut self, store: &Store, place: (RunNo, u64), record: &Record) -> bool {
-        let Record { id, key, version, .. } = record;
-        let later = store.values_of_deleted(id.kind, key);
-        // A lost past may have had higher values of its own, which were read before they were replaced.
-        let has_one_past = |value: &Current| {
-            epoch_of(value.version) == epoch_of(*version)
-                && store.stream(id.kind, id.origin).filter(|no| store[*no].parent.is_none()).count() == 1
+    /// The next of the events that the tombstone at `start` stands for: the deletion, and then each value of its key that
+    /// has been passed already. Reading stays at the tombstone until the last.
+    fn follow_deletion(
+        &mut self,
+        store: &mut Store,
+        deferred: &mut Deferred,
+        floors: &mut Floors,
+        (no, start): (RunNo, u64),
+        tombstone: Record,
+    ) -> Option<(RecordId, Option<Record>)> {
+        let (end, key) = (tombstone.id, deleted_key(&tombstone.key)?);
+        let begin = RecordId { seq: store[no].span_at(start).offset_at(start), ..end };
+        let first = self.repeating.remove(&begin);
+        floors.note_deletion(end.kind, key);
+        let is_passed = |value: &Current| self.passed(store, value.run) >= value.end;
+        let mut owed =
+            repeats::owed(store, floors, (end.kind, key), first.unwrap_or(NodeId(0)), is_passed).into_iter();
+        let record = match first {
+            None => tombstone,
+            Some(_) => {
+                let (origin, value) = owed.next()?;
+                let Some(content) = store.fetch(value) else {
+                    self.repeating.insert(begin, origin);
+                    self.passed.insert(no, start);
+                    self.open.remove(&no);
+                    self.stalled.insert(no);
+                    return None;
+                };
+                deferred.record(store[value.run].id_at(value.end), content)
+            }
         };
-        // Before its token was rewound, the subscriber may have read any value that follows.
-        let has_passed = |mark: &RecordId| {
-            let reached = store.nearest((*mark).into(), mark.seq);
-            reached.is_some_and(|(no, span)| store.precedes(place, (no, span.position(mark.seq))))
-        };
-        let is_to_come = |value: &Current| {
-            store.precedes(place, (value.run, value.end))
-                && has_one_past(value)
-                && !self.rewound.iter().any(has_passed)
-        };
-        let may_follow =
-            later.iter().filter(|value| store[value.run].name.origin == id.origin).all(is_to_come);
-        let read = later.into_iter().filter(|value| may_follow && self.passed(store, value.run) >= value.end);
-        self.repeats.extend(read.map(|value| (*id, value)).collect::<Vec<_>>());
-        may_follow
+        let Some((next, _)) = owed.next() else { return Some((end, Some(record))) };
+        self.repeating.insert(begin, next);
+        self.passed.insert(no, start);
+        self.turn = (no, TURN_STEPS);
+        Some((repeats::owing(begin, next), Some(record)))
     }
 
     /// Whether a pending mark may imply that the byte at `offset` was read. This boot's records came after any token.

@@ -21,6 +21,7 @@ mod recipients;
 mod refill;
 mod retirement;
 mod status;
+mod subscribers;
 mod team;
 mod tokens;
 mod unicast;

@@ -74,6 +74,8 @@ impl Subscriber {
                 cx.refused("to delete a cursor", &refusal);
             }
         }
+        // As the API does.
+        memory.token.0.retain(|(kind, ..), _| kind.index() < cx.team.types.len());
         let start = match self.cursor {
             Some(_) => Start::Cursor(cursor_name(self.generation)),
             None if self.withholds_token => Start::Now,
@@ -85,8 +87,8 @@ impl Subscriber {
                 (self.open, self.readable) = (Some(id), true);
                 if let Some(cursor) = &mut self.cursor {
                     cursor.resume(&token);
-                    memory.token = token;
                 }
+                memory.token = token;
             }
             Err(refusal) => cx.fail(format!("refused a subscription: {refusal}")),
         }

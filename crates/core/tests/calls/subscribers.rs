@@ -1,0 +1,237 @@
+//! A token or a cursor alone says what its subscriber is owed.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng};
+use rille_core::{Event, Floor, Keys, Read, Receipt, Start, Subscribe, Token};
+use rille_log::SimDisk;
+use rille_types::{NodeId, TypeId};
+
+use crate::team::*;
+
+/// Every origin's values, kept in two ways: by dropping a whole key at its deletion, and by comparing versions.
+#[derive(Default)]
+struct Mirror {
+    in_order: BTreeMap<(String, NodeId), u64>,
+    by_version: BTreeMap<(String, NodeId), u64>,
+    token: Token,
+    /// If it has one, it goes on from this named cursor.
+    cursor: Option<&'static str>,
+    floors: Vec<Floor>,
+}
+
+impl Mirror {
+    /// Subscribes on node 0, takes one event and stops.
+    fn step(&mut self, team: &mut Script) -> Option<Event> {
+        let start = self.cursor.map_or(Start::Token(self.token.clone()), |name| Start::Cursor(name.into()));
+        let request = Subscribe { kinds: vec![LATEST], start, floors: self.floors.clone() };
+        let (subscription, token) = team.nodes[0].subscribe(team.now, request).unwrap();
+        let event = team.nodes[0].next_event(team.now, subscription);
+        team.nodes[0].unsubscribe(subscription);
+        self.token = token;
+        event.iter().for_each(|event| self.apply(event));
+        self.acknowledge(team);
+        event
+    }
+
+    fn acknowledge(&self, team: &mut Script) {
+        if let Some(name) = self.cursor {
+            team.nodes[0].set_cursor(team.now, name, Some(&self.token)).unwrap();
+        }
+    }
+
+    fn apply(&mut self, event: &Event) {
+        self.token.advance(event);
+        if let Some(record) = &event.record {
+            for values in [&mut self.in_order, &mut self.by_version] {
+                values.insert((record.key.clone(), record.id.origin), record.version);
+            }
+        } else if let Some(deletion) = &event.deletion {
+            self.in_order.retain(|(key, _), _| *key != deletion.key);
+            self.by_version.retain(|(key, _), version| *key != deletion.key || *version >= deletion.version);
+        }
+    }
+
+    /// Reads all that there is, and compares itself with a scan. Returns the events.
+    #[track_caller]
+    fn finish(&mut self, team: &mut Script) -> Vec<Event> {
+        let events: Vec<_> = std::iter::from_fn(|| self.step(team)).take(1000).collect();
+        assert!(events.len() < 1000, "it does not move on");
+        let keys = Keys::Prefix { prefix: String::new(), from: None };
+        let read = Read { kind: LATEST, keys, each_origin: true, floors: Vec::new() };
+        let records = team.nodes[0].read(team.now, &read).unwrap().records.into_iter();
+        let scan: BTreeMap<_, _> =
+            records.map(|value| ((value.key, value.id.origin), value.version)).collect();
+        assert_eq!((&self.in_order, &self.by_version), (&scan, &scan));
+        events
+    }
+}
+
+fn mirrors() -> [Mirror; 2] {
+    [Mirror::default(), Mirror { cursor: Some("mirror"), ..Mirror::default() }]
+}
+
+fn write(team: &mut Script, node: usize, key: &str) -> Receipt {
+    team.wall_ms += 10;
+    team.write(node, LATEST, key, b"value")
+}
+
+fn delete(team: &mut Script, node: usize, key: &str) -> Receipt {
+    team.wall_ms += 10;
+    let call = team.nodes[node].delete(team.now, team.wall_ms, LATEST, key, 0).unwrap();
+    team.receipts(node, call).remove(0)
+}
+
+fn floor(Receipt { id, key, version }: Receipt) -> Floor {
+    Floor { kind: id.kind, key, origin: id.origin, version }
+}
+
+/// Reads a type on node 0 to its end. Returns how many events that took, and the token.
+fn read_on(team: &mut Script, kind: TypeId, start: Start) -> (usize, Token) {
+    let (subscription, mut token) = team.subscribe(0, kind, start);
+    let events = team.drain(0, subscription);
+    events.iter().for_each(|event| token.advance(event));
+    team.nodes[0].unsubscribe(subscription);
+    (events.len(), token)
+}
+
+#[test]
+fn each_value_that_survives_a_late_deletion_follows_it_once_wherever_the_subscriber_stops() {
+    for mut mirror in mirrors() {
+        let mut team = Script::new(4, None);
+        team.run(2);
+        team.in_range[3] = false;
+        delete(&mut team, 3, "key");
+        let written: Vec<_> = (0..3).map(|node| floor(write(&mut team, node, "key"))).collect();
+        team.run(2);
+        assert_eq!(mirror.finish(&mut team).len(), 3);
+        mirror.floors = written;
+        team.in_range[3] = true;
+        team.run(5);
+        assert!(mirror.step(&mut team).unwrap().deletion.is_some());
+        team.run(1);
+        team.restart(0);
+        assert_eq!(mirror.finish(&mut team).len(), 3);
+    }
+}
+
+#[test]
+fn a_deletion_is_given_after_a_disk_fault_and_below_a_floor() {
+    for (faulty, has_floor) in [(Some(1), false), (Some(2), false), (None, true)] {
+        let (mut team, mut mirror) = (Script::new(3, None), Mirror::default());
+        write(&mut team, 0, "key");
+        team.run(3);
+        mirror.finish(&mut team);
+        delete(&mut team, 1, "key");
+        team.run(3);
+        faulty.into_iter().for_each(|node| team.replace_disk(node, SimDisk::new(9)));
+        team.run(10);
+        let read = floor(write(&mut team, 1, "key"));
+        mirror.floors.extend(has_floor.then_some(Floor { version: read.version - 1, ..read }));
+        team.run(3);
+        mirror.finish(&mut team);
+    }
+}
+
+#[test]
+fn a_subscriber_gets_the_values_that_a_restore_has_made_current_again() {
+    for (is_deleted, sleeps) in [(false, false), (false, true), (true, false), (true, true)] {
+        for mut mirror in mirrors() {
+            let mut team = Script::new(3, None);
+            write(&mut team, usize::from(is_deleted), "tile");
+            write(&mut team, usize::from(is_deleted), "other");
+            team.run(7);
+            let backup = team.disks[0].copy_files();
+            team.in_range[0] = false;
+            drop(if is_deleted { delete(&mut team, 0, "tile") } else { write(&mut team, 0, "tile") });
+            let is_other = |event: Event| event.record.is_some_and(|value| value.key == "other");
+            while !is_other(mirror.step(&mut team).unwrap()) {}
+            team.replace_disk(0, backup);
+            mirror.acknowledge(&mut team);
+            team.in_range[0] = true;
+            team.run(20);
+            if sleeps {
+                team.restart(0);
+            }
+            mirror.finish(&mut team);
+            team.run(1);
+            team.restart(0);
+            assert_eq!(mirror.finish(&mut team), [], "the values come again only once");
+        }
+    }
+}
+
+#[test]
+fn a_mirror_that_stops_after_each_event_ends_with_what_a_scan_has() {
+    for seed in 0..12 {
+        let (mut team, mut mirrors) = (Script::new(4, None), mirrors());
+        let mut random = rand_pcg::Pcg64Mcg::seed_from_u64(seed);
+        team.run(2);
+        for _ in 0..80 {
+            let (node, key) = (random.random_range(0..4), ["a", "b"][random.random_range(0..2)]);
+            match random.random_range(0..12) {
+                0..4 => drop(write(&mut team, node, key)),
+                4 => drop(delete(&mut team, node, key)),
+                5 | 6 => team.in_range[node] ^= true,
+                7 => team.restart(node),
+                8 | 9 => team.run(2),
+                _ => mirrors.iter_mut().for_each(|mirror| drop(mirror.step(&mut team))),
+            }
+        }
+        team.in_range.fill(true);
+        team.run(10);
+        mirrors.iter_mut().for_each(|mirror| drop(mirror.finish(&mut team)));
+    }
+}
+
+#[test]
+fn a_cursor_holds_back_pruning_of_a_type_that_it_has_read_nothing_of() {
+    for start in [Start::Now, Start::Token(Token::default())] {
+        let mut team = Script::new(2, BUDGET);
+        let (_, token) = read_on(&mut team, ALL, start);
+        team.nodes[0].set_cursor(team.now, "science", Some(&token)).unwrap();
+        let is_saved = |_: &usize| {
+            team.run(1);
+            team.write_all(0, ALL, &[("", &[1; 200_000])]).is_ok()
+        };
+        let saved = (0..30).filter(is_saved).count();
+        let events = team.events(0, ALL, Start::Cursor("science".into()));
+        assert_eq!((events.len(), events.iter().flatten().count()), (saved, saved));
+    }
+}
+
+#[test]
+fn two_subscriptions_of_one_cursor_do_not_undo_each_others_acknowledgements() {
+    let mut team = Script::new(2, None);
+    let start = || Start::Cursor("planner".into());
+    for _ in 0..2 {
+        let tokens = [ALL, LATEST].map(|kind| {
+            team.write(0, kind, "key", b"x");
+            read_on(&mut team, kind, start()).1
+        });
+        for token in &tokens {
+            team.nodes[0].set_cursor(team.now, "planner", Some(token)).unwrap();
+        }
+    }
+    assert_eq!([ALL, LATEST].map(|kind| read_on(&mut team, kind, start()).0), [0, 0]);
+}
+
+#[test]
+fn a_late_acknowledgement_does_not_move_a_cursor_back() {
+    for (kind, restarts) in [(ALL, 0), (ALL, 4), (LATEST, 4), (NONE, 0)] {
+        let mut team = Script::new(3, None);
+        let mut tokens = vec![Token::default()];
+        for round in 0..5 {
+            if round < restarts {
+                team.restart(0);
+            }
+            team.write(0, kind, &round.to_string(), b"x");
+            team.run(2);
+            tokens.push(read_on(&mut team, kind, Start::Token(tokens[round].clone())).1);
+        }
+        for token in tokens.iter().chain(tokens.iter().rev()) {
+            team.nodes[0].set_cursor(team.now, "planner", Some(token)).unwrap();
+        }
+        assert_eq!(read_on(&mut team, kind, Start::Cursor("planner".into())).0, 0);
+    }
+}
