@@ -134,7 +134,10 @@ impl Checker {
                 self.joiners.gap(&self.facts, &mut self.violations, at, node, place);
             }
             Observation::FloorsLost(node) => self.latest.lose_floors(at, node),
-            Observation::Misled(node) => self.refusals.misled(node),
+            Observation::Misled(node) => {
+                self.refusals.misled(node);
+                self.latest.misled.insert(node);
+            }
             Observation::Read { node, called, kind, key, each_origin, records } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
             }

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rille_types::{NodeId, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 use rustc_hash::FxHashMap;
 
 use super::p4_deletions::Deletions;
@@ -48,6 +48,8 @@ struct Seen {
     highest: u64,
     /// The highest that its subscription has given it.
     highest_delivered: Option<u64>,
+    /// The last deletion that its subscription has given it.
+    deleted: Option<u64>,
 }
 
 /// A write whose writer had seen another origin's value of the key.
@@ -78,6 +80,8 @@ pub struct Latest {
     pub deletions: Deletions,
     /// For each call without a receipt, what its writer had seen of each slot of the key.
     to_beat: FxHashMap<u64, Vec<(usize, Sight)>>,
+    /// The nodes that a client has told of a past which they never had.
+    pub misled: NodeSet,
     /// When each application last lost its floors.
     floors_lost: FxHashMap<NodeId, Time>,
     /// The slot that was last found unfinished, which probably still is.
@@ -208,24 +212,32 @@ impl Latest {
         let seen = &mut self.slots[slot].seen[node.index()];
         seen.highest_delivered = seen.highest_delivered.max(Some(version));
         let delivered = seen.delivered.replace(sight);
+        let is_new_deletion =
+            facts.history.is_deletion(entry) && seen.deleted.replace(version) != Some(version);
         // A subscription may lag behind reads and receipts, but not put an older write above them.
         let floor = self.floor(facts, at, node, slot).filter(|floor| floor.version <= version);
         let seen =
             delivered.filter(|before| self.binds(facts, at, (node, slot), before)).into_iter().chain(floor);
-        // A cursor may repeat a deletion ahead of the value that undid it, and only floors can leave it out.
-        let is_repeat = |before: &Sight| {
+        // A deletion removes other origins' values too, so it is owed even after a value that has undone it. It may come
+        // again from a cursor, or once the node has had reason to doubt its disk.
+        let may_repeat = facts.setup.named_cursors.contains(node)
+            || self.misled.contains(node)
+            || facts.history.life(node) > 0;
+        let is_undone = |before: &Sight| {
             facts.history.is_deletion(entry)
-                && facts.setup.named_cursors.contains(node)
-                && self.floors_lost.get(&node).is_some_and(|lost| *lost >= before.at)
+                && (is_new_deletion || may_repeat)
+                && (!facts.history.is_deletion(&before.entry(facts, slot))
+                    || facts.history.conditions.has_had_fault())
         };
         let passed: Vec<_> = seen.filter(|before| sight.goes_back(facts, slot, before)).collect();
-        if let Some(before) = passed.iter().find(|before| !is_repeat(before)) {
+        if let Some(before) = passed.iter().find(|before| !is_undone(before)) {
             violations.add(Promise::P4, at, node, || {
                 format!("got {} as version {version} {}", facts.describe(entry), before.after())
             });
         } else if !passed.is_empty() {
-            // That value must follow again.
-            self.slots[slot].seen[node.index()].highest_delivered = Some(version);
+            // That value must follow again, and no lower one.
+            let seen = &mut self.slots[slot].seen[node.index()];
+            (seen.delivered, seen.highest_delivered) = (delivered, Some(version));
         }
         self.met(facts, node, slot, sight);
     }

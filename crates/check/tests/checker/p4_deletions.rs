@@ -63,6 +63,23 @@ fn only_a_cursor_may_repeat_a_deletion_and_the_value_that_undid_it_must_follow()
 }
 
 #[test]
+fn a_deletion_may_come_once_after_the_value_that_undid_it_if_that_value_follows_again() {
+    for is_followed in [true, false] {
+        let (mut story, _, deletion) = deleted(Story::new());
+        story.deliver(&deletion, &[A, B]);
+        let later = story.at(2.0).write(B, TILE);
+        story.deliver(&later, &[A, B, C]);
+        story.at(3.0).deliver(&deletion, &[C]);
+        if is_followed {
+            story.deliver(&later, &[C]);
+            story.keeps_all();
+        } else {
+            story.breaks(Promise::P4, "did not end with");
+        }
+    }
+}
+
+#[test]
 fn a_copy_of_a_deletion_covers_a_value_unless_it_was_lost_with_every_disk_that_had_it() {
     // The time of B's backup, who saw the copy at 20 s, whether B is cut off, and whether the copy's loss is excused.
     let cases = [

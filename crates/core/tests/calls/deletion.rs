@@ -181,7 +181,7 @@ fn a_value_returns_if_its_deletion_is_lost_before_it_is_replicated() {
 }
 
 #[test]
-fn a_subscriber_gets_no_undone_deletion_below_what_it_has_seen_of_a_lost_past() {
+fn an_undone_deletion_below_what_was_seen_of_a_lost_past_is_followed_by_a_higher_value() {
     let mut team = Script::new(2, None);
     let (subscription, _) = team.subscribe(1, LATEST, Start::Token(Token::default()));
     team.wall_ms += 1000;
@@ -195,12 +195,12 @@ fn a_subscriber_gets_no_undone_deletion_below_what_it_has_seen_of_a_lost_past() 
     team.write(0, LATEST, "key", b"new");
     assert_all_have(&mut team, &["key=new"]);
     let events = team.drain(1, subscription);
-    assert!(events.iter().all(|event| event.deletion.is_none()), "{events:?}");
+    assert_eq!(events.iter().map(|event| event.deletion.is_some()).collect::<Vec<_>>(), [true, false]);
     assert!(events.last().unwrap().record.as_ref().unwrap().version > old.version);
 }
 
 #[test]
-fn a_rewound_token_gets_no_deletion_below_a_value_that_it_has_passed() {
+fn a_rewound_token_gets_each_deletion_and_then_no_value_below_one_that_it_has_passed() {
     for is_written_again in [false, true] {
         let mut team = Script::new(2, None);
         let (subscription, mut token) = team.subscribe(0, LATEST, Start::Now);
@@ -223,8 +223,8 @@ fn a_rewound_token_gets_no_deletion_below_a_value_that_it_has_passed() {
         let (subscription, _) = team.subscribe(0, LATEST, Start::Token(token));
         let events = team.drain(0, subscription);
         let deleted = events.iter().filter_map(|event| Some(event.deletion.as_ref()?.key.as_str()));
-        assert_eq!(deleted.collect::<Vec<_>>(), ["unread"]);
-        assert!(events[0].record.as_ref().is_some_and(|value| value.version >= seen.version), "{events:?}");
+        assert_eq!(deleted.collect::<Vec<_>>(), ["key", "unread"]);
+        assert!(events[1].record.as_ref().is_some_and(|value| value.version >= seen.version), "{events:?}");
     }
 }
 

@@ -59,7 +59,7 @@ impl Mirror {
 
     fn apply(&mut self, Event { place, record, deletion, .. }: Event) {
         if let Some(record) = record {
-            self.versions.insert((place.kind, record.key, place.origin), record.version);
+            self.versions.insert((place.kind, record.key, record.id.origin), record.version);
         } else if let Some(deletion) = deletion {
             self.versions.retain(|(kind, key, _), version| {
                 (*kind, key) != (place.kind, &deletion.key) || *version >= deletion.version
