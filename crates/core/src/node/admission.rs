@@ -11,7 +11,7 @@ use rille_types::{Team, Time, TypeDef, TypeId};
 use super::Node;
 use crate::bucket::Bucket;
 use crate::tempo::ms;
-use crate::urgent::Ticket;
+use crate::urgent::{Measured, Sizes, Ticket};
 use crate::{Batch, CallId, Notice, Refusal, Write};
 
 /// A time-sensitive type may use this many seconds of its budget at once.
@@ -34,6 +34,7 @@ struct Waiting {
     ticket: Ticket,
     kinds: Vec<TypeId>,
     batch: Batch,
+    sizes: Sizes,
 }
 
 impl Admission {
@@ -79,7 +80,13 @@ impl Node {
         let records = batch.records();
         self.check_storable(records)?;
         let spent = self.admission.spent(now, &self.schema.team, records)?;
-        let ticket = self.urgent.admit(now, &self.links, records, self.admission.is_behind(records))?;
+        let sizes = Sizes::of(&self.schema, records);
+        let ticket = self.urgent.admit(
+            now,
+            &self.links,
+            Measured(records, &sizes),
+            self.admission.is_behind(records),
+        )?;
         for (kind, budget) in spent {
             self.admission.budgets[kind.index()] = Some(budget);
         }
@@ -90,7 +97,15 @@ impl Node {
                 let mut kinds: Vec<_> = records.iter().map(|record| record.kind).collect();
                 kinds.sort_unstable();
                 kinds.dedup();
-                self.admission.waiting.push(Waiting { call, since: now, wall_ms, ticket, kinds, batch });
+                self.admission.waiting.push(Waiting {
+                    call,
+                    since: now,
+                    wall_ms,
+                    ticket,
+                    kinds,
+                    batch,
+                    sizes,
+                });
                 self.admission.due = now;
             }
         }
@@ -110,9 +125,9 @@ impl Node {
                 continue;
             }
             let due = self.urgent.known_at(write.ticket).min(write.since + LONGEST_WAIT);
-            let outcome = self
-                .check_storable(records)
-                .and_then(|()| self.urgent.admit_waiting(now, &self.links, records, due <= now));
+            let outcome = self.check_storable(records).and_then(|()| {
+                self.urgent.admit_waiting(now, &self.links, Measured(records, &write.sizes), due <= now)
+            });
             match outcome {
                 Ok(true) => {
                     write.batch.age += now - write.since;

@@ -14,6 +14,13 @@ const MOST_BYTES: usize = 64 << 10;
 const LEAST_DEFLATED_BYTES: usize = 128;
 /// The fastest, since this must end with the write's fsync. Level 6 makes JSON only 3% smaller.
 const DEFLATE_LEVEL: u8 = 1;
+/// The most that a plain record has beside its key and payload.
+const MOST_HEAD_BYTES: usize = 24;
+
+/// Whether a record is sure to be small enough to be coded.
+pub fn is_coded(key: &str, payload: &[u8]) -> bool {
+    key.len() + payload.len() + MOST_HEAD_BYTES <= MOST_BYTES
+}
 
 /// The smaller of a record's plain and sparse forms.
 pub fn quick(record: &Bytes) -> (Coding, Bytes) {

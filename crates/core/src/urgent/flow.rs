@@ -20,9 +20,7 @@ pub struct Flow {
     pub accepted: Usage,
     /// While writes wait: what that would be with them.
     pub wanted: Option<Usage>,
-    /// The share of their bytes that coding has lately saved.
-    pub saved: f64,
-    /// The share of the rest that deltas have.
+    /// The share of their coded bytes that deltas have lately saved.
     pub saved_by_deltas: f64,
     pub slow_start: Time,
     /// When its need last began to rise from next to nothing, and the writes since.

@@ -23,6 +23,7 @@ use super::budget::Channel;
 use super::congestion::Congestion;
 use super::flow::{Charge, Flow, Usage};
 use super::reports::Reports;
+use super::sizes::Measured;
 use super::thinning::VERSION_GAP;
 use crate::link::Links;
 use crate::schema::Schema;
@@ -95,22 +96,14 @@ impl Load {
         }
     }
 
-    /// The air that one copy of a record takes in full frames.
-    pub fn air(&self, kind: TypeId, key: &str, payload_bytes: usize) -> Duration {
-        let kept = 1.0 - self.flows.get(&kind).map_or(0.0, |flow| flow.saved);
-        let bytes = (key.len() + payload_bytes) as f64 * kept + RECORD_HEADER_BYTES as f64;
+    /// The air that one copy of a record of this [size](super::sizes) takes in full frames.
+    pub fn air(&self, size: usize) -> Duration {
+        let bytes = (size + RECORD_HEADER_BYTES) as f64;
         self.tempo.full_frame.mul_f64(bytes / self.tempo.frame_bytes as f64 / self.capacity)
     }
 
-    /// Notes the share of its size that a record has kept when coded alone. Deltas do not count towards its
-    /// need, since a node that wakes ends them.
-    pub fn note_coded(&mut self, kind: TypeId, kept: f64) {
-        if let Some(flow) = self.flows.get_mut(&kind) {
-            flow.saved = flow.saved.midpoint(1.0 - kept);
-        }
-    }
-
-    /// Notes the share of that size in which a record has left. Optional versions are priced by it.
+    /// Notes the share of its size in which a record has left. Optional versions are priced by it. Deltas do not count
+    /// towards a need, since a node that wakes ends them.
     pub fn note_sent(&mut self, kind: TypeId, kept: f64) {
         if let Some(flow) = self.flows.get_mut(&kind) {
             flow.saved_by_deltas = flow.saved_by_deltas.midpoint(1.0 - kept);
@@ -143,7 +136,7 @@ impl Load {
     pub fn admit(
         &mut self,
         cx: Context,
-        records: &[Write],
+        records: Measured,
         is_behind: bool,
     ) -> Result<Option<Ticket>, Refusal> {
         self.note_offer(cx, records);
@@ -161,7 +154,7 @@ impl Load {
     }
 
     /// Judges the first waiting write of its types again. Returns whether it is accepted, or else waits on.
-    pub fn admit_waiting(&mut self, cx: Context, records: &[Write], is_due: bool) -> Result<bool, Refusal> {
+    pub fn admit_waiting(&mut self, cx: Context, records: Measured, is_due: bool) -> Result<bool, Refusal> {
         let Bill { charges, is_unannounced } = self.bill(cx, records, |flow| &flow.accepted)?;
         let is_accepted = is_due || !is_unannounced;
         for (kind, charge) in charges.into_iter().filter(|_| is_accepted) {
@@ -176,11 +169,11 @@ impl Load {
     }
 
     /// Opens the flows of a new write, and notes what it asks of them.
-    fn note_offer(&mut self, cx: Context, records: &[Write]) {
+    fn note_offer(&mut self, cx: Context, records: Measured) {
         let Context { now, schema, .. } = cx;
         let mut offered = BTreeMap::<TypeId, Duration>::new();
-        for Write { kind, key, payload, .. } in shared(schema, records) {
-            let air = self.air(*kind, key, payload.len()).mul_f64(self.tries);
+        for (Write { kind, key, .. }, size) in records.shared() {
+            let air = self.air(size).mul_f64(self.tries);
             let flow = self.flows.entry(*kind).or_insert_with(|| Flow::new(now, schema[*kind].priority));
             if schema[*kind].policy == Policy::All || flow.offer.counts_version(now, key) {
                 *offered.entry(*kind).or_default() += air;
@@ -201,13 +194,13 @@ impl Load {
     fn bill<'a>(
         &mut self,
         cx: Context,
-        records: &'a [Write],
+        records: Measured<'a>,
         usage: fn(&Flow) -> &Usage,
     ) -> Result<Bill<'a>, Refusal> {
         let Context { now, schema, .. } = cx;
         let mut bill = Bill::default();
-        for Write { kind, key, payload, .. } in shared(schema, records) {
-            let (flow, air) = (&self.flows[kind], self.air(*kind, key, payload.len()));
+        for (Write { kind, key, .. }, size) in records.shared() {
+            let (flow, air) = (&self.flows[kind], self.air(size));
             let before = usage(flow);
             let charge = bill.charges.entry(*kind).or_insert_with(|| before.charge());
             let slot = charge.slots.get(key.as_str()).or(before.slots.get(key)).copied();
@@ -217,7 +210,7 @@ impl Load {
             }
             let share = |air: Duration| air.div_duration_f64(DEADLINE) * self.tries;
             let (need, limit) = (charge.needed.read(now) * self.tries, self.refusal_limit(cx, *kind));
-            let oversize = share(air.saturating_sub(self.air(*kind, key, self.usual_bytes)));
+            let oversize = share(air.saturating_sub(self.air(key.len() + self.usual_bytes)));
             let is_first = need + if limit > MOST_SHARE / 2.0 { 0.0 } else { oversize } < limit / 2.0;
             if need + share(air) > limit && !is_first {
                 let is_spent =
@@ -345,13 +338,6 @@ impl Load {
         let own = self.flows.iter().filter(|(other, _)| **other != kind);
         own.map(|(_, flow)| self.demand(now, flow)).chain(reports.demands(now)).collect()
     }
-}
-
-/// The time-sensitive ones among `records` that are sent.
-fn shared<'a>(schema: &Schema, records: &'a [Write]) -> impl Iterator<Item = &'a Write> {
-    records
-        .iter()
-        .filter(|record| schema.is_urgent(record.kind) && schema[record.kind].policy != Policy::None)
 }
 
 /// The most of `air` that a flow of `priority` may take, beside others with these priorities and shares.

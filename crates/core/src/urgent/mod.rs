@@ -31,6 +31,7 @@ mod relay;
 mod repeat;
 mod reports;
 mod send;
+mod sizes;
 mod thinning;
 mod versions;
 
@@ -51,6 +52,7 @@ use self::feedback::Questions;
 use self::lateness::Lateness;
 use self::load::Load;
 use self::reports::Reports;
+pub use self::sizes::{Measured, Sizes};
 use self::thinning::Thinning;
 use self::versions::Versions;
 pub use self::versions::{save_last, seq_after};

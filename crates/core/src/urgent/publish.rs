@@ -8,11 +8,11 @@ use rille_types::{DEADLINE, NodeSet, Policy, Time, TypeId};
 use super::feed::Held;
 use super::load::Context;
 use super::thinning::Outgoing;
-use super::{Channel, Coder, Ticket, Urgent, coding};
+use super::{Channel, Coder, Measured, Ticket, Urgent, coding};
 use crate::link::Links;
 use crate::store::Store;
 use crate::wire::{Draft, Part, SEAL_BYTES};
-use crate::{Record, RecordId, Refusal, Write};
+use crate::{Record, RecordId, Refusal};
 
 /// The room that a frame keeps for its preamble and acknowledgements beside one part.
 const FRAME_RESERVE_BYTES: usize = 24;
@@ -30,7 +30,7 @@ impl Urgent {
         &mut self,
         now: Time,
         links: &Links,
-        records: &[Write],
+        records: Measured,
         is_behind: bool,
     ) -> Result<Option<Ticket>, Refusal> {
         self.load.admit(
@@ -46,7 +46,7 @@ impl Urgent {
         &mut self,
         now: Time,
         links: &Links,
-        records: &[Write],
+        records: Measured,
         is_due: bool,
     ) -> Result<bool, Refusal> {
         let cx = Context { now, schema: &self.schema, links, reports: &self.reports };
@@ -155,11 +155,8 @@ impl Urgent {
         }
         loop {
             let load = &self.load;
-            let price = share.map(|share| {
-                move |record: &Record| {
-                    load.air(kind, &record.key, record.payload.len()).div_f64(share.max(1e-6))
-                }
-            });
+            let price =
+                share.map(|share| move |next: &Outgoing| load.air(next.size()).div_f64(share.max(1e-6)));
             let Some(next) = self.thinning.entry(kind).or_default().release(now, price) else { return };
             self.add_to_feed(now, next);
         }
@@ -187,7 +184,6 @@ impl Urgent {
     fn add_to_feed(&mut self, now: Time, Outgoing { record, coder, born, since }: Outgoing) {
         let kind = record.id.kind;
         let ((coding, bytes), plain) = (coder.coded(), coder.plain);
-        self.load.note_coded(kind, bytes.len() as f64 / plain.len() as f64);
         let (size, for_deltas) = (self.cut_bytes(bytes.len()), self.for_deltas(kind, &plain));
         let index = self.open_feed(kind, self.me, self.boot);
         let own = &mut self.feeds[index];

@@ -29,6 +29,13 @@ pub struct Outgoing {
     pub since: Time,
 }
 
+impl Outgoing {
+    /// The bytes of its key and payload, once coded.
+    pub fn size(&self) -> usize {
+        self.coder.coded().1.len().min(self.record.key.len() + self.record.payload.len())
+    }
+}
+
 /// The versions of one type.
 #[derive(Default)]
 pub struct Thinning {
@@ -62,7 +69,7 @@ impl Thinning {
     }
 
     /// A version that leaves now. `price` gives the time that it takes at the type's share of the air, if that is limited.
-    pub fn release(&mut self, now: Time, price: Option<impl Fn(&Record) -> Duration>) -> Option<Outgoing> {
+    pub fn release(&mut self, now: Time, price: Option<impl Fn(&Outgoing) -> Duration>) -> Option<Outgoing> {
         let (latest, key) = self.first()?;
         if price.is_some() && now < latest.min(self.paid_at) {
             return None;
@@ -70,8 +77,7 @@ impl Thinning {
         let key = key.to_owned();
         let next = self.held.remove(&key)?;
         // Releases come with writes and frames, so they run a little late, and may make that up.
-        let paid_at =
-            price.map_or(now, |price| self.paid_at.max(now - VERSION_GAP / 2) + price(&next.record));
+        let paid_at = price.map_or(now, |price| self.paid_at.max(now - VERSION_GAP / 2) + price(&next));
         self.paid_at = paid_at.min(now + VERSION_GAP);
         self.left.insert(key, now);
         Some(next)

@@ -1,6 +1,7 @@
 //! Time-sensitive records on a radio of which a test decides, frame by frame, who hears what.
 
 mod acknowledgements;
+mod charges;
 mod freezes;
 mod reports;
 mod type_tables;
@@ -8,7 +9,7 @@ mod type_tables;
 use std::time::Duration;
 
 use rand::{RngCore, SeedableRng};
-use rille_types::{Policy, TypeId};
+use rille_types::{Policy, Team, TypeId};
 
 use crate::team::Script;
 
@@ -54,4 +55,16 @@ fn noise(seed: u64, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     rand_pcg::Pcg64::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes
+}
+
+/// Whether two nodes are beside each other in a chain.
+fn chain(from: usize, to: usize, _: &[u8]) -> bool {
+    from.abs_diff(to) == 1
+}
+
+/// Restarts the team, and lets it meet, after a change of its file.
+fn change(team: &mut Script, change: impl FnOnce(&mut Team)) {
+    change(&mut team.team);
+    (0..team.nodes.len()).for_each(|node| team.restart(node));
+    team.run(3);
 }
