@@ -35,15 +35,22 @@ pub struct Flow {
 pub struct Usage {
     pub needed: Meter,
     pub optional: Meter,
-    /// For each busy key, when its last needed version leaves.
-    pub slots: BTreeMap<String, Time>,
+    /// For each busy key, its last needed version.
+    pub slots: BTreeMap<String, Slot>,
+}
+
+/// When a needed version leaves, and the air that is paid for it. Until then a newer one can take its place.
+#[derive(Clone, Copy)]
+pub struct Slot {
+    pub at: Time,
+    pub paid: Duration,
 }
 
 /// A [`Usage`] with one more write, of whose slots it has only those that change.
 pub struct Charge<'a> {
     pub needed: Meter,
     pub optional: Meter,
-    pub slots: BTreeMap<&'a str, Time>,
+    pub slots: BTreeMap<&'a str, Slot>,
 }
 
 /// A share of the air, averaged over the deadline. A burst that stays within an allowance so crosses in time.
@@ -87,7 +94,7 @@ impl Flow {
     pub fn sweep(&mut self, now: Time) {
         self.offer.sweep(now);
         for usage in self.wanted.iter_mut().chain([&mut self.accepted]) {
-            usage.slots.retain(|_, slot| *slot + VERSION_GAP > now);
+            usage.slots.retain(|_, slot| slot.at + VERSION_GAP > now);
         }
     }
 }

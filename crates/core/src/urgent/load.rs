@@ -21,7 +21,7 @@ use rille_types::{DEADLINE, NodeSet, Policy, Time, TypeId, UrgentLimits};
 use super::announcements::{Announcements, Ticket};
 use super::budget::Channel;
 use super::congestion::Congestion;
-use super::flow::{Charge, Flow, Usage};
+use super::flow::{Charge, Flow, Slot, Usage};
 use super::reports::Reports;
 use super::sizes::Measured;
 use super::thinning::VERSION_GAP;
@@ -40,6 +40,8 @@ const UNANNOUNCED_SHARE: f64 = MOST_SHARE / 8.0;
 const ANNOUNCEMENT_BYTES: usize = 62;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
+/// A version that takes this many times the air of the one before it counts as a new key's.
+const GROWTH_FACTOR: u32 = 4;
 /// A link that loses more is too poor for P6, and costs no more than this one.
 const WORST_LOSS: f64 = 0.5;
 /// A report lists this many flows, and adds the smaller ones to the last.
@@ -204,9 +206,14 @@ impl Load {
             let before = usage(flow);
             let charge = bill.charges.entry(*kind).or_insert_with(|| before.charge());
             let slot = charge.slots.get(key.as_str()).or(before.slots.get(key)).copied();
-            if slot > Some(now) {
-                charge.optional.add(now, air.mul_f64(1.0 - flow.saved_by_deltas));
-                continue;
+            // The newest version is the one that leaves, so it needs what it is larger than those that it replaces.
+            let open = slot.filter(|slot| slot.at > now);
+            let (whole, air) = (air, air.saturating_sub(open.map_or(Duration::ZERO, |slot| slot.paid)));
+            if open.is_some() {
+                charge.optional.add(now, (whole - air).mul_f64(1.0 - flow.saved_by_deltas));
+                if air.is_zero() {
+                    continue;
+                }
             }
             let share = |air: Duration| air.div_duration_f64(DEADLINE) * self.tries;
             let (need, limit) = (charge.needed.read(now) * self.tries, self.refusal_limit(cx, *kind));
@@ -223,11 +230,13 @@ impl Load {
                     limit * 100.0
                 )));
             }
-            // A busy key is sent at a fixed rate, so its next version is no burst.
-            bill.is_unannounced |= slot.is_none() && need + oversize > self.unannounced_allowance(cx, *kind);
+            // A busy key is sent at a fixed rate, so its next version is no burst unless it is far larger.
+            let is_burst = slot.is_none_or(|slot| whole > slot.paid * GROWTH_FACTOR);
+            bill.is_unannounced |= is_burst && need + oversize > self.unannounced_allowance(cx, *kind);
             charge.needed.add(now, air);
             if schema[*kind].policy == Policy::Latest {
-                charge.slots.insert(key, slot.map_or(now, |slot| now.max(slot + VERSION_GAP)));
+                let at = open.map_or(slot.map_or(now, |slot| now.max(slot.at + VERSION_GAP)), |open| open.at);
+                charge.slots.insert(key, Slot { at, paid: whole });
             }
         }
         Ok(bill)

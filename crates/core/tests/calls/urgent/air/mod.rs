@@ -5,6 +5,7 @@ mod charges;
 mod freezes;
 mod reports;
 mod type_tables;
+mod versions;
 
 use std::time::Duration;
 
