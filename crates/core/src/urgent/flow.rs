@@ -35,6 +35,8 @@ pub struct Flow {
 pub struct Usage {
     pub needed: Meter,
     pub optional: Meter,
+    /// What of the need was taken beyond the flow's limit.
+    pub borrowed: Meter,
     /// For each busy key, its last needed version.
     pub slots: BTreeMap<String, Slot>,
 }
@@ -50,6 +52,7 @@ pub struct Slot {
 pub struct Charge<'a> {
     pub needed: Meter,
     pub optional: Meter,
+    pub borrowed: Meter,
     pub slots: BTreeMap<&'a str, Slot>,
 }
 
@@ -101,11 +104,16 @@ impl Flow {
 
 impl Usage {
     pub fn charge<'a>(&self) -> Charge<'a> {
-        Charge { needed: self.needed, optional: self.optional, slots: BTreeMap::new() }
+        Charge {
+            needed: self.needed,
+            optional: self.optional,
+            borrowed: self.borrowed,
+            slots: BTreeMap::new(),
+        }
     }
 
-    pub fn take(&mut self, Charge { needed, optional, slots }: Charge) {
-        (self.needed, self.optional) = (needed, optional);
+    pub fn take(&mut self, Charge { needed, optional, borrowed, slots }: Charge) {
+        (self.needed, self.optional, self.borrowed) = (needed, optional, borrowed);
         self.slots.extend(slots.into_iter().map(|(key, slot)| (key.to_owned(), slot)));
     }
 }

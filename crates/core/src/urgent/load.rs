@@ -34,6 +34,9 @@ use crate::{Refusal, Write};
 /// The most of the air that time-sensitive records are given. At 70% their retransmissions came too late, and other
 /// records hardly moved.
 pub const MOST_SHARE: f64 = 0.5;
+/// A flow takes air that others have been granted already, if they have lower priorities or take more. One node's flows
+/// are never granted more than this together, or the records of those others would be late.
+const MOST_OWN_SHARE: f64 = MOST_SHARE * 1.5;
 /// What the nodes on one channel may together take before they have heard of each other: 31 ms of air.
 const UNANNOUNCED_SHARE: f64 = MOST_SHARE / 8.0;
 /// A node's part of that is at least what an announcement costs: three frames of about this size to each neighbour.
@@ -192,7 +195,8 @@ impl Load {
     /// Adds `records` to the `usage` of their flows.
     ///
     /// No share is too small for a record: a flow that has used under half of its limit takes one of the usual size.
-    /// The one flow that may have most of the air then takes a record of any size.
+    /// The one flow that may have most of the air then takes a record of any size. That is a debt, which all of the node's
+    /// flows of one priority share. It is paid when the meter has fallen so far that the flow keeps to its limit on average.
     fn bill<'a>(
         &mut self,
         cx: Context,
@@ -204,6 +208,7 @@ impl Load {
         for (Write { kind, key, .. }, size) in records.shared() {
             let (flow, air) = (&self.flows[kind], self.air(size));
             let before = usage(flow);
+            let (others_need, debt) = self.others(now, *kind, &bill, usage);
             let charge = bill.charges.entry(*kind).or_insert_with(|| before.charge());
             let slot = charge.slots.get(key.as_str()).or(before.slots.get(key)).copied();
             // The newest version is the one that leaves, so it needs what it is larger than those that it replaces.
@@ -216,10 +221,13 @@ impl Load {
                 }
             }
             let share = |air: Duration| air.div_duration_f64(DEADLINE) * self.tries;
-            let (need, limit) = (charge.needed.read(now) * self.tries, self.refusal_limit(cx, *kind));
+            let need = charge.needed.read(now) * self.tries;
+            let limit = self.refusal_limit(cx, *kind).min((MOST_OWN_SHARE - others_need).max(0.0));
             let oversize = share(air.saturating_sub(self.air(key.len() + self.usual_bytes)));
-            let is_first = need + if limit > MOST_SHARE / 2.0 { 0.0 } else { oversize } < limit / 2.0;
-            if need + share(air) > limit && !is_first {
+            let (owed, is_beyond) = (need + debt, need + share(air) > limit);
+            let is_first = owed + if limit > MOST_SHARE / 2.0 { 0.0 } else { oversize } < limit / 2.0
+                && owed * (share(air) / limit).exp_m1() <= share(air);
+            if is_beyond && !is_first {
                 let is_spent =
                     before.needed.read(now) * self.tries > self.need_allowance(cx, *kind, MOST_SHARE) / 2.0;
                 self.flows.entry(*kind).or_default().note_refusal(now, is_spent);
@@ -234,12 +242,28 @@ impl Load {
             let is_burst = slot.is_none_or(|slot| whole > slot.paid * GROWTH_FACTOR);
             bill.is_unannounced |= is_burst && need + oversize > self.unannounced_allowance(cx, *kind);
             charge.needed.add(now, air);
+            if is_beyond {
+                charge.borrowed.add(now, air);
+            }
             if schema[*kind].policy == Policy::Latest {
                 let at = open.map_or(slot.map_or(now, |slot| now.max(slot.at + VERSION_GAP)), |open| open.at);
                 charge.slots.insert(key, Slot { at, paid: whole });
             }
         }
         Ok(bill)
+    }
+
+    /// The need of this node's flows but that of `kind`, and the debt of those with its priority, with what `bill` adds
+    /// to their `usage`.
+    fn others(&self, now: Time, kind: TypeId, bill: &Bill, usage: fn(&Flow) -> &Usage) -> (f64, f64) {
+        let (mut need, mut debt) = (0.0, 0.0);
+        for (other, flow) in self.flows.iter().filter(|(other, _)| **other != kind) {
+            let before = usage(flow).charge();
+            let Charge { needed, borrowed, .. } = bill.charges.get(other).unwrap_or(&before);
+            need += needed.read(now);
+            debt += if flow.priority == self.flows[&kind].priority { borrowed.read(now) } else { 0.0 };
+        }
+        (need * self.tries, debt * self.tries)
     }
 
     /// Notes a frame for `audience`. Returns whether its report must be told as news, since a write waits for that.
