@@ -50,6 +50,8 @@ pub struct Feed {
     pub sent: Vec<Time>,
     /// The first parts of whole `all` records that have not been posted.
     pub waiting: BTreeSet<u64>,
+    /// The first parts of relayed values that may be shown only on their origin's word.
+    pub unshown: Vec<u64>,
     /// Records whose turn has come, but which are expected again with higher versions.
     pub deferred: Vec<Record>,
 }
@@ -127,6 +129,7 @@ impl Feed {
             acks: vec![Ack::default(); team_size],
             sent: vec![Time::ZERO; team_size],
             waiting: BTreeSet::new(),
+            unshown: Vec::new(),
             deferred: Vec::new(),
         }
     }
@@ -284,11 +287,23 @@ impl Feed {
                 .range(parts.clone())
                 .all(|part| part.expires <= now && !self.is_past_hope(now, part))
         {
-            self.done.remove(first..first + parts.len() as u64);
-            self.parts.drain(parts);
+            self.forget(parts);
             return None;
         }
         Some(first)
+    }
+
+    /// Forgets the values that have not been shown, so that they are sent again.
+    pub fn forget_unshown(&mut self) {
+        for first in std::mem::take(&mut self.unshown) {
+            if let Some(parts) = self.record_at(first).filter(|parts| !self.parts[parts.start].superseded) {
+                self.forget(parts);
+            }
+        }
+    }
+
+    fn forget(&mut self, parts: Range<usize>) {
+        self.parts.drain(parts).for_each(|part| self.done.remove(part.seq..part.seq + 1));
     }
 
     /// Drops the parts that have expired by anybody's clock, or were superseded a while ago.
@@ -303,6 +318,7 @@ impl Feed {
         self.deferred.retain(|record| record.expires > Some(now));
         let oldest = self.parts.front().map_or(u64::MAX, |part| part.seq);
         self.waiting = self.waiting.split_off(&oldest);
+        self.unshown.retain(|first| *first >= oldest);
         self.newest.retain(|_, (_, first)| *first >= oldest);
     }
 

@@ -38,6 +38,7 @@ impl Urgent {
         self.fill_report(now, links, audience, draft);
         self.questions.ask_for_exact(audience, draft);
         self.questions.has_news = false;
+        self.ask_origins_again(links);
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
         let is_due =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rille_types::{Policy, Time};
 
-use super::feed::Held;
+use super::feed::{Feed, Held};
 use super::lateness::Sign;
 use super::{BRIEF, DEADLINE, Urgent, assemble, coding};
 use crate::Record;
@@ -155,8 +155,16 @@ impl Urgent {
                     true => self.post(now, record),
                     false => self.staged.push(record),
                 }
+            } else if !part.superseded {
+                self.feeds[feed].unshown.push(part.first());
             }
         }
+    }
+
+    /// Stops acknowledging the values that were of no use from a relay, once their origin can send them.
+    pub(super) fn ask_origins_again(&mut self, links: &Links) {
+        let feeds = self.feeds.iter_mut().filter(|feed| links.neighbours.contains(feed.origin));
+        feeds.filter(|feed| links.session(feed.origin).boot == feed.boot).for_each(Feed::forget_unshown);
     }
 
     /// Posts the `all` records that nothing living precedes.

@@ -4,6 +4,7 @@ mod acknowledgements;
 mod charges;
 mod freezes;
 mod reports;
+mod restarts;
 mod total;
 mod type_tables;
 mod versions;
