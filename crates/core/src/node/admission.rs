@@ -79,6 +79,7 @@ impl Node {
     pub(super) fn admit(&mut self, now: Time, wall_ms: u64, batch: Batch) -> Result<CallId, Refusal> {
         let records = batch.records();
         self.check_storable(records)?;
+        self.urgent.check_memory(records)?;
         let spent = self.admission.spent(now, &self.schema.team, records)?;
         let sizes = Sizes::of(&self.schema, records);
         let ticket = self.urgent.admit(

@@ -9,12 +9,16 @@ use crate::{Record, RecordId};
 
 /// How long a superseded value stays, for subscribers that have not been given it yet.
 const LINGER: Duration = Duration::from_millis(500);
+/// About what a post takes of the memory beside its key and payload.
+const POST_BYTES: usize = 270;
 
 #[derive(Default)]
 pub struct Board {
     posts: BTreeMap<u64, Post>,
     next: u64,
     slots: BTreeMap<(TypeId, String, NodeId), Slot>,
+    /// The memory that the posts of each type and origin take, but for the superseded ones.
+    bytes: BTreeMap<(TypeId, NodeId), usize>,
     /// The newest record of each numbered stream, and its version.
     pub newest: BTreeMap<(TypeId, NodeId), (RecordId, u64)>,
 }
@@ -23,6 +27,19 @@ pub struct Post {
     pub record: Record,
     pub superseded: bool,
     keep_until: Time,
+}
+
+impl Post {
+    /// Its entry of [`Board::bytes`], and what it adds to that.
+    fn charge(&self) -> ((TypeId, NodeId), usize) {
+        let Record { id, key, payload, .. } = &self.record;
+        ((id.kind, id.origin), if self.superseded { 0 } else { POST_BYTES + key.len() + payload.len() })
+    }
+}
+
+fn refund(bytes: &mut BTreeMap<(TypeId, NodeId), usize>, post: &Post) {
+    let (stream, size) = post.charge();
+    bytes.entry(stream).and_modify(|bytes| *bytes -= size);
 }
 
 /// The newest version of a key. It outlasts its record for as long as an older one could still arrive.
@@ -38,6 +55,11 @@ impl Board {
         self.next
     }
 
+    /// The memory that an origin's living records of a type take.
+    pub fn bytes(&self, kind: TypeId, origin: NodeId) -> usize {
+        self.bytes.get(&(kind, origin)).copied().unwrap_or(0)
+    }
+
     pub fn posts_from(&self, first: u64) -> impl Iterator<Item = (u64, &Post)> {
         self.posts.range(first..).map(|(number, post)| (*number, post))
     }
@@ -45,6 +67,11 @@ impl Board {
     /// Refuses versions below `version` of a key until `keep_until`.
     pub fn set_floor(&mut self, kind: TypeId, key: String, origin: NodeId, version: u64, keep_until: Time) {
         self.slots.insert((kind, key, origin), Slot { version, post: None, keep_until });
+    }
+
+    pub fn has_value(&self, kind: TypeId, key: &str, origin: NodeId) -> bool {
+        let post = self.slots.get(&(kind, key.to_owned(), origin)).and_then(|slot| slot.post);
+        post.is_some_and(|number| self.posts.contains_key(&number))
     }
 
     pub fn floor(&self, record: &Record) -> u64 {
@@ -70,11 +97,15 @@ impl Board {
             }
             let old = std::mem::replace(slot, fresh).post.and_then(|number| self.posts.get_mut(&number));
             if let Some(old) = old.filter(|_| policy == Policy::Latest) {
+                refund(&mut self.bytes, old);
                 (old.superseded, old.keep_until) = (true, old.keep_until.min(now + LINGER));
             }
         }
         let keep_until = record.expires.unwrap_or(now);
-        self.posts.insert(self.next, Post { record, superseded: false, keep_until });
+        let post = Post { record, superseded: false, keep_until };
+        let (stream, size) = post.charge();
+        *self.bytes.entry(stream).or_default() += size;
+        self.posts.insert(self.next, post);
         self.next += 1;
     }
 
@@ -89,7 +120,8 @@ impl Board {
 
     /// Drops what has expired, and tells `forgotten` each key whose floor goes too.
     pub fn sweep(&mut self, now: Time, mut forgotten: impl FnMut(TypeId, &str, NodeId)) {
-        self.posts.retain(|_, post| post.keep_until > now);
+        let expired = self.posts.extract_if(.., |_, post| post.keep_until <= now);
+        expired.for_each(|(_, post)| refund(&mut self.bytes, &post));
         self.slots.retain(|(kind, key, origin), slot| {
             let keep = slot.keep_until > now;
             if !keep {

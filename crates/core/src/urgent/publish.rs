@@ -12,7 +12,7 @@ use super::{Channel, Coder, Measured, Ticket, Urgent, coding};
 use crate::link::Links;
 use crate::store::Store;
 use crate::wire::{Draft, Part, SEAL_BYTES};
-use crate::{Record, RecordId, Refusal};
+use crate::{Record, RecordId, Refusal, Write};
 
 /// The room that a frame keeps for its preamble and acknowledgements beside one part.
 const FRAME_RESERVE_BYTES: usize = 24;
@@ -22,8 +22,31 @@ const SMALL_FRAME_BYTES: usize = 1000;
 const UNHEARD_PARTS: usize = 4;
 /// A delta is made for the listeners of one frame, on the node's thread. This keeps it to about 10 µs.
 const MOST_DELTA_BYTES: usize = 4096;
+/// The memory for the living records of one type. Every node holds all of a shared type's, so each writer has a part of it.
+const LIVING_BYTES: usize = 64 << 20;
 
 impl Urgent {
+    /// Refuses records of a type whose living ones have used up their memory.
+    pub fn check_memory(&self, records: &[Write]) -> Result<(), Refusal> {
+        for Write { kind, key, .. } in records.iter().filter(|record| self.schema.is_urgent(record.kind)) {
+            let def = &self.schema[*kind];
+            let most =
+                LIVING_BYTES / if def.policy == Policy::None { 1 } else { self.schema.team.nodes.len() };
+            let replaces = || def.policy == Policy::Latest && self.board.has_value(*kind, key, self.me);
+            let bytes = self.board.bytes(*kind, self.me);
+            // A new version of a key takes the old one's place, but may be larger.
+            if bytes >= most && (bytes >= most * 2 || !replaces()) {
+                return Err(Refusal::OverRate(format!(
+                    "this node's {:?} records that have yet to expire fill the {} MiB of memory that they may take; write \
+                     fewer, shorten the type's `expiry`, or give it another urgency",
+                    def.name,
+                    most >> 20
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Counts the time-sensitive ones among `records` against the air that they may take, or refuses all. Returns a
     /// ticket if they must wait, as they do if `is_behind` a write that waits.
     pub fn admit(
