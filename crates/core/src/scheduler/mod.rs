@@ -117,7 +117,7 @@ impl Scheduler {
             slowdown: Slowdown::new(tempo.packet_time(tempo.frame_bytes)),
             slots: Slots::new(me, size, tempo, tuning, now),
             unicast: Unicast::new(me, size, tuning, now),
-            worth: Worth::default(),
+            worth: Worth::new(team.radio.broadcast, &tuning),
             pressed_until: Time::ZERO,
             way: now..now,
             is_busy: false,
@@ -188,7 +188,7 @@ impl Scheduler {
         }
         let has_backlog = self.bid(now, links).backlog > 0;
         self.is_busy = has_backlog || bids.iter().any(|bid| bid.backlog > 0);
-        bids[self.me.index()] = Bid { worth: self.worth.of(links, &self.tuning), backlog: Bid::MOST_BACKLOG };
+        bids[self.me.index()] = Bid { worth: self.worth.of(links), backlog: Bid::MOST_BACKLOG };
         let frames = if self.broadcast { self.tuning.burst } else { 0.3 };
         let starved = self.pacer.advance(
             now,
@@ -233,7 +233,7 @@ impl Scheduler {
         let backlog = share::backlog(bytes.div_ceil(self.tempo.frame_bytes as u64));
         match now < self.pressed_until {
             true => Bid { worth: Bid::PRESSED, backlog: Bid::MOST_BACKLOG },
-            false => Bid { worth: self.worth.of(links, &self.tuning), backlog },
+            false => Bid { worth: self.worth.of(links), backlog },
         }
     }
 

@@ -16,13 +16,20 @@ const BACKLOG_FRAMES: [f64; Bid::MOST_BACKLOG as usize] =
 const ENDLESS_FRAMES: u64 = 50;
 
 /// What this node's bulk has lately been worth.
-#[derive(Default)]
 pub struct Worth {
+    listener_power: f64,
     /// The binary logarithm of a byte's value to each listener.
     value: f64,
 }
 
 impl Worth {
+    pub fn new(broadcast: bool, tuning: &Tuning) -> Self {
+        Self {
+            listener_power: if broadcast { tuning.listener_power } else { tuning.unicast_listener_power },
+            value: 0.0,
+        }
+    }
+
     /// Notes what a byte of the last frame was worth to all its listeners together.
     pub fn note(&mut self, value: f64, links: &Links, tuning: &Tuning) {
         self.value += ((value / links.neighbours.len().max(1) as f64).max(0.01).log2() - self.value)
@@ -30,8 +37,8 @@ impl Worth {
     }
 
     /// The number of listeners is known at once and lasts, while what a frame is worth to each is a noisy guess.
-    pub fn of(&self, links: &Links, tuning: &Tuning) -> u8 {
-        let value = self.value + (links.neighbours.len().max(1) as f64).log2() * tuning.listener_power;
+    pub fn of(&self, links: &Links) -> u8 {
+        let value = self.value + (links.neighbours.len().max(1) as f64).log2() * self.listener_power;
         (value * WORTH_PER_DOUBLING + WORTH_OF_ONE).clamp(1.0, f64::from(Bid::PRESSED - 1)) as u8
     }
 }
