@@ -2,16 +2,19 @@
 
 mod template;
 
+use std::cmp::max_by_key;
+use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use rille_daemon::{
-    create_dir, create_node, furnish_node, new_key, read_key, read_team_file, write_key, write_team_file,
+    create_dir, create_node, furnish_node, new_key, read_key, read_newcomers, read_team_file, write_key,
+    write_team_file,
 };
 use rille_program::terminal::safe_lines;
-use rille_types::{Deployment, NodeDir, NodeId, Team, TeamFile};
+use rille_types::{Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile};
 
 use self::template::Choices;
 
@@ -19,6 +22,7 @@ use self::template::Choices;
 ///
 /// Run it again after editing the team file, to refresh the copies in the node directories. It keeps the key
 /// and every log. A node directory that has gone is made again without a log, as for a replaced disk.
+/// If the team has added nodes, copy a robot's newcomers.toml beside the team file first.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to put the team
@@ -38,30 +42,33 @@ pub fn run(args: Args) -> Result<ExitCode> {
         dir.display()
     );
     let team_file = dir.join(NodeDir::TEAM_FILE);
-    let text = if team_file.exists() {
+    let is_made = dir.join(NodeDir::KEY_FILE).exists();
+    let newcomers = if is_made { known_newcomers(dir)? } else { NewcomerFile::default() };
+    let (text, Deployment { team, transports }) = if team_file.exists() {
         ensure!(
             args.from.is_none() && args.choices == Choices::default(),
             "{} exists already\n  fix: edit it and run `rille init` without options, or choose a new directory",
             team_file.display()
         );
-        read_team_file(&team_file)?.0
+        read_team_file(&team_file, &newcomers)?
     } else if let Some(from) = &args.from {
-        read_team_file(from)?.0
+        read_team_file(from, &newcomers)?
     } else {
-        args.choices
-            .team_file(&std::path::absolute(dir)?.file_name().unwrap_or_default().to_string_lossy())?
+        let name = std::path::absolute(dir)?.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let text = args.choices.team_file(&name)?;
+        let deployment = TeamFile::parse(&text)?;
+        (text, deployment)
     };
-    let Deployment { team, transports } = TeamFile::parse(&text)?;
 
     // Only a new key proves that no node has a past.
-    let mut said = if dir.join(NodeDir::KEY_FILE).exists() {
+    let mut said = if is_made {
         ensure!(
             team_file.exists(),
             "{} has a key but no team file\n  fix: put {} back, or choose a new directory",
             dir.display(),
             team_file.display()
         );
-        refresh(dir, &text, &team)?
+        refresh(dir, &text, &newcomers, &team)?
     } else {
         create(dir, &text, &team)?
     };
@@ -75,6 +82,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // Only now, so that output which cannot be written does not leave the work half done.
     writeln!(io::stdout(), "{}", safe_lines(said.join("\n")))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The longest list of newcomers that the team's directory has, or a node's directory in it.
+fn known_newcomers(dir: &Path) -> Result<NewcomerFile> {
+    let mut longest = read_newcomers(&NodeDir::new(dir))?;
+    for entry in fs::read_dir(dir)? {
+        let node_dir = NodeDir::new(entry?.path());
+        if node_dir.name_file().exists() {
+            longest = max_by_key(read_newcomers(&node_dir)?, longest, |list| list.nodes.len());
+        }
+    }
+    Ok(longest)
 }
 
 fn node_dirs(dir: &Path, team: &Team) -> impl Iterator<Item = (NodeId, NodeDir)> {
@@ -110,10 +129,10 @@ fn create(dir: &Path, text: &str, team: &Team) -> Result<Vec<String>> {
 }
 
 /// Returns the lines to print.
-fn refresh(dir: &Path, text: &str, team: &Team) -> Result<Vec<String>> {
+fn refresh(dir: &Path, text: &str, newcomers: &NewcomerFile, team: &Team) -> Result<Vec<String>> {
     let key = read_key(&dir.join(NodeDir::KEY_FILE))?;
     for (_, node_dir) in node_dirs(dir, team).filter(|(_, node_dir)| node_dir.team_file().exists()) {
-        let (_, before) = read_team_file(&node_dir.team_file())?;
+        let (_, before) = read_team_file(&node_dir.team_file(), newcomers)?;
         ensure!(
             before.team.nodes == team.nodes,
             "the nodes differ from those in {}, and a team file's nodes cannot change\n  \
@@ -122,9 +141,17 @@ fn refresh(dir: &Path, text: &str, team: &Team) -> Result<Vec<String>> {
         );
     }
     let mut said = Vec::new();
-    for (node, node_dir) in node_dirs(dir, team) {
-        furnish_node(&node_dir, text, &key, node)?;
-        let note = if node_dir.log().exists() { "" } else { "  (no log: it starts as a replaced disk)" };
+    // Only the team knows whether a newcomer has run, so `rille team change` makes its directory.
+    let is_due = |(node, node_dir): &(NodeId, NodeDir)| {
+        node.index() < team.founders().len() || node_dir.name_file().exists()
+    };
+    for (node, node_dir) in node_dirs(dir, team).filter(is_due) {
+        furnish_node(&node_dir, text, newcomers, &key, &team.nodes[node.index()])?;
+        let note = if node_dir.log().exists() || node_dir.first_start_file().exists() {
+            ""
+        } else {
+            "  (no log: it starts as a replaced disk)"
+        };
         said.push(format!("Refreshed {}/{note}", node_dir.path().display()));
     }
     Ok(said)

@@ -77,3 +77,19 @@ fn a_node_says_what_is_wrong_with_its_directory() {
     fs::write(team.dir("d").name_file(), "a\n").unwrap();
     says("d", &["cannot open d/log"]);
 }
+
+#[test]
+fn running_it_again_knows_the_nodes_that_were_added() {
+    let team = Team::init(&["--nodes", "a,b"]);
+    fs::remove_dir_all(team.dir("b").path()).unwrap();
+    let order = "[[type]]\nname = 'order'\npolicy = 'all'\nurgency = 'key'\nto = ['c']\n";
+    team.edit(".", |text| text + order);
+    assert!(refusal(team.path(), &["init", "."]).contains("newcomers.toml"));
+    fs::write(team.dir("a").newcomer_file(), "[[node]]\nname = 'c'\n").unwrap();
+    for table in ["", "[[node]]\nname = 'c'\n"] {
+        team.edit(".", |text| text + table);
+        assert!(rille(team.path(), &["init", "."]).status.success());
+        let remade = Identity::read(&team.dir("b")).unwrap().team;
+        assert_eq!((remade.founders().len(), remade.nodes.len()), (2, 3));
+    }
+}

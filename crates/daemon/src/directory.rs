@@ -104,7 +104,8 @@ impl Identity {
 
 /// Makes the directory of a node of a brand-new team, from the text of its team file.
 pub fn create_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -> Result<()> {
-    let team = furnish_node(dir, team_file, key, me)?;
+    let Deployment { team, .. } = TeamFile::parse(team_file)?;
+    furnish_node(dir, team_file, &NewcomerFile::default(), key, &team.nodes[me.index()])?;
     Node::format(&team, me, open_disk(dir)?).with_context(|| format!("cannot format {}", dir.log().display()))
 }
 
@@ -116,20 +117,12 @@ pub fn mark_restored(dir: &NodeDir) -> Result<()> {
         .with_context(|| format!("cannot mark {}", dir.log().display()))
 }
 
-/// Writes all of a node's directory but its log. Without a log, the node starts as on a replaced disk.
-pub fn furnish_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -> Result<Team> {
-    let Deployment { team, .. } = TeamFile::parse(team_file)?;
-    furnish(dir, team_file, key, &team.nodes[me.index()])?;
-    Ok(team)
-}
-
 /// Makes the directory of a node that has been added to the team of the node in `teammate`. It has no log, so one that
 /// `has_run` starts as on a replaced disk.
 pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str, has_run: bool) -> Result<()> {
     let Identity { team, key, files, .. } = Identity::read(teammate)?;
     ensure!(team.node_id(name).is_some(), "{} does not list {name:?}", teammate.newcomer_file().display());
-    furnish(dir, &files.text, &key, name)?;
-    write_newcomers(dir, &files.newcomers)?;
+    furnish_node(dir, &files.text, &files.newcomers, &key, name)?;
     let mark = dir.first_start_file();
     if has_run { remove_file(&mark) } else { replace_file(&mark, "", READABLE) }
 }
@@ -144,15 +137,26 @@ pub(crate) fn prepare_first_start(dir: &NodeDir, Identity { team, me, .. }: &Ide
     remove_file(&dir.first_start_file())
 }
 
-fn furnish(dir: &NodeDir, team_file: &str, key: &TeamKey, name: &str) -> Result<()> {
+/// Writes all of a node's directory but its log. Without a log, the node starts as on a replaced disk.
+pub fn furnish_node(
+    dir: &NodeDir,
+    team_file: &str,
+    newcomers: &NewcomerFile,
+    key: &TeamKey,
+    name: &str,
+) -> Result<()> {
     // The group may enter, to reach the socket.
     create_dir(dir.path(), 0o750)?;
+    if read_newcomers(dir)?.nodes.len() < newcomers.nodes.len() {
+        write_newcomers(dir, newcomers)?;
+    }
     write_team_file(&dir.team_file(), team_file)?;
     write_key(&dir.key_file(), key)?;
     replace_file(&dir.name_file(), &format!("{name}\n"), READABLE)
 }
 
-fn read_newcomers(dir: &NodeDir) -> Result<NewcomerFile> {
+/// The nodes that a directory lists as added to the team.
+pub fn read_newcomers(dir: &NodeDir) -> Result<NewcomerFile> {
     let path = dir.newcomer_file();
     let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
     let text = if exists { read_text(&path)? } else { String::new() };
@@ -163,11 +167,10 @@ pub(crate) fn write_newcomers(dir: &NodeDir, newcomers: &NewcomerFile) -> Result
     replace_file(&dir.newcomer_file(), &newcomers.to_toml(), READABLE)
 }
 
-/// The text of a team file, and what it says.
-pub fn read_team_file(path: &Path) -> Result<(String, Deployment)> {
-    let text = read_text(path)?;
-    let deployment = TeamFile::parse(&text).with_context(|| path.display().to_string())?;
-    Ok((text, deployment))
+/// The text of a team file, and what it says for a team that has grown by `newcomers`.
+pub fn read_team_file(path: &Path, newcomers: &NewcomerFile) -> Result<(String, Deployment)> {
+    let files = TeamFiles { path: path.into(), text: read_text(path)?, newcomers: newcomers.clone() };
+    files.check().map(|deployment| (files.text, deployment))
 }
 
 /// Writes a team file durably.

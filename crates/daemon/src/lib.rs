@@ -33,7 +33,7 @@ use tokio::task::JoinSet;
 pub use clock::Skew;
 pub use directory::{
     Identity, create_dir, create_node, furnish_newcomer, furnish_node, mark_restored, new_key, read_key,
-    read_team_file, write_key, write_team_file,
+    read_newcomers, read_team_file, write_key, write_team_file,
 };
 
 use crate::clock::{Alarm, Clock};

@@ -89,7 +89,7 @@ impl TypeTable {
         let find = |wanted: &String| {
             nodes.iter().position(|node| node == wanted).map(|index| NodeId(index as u8)).ok_or_else(|| {
                 let cause = format!("{name:?} is addressed to {wanted:?}, which is not in the team");
-                Mistake::new("to", cause, format!("give some of {nodes:?}"))
+                Mistake::new("to", cause, format!("give some of {nodes:?}, or for a node that was added, copy a teammate's newcomers.toml beside this file"))
             })
         };
         names.iter().map(find).collect()

@@ -35,9 +35,7 @@ impl Store {
         let stored_format = check_identity(&log, &schema.team, me)?;
         log.describe_runs_by(table::RUN);
         let blank = stored_format.is_none();
-        if blank {
-            format(&mut log, &schema.team, me);
-        }
+        format(&mut log, &schema.team, me);
         let (damaged, restored) = (log.opened_damaged(), restore::is_restored(&log));
         let size = schema.team.nodes.len();
         super::unfinished::discard(&mut log);
@@ -201,7 +199,14 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
         )));
     }
     let identity: Identity = table::decode(bytes);
-    if identity.nodes != team.founders() {
+    let origins =
+        || table::tagged(log, table::RUN).map(|(_, value)| table::decode::<StoredRun>(value).origin);
+    // A team file with a table for a newcomer, and no list of newcomers beside it, makes a founder of that node. No
+    // teammate has taken such a log for one of its team, so nothing rests on its list.
+    let took_newcomers_for_founders = identity.nodes.starts_with(team.founders())
+        && team.nodes.starts_with(&identity.nodes)
+        && origins().all(|origin| origin == me);
+    if identity.nodes != team.founders() && !took_newcomers_for_founders {
         return Err(OpenError::Mismatch(format!(
             "the log belongs to the team {:?}, but the team file lists {:?}. Majorities rest on that list: \
              restore it in its old order, and use `rille retire` or `rille team change`",
@@ -216,8 +221,7 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
             team.nodes[me.index()]
         )));
     }
-    let origins = table::tagged(log, table::RUN).map(|(_, value)| table::decode::<StoredRun>(value).origin);
-    if origins.max().is_some_and(|origin| origin.index() >= team.nodes.len()) {
+    if origins().max().is_some_and(|origin| origin.index() >= team.nodes.len()) {
         return Err(OpenError::Mismatch(
             "the log has records of a node that was added to the team, and that this directory does not list: \
              copy newcomers.toml from a teammate"

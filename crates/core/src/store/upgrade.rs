@@ -24,9 +24,6 @@ impl Store {
         if stored_format < 2 {
             self.upgrade_from_format_1();
         }
-        if stored_format < table::FORMAT {
-            super::format(&mut self.log, &self.schema.team, self.me);
-        }
     }
 
     fn upgrade_from_format_1(&mut self) {

@@ -159,3 +159,22 @@ fn a_grown_team_gives_up_what_nobody_holds() {
     assert!(calls.iter().all(|call| team.notices[0].contains(&Notice::Expired(*call))));
     assert_eq!(team.history(3, ALL), [None]);
 }
+
+#[test]
+fn a_node_that_took_a_newcomer_for_a_founder_keeps_its_writes_once_it_knows_better() {
+    let mut team = met();
+    grow(&mut team);
+    team.team.newcomers = 0;
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, ALL, "", b"saved");
+    team.run(5);
+    assert_eq!(team.history(1, ALL), []);
+    team.team.newcomers = 1;
+    team.restart(0);
+    team.in_range.fill(true);
+    team.run(10);
+    team.restart(0);
+    team.run(5);
+    assert_eq!(team.history(3, ALL), records(["saved"]));
+    assert!(team.nodes[0].status(team.now).voting);
+}
