@@ -72,7 +72,7 @@ pub struct Answer {
     pub clock: u64,
     /// Whether it has values of the hold's first boot, or of one that follows that.
     pub knows_boot: bool,
-    /// Whether it is in a hold of [`Stage::Behind`] or [`Stage::Newcomer`] itself.
+    /// Whether it is in a hold of [`Stage::Behind`] or [`Stage::Newcomer`] itself, or knows that it is retired.
     pub is_behind: bool,
 }
 
@@ -215,7 +215,7 @@ impl Store {
             top: self.versions.top(asker),
             clock: self.clock.max(self.versions.at(self.wall_ms)),
             knows_boot: descendants.any(|(no, start)| self[no].top() > start),
-            is_behind: self.hold_stage().is_some_and(Stage::lacks_past),
+            is_behind: self.hold_stage().is_some_and(Stage::lacks_past) || self.retired.contains(self.me),
         }
     }
 
@@ -244,7 +244,8 @@ impl Store {
             hold.first_boot = None;
         }
         hold.answered.insert(from);
-        let is_enough = !answer.is_behind || hold.answered.covers(teammates);
+        // A retired node has been in none of the team's meetings since, so it may know an old epoch.
+        let is_enough = !answer.is_behind && teammates.contains(from) || hold.answered.covers(teammates);
         self.hold = Some(hold);
         match is_enough {
             true => drop(self.release_hold()),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rille_claims::Request;
 use rille_core::{
     Config, Floor, Keys, MAX_VERSION, Node, Notice, Read, Receipt, Refusal, Start, Token, Write,
 };
@@ -331,6 +332,30 @@ fn nodes_that_are_all_behind_wait_for_a_sound_one_or_for_the_operator() {
             matches!(&team.nodes[node].problems(team.now)[..], [problem] if problem.starts_with("Claims"))
         );
     }
+}
+
+#[test]
+fn a_retired_node_is_no_witness_of_the_past() {
+    let (mut team, _) = met(4);
+    team.in_range[3] = false;
+    team.nodes[0].claim(team.now, Request::Retire(NodeId(3))).unwrap();
+    team.run(7);
+    let backup = team.disks[0].snapshot();
+    for node in [1, 2] {
+        team.replace_disk(node, SimDisk::new(8));
+        team.run(10);
+    }
+    put(&mut team, 0, 0, "old");
+    team.run(2);
+    team.in_range = vec![true, false, false, true];
+    strike(&mut team, Fault::Copied, &backup);
+    put(&mut team, 0, 0, "new");
+    team.run(10);
+    assert_eq!(team.nodes[0].status(team.now).catching_up, [LATEST]);
+    team.restart(0);
+    team.in_range = vec![true, true, true, false];
+    team.run(20);
+    assert_eq!([0, 1, 2].map(|node| team.get(node, LATEST, "key").unwrap()), [b"new"; 3]);
 }
 
 #[test]
