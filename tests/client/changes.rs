@@ -44,14 +44,19 @@ fn a_stuck_rovers_task_is_taken_away_and_the_rover_is_told_later() {
 #[test]
 fn a_newcomer_starts_no_epoch_until_its_disk_is_replaced() {
     let (team, [lander, _rover, _spare]) = team::running();
-    let epoch_of_newcomer = |into: &str| {
-        finish(&mut add(&lander, "new", &team.path().join(into)), 0);
+    let mut first = add(&lander, "new", &team.path().join("first"));
+    let mut again = lander.command(&["team", "change", "--add", "new"]);
+    let epoch_of_newcomer = |command: &mut Command, into: &str| {
+        finish(command, 0);
         let mut new = Node::at(team.path().join(into).join("new"));
         new.start();
         text(&new, &["put", "map.coarse", into, "tile", "--received-by", "lander"], 0);
         objects(&lander, &["get", "map.coarse", into], 0)[0]["version"].as_u64().unwrap() >> 43
     };
-    assert_eq!([epoch_of_newcomer("first"), epoch_of_newcomer("again")], [0, 1]);
+    assert_eq!(epoch_of_newcomer(&mut first, "first"), 0);
+    let refusal = finish(&mut add(&lander, "new", &team.path().join("moved")), 1).1;
+    assert!(refusal.contains("has been added at"), "{refusal}");
+    assert_eq!(epoch_of_newcomer(again.arg("--into").arg(team.path().join("again")), "again"), 1);
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 //!
 //! A node raises a numbered barrier, and recovered teammates acknowledge it. An ack follows all its sender's votes, so after
 //! a majority's acks the node has heard of every promise and value that had a majority when the barrier went up.
+//! Teammates that have not recovered acknowledge it too, which shows only that they have heard it.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +20,10 @@ pub struct Barriers {
     /// The newest that a majority has acknowledged.
     passed: u32,
     heard: BTreeMap<NodeId, (BootId, u32)>,
-    acked: BTreeMap<NodeId, (BootId, u32)>,
+    /// The same for teammates that have not recovered.
+    heard_early: BTreeMap<NodeId, (BootId, u32)>,
+    /// Each teammate's barrier that this boot has acknowledged, and whether it had recovered by then.
+    acked: BTreeMap<NodeId, (BootId, u32, bool)>,
 }
 
 impl Barriers {
@@ -50,18 +54,18 @@ impl Barriers {
         if self.has_passed(self.raised) && !wants_all { 0 } else { self.raised }
     }
 
-    pub fn hear_ack(&mut self, from: NodeId, boot: BootId, number: u32) {
-        self.heard.insert(from, (boot, number));
+    pub fn hear_ack(&mut self, from: NodeId, boot: BootId, number: u32, recovered: bool) {
+        if recovered { &mut self.heard } else { &mut self.heard_early }.insert(from, (boot, number));
     }
 
     /// The teammates whose ack of barrier `number` counts.
     pub fn acks(&self, number: u32, peers: &Peers) -> NodeSet {
-        let counts = |node, boot, ack| ack >= number && peers.counts(node, boot);
-        self.heard
-            .iter()
-            .filter(|&(&node, &(boot, ack))| counts(node, boot, ack))
-            .map(|(&node, _)| node)
-            .collect()
+        senders(&self.heard, number, peers)
+    }
+
+    /// The voters that have heard barrier `number`, recovered or not.
+    pub fn listeners(&self, number: u32, peers: &Peers) -> NodeSet {
+        self.acks(number, peers) | senders(&self.heard_early, number, peers)
     }
 
     /// Passes the barriers that `needed` teammates have acknowledged, and tells whether there were any.
@@ -73,13 +77,18 @@ impl Barriers {
         self.passed > before
     }
 
-    /// Acknowledges each teammate's newest barrier once, or once more for a snapshot.
-    pub fn say_acks(&mut self, snapshot: bool, peers: &Peers, items: &mut Vec<Item>) {
+    /// Acknowledges each teammate's newest barrier once, and once more on recovering or for a snapshot.
+    pub fn say_acks(&mut self, snapshot: bool, recovered: bool, peers: &Peers, items: &mut Vec<Item>) {
         for (node, head) in peers.heads().filter(|(_, head)| head.barrier > 0) {
-            let barrier = (head.position.boot, head.barrier);
+            let barrier = (head.position.boot, head.barrier, recovered);
             if self.acked.insert(node, barrier) != Some(barrier) || snapshot {
                 items.push(Item::Ack(node, head.position.boot, head.barrier));
             }
         }
     }
+}
+
+fn senders(acks: &BTreeMap<NodeId, (BootId, u32)>, number: u32, peers: &Peers) -> NodeSet {
+    let counts = |node, boot, ack| ack >= number && peers.counts(node, boot);
+    acks.iter().filter(|&(&node, &(boot, ack))| counts(node, boot, ack)).map(|(&node, _)| node).collect()
 }

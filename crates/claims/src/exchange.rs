@@ -43,8 +43,8 @@ impl Claims {
                         self.calls.stirred.insert(task);
                     }
                 }
-                Item::Ack(node, acked, number) if votes && (node, acked) == (me, self.config.boot) => {
-                    self.barriers.hear_ack(from, boot, number);
+                Item::Ack(node, acked, number) if linked && (node, acked) == (me, self.config.boot) => {
+                    self.barriers.hear_ack(from, boot, number, votes);
                 }
                 Item::Retire(node, voters) => self.retirements.agree(node, voters | NodeSet::of(me)),
                 Item::Resend(nodes) => self.snapshot_wanted |= nodes.contains(me),
@@ -84,9 +84,7 @@ impl Claims {
         }
         self.peers.say(snapshot, &mut items);
         self.retirements.say(snapshot, &mut items);
-        if self.recovered {
-            self.barriers.say_acks(snapshot, &self.peers, &mut items);
-        }
+        self.barriers.say_acks(snapshot, self.recovered, &self.peers, &mut items);
         let speaks = must_speak || self.barriers.is_due() || !items.is_empty();
         let message = speaks.then(|| Message {
             link: self.next_link(snapshot),

@@ -132,7 +132,15 @@ impl Roster {
         let same_address = |known: &Newcomer| known.address.is_some() && known.address == newcomer.address;
         for (place, known) in (founders as u8..).map(NodeId).zip(&self.newcomers) {
             match (known.name == *name, self.voters.contains(place)) {
-                (true, true) => return Ok(()),
+                (true, true) => {
+                    return match known.address.filter(|_| newcomer.address.is_some() && !same_address(known))
+                    {
+                        Some(address) => Err(format!(
+                            "{name:?} has been added at {address}: to move it, give it a [[node]] table in the team files"
+                        )),
+                        None => Ok(()),
+                    };
+                }
                 (true, false) => {
                     return Err(format!("{name:?} has been retired, and a name is never used again"));
                 }

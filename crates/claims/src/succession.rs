@@ -83,8 +83,7 @@ impl Claims {
         let mut asked = None;
         for mut call in std::mem::take(&mut self.calls.changes) {
             match self.roster.changed(&self.config, self.retired, &call.change) {
-                // Adding is never undone, and no barrier may pass until this answer has let the newcomers start.
-                Ok(next) if !call.change.add.is_empty() && !self.roster.differs_from(&next) => {
+                Ok(next) if !self.roster.differs_from(&next) && self.may_confirm_adding(&call) => {
                     self.calls.answer(call.call, Outcome::Done)
                 }
                 _ if !self.barriers.has_passed(call.barrier) => self.calls.changes.push(call),
@@ -101,6 +100,15 @@ impl Claims {
             }
         }
         asked
+    }
+
+    /// Whether a majority has heard a call that only adds nodes. They need not have recovered, since that can take the
+    /// newcomers, which start only after the answer.
+    fn may_confirm_adding(&self, ChangeCall { change, barrier, .. }: &ChangeCall) -> bool {
+        let listeners = self.barriers.listeners(*barrier, &self.peers);
+        !change.add.is_empty()
+            && change.disk_faults.is_none()
+            && listeners.len() + 1 >= self.roster.majority()
     }
 
     /// The voters that have been heard since `barrier` went up, this node included.

@@ -3,6 +3,7 @@
 //! A node's tables have the size of its team, so when the roster outgrows that, the node lists the newcomers in its
 //! directory and opens again. While it cannot, it goes on with the team that it has, and says why.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
@@ -21,16 +22,25 @@ pub fn check(identity: &Identity, nodes: Vec<NodeTable>) -> Result<Vec<Newcomer>
     for node in &nodes {
         ensure!(!team.founders().contains(&node.name), "the team has had {:?} from the start", node.name);
     }
-    newcomers.nodes.extend(nodes.iter().filter(|node| team.node_id(&node.name).is_none()).cloned());
-    let Identity { team, transport, .. } = identity.with_newcomers(newcomers).map_err(without_place)?;
+    let (known, new): (Vec<_>, Vec<_>) =
+        nodes.iter().cloned().partition(|node| team.node_id(&node.name).is_some());
+    for node in known.into_iter().filter(|node| node.address.is_some()) {
+        newcomers.nodes.iter_mut().filter(|old| old.name == node.name).for_each(|old| *old = node.clone());
+    }
+    newcomers.nodes.extend(new);
+    let grown = identity.with_newcomers(newcomers).map_err(without_place)?;
+    // The team refuses another address for a node that it has. One that this node's team file gives is not the team's.
     let newcomer = |NodeTable { name, .. }| {
-        let address = match (&transport, team.node_id(&name)) {
-            (Some(Transport::Unicast { addresses, .. }), Some(node)) => Some(addresses[node.index()]),
-            _ => None,
-        };
+        let address =
+            address_of(&grown, &name).filter(|address| Some(*address) != address_of(identity, &name));
         Newcomer { name, address }
     };
     Ok(nodes.into_iter().map(newcomer).collect())
+}
+
+fn address_of(Identity { team, transport, .. }: &Identity, name: &str) -> Option<SocketAddrV4> {
+    let Some(Transport::Unicast { addresses, .. }) = transport else { return None };
+    Some(addresses[team.node_id(name)?.index()])
 }
 
 /// The mistake is in the request, and not at any line of the team file.

@@ -170,3 +170,31 @@ fn lowering_the_disk_faults_lets_a_bare_majority_recover() {
     living.iter().for_each(|node| world.boot(node));
     assert_eq!(call_within(world, living, A, claim()), Some(Outcome::Granted { fence: 1 }));
 }
+
+#[test]
+fn a_repeated_addition_is_not_done_on_a_node_that_hears_nobody() {
+    for disk_faults in [None, Some(2)] {
+        let world = &mut World::settled(4, 2, None);
+        let Request::Change(change) = add(&["e"]) else { unreachable!() };
+        let request = Request::Change(Change { disk_faults, ..change });
+        assert_eq!(call(world, A, request.clone()), Outcome::Done);
+        let overtaking = if disk_faults.is_some() { survive(0) } else { Request::Retire(E) };
+        assert_eq!(call_within(world, group([A, B, C]), A, overtaking), Some(Outcome::Done));
+        assert_eq!(call_within(world, group([D]), D, request), None);
+        world.settle(group([A, B, C, D]));
+        assert!(matches!(world.answers[D.index()], Some(Outcome::Impossible(_))));
+    }
+}
+
+#[test]
+fn a_newcomer_is_not_added_again_at_another_address() {
+    let world = &mut World::settled(3, 1, None);
+    let add_at = |address: &str| {
+        let add = vec![Newcomer { name: "d".into(), address: address.parse().ok() }];
+        Request::Change(Change { add, disk_faults: None })
+    };
+    for address in ["10.0.0.1:1", "10.0.0.1:1", ""] {
+        assert_eq!(call(world, A, add_at(address)), Outcome::Done);
+    }
+    assert_impossible(call(world, A, add_at("10.0.0.2:1")), "added at 10.0.0.1:1");
+}
