@@ -227,7 +227,9 @@ impl Job {
                 round.value = Some(next.clone());
                 self.least_ballot = Some(Some(ballot));
                 self.held |= base.owner == Owner::Holder(me);
-                if matches!(self.goal, Goal::Revoke(_)) && next != base {
+                // A retired node's tasks are free already.
+                let is_free = matches!(base.owner, Owner::Holder(holder) if context.retired.contains(holder));
+                if matches!(self.goal, Goal::Revoke(_)) && next != base && !is_free {
                     self.taken = base.node().map(|node| (node, base.fence));
                 }
                 Some(Step::Say(Fact::Accepted(Proposal { ballot, value: next })))
@@ -265,6 +267,9 @@ impl Job {
             (Goal::Claim, Owner::Holder(holder)) if context.retired.contains(*holder) => value.granted_to(me),
             (Goal::Release, Owner::Holder(holder)) if *holder == me => owned_by(Owner::Nobody),
             (Goal::Complete, Owner::Holder(holder)) if *holder == me => owned_by(Owner::Finisher(me)),
+            (Goal::Revoke(_), Owner::Holder(holder)) if context.retired.contains(*holder) => {
+                owned_by(Owner::Nobody)
+            }
             (Goal::Revoke(terms), Owner::Holder(_)) if self.may_take(terms, value) => owned_by(Owner::Nobody),
             (Goal::Revoke(terms), Owner::Finisher(_)) if terms.reopen && self.may_take(terms, value) => {
                 owned_by(Owner::Nobody)

@@ -4,7 +4,7 @@ use rille_types::{NodeId, NodeSet};
 
 use super::scripts::{A, B, C, D, E, call, call_within, claim, group, release, state};
 use super::world::{Disk, World};
-use crate::{Change, Newcomer, Obstacle, Outcome, Request, TaskState};
+use crate::{Change, Newcomer, Obstacle, Outcome, Request, Revocation, TaskState};
 
 pub fn add(names: &[&str]) -> Request {
     let add = names.iter().map(|name| Newcomer { name: (*name).into(), address: None }).collect();
@@ -197,4 +197,16 @@ fn a_newcomer_is_not_added_again_at_another_address() {
         assert_eq!(call(world, A, add_at(address)), Outcome::Done);
     }
     assert_impossible(call(world, A, add_at("10.0.0.2:1")), "added at 10.0.0.1:1");
+}
+
+#[test]
+fn a_retired_nodes_task_is_free_to_a_call_that_would_take_it_away() {
+    for fence in [None, Some(0)] {
+        let world = &mut World::settled(4, 1, None);
+        call(world, D, claim());
+        call(world, A, Request::Retire(D));
+        let revoke = Request::Revoke("task-17".into(), Revocation { fence, reopen: false });
+        assert_eq!(call(world, B, revoke), Outcome::Done);
+        assert_eq!(call(world, C, claim()), Outcome::Granted { fence: 2 });
+    }
 }
