@@ -201,6 +201,11 @@ impl Claims {
         self.roster.faults(&self.config)
     }
 
+    /// The voters that this node does not count, because their team files have another `disk_faults`.
+    pub fn at_odds(&self) -> NodeSet {
+        self.peers.at_odds()
+    }
+
     /// Two copies of a node would each take the other's tasks for their own, so neither votes or answers.
     pub(crate) fn has_copy(&self) -> bool {
         self.hears_copy || self.peers.has_copy()

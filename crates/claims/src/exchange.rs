@@ -6,7 +6,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use crate::register::{Owner, Value};
 use crate::saved::Key;
-use crate::wire::{Fact, Item, Link, Message, Position, encode};
+use crate::wire::{Fact, Item, Link, Message, Position, Recovery, encode};
 use crate::{Claims, Output};
 
 /// Snapshots are large and one serves every listener, so requests that come close together share one.
@@ -22,7 +22,7 @@ impl Claims {
         if linked && !was_current {
             self.calls.stir_all(); // Votes that were in doubt may count again.
         }
-        let votes = linked && message.recovered;
+        let votes = linked && message.recovery.is_done;
         let me = self.config.me;
         for item in message.items {
             match item {
@@ -89,7 +89,7 @@ impl Claims {
         let message = speaks.then(|| Message {
             link: self.next_link(snapshot),
             own_boots: self.peers.own_boots(),
-            recovered: self.recovered,
+            recovery: Recovery { is_done: self.recovered, disk_faults: Some(self.config.disk_faults as u8) },
             barrier: self.barriers.raise(!self.calls.changes.is_empty()),
             items,
         });

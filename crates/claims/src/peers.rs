@@ -14,7 +14,7 @@ use crate::boots::Boots;
 use crate::register::Ballot;
 use crate::roster::Roster;
 use crate::saved::Key;
-use crate::wire::{Item, Link, Message, Position};
+use crate::wire::{Item, Link, Message, Position, Recovery};
 use crate::{Config, Output};
 
 /// The end of a teammate's unbroken chain of messages.
@@ -27,6 +27,9 @@ pub struct Head {
     /// The number of the roster that the chain's snapshot named. It is saved after the other fields.
     #[serde(skip)]
     pub roster: u32,
+    /// As in its team file, if it has spoken since this boot began.
+    #[serde(skip)]
+    pub disk_faults: Option<u8>,
 }
 
 /// The teammates that have voted for something, and the boots in which they did.
@@ -61,6 +64,9 @@ pub struct Peers {
     /// The number of this node's roster, and its voters.
     roster: u32,
     voters: NodeSet,
+    /// The disk faults of this node's team file, and the most that the roster allows.
+    disk_faults: usize,
+    most_faults: usize,
     /// By place, up to the last that has been heard of.
     peers: Vec<Peer>,
     has_copy: bool,
@@ -80,6 +86,8 @@ impl Peers {
             boot: config.boot,
             roster: 0,
             voters: NodeSet::EMPTY,
+            disk_faults: config.disk_faults,
+            most_faults: 0,
             peers: Vec::new(),
             has_copy: false,
             unsaid_boots: BTreeSet::new(),
@@ -93,7 +101,7 @@ impl Peers {
 
     /// From now on only the voters of `roster` count, and only what they say under it.
     pub fn enter(&mut self, roster: &Roster) {
-        (self.roster, self.voters) = (roster.number, roster.voters);
+        (self.roster, self.voters, self.most_faults) = (roster.number, roster.voters, roster.most_faults());
     }
 
     fn peer_mut(&mut self, node: NodeId) -> &mut Peer {
@@ -166,12 +174,13 @@ impl Peers {
             return false;
         }
 
-        let Message { own_boots, recovered, barrier, .. } = *message;
+        let Message { own_boots, recovery, barrier, .. } = *message;
+        let Recovery { is_done: recovered, disk_faults } = recovery;
         let roster = match message.link {
             Link::Snapshot(_) => message.roster().map_or(0, |roster| roster.number),
             Link::Next(_) | Link::After(_) => peer.head.map_or(0, |head| head.roster),
         };
-        peer.head = Some(Head { position, own_boots, recovered, barrier, roster });
+        peer.head = Some(Head { position, own_boots, recovered, barrier, roster, disk_faults });
         peer.knows_me |= knows_me;
         if let Link::Snapshot(_) = message.link {
             peer.knows_me = knows_me;
@@ -196,13 +205,25 @@ impl Peers {
     }
 
     /// The check of boots: the head of `node`, unless that might be from a boot whose word a later one has forgotten.
-    /// `None` too unless it is a voter of this node's roster, and has entered that.
+    /// `None` too unless it is a voter of this node's roster, has entered that, and recovers by the same rule.
     pub fn current(&self, node: NodeId) -> Option<Head> {
         let peer = self.peers.get(node.index()).filter(|_| self.voters.contains(node))?;
         let head = peer.newest_head();
         #[cfg(test)]
         let head = head.or(peer.head.filter(|_| self.skip_boot_check));
-        head.filter(|head| head.roster == self.roster)
+        head.filter(|head| head.roster == self.roster && !self.is_at_odds(head))
+    }
+
+    /// The voters whose team files have them survive another number of disk faults. One that survives fewer may vote
+    /// too early, so neither side counts the other.
+    pub fn at_odds(&self) -> NodeSet {
+        self.heads().filter(|(_, head)| self.is_at_odds(head)).map(|(node, _)| node).collect::<NodeSet>()
+            & self.voters
+    }
+
+    fn is_at_odds(&self, head: &Head) -> bool {
+        let capped = |faults: usize| faults.min(self.most_faults);
+        head.disk_faults.is_some_and(|faults| capped(faults.into()) != capped(self.disk_faults))
     }
 
     /// Whether a vote from this boot of `node` still counts.

@@ -27,11 +27,32 @@ pub struct Message {
     pub link: Link,
     /// How many boots of its own node the sender knows, this one included.
     pub own_boots: u32,
-    /// Only a recovered sender's items are votes.
-    pub recovered: bool,
+    pub recovery: Recovery,
     /// The newest barrier that the sender waits for, or 0.
     pub barrier: u32,
     pub items: Vec<Item>,
+}
+
+/// How the sender's boot recovers. It travels in one byte.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub struct Recovery {
+    /// Only a recovered sender's items are votes.
+    pub is_done: bool,
+    /// The `disk_faults` of its team file. Versions up to 0.4.0 did not say, and met only nodes that had the same.
+    pub disk_faults: Option<u8>,
+}
+
+impl From<u8> for Recovery {
+    fn from(byte: u8) -> Self {
+        Self { is_done: byte & 1 == 1, disk_faults: (byte >> 1).checked_sub(1) }
+    }
+}
+
+impl From<Recovery> for u8 {
+    fn from(Recovery { is_done, disk_faults }: Recovery) -> Self {
+        disk_faults.map_or(0, |faults| faults + 1) << 1 | u8::from(is_done)
+    }
 }
 
 /// Names one message of a node.

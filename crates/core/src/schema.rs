@@ -10,7 +10,7 @@ pub struct Schema {
     pub team: Arc<Team>,
     pub types: Vec<TypeDef>,
     pub claims: TypeId,
-    /// Covers the founders' names in order, and the disk faults of the team file.
+    /// Covers the founders' names in order.
     pub roster_digest: u32,
     /// Covers the type names in order with their fingerprints, and the radio.
     pub types_digest: u32,
@@ -31,7 +31,7 @@ impl Schema {
         let listed: Vec<_> = types.iter().map(|def| (&def.name, fingerprint(def))).collect();
         Self {
             claims: TypeId(team.types.len() as u8),
-            roster_digest: digest(&(team.founders(), team.disk_faults)),
+            roster_digest: digest(&team.founders()),
             types_digest: digest(&(listed, team.radio.rate_bps, team.radio.mtu, team.radio.broadcast)),
             types,
             team,

@@ -62,3 +62,26 @@ fn a_team_that_has_shrunk_to_two_and_grown_again_survives_what_two_do() {
     assert_survives_what_it_shows(world, &backups, NodeId(4));
     assert_eq!(world.claims(NodeId(5)).disk_faults(), 1);
 }
+
+#[test]
+fn a_lower_number_in_one_team_file_does_not_let_its_node_vote_early() {
+    let world = &mut World::settled(3, 1, None);
+    assert_eq!(call_within(world, group([A, C]), C, claim()), Some(Outcome::Granted { fence: 1 }));
+    world.disk_faults = 0;
+    world.swap_disk(A, Disk::default());
+    world.boot(A);
+    world.lose_past(A, world.team());
+    assert_eq!(call_within(world, group([A, B]), A, claim()), None);
+    assert_eq!((world.claims(A).at_odds(), world.claims(B).at_odds()), (group([B]), group([A])));
+}
+
+#[test]
+fn team_files_may_differ_above_the_number_that_a_change_has_set() {
+    let world = &mut World::settled(4, 2, None);
+    assert_eq!(call(world, A, survive(1)), Outcome::Done);
+    world.disk_faults = 1;
+    world.swap_disk(D, Disk::default());
+    world.boot(D);
+    assert_eq!(call(world, D, claim()), Outcome::Granted { fence: 1 });
+    assert!(world.claims(D).recovered() && world.claims(D).at_odds().is_empty());
+}

@@ -132,8 +132,8 @@ impl Node {
         let (name, peer) = (&self.schema.team.nodes[node.index()], self.links.peer(node));
         if peer.other_roster {
             return Some(format!(
-                "The team file of {name:?} has another list of nodes or another `disk_faults`, so nothing is \
-                 exchanged with it. Give every node the same list, in the same order."
+                "The team file of {name:?} has another list of nodes, so nothing is exchanged with it. Give \
+                 every node the same list, in the same order."
             ));
         }
         let differences =

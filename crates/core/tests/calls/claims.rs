@@ -48,6 +48,17 @@ fn both_survivors_show_that_one_of_them_cannot_vote_again() {
 }
 
 #[test]
+fn another_number_of_disk_faults_in_a_team_file_stops_no_record() {
+    let mut team = Script::new(3, None);
+    team.team.disk_faults = 0;
+    team.restart(2);
+    team.write(2, ALL, "", b"basalt");
+    team.run(5);
+    assert_eq!(team.history(0, ALL), records(["basalt"]));
+    assert!(problems(&team, 0).contains(r#"["n2"] have another `disk_faults`"#));
+}
+
+#[test]
 fn a_node_works_with_a_newcomer_once_it_has_been_opened_again() {
     let mut team = Script::new(3, None);
     team.write(0, ALL, "", b"early");

@@ -69,6 +69,11 @@ impl Node {
                 "Claims cannot be granted: so many of the {voters} voters have been retired at once that the rest are \
                  no majority. If a retired node still runs, bring it into range until the majority has shrunk."
             ),
+            _ if !machine.at_odds().is_empty() => format!(
+                "The team files of {:?} have another `disk_faults` than this node's, so their votes on claims do not \
+                 count here. Give every node the same number.",
+                names(machine.at_odds())
+            ),
             Some(Obstacle::NoRecovery) => "Claims cannot be granted: too few nodes are left for this one to vote again \
                                            after its restart. Lower `disk_faults` in every team file."
                 .into(),
