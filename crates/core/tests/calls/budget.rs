@@ -237,8 +237,7 @@ fn a_subscriber_that_keeps_up_is_told_of_no_gap_while_writes_are_refused() {
     let mut team = Script::new(2, BUDGET);
     let (subscription, _) = team.subscribe(0, ALL, Start::Now);
     for _ in 0..40 {
-        // Too large ever to fit, so the node prunes all that it may.
-        assert!(team.call_write(0, ALL, &[("", &vec![1; 4 << 20])]).is_err());
+        team.run_out_of_room(0);
         team.call_write(1, ALL, &[("", b"record")]).unwrap();
         (0..190).for_each(|_| team.step());
         assert!(team.drain(0, subscription).iter().all(|event| event.record.is_some()));

@@ -330,7 +330,7 @@ fn the_copy_of_a_value_outlasts_pruning_and_stands_in_when_damage_takes_its_firs
     team.run(2);
     for node in 0..2 {
         // Too large to fit, so the node prunes all that it may.
-        assert!(team.call_write(node, ALL, &[("", &vec![1; 4 << 20])]).is_err());
+        team.run_out_of_room(node);
         team.run(2);
         assert_eq!(team.history(node, ALL), [None]);
     }

@@ -251,9 +251,16 @@ impl Script {
         }
     }
 
-    /// Has a node prune all that it may of its [`BUDGET`], by a write that is too large ever to fit.
+    /// Has a node refuse a write that is just too large for the room that is left of its [`BUDGET`].
+    pub fn run_out_of_room(&mut self, node: usize) {
+        let mut refuse = |size| self.call_write(node, NONE, &[("", &vec![1; size])]).unwrap_err().to_string();
+        let why = refuse(4 << 20);
+        refuse(why.split_once("budget has ").unwrap().1.split_once(' ').unwrap().0.parse().unwrap());
+    }
+
+    /// Has a node prune all that it may.
     pub fn prune(&mut self, node: usize) {
-        assert!(self.call_write(node, ALL, &[("", &vec![1; 4 << 20])]).is_err());
+        self.run_out_of_room(node);
         self.run(2);
     }
 
