@@ -84,6 +84,11 @@ impl Log {
         self.limits.reserve + self.limits.segment
     }
 
+    /// The most by which discarding could raise the [`room`](Self::room).
+    pub fn segment_bytes(&self) -> u64 {
+        self.store.catalog.footprint() + in_blocks(self.store.tail.end)
+    }
+
     /// Whether the disk has less room than the budget.
     pub fn is_disk_the_limit(&self) -> bool {
         self.usage.free.saturating_add(self.usage.reserve) < self.room_in_budget()

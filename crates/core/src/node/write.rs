@@ -248,10 +248,14 @@ impl Node {
             self.store.refresh_room();
         }
         let room = self.room_above(kept);
+        let allowed = records.iter().try_for_each(|record| self.check_transit(record));
         if bytes as u64 <= room {
-            return records.iter().try_for_each(|record| self.check_transit(record));
+            return allowed;
         }
-        self.writer.refused_bytes = self.writer.refused_bytes.max(bytes as u64);
+        // History is not pruned for a write that would be refused even so.
+        if allowed.is_ok() && bytes as u64 <= room + self.store.most_prunable() {
+            self.writer.refused_bytes = self.writer.refused_bytes.max(bytes as u64);
+        }
         Err(Refusal::DiskFull(format!(
             "the write needs {bytes} bytes and the disk or its budget has {room} for its class. {}",
             self.store.why_full()

@@ -6,11 +6,11 @@ use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{NodeSet, Policy, Time};
 
-use super::Store;
 use super::reader::{Reader, Step};
 use super::record::Content;
 use super::room::Obstacles;
 use super::table::Current;
+use super::{Run, Store};
 
 /// The most that one call reads, so that pruning does not hold up the protocol.
 const STEP_BYTES: u64 = 4 << 20;
@@ -53,16 +53,27 @@ impl Store {
         shortened
     }
 
+    /// The most room that pruning and compaction could free.
+    pub fn most_prunable(&self) -> u64 {
+        let staying = |(no, run): (RunNo, &Run)| match self.schema.is_bulk_latest(run.name.kind) {
+            true => self.held_bytes(no, 0..u64::MAX),
+            false => self.held_bytes(no, self.acked_by_all(no)..u64::MAX),
+        };
+        self.log.segment_bytes().saturating_sub(self.bulk_runs().map(staying).sum())
+    }
+
+    pub(super) fn held_bytes(&self, no: RunNo, range: Range<u64>) -> u64 {
+        let parts = self.log.held(no).overlapping(&range);
+        parts.map(|part| part.end.min(range.end).saturating_sub(part.start.max(range.start))).sum()
+    }
+
     /// Counts what keeps the rest of a run here. Its readers have come as far as `passed`.
     fn note_obstacles(&mut self, no: RunNo, passed: u64) {
         let run = &self[no];
         let teammates = if self.schema.is_bulk(run.name.kind) { self.keepers(no) } else { NodeSet::EMPTY };
         let lagging: NodeSet = teammates.iter().filter(|node| run.acked[node.index()] < run.top()).collect();
         let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
-        let held = |range: Range<u64>| -> u64 {
-            let parts = self.log.held(no).overlapping(&range);
-            parts.map(|part| part.end.min(range.end).saturating_sub(part.start.max(range.start))).sum()
-        };
+        let held = |range| self.held_bytes(no, range);
         let (owed, unread) = (held(acked..u64::MAX), held(passed.min(acked)..acked));
         self.obstacles.owed += owed;
         self.obstacles.owed_to |= lagging;

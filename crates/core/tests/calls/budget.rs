@@ -1,5 +1,7 @@
 //! Pruning under a disk budget.
 
+mod pruning;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
