@@ -77,6 +77,7 @@ impl Node {
         if self.commits.due() > now {
             return None;
         }
+        self.note_subscribed();
         let writes = self.writer.stage(&mut self.store, self.urgent.is_active(now));
         self.commits.due = self.writer.has_backlog().then_some(now);
         self.commits.running = Some(Running {

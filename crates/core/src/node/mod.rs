@@ -33,7 +33,7 @@ use crate::bulk::{Bulk, Context};
 use crate::link::Links;
 use crate::scheduler::{Scheduler, Tuning};
 use crate::schema::Schema;
-use crate::store::{self, Event, Store};
+use crate::store::{self, AbsentReaders, Event, Store};
 use crate::subscription::{Subscription, cursors};
 use crate::tempo::{Class, Tempo};
 use crate::urgent::Urgent;
@@ -107,6 +107,7 @@ pub struct Node {
     waits: Waits,
     outbox: Outbox,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
+    absent_readers: Option<AbsentReaders>,
     notices: VecDeque<Notice>,
     /// The last number given to a call or a subscription.
     last_id: u64,
@@ -148,6 +149,7 @@ impl Node {
             waits: Waits::default(),
             outbox: Outbox::new(&audiences),
             subscriptions: BTreeMap::new(),
+            absent_readers: AbsentReaders::new(&store, now),
             notices: VecDeque::new(),
             last_id: 0,
             stamp: Time::ZERO,
@@ -295,8 +297,12 @@ impl Node {
             self.store.drop_deleted();
             self.store.trace_runs();
         }
+        // Open subscriptions that lag are spared only until writes are being refused.
+        let has_room = std::mem::take(&mut self.writer.refused_bytes) == 0 && self.store.has_room(Class::Key);
+        self.absent_readers.take_if(|absent| !absent.wait(now, has_room));
+        self.note_subscribed();
         if tight {
-            self.prune(now);
+            self.prune(now, has_room);
         }
         if self.store.wants_upkeep() {
             self.commits.within(now, Duration::ZERO);
@@ -305,16 +311,18 @@ impl Node {
         }
     }
 
-    fn prune(&mut self, now: Time) {
-        // Open subscriptions that lag are spared only until writes are being refused.
-        let spare_readers =
-            std::mem::take(&mut self.writer.refused_bytes) == 0 && self.store.has_room(Class::Key);
+    fn note_subscribed(&mut self) {
+        self.store.note_subscribed(!self.subscriptions.is_empty(), self.absent_readers.as_ref());
+    }
+
+    fn prune(&mut self, now: Time, spare_readers: bool) {
         let places = cursors::places(&self.store);
         let readers = (self.subscriptions.values_mut())
             .filter_map(|reader| (reader.keeps_up() || spare_readers).then_some(Subscription::runs(reader)));
         let readers: Vec<_> = places.iter().chain(readers).collect();
         let passed = |store: &Store, no| {
-            readers.iter().map(|reader| reader.passed(store, no)).min().unwrap_or(u64::MAX)
+            let absent = self.absent_readers.as_ref().map(|absent| absent.passed(no));
+            readers.iter().map(|reader| reader.passed(store, no)).chain(absent).min().unwrap_or(u64::MAX)
         };
         let pruned = self.store.prune(now, passed);
         if !pruned.is_empty() {

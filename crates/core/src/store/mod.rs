@@ -11,6 +11,7 @@
 //! - A run has bytes only if its own ancestry is known.
 //! - Only teammates and this node's own writes add to a stream. No token or receipt does.
 
+mod absent;
 mod access;
 mod acks;
 mod carry;
@@ -57,6 +58,7 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
+pub use absent::AbsentReaders;
 pub use access::Section;
 pub use current::{PAGE_BYTES, PAGE_KEYS};
 pub use event::Event;

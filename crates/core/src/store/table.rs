@@ -82,6 +82,8 @@ pub const DELETED: u8 = b'k';
 pub const FLOOR: u8 = b'F';
 /// The disk's [incarnation](super::Store::incarnation), if it has had a fault.
 pub const INCARNATION: u8 = b'i';
+/// Present while the node has subscriptions, or waits for those of an earlier boot.
+pub const SUBSCRIBED: u8 = b'j';
 /// Cursor name: its types and marks.
 pub const CURSOR: u8 = b'U';
 /// A key of the claims state machine: its value.

@@ -329,7 +329,6 @@ fn the_copy_of_a_value_outlasts_pruning_and_stands_in_when_damage_takes_its_firs
     team.write(0, ALL, "", b"pruned");
     team.run(2);
     for node in 0..2 {
-        // Too large to fit, so the node prunes all that it may.
         team.run_out_of_room(node);
         team.run(2);
         assert_eq!(team.history(node, ALL), [None]);

@@ -1,5 +1,7 @@
 //! What must not be pruned, though everybody has it.
 
+use rille_core::Start;
+
 use crate::team::*;
 
 #[test]
@@ -15,4 +17,38 @@ fn a_write_that_pruning_could_not_make_room_for_prunes_nothing() {
         team.run(2);
         assert_eq!(team.history(0, ALL), records(["history"]));
     }
+}
+
+/// A team whose node 0 is so full of values that it prunes at once, and has restarted under a subscription.
+fn restarted_under_a_subscription() -> Script {
+    let mut team = Script::new(2, BUDGET);
+    (0..28).for_each(|key| drop(team.write(0, NONE, &key.to_string(), &[1; 50_000])));
+    team.subscribe(0, ALL, Start::Now);
+    team.write(1, ALL, "", b"before");
+    team.run(1);
+    team.restart(0);
+    team.write(1, ALL, "", b"after");
+    team
+}
+
+#[test]
+fn a_restart_prunes_nothing_under_a_subscription_until_its_client_has_had_time_to_come_back() {
+    let mut team = restarted_under_a_subscription();
+    team.run(3);
+    team.restart(0);
+    team.run(120);
+    assert_eq!(team.history(0, ALL), records(["before", "after"]));
+    team.run(500);
+    assert_eq!(team.history(0, ALL), [None]);
+}
+
+#[test]
+fn a_subscription_that_does_not_come_back_gives_way_to_writes() {
+    let mut team = restarted_under_a_subscription();
+    team.run(2);
+    (0..2).for_each(|_| team.prune(0));
+    assert_eq!(team.history(0, ALL), [None, Some(b"after".into())]);
+    team.run(5);
+    team.prune(0);
+    assert_eq!(team.history(0, ALL), [None]);
 }
