@@ -13,6 +13,8 @@ use crate::{Log, RunNo};
 const STEP_BYTES: usize = 128 << 10;
 /// With room to spare, a segment is compacted when that keeps at most so many thousandths of it.
 const SHARE_KEPT: u64 = 250;
+/// The same, when the caller is refusing writes.
+const SHARE_KEPT_WHEN_WANTING: u64 = 750;
 /// The same, when room is running out.
 const SHARE_KEPT_WHEN_SHORT: u64 = 940;
 
@@ -40,8 +42,21 @@ enum Step {
 
 impl Log {
     fn next_step(&self) -> Option<(Step, &Segment)> {
-        let share = if self.room() < 2 * self.reserve() { SHARE_KEPT_WHEN_SHORT } else { SHARE_KEPT };
-        let room = self.room_for_upkeep();
+        let (room, (in_budget, on_disk)) = (self.room(), self.room_for_upkeep());
+        let is_wanting = room < self.limits.wanted.max(self.reserve());
+        let share = match () {
+            () if room < 2 * self.reserve() => SHARE_KEPT_WHEN_SHORT,
+            () if is_wanting => SHARE_KEPT_WHEN_WANTING,
+            () => SHARE_KEPT,
+        };
+        // Segments from a larger budget may all be too large to move within this one, and would then stay for good.
+        let beyond_budget =
+            || self.find_step(if room == 0 { share } else { SHARE_KEPT_WHEN_WANTING }, on_disk);
+        self.find_step(share, in_budget).or_else(|| is_wanting.then(beyond_budget)?)
+    }
+
+    /// A step for a segment that keeps at most `share`, and whose needed bytes fit in `room`.
+    fn find_step(&self, share: u64, room: u64) -> Option<(Step, &Segment)> {
         let is_ready = |number| number < self.covered && !self.failed.segments.contains(&number);
         self.store.catalog.wasteful(share).filter(|segment| is_ready(segment.name.number)).find_map(
             |segment| {

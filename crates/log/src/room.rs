@@ -16,12 +16,14 @@ pub struct Limits {
     /// A segment is sealed by the commit that takes it to this size.
     pub segment: u64,
     pub reserve: u64,
+    /// See [`Log::want_room`].
+    pub wanted: u64,
 }
 
 impl Limits {
     pub fn new(budget: Option<u64>) -> Self {
         let budget = budget.unwrap_or(u64::MAX);
-        Self { budget, segment: segment_for(budget), reserve: (budget / 16).min(LARGEST_RESERVE) }
+        Self { budget, segment: segment_for(budget), reserve: (budget / 16).min(LARGEST_RESERVE), wanted: 0 }
     }
 
     /// Without a budget, segments are as for one of half the room that other files leave. The reserve stays, for when
@@ -114,14 +116,16 @@ impl Log {
         self.limits.budget.saturating_sub(self.usage.files + self.usage.headroom)
     }
 
-    /// The room that compaction may fill before it removes a segment.
-    pub(crate) fn room_for_upkeep(&self) -> u64 {
+    /// Says below how much [`room`](Self::room) the caller refuses writes, so that compaction then tries harder.
+    pub fn want_room(&mut self, bytes: u64) {
+        self.limits.wanted = bytes;
+    }
+
+    /// The room that compaction may fill before it removes a segment: within the budget, and on the disk.
+    pub(crate) fn room_for_upkeep(&self) -> (u64, u64) {
         let on_disk = self.usage.free.saturating_add(self.usage.reserve / 2);
-        self.limits
-            .budget
-            .saturating_sub(self.usage.files)
-            .min(on_disk)
-            .saturating_sub(self.staged_bytes() as u64)
+        let in_budget = self.limits.budget.saturating_sub(self.usage.files).min(on_disk);
+        [in_budget, on_disk].map(|room| room.saturating_sub(self.staged_bytes() as u64)).into()
     }
 
     /// The reserve is a part of the budget, so it shrinks as the last of the budget is used.

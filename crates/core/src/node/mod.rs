@@ -287,7 +287,7 @@ impl Node {
         self.note_missed_types();
         self.store.drop_replaced();
         self.store.refresh_room();
-        let tight = self.store.is_tight(self.writer.refused_bytes);
+        let tight = self.store.make_room(self.writer.refused_bytes);
         if tight || self.ticks.is_multiple_of(SLOW_TICKS) {
             self.store.save_acks();
             self.store.drop_stale();

@@ -61,10 +61,12 @@ impl Store {
         self.log.room() <= if class == Class::Claims { 0 } else { self.log.least_reserve() }
     }
 
-    /// Whether to prune. `refused`: the largest write that has just been refused.
+    /// Has compaction work for the room that writes need, and returns whether to prune too. `refused`: the largest write
+    /// that has just been refused.
     ///
     /// Without a budget, history is kept until it is in the way.
-    pub fn is_tight(&self, refused: u64) -> bool {
+    pub fn make_room(&mut self, refused: u64) -> bool {
+        self.log.want_room(self.room_kept_from(Class::Key) + refused);
         let budget = self.schema.team.disk_budget;
         let headroom = budget.map_or(self.log.least_reserve(), |budget| (budget / 4).min(MOST_HEADROOM));
         self.log.room() < self.room_kept_from(Class::Key) + headroom.max(refused)

@@ -1,6 +1,7 @@
 //! Pruning under a disk budget.
 
 mod pruning;
+mod reclaiming;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
