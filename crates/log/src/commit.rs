@@ -41,6 +41,7 @@ impl Log {
         let (segment, position) = (self.store.tail.name, self.store.tail.end);
         // The copy outpaces the table's growth, so a rewrite always ends.
         let piece_bytes = self.limits.checkpoint_piece().max(2 * self.table.staged_bytes());
+        self.usage.table_in_flight = self.table.staged_bytes() as u64;
         let repairs = self.opened_damaged && self.wants_seal();
         let (bytes, next_salt) = self.encode(wall_ms, &compaction, &mut writer);
         let (bytes, seals) = (Arc::new(bytes), next_salt.is_some());
@@ -131,6 +132,9 @@ impl Log {
         self.usage = self.usage_with(&writer);
         self.limits.follow(&self.usage);
         self.covered = writer.checkpoint.covered();
+        if !writer.is_sealing() {
+            self.failed.note_checkpoint(self.covered < self.store.tail.name.number);
+        }
         self.writer = Some(writer);
     }
 

@@ -85,7 +85,7 @@ pub enum OpenError {
 }
 
 /// Bytes could not be read. The log has taken what is damaged out of [`Log::held`]. If they are all still held, the disk
-/// has failed for now: see [`Log::retry_reads`].
+/// has failed for now: see [`Log::retry`].
 #[derive(Debug, thiserror::Error)]
 #[error("stored bytes are damaged or missing")]
 pub struct Unreadable;
@@ -250,7 +250,6 @@ impl Log {
     /// Stops holding what the store has found to be unreadable.
     fn drop_lost(&mut self) {
         while let Some(suspect) = self.store.suspect.pop() {
-            self.seal_soon = true;
             match self.unfound(&suspect) {
                 Ok(unfound) => self.store.lost.extend(unfound.into_iter().map(|range| (suspect.run, range))),
                 Err(_) => {
@@ -259,6 +258,7 @@ impl Log {
                 }
             }
         }
+        self.seal_soon |= std::mem::take(&mut self.store.has_reindexed);
         for (run, range) in std::mem::take(&mut self.store.lost) {
             if self.held(run).overlaps(&range) {
                 self.discard(run, range);

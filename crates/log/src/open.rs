@@ -15,6 +15,7 @@ use crate::room::{Limits, Usage};
 use crate::runs::Runs;
 use crate::staged::Staged;
 use crate::store::{Catalog, Files, Store, Tail};
+use crate::table::Table;
 use crate::write::{Checkpoint, CheckpointCopy, Reserve, TailFile, Writer};
 use crate::{Disk, Log, OpenError, witness};
 
@@ -30,11 +31,13 @@ impl Log {
         // A process that was killed may have left names unsynced.
         disk.sync_names()?;
         let files = disk.list()?;
-        let (mut log, checkpoint, tail_exists) =
+        let (mut log, mut checkpoint, tail_exists) =
             Self::load(&disk, &files, Limits::new(budget), Access::Write)?;
         log.drop_lost();
         witness::void_witnesses_if_handled(&*disk, &files)?;
         log.remove_leftovers(&files);
+        checkpoint.mend(&*disk);
+        log.seal_soon |= log.store.tail.name.number > 0 && checkpoint.needs_everything();
         let tail = tail_exists.then(|| log.cut_tail()).transpose()?;
         let (reserve, zeros_ahead, free) =
             (Reserve::open(&*disk), log.limits.zeros_ahead(), disk.free_space()?);
@@ -97,8 +100,7 @@ impl Log {
         for missing in names.filter(|name| segments.get(&name.number) != Some(name)).collect::<Vec<_>>() {
             log.store.reindex(missing)?;
         }
-        let tail = log.store.tail.name.number;
-        log.seal_soon |= log.opened_damaged || tail > covered || tail > 0 && checkpoint.needs_everything();
+        log.seal_soon |= log.opened_damaged || log.store.tail.name.number > covered;
         let tail_exists = last.is_some_and(|(name, _)| name == log.store.tail.name);
         Ok((log, checkpoint, tail_exists))
     }
@@ -108,28 +110,26 @@ impl Log {
         limits: Limits,
         access: Access,
     ) -> Result<(Self, Checkpoint), OpenError> {
-        let [first, second] = read_checkpoints(&**disk, access)?;
-        let mut copies =
-            [CheckpointCopy::parse(CHECKPOINTS[0], &first)?, CheckpointCopy::parse(CHECKPOINTS[1], &second)?];
-        copies.sort_by_key(|copy| copy.tail);
-        let [older, newer] = copies;
-        let checkpoint = Checkpoint::new(&newer, &older);
-
-        let (mut runs, mut catalog) = (Runs::default(), Catalog::default());
-        let table = keep_newest(newer.entries()).into_iter().filter_map(|entry| {
-            match entry {
-                Entry::Put { key, value } => return Some((key, value)),
-                Entry::Run { run, held, voids, discarded_below } => {
-                    runs.restore(run, held.into(), voids.into(), discarded_below);
+        let (checkpoint, copy) = open_checkpoints(&**disk, access)?;
+        let (mut runs, mut catalog, mut table) = (Runs::default(), Catalog::default(), Table::default());
+        for piece in copy {
+            let changes = keep_newest(Entry::decode_all(&piece)).into_iter().filter_map(|entry| {
+                match entry {
+                    Entry::Put { key, value } => return Some((key, Some(value))),
+                    Entry::Delete { key } => return Some((key, None)),
+                    Entry::Run { run, held, voids, discarded_below } => {
+                        runs.restore(run, held.into(), voids.into(), discarded_below);
+                    }
+                    Entry::Segment(segment) if segment.name.number < checkpoint.covered() => {
+                        catalog.insert(segment.into_owned());
+                    }
+                    Entry::Removed(number) => drop(catalog.remove(number)),
+                    _ => {}
                 }
-                Entry::Segment(segment) if segment.name.number < checkpoint.covered() => {
-                    catalog.insert(segment.into_owned());
-                }
-                _ => {}
-            }
-            None
-        });
-        let table = table.collect();
+                None
+            });
+            table.restore(changes);
+        }
         catalog.forget_changes();
         let tail = Tail::new(SegmentName { number: checkpoint.covered(), salt: Salt(disk.random()) });
         let on_error = if access == Access::Write { OnError::Fail } else { OnError::Skip };
@@ -284,16 +284,30 @@ fn scan_tail<'a>(salt: Salt, bytes: &'a [u8], bad_blocks: &BadBlocks) -> Scan<'a
     }
 }
 
-/// Both copies. One that cannot be read counts as empty, if the other is intact.
-fn read_checkpoints(disk: &dyn Disk, access: Access) -> Result<[Vec<u8>; 2], OpenError> {
-    match CHECKPOINTS.map(|name| read_durable(disk, name, access).map(|(bytes, _)| bytes)) {
-        [Ok(bytes), Err(OpenError::Unreadable(..))] | [Err(OpenError::Unreadable(..)), Ok(bytes)]
-            if CheckpointCopy::parse("a checkpoint", &bytes)?.is_intact() =>
-        {
-            Ok([bytes, Vec::new()])
+/// Reads the better copy, and returns its entries in pieces. Only one copy is in memory at a time.
+/// It must be intact if the other cannot be read.
+fn open_checkpoints(disk: &dyn Disk, access: Access) -> Result<(Checkpoint, Vec<Vec<u8>>), OpenError> {
+    let read = |name| -> Result<_, OpenError> {
+        let (bytes, _) = read_durable(disk, name, access)?;
+        Ok((CheckpointCopy::parse(name, &bytes)?, bytes))
+    };
+    let [first_name, second_name] = CHECKPOINTS;
+    let (first, second) = (read(first_name).map(|(copy, _)| copy), read(second_name));
+    let (other, (better, bytes)) = match (first, second) {
+        (Ok(first), Ok((second, bytes))) if first.rank() > second.rank() => {
+            drop(bytes);
+            (second, read(first_name)?)
         }
-        [first, second] => Ok([first?, second?]),
-    }
+        (Ok(first), Ok(second)) => (first, second),
+        (Ok(first), Err(OpenError::Unreadable(..))) if first.is_intact() => {
+            (CheckpointCopy::default(), read(first_name)?)
+        }
+        (Err(OpenError::Unreadable(..)), Ok(second)) if second.0.is_intact() => {
+            (CheckpointCopy::default(), second)
+        }
+        (Err(error), _) | (_, Err(error)) => return Err(error),
+    };
+    Ok((Checkpoint::new(&better, &other), better.into_pieces(bytes)))
 }
 
 /// What the medium holds of a file, or nothing if there is no such file.

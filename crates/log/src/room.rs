@@ -2,7 +2,7 @@
 
 use crate::Log;
 use crate::format::{BLOCK, in_blocks};
-use crate::write::Writer;
+use crate::write::{CHECKPOINT_COPIES, Writer};
 
 /// Opening reads one segment, so this bounds the time to start.
 const LARGEST_SEGMENT: u64 = 8 << 20;
@@ -59,10 +59,14 @@ pub struct Usage {
     pub free_is_stale: bool,
     /// The part of the budget that compaction and checkpoints need, and that callers are not offered.
     headroom: u64,
+    /// The part of that for checkpoints.
+    checkpoint_headroom: u64,
     /// The most that compacting one segment is given.
     largest_segment: u64,
     /// The size of the running commit.
     pub in_flight: u64,
+    /// That of its table entries.
+    pub table_in_flight: u64,
 }
 
 impl Log {
@@ -71,17 +75,41 @@ impl Log {
     /// It counts the preallocated reserve, which keeps commits working when another process fills the disk.
     /// The log does not refuse what is staged beyond it; that commit may pass the budget, or fail.
     pub fn room(&self) -> u64 {
-        let room = self.room_in_budget().min(self.usage.free.saturating_add(self.usage.reserve));
+        self.room_leaving(0)
+    }
+
+    /// The same if so much of the disk is to stay free.
+    fn room_leaving(&self, on_disk: u64) -> u64 {
+        let on_disk = self.usage.free.saturating_add(self.usage.reserve).saturating_sub(on_disk);
+        let room = self.room_in_budget().saturating_sub(self.checkpoint_growth()).min(on_disk);
         room.saturating_sub(self.staged_bytes() as u64 + self.usage.in_flight)
+    }
+
+    /// The part of the [`room`](Self::room) that rewriting the checkpoints may need. A budget keeps that back, but of the
+    /// disk it is offered, so that small commits can go on when others fill it.
+    pub fn room_for_checkpoints(&self) -> u64 {
+        self.room() - self.room_leaving(self.usage.checkpoint_headroom + self.checkpoint_growth())
+    }
+
+    /// The room that a table entry of this size takes at most, with its copies in the checkpoints.
+    pub fn room_for_entry(bytes: usize) -> u64 {
+        (1 + CHECKPOINT_COPIES) * bytes as u64
+    }
+
+    /// What the entries that are not yet committed will add to the checkpoints' headroom.
+    fn checkpoint_growth(&self) -> u64 {
+        CHECKPOINT_COPIES * (self.table.staged_bytes() as u64 + self.usage.table_in_flight)
     }
 
     /// The level of [`room`](Self::room) below which the caller should stop bulk writes. It rises while there is a
     /// segment above the usual size, after a large commit or from when the disk had more room.
     pub fn reserve(&self) -> u64 {
-        self.least_reserve() + self.usage.largest_segment.saturating_sub(self.limits.segment)
+        let excess = self.usage.largest_segment.saturating_sub(self.limits.segment);
+        self.least_reserve() + self.room_for_checkpoints() + excess
     }
 
-    /// The same for bytes that will soon be discarded. Compacting a large segment may have to wait for that.
+    /// The same for bytes that will soon be discarded, without the [room for checkpoints](Self::room_for_checkpoints).
+    /// Compacting a large segment may have to wait for that.
     pub fn least_reserve(&self) -> u64 {
         self.limits.reserve + self.limits.segment
     }
@@ -143,8 +171,10 @@ impl Log {
             free: writer.free,
             free_is_stale: false,
             headroom: segment + segment / 2 + 4 * BLOCK + writer.checkpoint.headroom(),
+            checkpoint_headroom: writer.checkpoint.headroom(),
             largest_segment: self.store.catalog.largest_footprint().min(most),
             in_flight: 0,
+            table_in_flight: 0,
         }
     }
 }

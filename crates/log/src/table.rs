@@ -27,16 +27,22 @@ pub struct Table {
     repeated_before: Vec<Bytes>,
 }
 
-impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Table {
-    fn from_iter<I: IntoIterator<Item = (&'a [u8], &'a [u8])>>(pairs: I) -> Self {
-        let values = pairs.into_iter().map(|(key, value)| {
-            (Bytes::from_slice(key), Value { bytes: Bytes::from_slice(value), staged: false })
-        });
-        Self { values: values.collect(), ..Self::default() }
-    }
-}
-
 impl Table {
+    /// Applies changes from a checkpoint, one to a key, without staging them.
+    pub fn restore<'a>(&mut self, changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) {
+        let mut new = Vec::new();
+        for (key, bytes) in changes {
+            let value = bytes.map(|bytes| Value { bytes: Bytes::from_slice(bytes), staged: false });
+            match (self.values.get_mut(key), value) {
+                (Some(old), Some(value)) => *old = value,
+                (None, Some(value)) => new.push((Bytes::from_slice(key), value)),
+                (_, None) => drop(self.values.remove(key)),
+            }
+        }
+        // Appending fills the tree's nodes, where inserting in order would leave them half empty.
+        self.values.append(&mut new.into_iter().collect());
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
         self.values.get(key).map(|value| &*value.bytes)
     }

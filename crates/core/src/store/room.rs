@@ -58,7 +58,7 @@ impl Store {
 
     /// Whether no records of a class may be received, not even in transit.
     pub fn is_full(&self, class: Class) -> bool {
-        self.log.room() <= if class == Class::Claims { 0 } else { self.log.least_reserve() }
+        self.log.room() <= if class == Class::Claims { 0 } else { self.least_room() }
     }
 
     /// Has compaction work for the room that writes need, and returns whether to prune too. `refused`: the largest write
@@ -85,7 +85,7 @@ impl Store {
             0
         };
         // The holes before any byte that is taken must still fit.
-        let fitting = self[no].prefix() + self.log.room().saturating_sub(self.log.least_reserve());
+        let fitting = self[no].prefix() + self.log.room().saturating_sub(self.least_room());
         Some(self.transit_end(no).max(step).min(fitting))
     }
 
@@ -113,6 +113,11 @@ impl Store {
             }),
         ];
         causes.into_iter().flatten().collect::<Vec<_>>().join(" ")
+    }
+
+    /// The room that not even a transit may take.
+    fn least_room(&self) -> u64 {
+        self.log.least_reserve() + self.log.room_for_checkpoints()
     }
 
     /// The room in which a node takes a little more of each run than everybody has. Small records then flow from all

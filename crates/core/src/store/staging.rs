@@ -137,7 +137,7 @@ impl Store {
 
     /// Tries again what the disk has failed to read. Returns the runs whose readers must look again.
     pub fn retry_reads(&mut self) -> Vec<RunNo> {
-        let failed = self.log.retry_reads();
+        let failed = self.log.retry();
         self.note_damage();
         failed.into_iter().filter(|no| self.get(*no).is_some()).collect()
     }

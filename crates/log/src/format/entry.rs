@@ -70,7 +70,7 @@ impl<'a> Entry<'a> {
     }
 
     /// Yields the entries of `bytes`, and stops at any that makes no sense.
-    pub fn decode_all(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
+    pub fn decode_all(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> + Clone {
         std::iter::from_fn(move || {
             let entry: Self;
             (entry, bytes) = postcard::take_from_bytes(Some(bytes).filter(|rest| !rest.is_empty())?).ok()?;

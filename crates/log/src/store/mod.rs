@@ -85,12 +85,22 @@ pub struct Store {
     pub lost: Vec<(RunNo, Range<u64>)>,
     /// Bytes that may no longer be found, because a damaged segment was indexed again.
     pub suspect: Vec<Suspect>,
+    /// Whether an index has been made again, which only a seal writes.
+    pub has_reindexed: bool,
     buffer: Vec<u8>,
 }
 
 impl Store {
     pub fn new(files: Files, catalog: Catalog, tail: Tail) -> Self {
-        Self { tail, catalog, files, lost: Vec::new(), suspect: Vec::new(), buffer: Vec::new() }
+        Self {
+            tail,
+            catalog,
+            files,
+            lost: Vec::new(),
+            suspect: Vec::new(),
+            has_reindexed: false,
+            buffer: Vec::new(),
+        }
     }
 
     /// Starts the next segment.
@@ -144,6 +154,7 @@ impl Store {
         segment.damaged = old.damaged || is_damaged;
         segment.end = old.size;
         self.add_sealed(segment);
+        self.has_reindexed = true;
         self.catalog.reassess(name.number, |segment| segment.doubt = segment.live);
         Ok(())
     }

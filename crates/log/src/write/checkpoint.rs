@@ -4,25 +4,34 @@
 //! changes and not the size of the table. Two copies are kept, because a peer cannot give the table back.
 
 use std::io;
+use std::ops::Range;
 
+use super::reserve::{Reserve, is_lack_of_room};
 use super::rewrite::Rewrite;
 use crate::format::{
-    self, CHECKPOINTS, Entry, FrameWriter, Salt, Scan, SegmentNo, keep_newest, proof_of_sync,
+    self, CHECKPOINTS, Entry, Frame, FrameWriter, NEW_CHECKPOINTS, Salt, Scan, SegmentNo, keep_newest,
+    proof_of_sync,
 };
 use crate::table::Table;
 use crate::{Disk, OpenError};
 
 /// Nothing after a hole in a checkpoint is used, so its salt need not be secret.
 pub const CHECKPOINT_SALT: Salt = Salt(u64::from_le_bytes(*b"chkpoint"));
+/// The two files, and their successors during a rewrite.
+pub const CHECKPOINT_COPIES: u64 = 4;
+/// Opening sorts one of so many pieces at a time.
+const PIECES: usize = 16;
 /// Files and journals smaller than this are not worth condensing.
 const SMALL: usize = 16 << 10;
 
 /// The commits of one copy, up to any damage.
 #[derive(Default)]
-pub struct CheckpointCopy<'a> {
-    bodies: Vec<&'a [u8]>,
+pub struct CheckpointCopy {
+    name: &'static str,
+    /// Where the bodies of their frames lie.
+    bodies: Vec<Range<usize>>,
     /// The first segment that it does not cover.
-    pub tail: Option<SegmentNo>,
+    tail: Option<SegmentNo>,
     /// The end of its first commit that covers a segment, which is the size that it was last rewritten to.
     base: u32,
     end: u32,
@@ -30,8 +39,8 @@ pub struct CheckpointCopy<'a> {
     intact: bool,
 }
 
-impl<'a> CheckpointCopy<'a> {
-    pub fn parse(file: &str, bytes: &'a [u8]) -> Result<Self, OpenError> {
+impl CheckpointCopy {
+    pub fn parse(file: &'static str, bytes: &[u8]) -> Result<Self, OpenError> {
         let scan = Scan::growing(CHECKPOINT_SALT, bytes);
         let intact = format::header_is_intact(file, bytes)? && scan.damage.is_empty() && scan.torn_bytes == 0;
         let readable = scan.damage.first().map_or(scan.end, |span| span.start);
@@ -42,9 +51,13 @@ impl<'a> CheckpointCopy<'a> {
         });
         let Some(oldest @ (first, _)) = seals.next() else { return Ok(Self::default()) };
         let (last, tail) = seals.next_back().unwrap_or(oldest);
-        let bodies =
-            scan.frames.iter().filter(|frame| frame.span.end <= last.span.end).map(|frame| frame.body);
+        let bodies = scan
+            .frames
+            .iter()
+            .filter(|frame| frame.span.end <= last.span.end)
+            .map(|frame| frame.span.end as usize - frame.body.len()..frame.span.end as usize);
         Ok(Self {
+            name: file,
             bodies: bodies.collect(),
             tail: Some(tail),
             base: first.span.end,
@@ -57,9 +70,20 @@ impl<'a> CheckpointCopy<'a> {
         self.intact
     }
 
-    /// Oldest first.
-    pub fn entries(&self) -> impl Iterator<Item = Entry<'a>> {
-        self.bodies.iter().flat_map(|body| Entry::decode_all(body))
+    /// The better of two copies has the higher.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.tail, self.intact)
+    }
+
+    /// Turns the file's `bytes` into pieces of encoded entries, oldest first, so that each can be freed once it is used.
+    pub fn into_pieces(self, mut bytes: Vec<u8>) -> Vec<Vec<u8>> {
+        let mut pieces = Vec::new();
+        for bodies in self.bodies.rchunks(self.bodies.len().div_ceil(PIECES).max(1)) {
+            pieces.insert(0, bodies.iter().map(|body| &bytes[body.clone()]).collect::<Vec<_>>().concat());
+            bytes.truncate(bodies[0].start);
+            bytes.shrink_to_fit();
+        }
+        pieces
     }
 }
 
@@ -75,6 +99,8 @@ pub struct Checkpoint {
     covered: Option<SegmentNo>,
     /// Whether the files cannot be built on: they differ, or a snapshot was lost.
     needs_everything: bool,
+    /// If they differ and one is intact: its name, and the other's.
+    mendable: Option<(&'static str, &'static str)>,
     base: u32,
     end: u32,
     /// Changes to the table since the last snapshot, as encoded entries.
@@ -92,6 +118,8 @@ impl Checkpoint {
         Self {
             covered,
             needs_everything: !alike,
+            mendable: (newer.intact && !alike)
+                .then(|| (newer.name, CHECKPOINTS[usize::from(newer.name == CHECKPOINTS[0])])),
             base,
             end,
             journal: Vec::new(),
@@ -99,6 +127,20 @@ impl Checkpoint {
             sealed_journal: Vec::new(),
             rewrite: None,
         }
+    }
+
+    /// Copies an intact file over the other, if that differs. Unlike a rewrite, this needs no more room.
+    pub fn mend(&mut self, disk: &dyn Disk) {
+        let Some((intact, other)) = self.mendable.take() else { return };
+        let draft = NEW_CHECKPOINTS[0];
+        let copied = match copy_file(disk, intact, draft) {
+            Err(error) if is_lack_of_room(&error) => {
+                disk.remove(other).and_then(|()| copy_file(disk, intact, draft))
+            }
+            copied => copied,
+        };
+        let installed = copied.and_then(|()| disk.rename(draft, other)).and_then(|()| disk.sync_names());
+        self.needs_everything = installed.inspect_err(|_| drop(disk.remove(draft))).is_err();
     }
 
     /// Segments below this number are not needed for opening.
@@ -119,7 +161,7 @@ impl Checkpoint {
     pub fn headroom(&self) -> u64 {
         let rewritten = self.rewrite.as_ref().map_or(0, Rewrite::footprint);
         footprint_of_copies(self.end).saturating_sub(rewritten)
-            + 4 * (self.journal.len() + self.sealed_journal.len()) as u64
+            + CHECKPOINT_COPIES * (self.journal.len() + self.sealed_journal.len()) as u64
     }
 
     /// Gives a rewrite about `bytes` more of the table; a seal starts one if it is due. Returns whether one has it all.
@@ -153,17 +195,25 @@ impl Checkpoint {
         (self.sealed_journal, self.condensed_journal) = (std::mem::take(&mut self.journal), 0);
     }
 
-    /// Notes that a snapshot was not written.
-    pub fn skip(&mut self, disk: &dyn Disk) {
-        (self.needs_everything, self.sealed_journal) = (true, Vec::new());
+    /// Notes that a snapshot was not written. If only room was lacking, the next one includes it, and needs no rewrite.
+    pub fn skip(&mut self, disk: &dyn Disk, snapshot: &Snapshot, error: &io::Error) {
+        let missed = std::mem::take(&mut self.sealed_journal);
+        self.needs_everything |= !is_lack_of_room(error);
+        if !self.needs_everything {
+            self.journal = [&missed[..], &snapshot.entries, &self.journal].concat();
+        }
         self.abandon_rewrite(disk);
     }
 
-    pub fn write(&mut self, disk: &dyn Disk, snapshot: &Snapshot) {
-        match self.try_write(disk, snapshot) {
+    pub fn write(&mut self, disk: &dyn Disk, snapshot: &Snapshot, reserve: &mut Reserve) {
+        let journal = std::mem::take(&mut self.sealed_journal);
+        match self.try_write(disk, &journal, snapshot, reserve) {
             Ok(()) if self.has_new_copies() => {}
             Ok(()) => self.covered = Some(snapshot.tail),
-            Err(_) => self.skip(disk),
+            Err(error) => {
+                self.sealed_journal = journal;
+                self.skip(disk, snapshot, &error);
+            }
         }
     }
 
@@ -179,24 +229,39 @@ impl Checkpoint {
                 (self.base, self.end, self.rewrite) = (end, end, None);
                 (self.covered, self.needs_everything) = (Some(tail), false);
             }
-            _ => self.skip(disk),
+            _ => {
+                self.needs_everything = true;
+                self.abandon_rewrite(disk);
+            }
         }
     }
 
-    fn try_write(&mut self, disk: &dyn Disk, snapshot: &Snapshot) -> io::Result<()> {
-        let journal = std::mem::take(&mut self.sealed_journal);
-        let table_changes = keep_newest(Entry::decode_all(&journal));
+    fn try_write(
+        &mut self,
+        disk: &dyn Disk,
+        journal: &[u8],
+        snapshot: &Snapshot,
+        reserve: &mut Reserve,
+    ) -> io::Result<()> {
+        let table_changes = keep_newest(Entry::decode_all(journal));
         let rest = Entry::decode_all(&snapshot.entries).chain([Entry::Tail(snapshot.tail)]);
-        let Some(rewrite) = &mut self.rewrite else { return self.append(disk, table_changes, rest) };
+        let Some(rewrite) = &mut self.rewrite else { return self.append(disk, table_changes, rest, reserve) };
         // Pieces that are copied from now on have these changes in them.
         let missed = if rewrite.footprint() == 0 { Vec::new() } else { table_changes.clone() };
         if !rewrite.has_whole_table() {
             if rewrite.write(disk, missed).is_err() {
                 self.abandon_rewrite(disk);
             }
-            return self.append(disk, table_changes, rest);
+            return self.append(disk, table_changes, rest, reserve);
         }
-        rewrite.write(disk, missed.into_iter().chain(rest).collect())
+        match rewrite.write(disk, missed.into_iter().chain(rest.clone()).collect()) {
+            // A failure must not make the next seal need the room that this one has not found.
+            Err(_) if !self.needs_everything => {
+                self.abandon_rewrite(disk);
+                self.append(disk, table_changes, rest, reserve)
+            }
+            written => written,
+        }
     }
 
     /// Writes the piece that this commit has copied, if any. After a failure, the next seal starts over.
@@ -217,17 +282,39 @@ impl Checkpoint {
         disk: &dyn Disk,
         table_changes: Vec<Entry<'a>>,
         rest: impl Iterator<Item = Entry<'a>>,
+        reserve: &mut Reserve,
     ) -> io::Result<()> {
         let (position, commit) = (self.end, encode(self.end, table_changes.into_iter().chain(rest)));
-        self.end += commit.len() as u32;
+        let end = position + commit.len() as u32;
         for name in CHECKPOINTS {
             let file = disk.open(name)?;
-            file.write_at(position.into(), &commit)?;
+            if file.size()? > u64::from(position + Frame::size_with(0)) {
+                // No frame of an earlier try may be left behind this one.
+                file.truncate(position.into()).and_then(|()| file.sync())?;
+            }
+            // Only a checkpoint lets segments go, so it is worth the reserve.
+            while let Err(error) = file.write_at(position.into(), &commit) {
+                if !is_lack_of_room(&error) || !reserve.release(commit.len()) {
+                    return Err(error);
+                }
+            }
             file.sync()?;
-            file.write_at(self.end.into(), &proof_of_sync(CHECKPOINT_SALT, self.end))?;
+            file.write_at(end.into(), &proof_of_sync(CHECKPOINT_SALT, end)).ok();
         }
+        self.end = end;
         Ok(())
     }
+}
+
+fn copy_file(disk: &dyn Disk, from: &str, to: &str) -> io::Result<()> {
+    let (from, to, mut buffer) = (disk.open(from)?, disk.create(to)?, vec![0; 1 << 20]);
+    let size = from.size()?;
+    for position in (0..size).step_by(buffer.len()) {
+        buffer.truncate((size - position) as usize);
+        from.read_at(position, &mut buffer)?;
+        to.write_at(position, &buffer)?;
+    }
+    to.sync()
 }
 
 /// The room that two copies take, each with its proof of sync behind `end`. Zero if they do not exist.

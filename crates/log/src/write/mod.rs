@@ -8,7 +8,7 @@ mod seal;
 use std::io;
 use std::sync::Arc;
 
-pub use checkpoint::{CHECKPOINT_SALT, Checkpoint, CheckpointCopy, Snapshot};
+pub use checkpoint::{CHECKPOINT_COPIES, CHECKPOINT_SALT, Checkpoint, CheckpointCopy, Snapshot};
 pub use reserve::Reserve;
 pub use seal::Seal;
 

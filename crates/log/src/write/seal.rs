@@ -51,10 +51,13 @@ impl Writer {
                     Some(_) => disk.sync_names(),
                     None => create_segment(disk, seal.next).map(|tail| self.tail = Some(tail)),
                 };
-                named.inspect_err(|_| self.checkpoint.skip(disk)).ok().map(|()| Step::WriteCheckpoint)
+                named
+                    .inspect_err(|error| self.checkpoint.skip(disk, &seal.snapshot, error))
+                    .ok()
+                    .map(|()| Step::WriteCheckpoint)
             }
             Step::WriteCheckpoint => {
-                self.checkpoint.write(disk, &seal.snapshot);
+                self.checkpoint.write(disk, &seal.snapshot, &mut self.reserve);
                 self.checkpoint.has_new_copies().then_some(Step::InstallCheckpoint)
             }
             Step::InstallCheckpoint => {

@@ -1,5 +1,6 @@
 //! The log against a plain model of it, under crashes, errors, damage and lack of room.
 
+mod checkpoints;
 mod crashes;
 mod damage;
 mod files;

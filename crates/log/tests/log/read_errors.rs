@@ -18,7 +18,7 @@ fn keep_reading(log: &mut Log, tries: u32) {
             read(log, 0, range);
         }
         finish_upkeep(log);
-        log.retry_reads();
+        log.retry();
     }
 }
 
@@ -102,7 +102,7 @@ fn compaction_waits_for_a_segment_that_it_cannot_read_without_spinning() {
         log.discard(0, 1000..500_000);
         finish_upkeep(&mut log);
         disk.mend_reads();
-        log.retry_reads();
+        log.retry();
         finish_upkeep(&mut log);
         assert!(disk.open(&first).is_err() && read(&mut log, 0, 0..1000).unwrap() == bytes[..1000]);
     }
