@@ -10,6 +10,9 @@ use crate::store::{Chunk, InFlight};
 use crate::write::{Plan, Seal, Snapshot, Writer};
 use crate::{Commit, Committed, Log};
 
+/// Opening reads the tail whole. This is days of poses.
+const LONGEST_TAIL: u32 = 256 << 20;
+
 impl Log {
     /// The size of what the next commit would write. Zero if nothing has changed.
     pub fn staged_bytes(&self) -> usize {
@@ -23,7 +26,12 @@ impl Log {
 
     /// Sealing early leaves damage behind, and writes the checkpoint and the indexes that are due.
     fn wants_seal(&self) -> bool {
-        self.seal_soon || self.store.tail.damaged
+        (self.seal_soon || self.store.tail.damaged) && self.may_seal()
+    }
+
+    /// No commit can follow a seal until there is a new file.
+    fn may_seal(&self) -> bool {
+        !self.limits.lacks_files || self.store.tail.end > LONGEST_TAIL
     }
 
     /// Takes all that is staged, with a bounded step of upkeep. One commit runs at a time.
@@ -32,6 +40,9 @@ impl Log {
     /// If a commit is running or has failed, if the log is read-only, or if 2 GiB are staged.
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
         let mut writer = self.writer.take().expect("the log is writable, and its last commit succeeded");
+        if u64::from(self.store.tail.end) + self.staged_bytes() as u64 >= self.limits.segment {
+            self.count_files();
+        }
         let compaction = self.compact();
         if let Some(tag) = self.run_tag {
             for moved in &compaction.moved {
@@ -71,7 +82,8 @@ impl Log {
     ) -> (Vec<u8>, Option<Salt>) {
         let size =
             self.staged_bytes() + compaction.moved.iter().map(|moved| moved.bytes.len()).sum::<usize>();
-        let wants_seal = self.wants_seal() && !writer.is_sealing();
+        let may_seal = self.may_seal() && !writer.is_sealing();
+        let wants_seal = self.wants_seal() && may_seal;
         if size == 0 && compaction.removed.is_empty() && !wants_seal {
             return (Vec::new(), None);
         }
@@ -92,7 +104,7 @@ impl Log {
             self.runs.held(run).gaps(&range).for_each(|gap| commit.push(&Entry::Discard(run, gap)));
         }
         compaction.removed.iter().for_each(|name| commit.push(&Entry::Removed(name.number)));
-        let seals = wants_seal || u64::from(commit.end()) >= self.limits.segment && !writer.is_sealing();
+        let seals = wants_seal || u64::from(commit.end()) >= self.limits.segment && may_seal;
         let next_salt = seals.then(|| Salt(self.disk.random()));
         if let Some(salt) = next_salt {
             [Entry::Sealed, Entry::Next(salt)].iter().for_each(|entry| commit.push(entry));

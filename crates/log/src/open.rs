@@ -52,6 +52,7 @@ impl Log {
             stepped: false,
             old_witnesses: Vec::new(),
         });
+        log.refresh_room();
         Ok(log)
     }
 

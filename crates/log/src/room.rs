@@ -9,6 +9,8 @@ const LARGEST_SEGMENT: u64 = 8 << 20;
 const SMALLEST_SEGMENT: u64 = 32 << 10;
 /// About an hour of poses.
 const LARGEST_RESERVE: u64 = 4 << 20;
+/// A seal makes a segment, an index and two checkpoints.
+const FILES_OF_A_SEAL: u64 = 4;
 
 /// The sizes that follow from the budget.
 pub struct Limits {
@@ -18,12 +20,20 @@ pub struct Limits {
     pub reserve: u64,
     /// See [`Log::want_room`].
     pub wanted: u64,
+    /// Whether the disk was last seen with too few inodes for a seal.
+    pub lacks_files: bool,
 }
 
 impl Limits {
     pub fn new(budget: Option<u64>) -> Self {
         let budget = budget.unwrap_or(u64::MAX);
-        Self { budget, segment: segment_for(budget), reserve: (budget / 16).min(LARGEST_RESERVE), wanted: 0 }
+        Self {
+            budget,
+            segment: segment_for(budget),
+            reserve: (budget / 16).min(LARGEST_RESERVE),
+            wanted: 0,
+            lacks_files: false,
+        }
     }
 
     /// Without a budget, segments are as for one of half the room that other files leave. The reserve stays, for when
@@ -82,7 +92,9 @@ impl Log {
     fn room_leaving(&self, on_disk: u64) -> u64 {
         let on_disk = self.usage.free.saturating_add(self.usage.reserve).saturating_sub(on_disk);
         let room = self.room_in_budget().saturating_sub(self.checkpoint_growth()).min(on_disk);
-        room.saturating_sub(self.staged_bytes() as u64 + self.usage.in_flight)
+        let room = room.saturating_sub(self.staged_bytes() as u64 + self.usage.in_flight);
+        // Small commits can go on in the tail, but nothing is reclaimed without a seal.
+        if self.limits.lacks_files { room.min(self.least_reserve()) } else { room }
     }
 
     /// The part of the [`room`](Self::room) that rewriting the checkpoints may need. A budget keeps that back, but of the
@@ -124,8 +136,18 @@ impl Log {
         self.usage.free.saturating_add(self.usage.reserve) < self.room_in_budget()
     }
 
+    /// Whether the disk has too few inodes left for another segment.
+    pub fn lacks_files(&self) -> bool {
+        self.limits.lacks_files
+    }
+
+    pub(crate) fn count_files(&mut self) {
+        self.limits.lacks_files = self.disk.free_files().is_ok_and(|files| files < FILES_OF_A_SEAL);
+    }
+
     /// Looks at the disk's free space again.
     pub fn refresh_room(&mut self) {
+        self.count_files();
         self.usage.free = self.disk.free_space().unwrap_or(self.usage.free);
         self.limits.follow(&self.usage);
         match &mut self.writer {

@@ -104,6 +104,7 @@ impl Store {
             (unread > 0)
                 .then(|| format!("{unread} bytes are unread: delete named cursors that nobody reads.")),
             Some(match budget {
+                _ if self.log.lacks_files() => "The disk has no inodes left: delete other files.".into(),
                 Some(budget) => {
                     format!("Rille takes {} bytes of a `disk_budget` of {budget}.", self.log.used())
                 }

@@ -148,6 +148,12 @@ impl Disk for FsDisk {
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
 
+    fn free_files(&self) -> io::Result<u64> {
+        let space = rustix::fs::fstatvfs(&self.directory.file)?;
+        // A file system that makes inodes as it needs them counts none.
+        Ok(if space.f_files == 0 { u64::MAX } else { space.f_favail })
+    }
+
     fn random(&self) -> u64 {
         rand::random()
     }

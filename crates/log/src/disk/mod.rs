@@ -30,6 +30,8 @@ pub trait Disk: Send + Sync {
     fn times(&self, name: &str) -> io::Result<FileTimes>;
     /// The bytes by which files can still grow.
     fn free_space(&self) -> io::Result<u64>;
+    /// How many more files can be made.
+    fn free_files(&self) -> io::Result<u64>;
     /// Bits that no writer of payloads can guess. They come from here so that a simulation can seed them.
     fn random(&self) -> u64;
     /// Blocks between two tries of a read.

@@ -12,7 +12,7 @@ pub use checkpoint::{CHECKPOINT_COPIES, CHECKPOINT_SALT, Checkpoint, CheckpointC
 pub use reserve::Reserve;
 pub use seal::Seal;
 
-use crate::format::{self, BLOCK, FIRST_FRAME, SegmentName, proof_of_sync};
+use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SegmentName, proof_of_sync};
 use crate::{Disk, DiskFile};
 
 /// Commits below this size are written over zeros, because an fsync that must also record a new file size
@@ -140,6 +140,10 @@ impl Writer {
         let written = loop {
             match self.write(plan) {
                 Err(error) if reserve::is_lack_of_room(&error) && self.reserve.release(plan.bytes.len()) => {}
+                Err(error)
+                    if reserve::is_lack_of_room(&error)
+                        && self.tail.is_none()
+                        && self.take_reserves_file(plan) => {}
                 outcome => break outcome,
             }
         };
@@ -155,6 +159,17 @@ impl Writer {
             file.write_at(end.into(), &proof_of_sync(plan.segment.salt, end)).ok();
         }
         Ok(())
+    }
+
+    /// Makes the reserve's file the tail's, for a disk that has no inode left. Returns whether it did.
+    fn take_reserves_file(&mut self, plan: &Plan) -> bool {
+        if !matches!(self.disk.free_files(), Ok(0)) {
+            return false;
+        }
+        self.reserve.shrink_to(0);
+        let is_taken = self.reserve.size() == 0 && self.disk.rename(RESERVE, &plan.segment.file()).is_ok();
+        self.reserve = Reserve::open(&*self.disk);
+        is_taken
     }
 
     fn write(&mut self, plan: &Plan) -> io::Result<()> {

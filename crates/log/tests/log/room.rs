@@ -202,3 +202,19 @@ fn the_entry_that_describes_a_run_moves_with_its_bytes() {
     assert_eq!(read(&mut log, 7, 0..4), Some(b"kept".to_vec()));
     assert_eq!((log.get(&key), log.get(b"other")), (Some(&b"its name"[..]), None));
 }
+
+#[test]
+fn commits_go_on_when_the_last_inodes_are_taken_during_a_seal() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, Some(4 << 20));
+    save_pose(&mut log, 0).unwrap();
+    while !log.wants_upkeep() {
+        log.discard(0, 0..30_000);
+        log.insert(0, 0, &[1; 30_000]);
+        log.commit(0).unwrap();
+        disk.set_most_files(if log.wants_upkeep() { 0 } else { usize::MAX });
+    }
+    (1..5000).for_each(|number| save_pose(&mut log, number).unwrap());
+    disk.crash(0);
+    assert_eq!(open(&disk, None).held(1).first(), Some(&(0..5000 * 60)));
+}

@@ -68,6 +68,7 @@ struct State {
     /// How often the files have been copied, which stands for all their times.
     copies: u64,
     capacity: Option<u64>,
+    most_files: usize,
     faults: Faults,
     random: Pcg64Mcg,
     device_bytes: u64,
@@ -154,6 +155,7 @@ impl SimDisk {
             boot: 0,
             copies: 0,
             capacity,
+            most_files: usize::MAX,
             faults: Faults::default(),
             random,
             device_bytes: 0,
@@ -203,6 +205,11 @@ impl SimDisk {
     /// Limits the total size of the files. A capacity of [`used`](Self::used) or less is a full disk.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         lock(&self.state).capacity = bytes;
+    }
+
+    /// Limits the number of files.
+    pub fn set_most_files(&self, count: usize) {
+        lock(&self.state).most_files = count;
     }
 
     /// The total size of the files, in whole blocks.
@@ -321,6 +328,9 @@ impl Disk for SimDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = lock(&self.state);
         state.operate()?;
+        if state.names.len() >= state.most_files && !state.names.contains_key(name) {
+            return Err(ErrorKind::StorageFull.into());
+        }
         state.archive_old_files();
         let file = Arc::new(Mutex::default());
         state.change_names(NameChange { unlink: None, link: Some((name.to_owned(), file.clone())) });
@@ -364,6 +374,11 @@ impl Disk for SimDisk {
 
     fn free_space(&self) -> io::Result<u64> {
         Ok(lock(&self.state).free())
+    }
+
+    fn free_files(&self) -> io::Result<u64> {
+        let state = lock(&self.state);
+        Ok(state.most_files.saturating_sub(state.names.len()) as u64)
     }
 
     fn random(&self) -> u64 {
