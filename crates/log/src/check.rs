@@ -136,7 +136,7 @@ impl Checker<'_> {
         }
         let tail = &log.store.tail;
         if let Some(bytes) = self.read(&tail.name.file())? {
-            let scan = Scan::growing(tail.name.salt, &bytes);
+            let scan = Scan::synced_until(tail.name.salt, &bytes, tail.end);
             self.report.segments += 1;
             self.report.torn_bytes = scan.torn_bytes.into();
             if tail.end > FIRST_FRAME {

@@ -16,7 +16,9 @@ use crate::runs::Runs;
 use crate::staged::Staged;
 use crate::store::{Catalog, Files, Store, Tail};
 use crate::table::Table;
-use crate::write::{Checkpoint, CheckpointCopy, Reserve, TailFile, Writer};
+use crate::write::{
+    Checkpoint, CheckpointCopy, Proofs, Reserve, TailFile, Writer, proven_end, start_proof_file,
+};
 use crate::{Disk, Log, OpenError, witness};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,6 +40,8 @@ impl Log {
         log.remove_leftovers(&files);
         checkpoint.mend(&*disk);
         log.seal_soon |= log.store.tail.name.number > 0 && checkpoint.needs_everything();
+        // After damage, the proof that is there may be all that shows it.
+        start_proof_file(&*disk, log.last_commit_end(tail_exists).filter(|_| !log.opened_damaged)).ok();
         let tail = tail_exists.then(|| log.cut_tail()).transpose()?;
         let (reserve, zeros_ahead, free) =
             (Reserve::open(&*disk), log.limits.zeros_ahead(), disk.free_space()?);
@@ -46,6 +50,7 @@ impl Log {
             tail,
             checkpoint,
             reserve,
+            proofs: Proofs::default(),
             zeros_ahead,
             free,
             seal: None,
@@ -89,12 +94,17 @@ impl Log {
         while let Some(name) = uncovered.next() {
             last.map_or(Ok(()), |last| mixture::check_order(last, name, has_two_witnesses))?;
             log.note_skipped(name.number != log.store.tail.name.number);
-            let (bytes, bad_blocks) = read_durable(&**disk, &name.file(), access)?;
+            let (mut bytes, bad_blocks) = read_durable(&**disk, &name.file(), access)?;
+            if uncovered.peek().is_none() && access == Access::Write {
+                mend_last_commit(&**disk, name, &mut bytes)?;
+            }
             last = log
                 .replay(name, &bytes, &bad_blocks, uncovered.peek().is_none())?
                 .map(|ending| (name, ending));
             log.store.files.adopt(name, bad_blocks);
         }
+        let tail_exists = last.is_some_and(|(name, _)| name == log.store.tail.name);
+        log.note_skipped(!tail_exists && proven_end(&**disk, log.store.tail.name.salt).is_some());
         log.table.take_staged(|entry| checkpoint.record(entry));
 
         let names = log.store.catalog.iter().map(|segment| segment.name);
@@ -102,7 +112,6 @@ impl Log {
             log.store.reindex(missing)?;
         }
         log.seal_soon |= log.opened_damaged || log.store.tail.name.number > covered;
-        let tail_exists = last.is_some_and(|(name, _)| name == log.store.tail.name);
         Ok((log, checkpoint, tail_exists))
     }
 
@@ -163,8 +172,12 @@ impl Log {
         is_last: bool,
     ) -> Result<Option<Ending>, OpenError> {
         let header_intact = format::header_is_intact(&name.file(), bytes)?;
-        let scan =
-            if is_last { scan_tail(name.salt, bytes, bad_blocks) } else { Scan::closed(name.salt, bytes) };
+        let synced = proven_end(&*self.disk, name.salt).unwrap_or(0);
+        let scan = if is_last {
+            scan_tail(name.salt, bytes, synced, bad_blocks)
+        } else {
+            Scan::closed(name.salt, bytes)
+        };
         if is_last && !header_intact && scan.end == FIRST_FRAME {
             // Its creation was cut short, unless the checkpoint that follows a creation says otherwise.
             self.note_skipped(self.covered > 0 && name.number == self.covered);
@@ -239,13 +252,22 @@ impl Log {
         }
     }
 
+    /// The salt of the segment with the last commit, and where that ends.
+    fn last_commit_end(&self, tail_exists: bool) -> Option<(Salt, u32)> {
+        let Tail { name, end, .. } = self.store.tail;
+        if tail_exists {
+            return Some((name.salt, end));
+        }
+        self.store.catalog.get(name.number.checked_sub(1)?).map(|sealed| (sealed.name.salt, sealed.size))
+    }
+
     /// Frames of a torn commit must be gone for good before others are written in their place.
     fn cut_tail(&self) -> io::Result<TailFile> {
         let Tail { name, end, .. } = self.store.tail;
         let file = self.disk.open(&name.file())?;
         file.truncate(end.into())?;
-        file.sync()?;
         file.write_at(end.into(), &proof_of_sync(name.salt, end)).ok();
+        file.sync()?;
         Ok(TailFile { file, size: end.into() })
     }
 
@@ -273,10 +295,21 @@ fn segments_among(files: &[String]) -> Result<BTreeMap<SegmentNo, SegmentName>, 
     Ok(segments)
 }
 
+/// Puts right a bit that has flipped in a last commit whose proofs a power cut has taken, or it would pass for torn.
+fn mend_last_commit(disk: &dyn Disk, name: SegmentName, bytes: &mut [u8]) -> io::Result<()> {
+    let Some((position, bit)) = Scan::flipped_bit_at_end(name.salt, bytes) else { return Ok(()) };
+    if proven_end(disk, name.salt).is_some_and(|end| position < end as usize) {
+        return Ok(());
+    }
+    bytes[position] ^= bit;
+    let file = disk.open(&name.file())?;
+    file.write_at(position as u64, &bytes[position..=position]).and_then(|()| file.sync())
+}
+
 /// Blocks that cannot be read may have held synced commits, so they are never taken for a torn write. The next commit
 /// goes behind them.
-fn scan_tail<'a>(salt: Salt, bytes: &'a [u8], bad_blocks: &BadBlocks) -> Scan<'a> {
-    let scan = Scan::growing(salt, bytes);
+fn scan_tail<'a>(salt: Salt, bytes: &'a [u8], synced: u32, bad_blocks: &BadBlocks) -> Scan<'a> {
+    let scan = Scan::synced_until(salt, bytes, synced);
     match u32::try_from(bad_blocks.end()) {
         Ok(end) if end > scan.end && !scan.ends_in_proof => {
             Scan::synced_until(salt, bytes, end.max(scan.end + scan.torn_bytes))

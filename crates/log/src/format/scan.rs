@@ -1,6 +1,6 @@
 //! Reading a whole file of commits, and telling a torn tail from damage.
 
-use super::{FIRST_FRAME, Frame, Salt, Span};
+use super::{FIRST_FRAME, FRAME_BYTES, Frame, Salt, Span};
 
 /// What a file holds.
 #[derive(Default)]
@@ -73,5 +73,27 @@ impl<'a> Scan<'a> {
             span.start < span.end
         });
         scan
+    }
+
+    /// The byte and the bit that, flipped, would give back the only frame that a growing file's last commit lacks.
+    pub fn flipped_bit_at_end(salt: Salt, bytes: &'a [u8]) -> Option<(usize, u8)> {
+        let scan = Self::closed(salt, bytes);
+        let hole = scan.damage.last()?;
+        let start = hole.start as usize;
+        let is_unproven = |frame: &Frame| frame.commit_start < hole.end || frame.span.start < hole.start;
+        if hole.len() > FRAME_BYTES || !scan.frames.iter().all(is_unproven) {
+            return None;
+        }
+        let mut frame = bytes[start..bytes.len().min(start + FRAME_BYTES)].to_vec();
+        // The flip may have made a zero of the last byte that was not one.
+        let mut bits =
+            (0..frame.len().min(hole.len() + 32)).flat_map(|byte| (0..8).map(move |bit| (byte, 1 << bit)));
+        let mends = |&(byte, bit): &(usize, u8)| {
+            frame[byte] ^= bit;
+            let is_whole = Frame::parse(salt, hole.start, &frame).is_some_and(|frame| !frame.body.is_empty());
+            frame[byte] ^= bit;
+            is_whole
+        };
+        bits.find(mends).map(|(byte, bit)| (start + byte, bit))
     }
 }

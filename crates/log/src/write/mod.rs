@@ -1,6 +1,7 @@
 //! All that writes to the disk. It travels with each commit, so the log's own thread never waits for an fsync.
 
 mod checkpoint;
+mod proof;
 mod reserve;
 mod rewrite;
 mod seal;
@@ -9,10 +10,11 @@ use std::io;
 use std::sync::Arc;
 
 pub use checkpoint::{CHECKPOINT_COPIES, CHECKPOINT_SALT, Checkpoint, CheckpointCopy, Snapshot};
+pub use proof::{Proofs, proven_end, start_proof_file};
 pub use reserve::Reserve;
 pub use seal::Seal;
 
-use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SegmentName, proof_of_sync};
+use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SegmentName};
 use crate::{Disk, DiskFile};
 
 /// Commits below this size are written over zeros, because an fsync that must also record a new file size
@@ -32,6 +34,7 @@ pub struct Writer {
     pub tail: Option<TailFile>,
     pub checkpoint: Checkpoint,
     pub reserve: Reserve,
+    pub proofs: Proofs,
     /// How many zeros to lay ahead of small commits.
     pub zeros_ahead: u64,
     /// The disk's free space when it was last looked at.
@@ -82,9 +85,11 @@ impl Commit {
 }
 
 impl Writer {
-    /// The room that the tail and the checkpoints take.
+    /// The room that the tail, its proof and the checkpoints take.
     pub fn footprint(&self) -> u64 {
-        self.tail.as_ref().map_or(0, |tail| format::in_blocks(tail.size)) + self.checkpoint.footprint()
+        self.tail.as_ref().map_or(0, |tail| format::in_blocks(tail.size))
+            + BLOCK
+            + self.checkpoint.footprint()
     }
 
     fn run(&mut self, plan: &mut Plan) -> io::Result<Vec<SegmentName>> {
@@ -137,6 +142,7 @@ impl Writer {
     }
 
     fn commit(&mut self, plan: &Plan) -> io::Result<()> {
+        self.proofs.check(&*self.disk, self.tail.as_ref().map(|tail| &*tail.file))?;
         let written = loop {
             match self.write(plan) {
                 Err(error) if reserve::is_lack_of_room(&error) && self.reserve.release(plan.bytes.len()) => {}
@@ -154,10 +160,8 @@ impl Writer {
             file.truncate(plan.position.into()).and_then(|()| file.sync()).ok();
             return Err(error);
         }
-        if plan.seal.is_none() {
-            let end = plan.position + plan.bytes.len() as u32;
-            file.write_at(end.into(), &proof_of_sync(plan.segment.salt, end)).ok();
-        }
+        let end = plan.position + plan.bytes.len() as u32;
+        self.proofs.write(&*self.disk, plan.seal.is_none().then_some(&**file), plan.segment.salt, end);
         Ok(())
     }
 

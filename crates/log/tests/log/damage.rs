@@ -311,3 +311,35 @@ fn discarded_bytes_never_stand_in_for_those_that_took_their_place() {
         assert!(log.take_damaged().contains(&0));
     }
 }
+
+#[test]
+fn damage_that_takes_the_last_commits_with_their_proof_is_noticed() {
+    let ruin: [fn(&SimDisk, &str); 3] = [
+        |disk, tail| overwrite(disk, tail, 13_000, &[0xa5; 30_000]),
+        |disk, tail| overwrite(disk, tail, 13_000, &[0; 30_000]),
+        |disk, tail| disk.open(tail).unwrap().truncate(10).unwrap(),
+    ];
+    for ruin in ruin {
+        let (disk, bytes) = tiles(3, None);
+        ruin(&disk, &files(&disk, ".log")[0]);
+        assert!(!is_clean(&disk) && open(&disk, None).opened_damaged());
+        let mut log = open(&disk, None);
+        assert!(log.opened_damaged() && refill(&mut log, &bytes) > 0);
+        finish_upkeep(&mut log);
+        let mut log = open(&disk, None);
+        assert!(!log.opened_damaged() && refill(&mut log, &bytes) == 0);
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_commit_costs_nothing_if_a_power_cut_has_taken_its_proofs() {
+    let (base, bytes) = tiles(2, None);
+    let tail = files(&base, ".log").remove(0);
+    let end = contents(&base.snapshot(), &tail).iter().rposition(|byte| *byte != 0).unwrap() as u64;
+    for position in (0..20).map(|step| end - step * step * 33) {
+        let disk = base.snapshot();
+        disk.flip_bits(&tail, position, 4).unwrap();
+        let mut log = open(&disk, None);
+        assert_eq!((refill(&mut log, &bytes), log.entries_from(&[]).count()), (0, 2), "{position}");
+    }
+}

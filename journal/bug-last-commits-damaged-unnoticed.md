@@ -1,0 +1,39 @@
+# Damage to the last commits passed for a torn write
+
+Narrowed. What is left takes a power cut and damage to the last half minute of the log, before the next start.
+
+## Who found it
+
+It was a documented limit. A model tester of storage showed it on real processes.
+
+## How it showed
+
+125 bytes at the end of the log were ruined. A replicated value read as the one before, with no "catching up".
+
+## Cause
+
+The only proof that the last commit was synced lay right behind it, and the same damage took it.
+
+## Fix
+
+The proof is also written to a file of its own, `synced`, and opening makes it durable. All before it that does not parse is damage.
+
+A power cut can take both proofs, since neither is synced. For that case opening tries whether one flipped bit explains the last commit's
+only broken frame, and then puts it right. That is also right if the commit was in fact torn, as it is then whole.
+
+Calling every torn commit damage was not built: each power cut would have a lone rover refuse its reads.
+
+## What is left
+
+A node syncs a commit, answers, loses power, and the commit's sector is then zeroed. Or it loses power just before that sync. The disks are
+the same, bit for bit. Only a second sync before each answer would tell them apart, and then only for damage that spares that too. It
+would double the wait of every pose, and the wear.
+
+## Cost
+
+One file of one block. Each commit opens it twice, reads 32 bytes and writes 16. A backup that is taken from a running node may count as damaged.
+
+## Tests
+
+`damage_that_takes_the_last_commits_with_their_proof_is_noticed` and
+`a_flipped_bit_in_the_last_commit_costs_nothing_if_a_power_cut_has_taken_its_proofs` in `crates/log/tests/log/damage.rs`.
