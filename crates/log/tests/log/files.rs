@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rille_log::{Disk, FsDisk, Log, SimDisk, check};
+use rille_log::{Disk, FsDisk, Log, OpenError, SimDisk, check};
 
 use crate::crashes::work;
 use crate::model::{Model, SMALL_BUDGET, open, random, read};
@@ -56,24 +56,29 @@ fn a_commit_fails_once_its_files_have_lost_their_names() {
     }
 }
 
-/// Copying onto a file keeps its identity. What the backup lacks is gone, as after any restore, but no more.
+/// Copying onto a file keeps its identity. Nothing may be reported as saved in what is left.
 #[test]
-fn a_commit_outlives_a_backup_that_was_copied_over_its_segment() {
-    let directory = tempfile::tempdir().unwrap();
-    let open = || Log::open(Arc::new(FsDisk::open(&directory).unwrap()), None).unwrap();
-    let files = || fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
-    let mut log = open();
-    log.put(b"key", b"first");
-    log.commit(0).unwrap();
-    let backup: Vec<_> = files().map(|file| (fs::read(&file).unwrap(), file)).collect();
-    log.insert(0, 0, &[1; 100_000]);
-    log.commit(0).unwrap();
-    backup.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
-    log.put(b"key", b"last");
-    log.commit(0).unwrap();
-    drop(log);
-    let log = open();
-    assert_eq!((log.get(b"key"), log.opened_damaged()), (Some(&b"last"[..]), true));
+fn a_commit_fails_once_a_backup_was_copied_over_the_files() {
+    for (ending, budget) in [("", None), (".log", None), ("", SMALL_BUDGET)] {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || Log::open(Arc::new(FsDisk::open(&directory).unwrap()), budget);
+        let mut log = open().unwrap();
+        log.put(b"key", b"first");
+        log.commit(0).unwrap();
+        let files = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+        let files = files.filter(|file| file.to_str().unwrap().ends_with(ending));
+        let backup: Vec<_> = files.map(|file| (fs::read(&file).unwrap(), file)).collect();
+        log.insert(0, 0, &[1; 100_000]);
+        log.commit(0).unwrap();
+        backup.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+        log.put(b"key", b"last");
+        assert!(log.commit(0).unwrap_err().to_string().contains("overwritten"));
+        drop(log);
+        match open() {
+            Ok(log) => assert_eq!(log.get(b"key"), Some(&b"first"[..])),
+            Err(error) => assert!(budget.is_some() && matches!(error, OpenError::Mixed(..))),
+        }
+    }
 }
 
 #[test]
