@@ -199,6 +199,9 @@ impl Node {
             (!self.store.has_room(Class::Key)).then(|| {
                 format!("The disk or its budget is full, so bulk records are refused. {}", self.store.why_full())
             }),
+            self.store.read_error().map(|error| {
+                format!("The disk fails to read stored records ({error}), so all that needs them waits. Check the disk.")
+            }),
             self.store.is_hold_stuck().then(|| {
                 "This node's disk is empty or old, and so is that of every teammate that it has met. Its `latest` writes \
                  wait here until it meets another. If none can come, run `rille resume`."

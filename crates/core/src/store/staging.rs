@@ -154,6 +154,11 @@ impl Store {
             && self.runs_of(kind).any(|(_, run)| run.applied < run.durable())
     }
 
+    /// Why the disk's reads are failing, if they are.
+    pub fn read_error(&self) -> Option<String> {
+        self.log.read_error()
+    }
+
     /// Makes damaged bytes needed again.
     pub(super) fn note_damage(&mut self) {
         for no in self.log.take_damaged() {

@@ -30,6 +30,7 @@ fn a_minute_of_read_errors_costs_no_record() {
     team.in_range[1] = true;
     team.run(60);
     assert!(is_put_off(&mut team, NONE));
+    assert!(team.nodes[0].problems(team.now).iter().any(|problem| problem.contains("simulated read error")));
 
     team.disks[0].mend_reads();
     team.run(5);
