@@ -266,7 +266,8 @@ impl Node {
     }
 
     fn tick(&mut self, now: Time) {
-        let unread = self.store.retry_reads();
+        let mut unread = self.store.retry_reads();
+        unread.extend(self.store.enterable());
         if !unread.is_empty() {
             self.runs_grew(now, &unread);
         }

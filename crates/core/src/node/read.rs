@@ -101,6 +101,12 @@ impl Node {
         if self.store.has_unread_values(read.kind) {
             return Err(unreadable());
         }
+        let unentered = self.store.unentered(read.kind);
+        if unentered.contains(self.store.me) {
+            return Err(Refusal::CatchingUp(format!(
+                "this node's disk has no room to list its {name:?} values"
+            )));
+        }
         let (page, mut next) = self.store.page(read.kind, first, &wanted);
         let rank = |value: &Current| self.store.rank(*value);
         let on_page =
@@ -161,7 +167,12 @@ impl Node {
                 }
             }
         }
-        Ok(Values { records, deletions, next, in_step: self.bulk.level.is_level(read.kind) })
+        Ok(Values {
+            records,
+            deletions,
+            next,
+            in_step: self.bulk.level.is_level(read.kind) && unentered.is_empty(),
+        })
     }
 
     /// Starts catching up if a client has seen more of this node than its disk has. A floor changes no version.

@@ -33,6 +33,8 @@ pub struct Writer {
     pub type_bytes: Vec<TypeBytes>,
     /// The largest write that was refused for lack of room since the last pruning.
     pub refused_bytes: u64,
+    /// The room that accepted values will take in the table, which they enter once they are saved.
+    table_bytes: u64,
 }
 
 /// A write on its way to the disk.
@@ -50,12 +52,14 @@ pub struct Accepted {
     places: VecDeque<(RunNo, Range<u64>)>,
     /// The runs that hold its bytes from earlier commits.
     unfinished: BTreeSet<RunNo>,
+    /// Its part of [`Writer::table_bytes`].
+    table_bytes: u64,
 }
 
 impl Accepted {
     fn new(call: Option<CallId>, at: Time) -> Self {
         let (receipts, urgent, encoded, places, unfinished) = Default::default();
-        Self { call, at, receipts, urgent, encoded, staged: 0, places, unfinished }
+        Self { call, at, receipts, urgent, encoded, staged: 0, places, unfinished, table_bytes: 0 }
     }
 
     /// Adds a record to this boot's run of its type. Returns its identity.
@@ -118,6 +122,7 @@ impl Writer {
             counts: store.schema.ids().map(count).collect(),
             type_bytes: vec![TypeBytes::default(); store.schema.types.len()],
             refused_bytes: 0,
+            table_bytes: 0,
         }
     }
 
@@ -230,7 +235,7 @@ impl Node {
     /// The bytes that may be accepted while `kept` stay free.
     pub(super) fn room_above(&self, kept: u64) -> u64 {
         let queued: usize = self.writer.queue.iter().map(Accepted::unstaged).sum();
-        self.store.disk_room().saturating_sub(kept + queued as u64)
+        self.store.disk_room().saturating_sub(kept + queued as u64 + self.writer.table_bytes)
     }
 
     fn check_room(&mut self, records: &[Write]) -> Result<(), Refusal> {
@@ -240,26 +245,33 @@ impl Node {
             true => self.store.room_kept_from_urgent(),
             false => self.store.room_kept_from(Class::of(&self.schema, record.kind)),
         };
-        let bytes = most_bytes(records);
+        let bytes = most_bytes(records) as u64 + self.table_bytes(records);
         let kinds = records.chunk_by(|left, right| left.kind == right.kind).map(|alike| &alike[0]);
         let kept = kinds.map(kept).max().unwrap_or(0);
-        if bytes as u64 > self.room_above(kept) {
+        if bytes > self.room_above(kept) {
             // The last look at the free space may be from before a long pause.
             self.store.refresh_room();
         }
         let room = self.room_above(kept);
         let allowed = records.iter().try_for_each(|record| self.check_transit(record));
-        if bytes as u64 <= room {
+        if bytes <= room {
             return allowed;
         }
         // History is not pruned for a write that would be refused even so.
-        if allowed.is_ok() && bytes as u64 <= room + self.store.most_prunable() {
-            self.writer.refused_bytes = self.writer.refused_bytes.max(bytes as u64);
+        if allowed.is_ok() && bytes <= room + self.store.most_prunable() {
+            self.writer.refused_bytes = self.writer.refused_bytes.max(bytes);
         }
         Err(Refusal::DiskFull(format!(
             "the write needs {bytes} bytes and the disk or its budget has {room} for its class. {}",
             self.store.why_full()
         )))
+    }
+
+    /// The most room that records take in the table of current values.
+    fn table_bytes(&self, records: &[Write]) -> u64 {
+        let tabled = records.iter().filter(|record| self.schema.is_tabled(record.kind));
+        let keys: BTreeSet<_> = tabled.map(|record| (record.kind, &*record.key)).collect();
+        keys.into_iter().map(|(_, key)| Store::room_for_key(key)).sum()
     }
 
     /// Refuses a record that could never reach a teammate whose disk is full.
@@ -280,6 +292,8 @@ impl Node {
         let mut write = Accepted::new(Some(call), born);
         write.receipts.reserve_exact(batch.records().len());
         write.encoded.reserve_exact(most_bytes(batch.records()));
+        write.table_bytes = self.table_bytes(batch.records());
+        self.writer.table_bytes += write.table_bytes;
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
@@ -322,8 +336,9 @@ impl Node {
     pub(super) fn finish_write(
         &mut self,
         now: Time,
-        Accepted { call, at, mut receipts, urgent, .. }: Accepted,
+        Accepted { call, at, mut receipts, urgent, table_bytes, .. }: Accepted,
     ) {
+        self.writer.table_bytes -= table_bytes;
         for (index, record, coder) in urgent {
             let receipt = &mut receipts[index];
             receipt.id = self.urgent.publish(now, &mut self.store, (record, coder), at);

@@ -20,11 +20,13 @@ impl Store {
     pub fn apply(&mut self, no: RunNo) -> Vec<Content> {
         let (mut reader, mut again, before) = (Reader::default(), Vec::new(), self[no].applied);
         let mut is_read = false;
+        self.waiting_for_room.remove(&no);
         while !self.is_deferred(no) {
             let start = self[no].applied;
             self[no].applied = match reader.next(self, no, start) {
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
                 Step::Record { content, .. } if self.would_delete_held(no, &content.key) => break,
+                Step::Record { content, .. } if self.must_wait_for_room(no, &content.key) => break,
                 Step::Record { content, end } => {
                     self.enter(
                         &content,

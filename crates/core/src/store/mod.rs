@@ -114,6 +114,8 @@ pub struct Store {
     pledges: Pledges,
     transit: Option<Transit>,
     obstacles: room::Obstacles,
+    /// Runs whose values cannot be entered until the table has room.
+    waiting_for_room: BTreeSet<RunNo>,
     given_up: GivenUpByRun,
     living: BTreeMap<RunNo, Living>,
     sweeps: BTreeMap<RunNo, prune::Sweep>,

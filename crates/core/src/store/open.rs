@@ -48,6 +48,7 @@ impl Store {
             pledges: Pledges::load(&log),
             transit: table::load(&log, &[table::TRANSIT]),
             obstacles: Default::default(),
+            waiting_for_room: BTreeSet::new(),
             given_up: GivenUpByRun::default(),
             living: BTreeMap::new(),
             sweeps: BTreeMap::new(),

@@ -4,17 +4,25 @@
 //! lets full nodes drain; time-sensitive records; claims. Nothing takes room from a part below its own.
 //! A large segment raises the log's reserve after its write was accepted, so only the two upper parts allow for that.
 
-use rille_log::RunNo;
-use rille_types::{MAX_RECORD_BYTES, NodeSet};
+use rille_log::{Log, RunNo};
+use rille_types::{MAX_RECORD_BYTES, NodeSet, TypeId};
 
 use super::Store;
 use crate::tempo::Class;
+use crate::wire::RunName;
 
 /// Pruning starts when a quarter of a budget is left, or this much, so that writes seldom have to wait for it.
 const MOST_HEADROOM: u64 = 256 << 20;
 
 /// The runs that can each have a full window in the room for moving in step.
 const WINDOWS: u64 = 4;
+
+/// What a value's table entry takes beside its key. In a run of gigabytes it takes 3 more, which the margin of a
+/// record's own charge covers.
+const ENTRY_BYTES: usize = 26;
+
+/// Own values are entered whatever the room, if so few bytes of them are left.
+const FEW_BYTES: u64 = 16 << 10;
 
 /// What kept the last pruning from freeing more.
 #[derive(Clone, Copy, Default)]
@@ -87,6 +95,39 @@ impl Store {
         // The holes before any byte that is taken must still fit.
         let fitting = self[no].prefix() + self.log.room().saturating_sub(self.least_room());
         Some(self.transit_end(no).max(step).min(fitting))
+    }
+
+    /// The room that the table entry of a value takes, with its copies in the checkpoints.
+    pub fn room_for_key(key: &str) -> u64 {
+        Log::room_for_entry(key.len() + ENTRY_BYTES)
+    }
+
+    /// Whether a run's next value must wait to be entered, because its key is new and the table cannot grow. Only this
+    /// boot's writes have paid for their entries.
+    pub(super) fn must_wait_for_room(&mut self, no: RunNo, key: &str) -> bool {
+        let (run, RunName { kind, origin, .. }) = (&self[no], self[no].name);
+        let must_wait = self.is_table_full()
+            && !self.is_of_this_boot(no, run.applied + 1)
+            && (origin != self.me || run.durable() - run.applied > FEW_BYTES)
+            && self.current(kind, key, origin).is_none()
+            && self.values_of_deleted(kind, key).is_empty();
+        self.waiting_for_room.extend(must_wait.then_some(no));
+        must_wait
+    }
+
+    fn is_table_full(&self) -> bool {
+        self.log.room() <= self.log.least_reserve() / 2 + self.log.room_for_checkpoints()
+    }
+
+    /// The origins whose values of a type wait for room in the table.
+    pub fn unentered(&self, kind: TypeId) -> NodeSet {
+        let names = self.waiting_for_room.iter().map(|no| self[*no].name);
+        names.filter(|name| name.kind == kind).map(|name| name.origin).collect()
+    }
+
+    /// The runs whose values have waited for room, if there is some now.
+    pub fn enterable(&self) -> impl Iterator<Item = RunNo> {
+        self.waiting_for_room.iter().copied().filter(|_| !self.is_table_full())
     }
 
     /// In words, what takes the room and what would free it.

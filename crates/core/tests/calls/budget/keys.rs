@@ -1,0 +1,72 @@
+//! Keys take room in the table and its checkpoints, beside their records.
+
+use std::time::Duration;
+
+use rille_core::{Keys, Refusal};
+use rille_types::{Policy, TypeId};
+
+use crate::team::*;
+
+fn write_keys(
+    team: &mut Script,
+    node: usize,
+    kind: TypeId,
+    keys: std::ops::Range<usize>,
+) -> Result<(), Refusal> {
+    let keys: Vec<_> = keys.map(|key| format!("{key:0100}")).collect();
+    let batch: Vec<_> = keys.iter().map(|key| (&**key, &b"ok"[..])).collect();
+    team.write_all(node, kind, &batch).map(drop)
+}
+
+#[test]
+fn the_largest_batch_of_keys_that_is_accepted_leaves_the_node_working() {
+    for (budget, capacity) in [(BUDGET, None), (None, Some(20 << 20))] {
+        let mut team = Script::new(2, budget);
+        team.disks[0].set_capacity(capacity);
+        let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(1));
+        let mut counts = (1..=32).rev().map(|thousands| thousands * 1000);
+        let count = counts.find(|count| write_keys(&mut team, 0, NONE, 0..*count).is_ok()).unwrap();
+        for _ in 0..2 {
+            team.run(10);
+            assert!(team.disks[0].used() <= budget.or(capacity).unwrap());
+            team.write(0, pose, "", b"here");
+            assert_eq!(team.get(0, NONE, &format!("{:0100}", count - 1)).unwrap(), b"ok");
+            team.restart(0);
+        }
+    }
+}
+
+#[test]
+fn a_teammates_keys_wait_for_room_and_stop_nothing_else() {
+    let mut team = Script::new(2, None);
+    team.disks[0].set_capacity(Some(12 << 20));
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(1));
+    team.in_range[0] = false;
+    write_keys(&mut team, 1, LATEST, 0..32_000).unwrap();
+    team.in_range[0] = true;
+    for _ in 0..30 {
+        team.run(1);
+        team.write(0, pose, "", b"here");
+    }
+    let last = format!("{:0100}", 31_999);
+    let read = team.read(0, LATEST, Keys::One(last.clone()));
+    assert!(read.records.is_empty() && !read.in_step);
+    team.disks[0].set_capacity(None);
+    team.run(10);
+    assert_eq!(team.get(0, LATEST, &last).unwrap(), b"ok");
+}
+
+#[test]
+fn own_keys_that_a_smaller_disk_cannot_list_stop_only_their_reads() {
+    let mut team = Script::new(2, None);
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(1));
+    write_keys(&mut team, 0, NONE, 0..32_000).unwrap();
+    team.team.disk_budget = Some(12 << 20);
+    team.restart(0);
+    team.run(10);
+    team.write(0, pose, "", b"here");
+    assert!(team.disks[0].used() <= 12 << 20);
+    team.team.disk_budget = None;
+    team.restart(0);
+    assert_eq!(team.get(0, NONE, &format!("{:0100}", 31_999)).unwrap(), b"ok");
+}
