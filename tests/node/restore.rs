@@ -79,7 +79,7 @@ async fn copies_that_rsync_puts_back_are_noticed() {
         (COPY, "rsync -r --inplace backup/ a/log"),
     ];
     assert_noticed(&ways, false).await;
-    assert_noticed(&ways[..4], true).await;
+    assert_noticed(&ways, true).await;
 }
 
 #[tokio::test]
@@ -90,6 +90,28 @@ async fn an_original_that_was_set_aside_and_is_moved_back_is_noticed() {
         ("mv a aside; cp -a aside a", "rm -r a; mv aside a"),
     ];
     assert_noticed(&ways, false).await;
+}
+
+#[tokio::test]
+async fn an_original_that_is_moved_back_is_noticed_although_it_gets_a_new_team_file() {
+    let restore = format!("rm -r a; mv aside a; '{RILLE}' init .");
+    assert_noticed(&[("mv a aside; cp -a aside a", &restore)], false).await;
+}
+
+#[tokio::test]
+async fn a_directory_above_that_is_moved_back_is_noticed() {
+    let back_up = "mkdir robot; mv a robot; ln -s robot/a a; mv robot aside; cp -a aside robot";
+    assert_noticed(&[(back_up, "rm -r robot; mv aside robot")], false).await;
+}
+
+#[tokio::test]
+async fn marking_a_directory_as_restored_makes_nothing_that_the_node_must_own() {
+    let team = Team::pair();
+    team.start("a").await.stop().await;
+    let list = "ls -l --full-time a/log/*.log a/log/synced";
+    shell(&team, &format!("{list} > before; '{RILLE}' restored a; {list} | cmp - before"));
+    assert!(is_behind(&team.start("a").await).await);
+    shell(&team, &format!("rm -r a/log; '{RILLE}' restored a; test ! -e a/log"));
 }
 
 #[tokio::test]

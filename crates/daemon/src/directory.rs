@@ -1,7 +1,7 @@
 //! Makes, reads and locks a node's directory.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -113,6 +113,10 @@ pub fn create_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) ->
 pub fn mark_restored(dir: &NodeDir) -> Result<()> {
     let (Deployment { team, .. }, me) = Identity::read_keyless(dir)?;
     let _lock = lock(dir)?;
+    if !dir.log().exists() {
+        // The node knows that it is behind, and must own the directory that it makes.
+        return Ok(());
+    }
     Node::mark_restored(&team, me, open_disk(dir)?)
         .with_context(|| format!("cannot mark {}", dir.log().display()))
 }
@@ -208,19 +212,22 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<Arc<dyn Disk>> {
     ensure!(dir.name_file().exists(), "{} is no longer a node's directory", dir.path().display());
     create_dir(&dir.log(), 0o700)?;
     let disk = FsDisk::open(dir.log())?;
-    // Whoever made an empty directory, an operator or a process that was then killed, may not have synced its name.
-    if disk.list()?.is_empty() {
-        sync_parent(&dir.log()).with_context(|| format!("cannot sync {}", dir.path().display()))?;
-    }
+    // Whoever made the directory or put it back may not have synced its name. Nor must a power cut bring back the sign of
+    // a move that binding the socket has erased.
+    sync_parent(&dir.log()).with_context(|| format!("cannot sync {}", dir.path().display()))?;
     Ok(Arc::new(disk))
 }
 
-/// Has the log count as put back if the whole directory was moved. Binding the socket in it erases that sign.
-pub(crate) fn notice_move(dir: &NodeDir) -> Result<()> {
-    if !FileTimes::of(dir.path())?.are_from_a_write() {
-        void_witnesses(&*open_disk(dir)?)?;
+/// Has the log count as put back if the whole directory was moved. Any new or removed file in it erases that sign.
+pub(crate) fn notice_move(dir: &NodeDir) -> io::Result<()> {
+    if !dir.log().is_dir() || FileTimes::of(dir.path())?.are_from_a_write() {
+        return Ok(());
     }
-    Ok(())
+    match FsDisk::open(dir.log()) {
+        // The log of a running node is its newest.
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(()),
+        disk => void_witnesses(&disk?),
+    }
 }
 
 /// Keeps other processes out of `dir` while the returned handle is open. A crash releases it too.
@@ -253,6 +260,7 @@ pub fn create_dir(path: &Path, mode: u32) -> Result<()> {
 fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let draft = path.with_added_extension("new");
     let write = || {
+        notice_move(&NodeDir::new(parent_of(path)))?;
         // A draft left by a crash might have wider permissions.
         let _ = fs::remove_file(&draft);
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
@@ -271,7 +279,10 @@ fn remove_file(path: &Path) -> Result<()> {
 }
 
 /// A new name is durable only once its directory is.
-fn sync_parent(path: &Path) -> std::io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(parent_of(path))?.sync_all()
+}
+
+fn parent_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

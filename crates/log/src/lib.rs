@@ -47,7 +47,7 @@ pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, SimDisk};
 use format::{Entry, SegmentNo};
 use rangemap::RangeSet;
 use store::{Chunk, Suspect};
-pub use witness::{Witness, void_witnesses};
+pub use witness::{Witness, mark_restored, void_witnesses};
 pub use write::{Commit, Committed};
 
 /// The caller's number for a sparse sequence of bytes. Numbers are small and dense.

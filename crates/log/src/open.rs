@@ -56,6 +56,7 @@ impl Log {
             seal: None,
             stepped: false,
             old_witnesses: Vec::new(),
+            stamp: None,
         });
         log.refresh_room();
         Ok(log)

@@ -168,7 +168,7 @@ impl Node {
         // The claims say who is retired, and so whose acknowledgements count.
         node.store.retired = node.retired();
         node.runs_grew(now, &runs);
-        node.store.renew_witness();
+        node.store.renew_witness()?;
         node.store.start_hold();
         node.follow_store(now);
         node.step_claims(now);

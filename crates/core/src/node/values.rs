@@ -37,14 +37,9 @@ impl Node {
 
     /// Marks a stopped node's disk as a backup, so that its next start knows that it is behind. Blocks on the disk.
     pub fn mark_restored(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<(), OpenError> {
-        let mut log = Log::open(disk, team.disk_budget)?;
-        // An empty or damaged log knows that already, and a commit would make it forget the damage.
-        if store::check_identity(&log, team, me)?.is_none() || log.opened_damaged() {
-            return Ok(());
-        }
-        store::mark_restored(&mut log);
-        let outcome = log.begin_commit(0).run();
-        Ok(log.finish_commit(outcome)?)
+        // The operator may be another user than the node's, so no file is written that the node must open.
+        store::check_identity(&Log::open_read_only(disk.clone())?, team, me)?;
+        Ok(rille_log::mark_restored(&*disk)?)
     }
 
     /// Sends `latest` writes and answers reads, without waiting any longer for a teammate that is not behind. Returns

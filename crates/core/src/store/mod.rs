@@ -64,7 +64,6 @@ pub use current::{PAGE_BYTES, PAGE_KEYS};
 pub use event::Event;
 pub use hold::{Answer, Stage, mark_newcomer};
 pub use open::{check_identity, format};
-pub use restore::mark_restored;
 pub use run::Run;
 pub use seek::Presence;
 pub use spans::Span;

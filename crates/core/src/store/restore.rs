@@ -5,6 +5,8 @@
 //!
 //! Invariant: a false alarm, as after `chown` or from the operator, loses nothing.
 
+use std::io;
+
 use rille_log::{Log, Witness};
 use serde::{Deserialize, Serialize};
 
@@ -13,12 +15,8 @@ use super::{Store, table};
 #[derive(Serialize, Deserialize)]
 enum Note {
     Witness(Witness),
+    /// The operator's word, as version 0.4.0 kept it.
     Restored,
-}
-
-/// Stages the operator's word that the log is a backup.
-pub fn mark_restored(log: &mut Log) {
-    table::save(log, &[table::WITNESS], &Note::Restored);
 }
 
 /// Whether the log may be a backup.
@@ -26,22 +24,28 @@ pub(super) fn is_restored(log: &Log) -> bool {
     match table::load(log, &[table::WITNESS]) {
         Some(Note::Witness(witness)) => !log.has_witness(&witness),
         Some(Note::Restored) => true,
-        None => false,
+        None => log.has_void_witness(),
     }
 }
 
 impl Store {
     /// Stages this boot's witness. That forgets a restore, so the same commit must begin the boot's hold.
-    pub fn renew_witness(&mut self) {
+    pub fn renew_witness(&mut self) -> io::Result<()> {
         if is_restored(&self.log) {
             tracing::warn!(
                 "the log may be a backup: it was restored, copied or moved, or its owner or mode was set"
             );
+            self.log.sync_segments()?;
         }
-        match self.log.renew_witness(self.boot.to_u64()) {
+        let noted = match table::load(&self.log, &[table::WITNESS]) {
+            Some(Note::Witness(witness)) => Some(witness),
+            _ => None,
+        };
+        match self.log.renew_witness(self.boot.to_u64(), noted.as_ref()) {
             Ok(witness) => table::save(&mut self.log, &[table::WITNESS], &Note::Witness(witness)),
             // A full disk must still open. The earlier note goes on counting.
             Err(error) => tracing::warn!(%error, "cannot make the file by which the log notices a restore"),
         }
+        Ok(())
     }
 }

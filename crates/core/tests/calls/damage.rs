@@ -2,6 +2,7 @@
 
 mod flips;
 mod read_errors;
+mod restores;
 
 use rille_claims::{Outcome, Request};
 use rille_core::{Notice, Start, Token};

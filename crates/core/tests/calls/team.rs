@@ -116,7 +116,7 @@ impl Script {
         self.nodes.push(node);
     }
 
-    fn open(&mut self, node: usize) -> Node {
+    pub fn open(&mut self, node: usize) -> Node {
         self.boots += 1;
         let (team, boot) = (Arc::new(self.team.clone()), BootId::from_u64(self.boots));
         let config = Config { team, key: TeamKey([7; 32]), me: NodeId(node as u8), boot };

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::fs::{Advice, FallocateFlags};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Timespec, Timestamps};
 
 use super::{Disk, DiskFile, FileTimes};
 
@@ -141,6 +141,21 @@ impl Disk for FsDisk {
 
     fn times(&self, file: &str) -> io::Result<FileTimes> {
         FileTimes::of(&self.directory.path.join(file))
+    }
+
+    fn times_above(&self) -> io::Result<Vec<FileTimes>> {
+        let (path, device) = (self.directory.path.canonicalize()?, self.directory.identity.0);
+        let above = path.ancestors().skip(1);
+        above
+            .take_while(|path| fs::metadata(path).is_ok_and(|found| found.dev() == device))
+            .map(FileTimes::of)
+            .collect()
+    }
+
+    fn set_modified(&self, file: &str, seconds: u32) -> io::Result<()> {
+        let time = Timespec { tv_sec: seconds.into(), tv_nsec: 0 };
+        let times = Timestamps { last_access: time, last_modification: time };
+        self.change(file, |path| Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::empty())?))
     }
 
     fn free_space(&self) -> io::Result<u64> {

@@ -15,6 +15,7 @@ pub use reserve::Reserve;
 pub use seal::Seal;
 
 use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SegmentName};
+use crate::witness::Stamp;
 use crate::{Disk, DiskFile};
 
 /// Commits below this size are written over zeros, because an fsync that must also record a new file size
@@ -44,6 +45,7 @@ pub struct Writer {
     pub stepped: bool,
     /// The files to remove once the next commit has noted their [successor](crate::Witness).
     pub old_witnesses: Vec<String>,
+    pub stamp: Option<Stamp>,
 }
 
 /// What one commit does.
@@ -85,10 +87,11 @@ impl Commit {
 }
 
 impl Writer {
-    /// The room that the tail, its proof and the checkpoints take.
+    /// The room that the tail, the checkpoints and the files of one block take.
     pub fn footprint(&self) -> u64 {
+        let small_files = if self.stamp.is_some() { 3 * BLOCK } else { BLOCK };
         self.tail.as_ref().map_or(0, |tail| format::in_blocks(tail.size))
-            + BLOCK
+            + small_files
             + self.checkpoint.footprint()
     }
 
@@ -162,6 +165,9 @@ impl Writer {
         }
         let end = plan.position + plan.bytes.len() as u32;
         self.proofs.write(&*self.disk, plan.seal.is_none().then_some(&**file), plan.segment.salt, end);
+        if let Some(stamp) = &mut self.stamp {
+            stamp.advance(&*self.disk).ok();
+        }
         Ok(())
     }
 

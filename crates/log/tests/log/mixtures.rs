@@ -13,7 +13,7 @@ use crate::model::{Model, SMALL_BUDGET, open, random};
 /// One boot, which a power cut ends at any operation.
 fn boot(disk: &SimDisk, most_operations: u64, random: &mut Pcg64Mcg) {
     let mut log = open(disk, SMALL_BUDGET);
-    log.renew_witness(random.random::<u32>().into()).unwrap();
+    log.renew_witness(random.random::<u32>().into(), None).unwrap();
     let model = Model::of(&mut log);
     log.put(b"boot", &random.random::<[u8; 8]>());
     log.commit(0).unwrap();
@@ -64,7 +64,7 @@ fn crashes_at_starts_and_during_seals_are_no_mixture() {
         let (disk, random) = (SimDisk::new(seed), &mut random(seed));
         for _ in 0..30 {
             boot(&disk, 60, random);
-            open(&disk, SMALL_BUDGET).renew_witness(random.random::<u32>().into()).unwrap();
+            disk.create("witness-of-a-start-that-crashed").unwrap();
             assert!(!open(&disk, SMALL_BUDGET).opened_damaged());
         }
     }

@@ -372,6 +372,14 @@ impl Disk for SimDisk {
         Ok(FileTimes { modified: state.copies, changed: state.copies })
     }
 
+    fn times_above(&self) -> io::Result<Vec<FileTimes>> {
+        Ok(Vec::new())
+    }
+
+    fn set_modified(&self, _: &str, _: u32) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
     fn free_space(&self) -> io::Result<u64> {
         Ok(lock(&self.state).free())
     }
