@@ -79,5 +79,7 @@ commands! {
 fn main() -> ExitCode {
     let cli: Cli = rille_program::arguments();
     logging::start(cli.log);
-    cli.command.run().unwrap_or_else(rille_program::failure)
+    let outcome = cli.command.run();
+    logging::finish();
+    outcome.unwrap_or_else(rille_program::failure)
 }

@@ -32,13 +32,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(report.segments > 0 || !report.is_clean(), "{} holds no log", log.display());
 
     let mut out = std::io::stdout().lock();
-    if args.json {
+    rille_program::note_unprinted(if args.json {
         let mut json = serde_json::to_value(&report)?;
         json["intact"] = report.is_clean().into();
-        writeln!(out, "{}", safe_json(json))?;
+        writeln!(out, "{}", safe_json(json))
     } else {
-        describe(&report, &mut out)?;
-    }
+        describe(&report, &mut out)
+    });
     Ok(if report.is_clean() { ExitCode::SUCCESS } else { DAMAGED.into() })
 }
 

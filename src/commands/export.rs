@@ -66,7 +66,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         outcome => outcome.context("the export is incomplete")?,
     }
     if archive.met_damage() {
-        eprintln!("warning: the log is damaged, and some records are missing; `rille check` says where");
+        rille_program::note(
+            "warning: the log is damaged, and some records are missing; `rille check` says where",
+        );
         return Ok(DAMAGED.into());
     }
     Ok(ExitCode::SUCCESS)

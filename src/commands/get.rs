@@ -41,7 +41,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             note_if_out_of_step(in_step);
         }
         if records.is_empty() {
-            eprintln!("{}", text::safe(format_args!("{} has no current value for {}", args.kind, args.key)));
+            rille_program::note(text::safe(format_args!(
+                "{} has no current value for {}",
+                args.kind, args.key
+            )));
             return Ok(NO.into());
         }
         for record in &records {

@@ -80,7 +80,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     said.extend(team.warnings().map(|warning| format!("\nWarning: {warning}.")));
     // Only now, so that output which cannot be written does not leave the work half done.
-    writeln!(io::stdout(), "{}", safe_lines(said.join("\n")))?;
+    rille_program::note_unprinted(writeln!(io::stdout(), "{}", safe_lines(said.join("\n"))));
     Ok(ExitCode::SUCCESS)
 }
 

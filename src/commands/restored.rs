@@ -1,8 +1,10 @@
 //! `rille restored`
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use rille_program::note_unprinted;
 use rille_types::NodeDir;
 
 /// Tell a stopped node that its directory is a backup, so that it catches up when it starts
@@ -16,6 +18,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     rille_daemon::mark_restored(&NodeDir::new(&args.dir))?;
-    println!("The node will catch up with a teammate when it starts.");
+    note_unprinted(writeln!(io::stdout(), "The node will catch up with a teammate when it starts."));
     Ok(ExitCode::SUCCESS)
 }

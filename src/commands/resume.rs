@@ -20,7 +20,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.target.run(async |client| {
-        args.output.print(&Resumed(client.resume().await?))?;
+        args.output.answer(&Resumed(client.resume().await?));
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -45,7 +45,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         if args.timeout.wait(client.retire(dead)).await?.is_none() {
             return tasks::still_pending(&client, dead, args.output).await;
         }
-        args.output.print(&Retired(dead))?;
+        args.output.answer(&Retired(dead));
         Ok(ExitCode::SUCCESS)
     })
 }

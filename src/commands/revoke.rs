@@ -30,7 +30,7 @@ pub fn run(Args { task, fence, reopen }: Args) -> Result<ExitCode> {
             return still_pending(&client, &task, output).await;
         };
         let is_free = matches!(outcome, RevokeOutcome::Revoked { .. } | RevokeOutcome::WasFree);
-        output.print(&Answer { task: &task, outcome })?;
+        output.answer(&Answer { task: &task, outcome });
         Ok(if is_free { ExitCode::SUCCESS } else { NO.into() })
     })
 }

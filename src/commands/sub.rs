@@ -1,20 +1,23 @@
 //! `rille sub`
 
+use std::cell::RefCell;
 use std::future::pending;
-use std::io::{self, BufWriter, Write};
-use std::pin::Pin;
+use std::io::{self, Write};
+use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
-use rille_client::{Client, Start, Subscription};
-use rille_program::interruption;
-use tokio::time::{MissedTickBehavior, interval};
+use anyhow::{Context, Result, bail};
+use rille_client::{Client, Error, Start, Subscription, Token};
+use rille_program::interruption_or_hangup;
+use tokio::time::{sleep, timeout};
 
 use super::client::{Output, Target};
 
 /// Each acknowledgement is a commit, and commits wear flash.
 const ACKNOWLEDGE_EVERY: Duration = Duration::from_secs(1);
+/// How long the output's reader has to take the last line, once a signal has come.
+const LAST_LINE_TIME: Duration = Duration::from_secs(1);
 
 /// Print records: those that the node holds, then new ones as they arrive
 #[derive(clap::Args)]
@@ -45,9 +48,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     args.target.run(async |client| {
-        match &args.delete_cursor {
-            Some(cursor) => client.delete_cursor(cursor).await?,
-            None => follow(&client, open(&client, &args).await?, &args).await?,
+        match (&args.delete_cursor, &args.cursor) {
+            (Some(cursor), _) => client.delete_cursor(cursor).await?,
+            (_, Some(cursor)) => follow_cursor(&client, cursor, &args).await?,
+            _ => print(open(&client, &args).await?, &args, pending(), |_| {}).await?,
         }
         Ok(ExitCode::SUCCESS)
     })
@@ -70,43 +74,78 @@ async fn open(client: &Client, args: &Args) -> Result<Subscription> {
     })
 }
 
-/// Prints events. The cursor passes only what has been flushed to the output.
-async fn follow(client: &Client, mut subscription: Subscription, args: &Args) -> Result<()> {
-    let mut out = BufWriter::new(io::stdout());
-    let mut left = args.count.unwrap_or(u64::MAX);
+/// Prints events, and moves the cursor past those that the output has taken, however the command ends.
+async fn follow_cursor(client: &Client, cursor: &str, args: &Args) -> Result<()> {
+    let subscription = open(client, args).await?;
     let mut acknowledged = subscription.token().clone();
-    let mut ticks = interval(ACKNOWLEDGE_EVERY);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    // Only a cursor has anything to finish on Ctrl-C or SIGTERM.
-    let mut interrupted: Pin<Box<dyn Future<Output = ()>>> =
-        if args.cursor.is_some() { Box::pin(interruption()?) } else { Box::pin(pending()) };
-    while left > 0 {
-        tokio::select! {
-            event = subscription.next() => {
-                let Some(mut event) = event? else { break };
-                loop {
-                    args.output.write(&mut out, &event)?;
-                    left -= 1;
-                    let next = if left > 0 { subscription.next_received()? } else { None };
-                    let Some(next) = next else { break };
-                    event = next;
-                }
-                out.flush()?;
-            }
-            _ = ticks.tick() => {
-                // While the node is down this fails, and a later tick makes up for it.
-                if let Some(cursor) = &args.cursor
-                    && *subscription.token() != acknowledged
-                    && client.acknowledge(cursor, subscription.token()).await.is_ok()
-                {
-                    acknowledged = subscription.token().clone();
-                }
-            }
-            () = &mut interrupted => break,
+    let printed = RefCell::new(acknowledged.clone());
+    let mut acknowledge = async || {
+        let token = printed.borrow().clone();
+        if token != acknowledged {
+            client.acknowledge(cursor, &token).await?;
+            acknowledged = token;
         }
+        Ok::<_, Error>(())
+    };
+    let outcome = tokio::select! {
+        outcome = print(subscription, args, interruption_or_hangup()?, |token| printed.borrow_mut().clone_from(token)) => outcome,
+        never = async {
+            loop {
+                sleep(ACKNOWLEDGE_EVERY).await;
+                // While the node is down this fails, and a later turn makes up for it.
+                let _ = acknowledge().await;
+            }
+        } => never,
+    };
+    if outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::NodeDown { .. }))) {
+        return outcome;
     }
-    if let Some(cursor) = &args.cursor {
-        client.acknowledge(cursor, subscription.token()).await?;
+    tokio::select! {
+        saved = acknowledge() => saved.context("the cursor has not passed all that was printed")?,
+        () = interruption_or_hangup()? => bail!("the cursor may not have passed all that was printed"),
     }
+    outcome
+}
+
+/// Prints events until there are no more or `stop` is ready, and tells `passed` how far the output has taken them.
+async fn print(
+    mut subscription: Subscription,
+    args: &Args,
+    stop: impl Future<Output = ()>,
+    passed: impl Fn(&Token),
+) -> Result<()> {
+    let (mut stop, mut left) = (pin!(stop), args.count.unwrap_or(u64::MAX));
+    while left > 0 {
+        let event = tokio::select! {
+            biased;
+            () = &mut stop => None,
+            event = subscription.next() => event?,
+        };
+        let Some(event) = event else { break };
+        let mut lines = Vec::new();
+        args.output.write(&mut lines, &event)?;
+        left -= 1;
+        // Of several lines, a write that fails would not say which it has printed.
+        while args.cursor.is_none()
+            && left > 0
+            && let Some(event) = subscription.next_received()?
+        {
+            args.output.write(&mut lines, &event)?;
+            left -= 1;
+        }
+        // On another thread, because a reader that stalls must not keep signals from being heeded.
+        let mut writing = tokio::task::spawn_blocking(move || io::stdout().write_all(&lines));
+        tokio::select! {
+            biased;
+            written = &mut writing => written??,
+            () = &mut stop => {
+                let Ok(written) = timeout(LAST_LINE_TIME, writing).await else { return Ok(()) };
+                written??;
+                left = 0;
+            }
+        }
+        passed(subscription.token());
+    }
+    passed(subscription.token());
     Ok(())
 }

@@ -89,7 +89,7 @@ impl Change {
                 format!("{} has been added, but has no directory: repeat the command", node.name)
             })?;
         }
-        self.output.print(&Changed { roster, dirs: dirs.iter().map(NodeDir::path).collect() })?;
+        self.output.answer(&Changed { roster, dirs: dirs.iter().map(NodeDir::path).collect() });
         Ok(ExitCode::SUCCESS)
     }
 }

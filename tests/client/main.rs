@@ -3,6 +3,7 @@
 mod changes;
 mod commands;
 mod deletion;
+mod endings;
 mod library;
 mod limits;
 mod restore;

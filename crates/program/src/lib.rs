@@ -3,6 +3,8 @@
 pub mod logging;
 pub mod terminal;
 
+use std::fmt::Display;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use tokio::signal::unix::{SignalKind, signal};
@@ -14,25 +16,53 @@ pub fn arguments<Arguments: clap::Parser>() -> Arguments {
         if error.context().next().is_none() {
             error.exit();
         }
-        eprint!("{}", terminal::safe_lines(&error));
+        note(terminal::safe_lines(&error).trim_end());
         std::process::exit(error.exit_code())
     })
 }
 
 /// Says why the program ends.
 pub fn failure(error: anyhow::Error) -> ExitCode {
-    eprintln!("error: {}", terminal::safe_lines(format_args!("{error:#}")));
+    note(terminal::safe_lines(format_args!("error: {error:#}")));
     ExitCode::FAILURE
 }
 
+/// Writes a line on standard error. If that fails, `eprintln!` would end the program with another status.
+pub fn note(line: impl Display) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Takes the outcome of printing an answer that the exit status gives too. A failure must not change that status.
+pub fn note_unprinted(printed: io::Result<()>) {
+    if let Some(error) = printed.err().filter(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        note(format_args!("warning: cannot print the answer: {error}"));
+    }
+}
+
 /// Starts to catch SIGINT and SIGTERM. The future is ready once one has come.
-pub fn interruption() -> std::io::Result<impl Future<Output = ()>> {
+pub fn interruption() -> io::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// The same for SIGHUP too, unless the program was started to ignore that, as by `nohup`.
+pub fn interruption_or_hangup() -> io::Result<impl Future<Output = ()>> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    let is_ignored = ignored.is_some_and(|signals| signals & 1 == 1);
+    let hangup = (!is_ignored).then(|| signal(SignalKind::hangup())).transpose()?;
+    let interrupted = interruption()?;
+    Ok(async move {
+        tokio::select! {
+            () = interrupted => {}
+            Some(()) = async { hangup?.recv().await } => {}
         }
     })
 }

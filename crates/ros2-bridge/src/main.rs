@@ -81,9 +81,12 @@ async fn main() -> ExitCode {
     // Without one of DDS's threads the bridge would run on and carry nothing. A supervisor restarts one that ends.
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!("{panic}");
+        logging::finish();
         std::process::exit(1)
     }));
-    run(args).await.map_or_else(rille_program::failure, |()| ExitCode::SUCCESS)
+    let outcome = run(args).await;
+    logging::finish();
+    outcome.map_or_else(rille_program::failure, |()| ExitCode::SUCCESS)
 }
 
 async fn run(args: Args) -> Result<()> {

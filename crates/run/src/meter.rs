@@ -60,7 +60,7 @@ impl Meter {
         let stat = facts.stat()?;
         self.used.max_rss_bytes = self.used.max_rss_bytes.max(facts.status()?.vmhwm.unwrap_or(0) * 1024);
         self.used.cpu +=
-            Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second().try_into()?;
+            Duration::from_secs(stat.utime + stat.stime) / u32::try_from(procfs::ticks_per_second())?;
         self.used.running += process.launched.elapsed();
         (self.counted, self.coded) = Default::default();
         // A kernel may be built without I/O accounting.

@@ -38,8 +38,10 @@ impl Target {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result =
             runtime.block_on(async { work(Client::new(self.socket()).with_patience(self.patience.0)).await });
+        // A write to a reader that has stalled may never end.
+        runtime.shutdown_background();
         result.or_else(|error| match (error.downcast_ref::<io::Error>(), error.downcast_ref::<Error>()) {
-            // Whoever reads the output, such as `head`, has seen enough.
+            // Whoever reads a listing, such as `head`, has seen enough. No `Output::answer` comes here.
             (Some(error), _) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
             (_, Some(down @ Error::NodeDown { .. })) => {
                 Err(anyhow!("{}\n{}", text::safe(down), self.advice()))
@@ -102,6 +104,11 @@ impl Output {
     /// Writes one result to standard output.
     pub fn print(self, result: &impl Printable) -> io::Result<()> {
         self.write(&mut io::stdout(), result)
+    }
+
+    /// Prints how a request has gone. The exit status says that too, whatever becomes of the output.
+    pub fn answer(self, result: &impl Printable) {
+        rille_program::note_unprinted(self.print(result));
     }
 }
 

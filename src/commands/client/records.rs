@@ -121,7 +121,9 @@ impl Printable for Current<'_> {
 /// Warns a person that teammates may hold newer values.
 pub fn note_if_out_of_step(in_step: bool) {
     if !in_step {
-        eprintln!("note: this node has not been level with a peer since it started; newer values may exist");
+        rille_program::note(
+            "note: this node has not been level with a peer since it started; newer values may exist",
+        );
     }
 }
 

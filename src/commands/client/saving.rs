@@ -41,7 +41,7 @@ impl Saving {
         } else {
             ("saved", 0)
         };
-        self.output.print(&Written { receipt, state })?;
+        self.output.answer(&Written { receipt, state });
         Ok(status.into())
     }
 }

@@ -1,6 +1,7 @@
 //! Asking a majority about a task, and printing tasks.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use rille_client::proto::task::State;
@@ -9,6 +10,9 @@ use serde_json::{Value, json};
 
 use super::text::safe;
 use super::{NO, Output, PENDING, Printable, Target, Timeout, status};
+
+/// How long a command whose time is up waits for its node to say why. The node may be frozen.
+const REASON_TIME: Duration = Duration::from_secs(2);
 
 /// The arguments of `claim`, `release`, `complete` and `revoke`.
 #[derive(clap::Args)]
@@ -35,7 +39,7 @@ impl TaskArgs {
                 return still_pending(&client, &self.task, self.output).await;
             };
             let worked = matches!(outcome, Outcome::Granted { .. } | Outcome::Done);
-            self.output.print(&Answer { task: &self.task, outcome, done })?;
+            self.output.answer(&Answer { task: &self.task, outcome, done });
             Ok(if worked { ExitCode::SUCCESS } else { NO.into() })
         })
     }
@@ -43,9 +47,10 @@ impl TaskArgs {
 
 /// Says why the request about `subject` has no answer yet.
 pub async fn still_pending(client: &Client, subject: &str, output: Output) -> Result<ExitCode> {
-    let pending =
-        client.status().await?.pending_claims.into_iter().find(|pending| pending.subject == subject);
-    output.print(&Pending { subject, reason: pending.as_ref().map(status::pending_reason) })?;
+    let status = tokio::time::timeout(REASON_TIME, client.status()).await.ok().and_then(Result::ok);
+    let mut claims = status.into_iter().flat_map(|status| status.pending_claims);
+    let pending = claims.find(|pending| pending.subject == subject);
+    output.answer(&Pending { subject, reason: pending.as_ref().map(status::pending_reason) });
     Ok(PENDING.into())
 }
 

@@ -1,0 +1,118 @@
+//! How commands end when their output, their terminal or their node fails them.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
+
+use rille_client::NewRecord;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::commands::text;
+use crate::team::{self, LONG, Node};
+
+fn closed_pipe() -> Stdio {
+    io::pipe().unwrap().1.into()
+}
+
+fn full_disk() -> Stdio {
+    File::options().write(true).open("/dev/full").unwrap().into()
+}
+
+/// The exit status of a command that must end by itself.
+fn status_of(mut command: Child) -> Option<i32> {
+    let started = Instant::now();
+    while command.try_wait().unwrap().is_none() && started.elapsed() < LONG {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    command.kill().unwrap();
+    command.wait().unwrap().code()
+}
+
+/// Saves more than a pipe holds of what `sub` prints.
+async fn fill(node: &Node, count: usize, bytes: usize) {
+    let records =
+        (0..count).map(|number| NewRecord::new("diagnostics", number.to_string(), vec![b'x'; bytes]));
+    node.client().write_batch(records).await.unwrap();
+}
+
+#[test]
+fn the_exit_status_is_the_answer_whatever_becomes_of_the_output() {
+    let (_team, [mut lander, rover, mut spare]) = team::running();
+    text(&lander, &["claim", "pit"], 0);
+    let check = |arguments: &[&str], status| {
+        for output in [closed_pipe, full_disk] {
+            let command = rover.command(arguments).stdout(output()).stderr(output()).spawn().unwrap();
+            assert_eq!(status_of(command), Some(status), "{arguments:?}");
+        }
+    };
+    check(&["claim", "pit"], 3);
+    check(&["complete", "pit"], 3);
+    check(&["claim", "ridge"], 0);
+    check(&["put", "finding", "k", "v"], 0);
+    check(&["get", "map.coarse", "k"], 3);
+    check(&["get", "no such type", "k"], 1);
+    lander.kill();
+    spare.kill();
+    check(&["claim", "crater", "--timeout", "100ms"], 4);
+    check(&["put", "finding", "k", "v", "--replicated", "--timeout", "100ms"], 4);
+}
+
+#[tokio::test]
+async fn a_cursor_passes_just_what_was_printed_however_sub_ends() {
+    let (_team, node) = team::alone();
+    fill(&node, 3000, 50).await;
+    for (cursor, signal) in
+        [("closed", None), ("hung up", Some(Signal::HUP)), ("stalled", Some(Signal::TERM))]
+    {
+        let arguments = ["sub", "diagnostics", "--cursor", cursor];
+        let mut sub = node.command(&arguments).stdout(Stdio::piped()).spawn().unwrap();
+        let (mut output, mut printed) = (BufReader::new(sub.stdout.take().unwrap()), String::new());
+        (0..100).for_each(|_| drop(output.read_line(&mut printed)));
+        signal.into_iter().for_each(|signal| kill_process(Pid::from_child(&sub), signal).unwrap());
+        let output = signal.map(|_| output);
+        assert_eq!(status_of(sub), Some(0), "{cursor}");
+        let rest = text(&node, &[&arguments[..], &["--no-follow"]].concat(), 0).lines().count();
+        match output {
+            Some(mut output) => {
+                output.read_to_string(&mut printed).unwrap();
+                assert_eq!(printed.lines().count() + rest, 3000, "{cursor}");
+            }
+            None => assert!((1..=2900).contains(&rest), "{rest}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_replay_gives_up_on_a_dead_node_when_its_patience_ends() {
+    let (_team, mut node) = team::alone();
+    fill(&node, 16_000, 1000).await;
+    let mut replay = team::rille();
+    replay.args(["sub", "diagnostics", "--no-follow", "--patience", "1500ms", "--node"]).arg(&node.path);
+    let mut replay = replay.stdout(Stdio::piped()).spawn().unwrap();
+    let mut output = replay.stdout.take().unwrap();
+    output.read_exact(&mut [0]).unwrap();
+    node.kill();
+    std::thread::spawn(move || io::copy(&mut output, &mut io::sink()));
+    assert_eq!(status_of(replay), Some(1));
+}
+
+#[test]
+fn a_timeout_holds_on_a_frozen_node() {
+    let (_team, node) = team::alone();
+    text(&node, &["status"], 0);
+    node.pause();
+    assert_eq!(status_of(node.command(&["claim", "pit", "--timeout", "100ms"]).spawn().unwrap()), Some(4));
+}
+
+#[test]
+fn a_node_works_while_nobody_reads_its_log() {
+    let (_team, [node, mut teammate, _]) = team::stopped();
+    let (_reader, mut log) = io::pipe().unwrap();
+    log.write_all(&vec![b'x'; rustix::pipe::fcntl_getpipe_size(&log).unwrap()]).unwrap();
+    let process = team::rille().args(["--log", "info", "node"]).arg(&node.path).stderr(log).spawn().unwrap();
+    teammate.start();
+    let put = status_of(node.command(&["put", "finding", "k", "v", "--replicated"]).spawn().unwrap());
+    kill_process(Pid::from_child(&process), Signal::TERM).unwrap();
+    assert_eq!((put, status_of(process)), (Some(0), Some(0)));
+}
