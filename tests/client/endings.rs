@@ -1,11 +1,11 @@
-//! How commands end when their output, their terminal or their node fails them.
+//! How commands and replays end when their output, their terminal or their node fails them.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
-use rille_client::NewRecord;
+use rille_client::{Client, Event, NewRecord, Start, proto};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::commands::text;
@@ -115,4 +115,49 @@ fn a_node_works_while_nobody_reads_its_log() {
     let put = status_of(node.command(&["put", "finding", "k", "v", "--replicated"]).spawn().unwrap());
     kill_process(Pid::from_child(&process), Signal::TERM).unwrap();
     assert_eq!((put, status_of(process)), (Some(0), Some(0)));
+}
+
+#[tokio::test]
+async fn a_replay_gives_a_key_whose_newer_value_its_client_has_seen_meanwhile() {
+    let (_team, node) = team::alone();
+    let client = node.client();
+    client.write_batch(["a", "b"].map(|key| NewRecord::new("map.coarse", key, "old"))).await.unwrap();
+    let mut replay = client.replay(["map.coarse"], Start::beginning()).await.unwrap();
+    replay.next().await.unwrap();
+    client.write("map.coarse", "b", "new").await.unwrap();
+    assert!(matches!(replay.next().await.unwrap(), Some(Event::Record(tile)) if tile.payload == "new"));
+    assert_eq!(replay.next().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_subscription_presents_a_bounded_share_of_the_floors_of_all_its_types() {
+    let (_team, node) = team::alone();
+    let floor = |number: usize| proto::Floor {
+        kind: "map.coarse".into(),
+        key: format!("{:200}", number / 2),
+        origin: format!("rover-{}", number % 2 + 1),
+        version: 1,
+    };
+    let floors = proto::Floors { floors: (0..2048).map(floor).collect(), ..Default::default() };
+    let floors = prost::Message::encode_to_vec(&floors);
+    let client = node.client();
+    client.restore_floors(&[&b"RF1"[..], &floors].concat()).unwrap();
+    client.replay(["map.coarse"; 60], Start::beginning()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_read_that_the_node_breaks_off_is_repeated_without_patience() {
+    let (team, node) = team::alone();
+    node.client().status().await.unwrap();
+    let path = team.path().join("api");
+    let listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
+    let client = Client::new(&path).with_patience(Duration::ZERO);
+    let directory = node.path.clone();
+    std::thread::spawn(move || {
+        let _connection = listener.accept().unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        std::fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(directory, path).unwrap();
+    });
+    client.get("map.coarse", "k").await.unwrap();
 }

@@ -20,7 +20,8 @@ use crate::{Error, FRAME_BYTES, MAX_MESSAGE_BYTES, Result, Socket};
 
 /// The pause between tries. A try costs one failed `connect`, and urgent records are due a second after a boot.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// A try that lasted this long had reached the node, so its failure starts a new outage.
+/// A try that lasted this long had reached the node, so its failure starts a new outage, if any: the node may
+/// only have given up on a reply that was not being read.
 const WAS_CONNECTED: Duration = Duration::from_secs(1);
 /// The most that a socket's address holds. A deeper directory is reached through a handle.
 const ADDRESS_BYTES: usize = 107;
@@ -110,8 +111,7 @@ impl Connection {
             };
             if started.elapsed() >= WAS_CONNECTED {
                 down_since = Instant::now();
-            }
-            if down_since.elapsed() >= self.patience {
+            } else if down_since.elapsed() >= self.patience {
                 return Err(Error::NodeDown { socket: self.socket.to_path_buf(), cause });
             }
             sleep(RETRY_PAUSE).await;
@@ -119,7 +119,9 @@ impl Connection {
     }
 }
 
-async fn connect(socket: &Path) -> io::Result<UnixStream> {
+async fn connect(path: &Path) -> io::Result<UnixStream> {
+    // A node's directory that was not there at first, as during a restore, could not be told from a socket.
+    let socket = &if path.is_dir() { path.join("rille.sock") } else { path.to_owned() };
     let stream = match socket.parent().zip(socket.file_name()) {
         Some((directory, name)) if socket.as_os_str().len() > ADDRESS_BYTES => {
             let directory = File::open(directory)?;

@@ -60,14 +60,20 @@ impl Floors {
         self.messages(kind, key, self.versions(kind, key)).collect()
     }
 
-    /// The floors of the first [`KEYS_IN_REQUEST`] keys that have `prefix` and are not below `start`, and the
+    /// The floors of the first `most` keys that have `prefix` and are not below `start`, and the
     /// first such key that did not fit.
-    pub fn of_page(&self, kind: &str, prefix: &str, start: &str) -> (Vec<Floor>, Option<String>) {
+    pub fn of_page(
+        &self,
+        kind: &str,
+        prefix: &str,
+        start: &str,
+        most: usize,
+    ) -> (Vec<Floor>, Option<String>) {
         let from = (Bound::Included(start.max(prefix)), Bound::Unbounded);
         let mut keys = (self.kinds.get(kind).into_iter())
             .flat_map(|keys| keys.range::<str, _>(from))
             .take_while(|(key, _)| key.starts_with(prefix));
-        let page = keys.by_ref().take(KEYS_IN_REQUEST);
+        let page = keys.by_ref().take(most);
         let floors = page.flat_map(|(key, versions)| self.messages(kind, key, versions)).collect();
         (floors, keys.next().map(|(key, _)| key.to_string()))
     }
@@ -132,9 +138,9 @@ mod tests {
                 floors.raise("tile", &format!("{prefix}/{index:05}"), "rover", 1);
             }
         }
-        let (first, rest) = floors.of_page("tile", "b/", "");
+        let (first, rest) = floors.of_page("tile", "b/", "", KEYS_IN_REQUEST);
         assert_eq!((first.len(), first[0].key.as_str()), (KEYS_IN_REQUEST, "b/00000"));
-        let (second, rest) = floors.of_page("tile", "b/", &rest.unwrap());
+        let (second, rest) = floors.of_page("tile", "b/", &rest.unwrap(), KEYS_IN_REQUEST);
         assert_eq!((second.len(), rest), (10, None));
     }
 

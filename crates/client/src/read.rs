@@ -1,6 +1,7 @@
 //! Reading current values.
 
 use crate::connection::Repeat;
+use crate::floors::KEYS_IN_REQUEST;
 use crate::proto::{self, GetRequest, ScanRequest};
 use crate::{Client, Deletion, Policy, Record, Result};
 
@@ -88,7 +89,8 @@ impl Scan {
             return Ok(None);
         }
         let ScanRequest { kind, prefix, .. } = &self.request;
-        let (floors, unchecked) = self.client.floors().of_page(kind, prefix, self.request.start());
+        let (floors, unchecked) =
+            self.client.floors().of_page(kind, prefix, self.request.start(), KEYS_IN_REQUEST);
         let request = &ScanRequest { floors, ..self.request.clone() };
         let scan = self
             .client

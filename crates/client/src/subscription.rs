@@ -1,10 +1,12 @@
 //! Records as they arrive, across restarts of the node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tonic::{Response, Streaming};
 
 use crate::connection::{Connection, Repeat, receive};
+use crate::floors::KEYS_IN_REQUEST;
 use crate::proto::{
     self, AcknowledgeRequest, DeleteCursorRequest, Floor, SubscribeRequest, subscribe_request,
 };
@@ -71,6 +73,9 @@ impl Client {
     }
 }
 
+/// A type, a key and an origin.
+type Slot = (String, String, String);
+
 /// An open subscription.
 #[derive(Debug)]
 pub struct Subscription {
@@ -83,6 +88,10 @@ pub struct Subscription {
     received: std::vec::IntoIter<proto::Event>,
     /// `None` from the node's going away until it is back.
     stream: Option<Streaming<proto::Events>>,
+    /// The values that a replay has skipped because the client has seen newer ones, which it must ask for before it ends.
+    skipped: BTreeSet<Slot>,
+    /// Those that it is asking for. Only they can prolong it again, so that a busy writer cannot keep it going.
+    asked_again: Option<BTreeSet<Slot>>,
 }
 
 impl Subscription {
@@ -95,6 +104,8 @@ impl Subscription {
             token: Token::default(),
             received: Vec::new().into_iter(),
             stream: None,
+            skipped: BTreeSet::new(),
+            asked_again: None,
         }
     }
 
@@ -110,7 +121,12 @@ impl Subscription {
             }
             match receive(&mut self.stream).await? {
                 Some(message) => self.received = message.events.into_iter(),
-                None if self.until_caught_up && self.stream.is_some() => return Ok(None),
+                None if self.until_caught_up && self.stream.is_some() => {
+                    if self.skipped.is_empty() {
+                        return Ok(None);
+                    }
+                    (self.asked_again, self.stream) = (Some(std::mem::take(&mut self.skipped)), None);
+                }
                 None => self.stream = None,
             }
         }
@@ -130,8 +146,16 @@ impl Subscription {
             match record {
                 Some(record) if record.policy == Policy::Latest => {
                     let Record { id, key, version, .. } = &record;
-                    if self.client.floors().raise(&id.kind, key, &id.origin, *version) && !record.is_expired()
-                    {
+                    let is_current = self.client.floors().raise(&id.kind, key, &id.origin, *version);
+                    if self.until_caught_up && !(is_current && self.skipped.is_empty()) {
+                        let slot = (id.kind.clone(), key.clone(), id.origin.clone());
+                        if is_current {
+                            self.skipped.remove(&slot);
+                        } else if self.asked_again.as_ref().is_none_or(|asked| asked.contains(&slot)) {
+                            self.skipped.insert(slot);
+                        }
+                    }
+                    if is_current && !record.is_expired() {
                         return Ok(Some(Event::Record(record)));
                     }
                 }
@@ -175,7 +199,8 @@ impl Subscription {
     /// A bounded share of the floors. `next_received` applies all of them.
     fn floors_to_present(&self) -> Vec<Floor> {
         let floors = self.client.floors();
-        let presented = self.kinds.iter().flat_map(|kind| floors.of_page(kind, "", "").0);
+        let share = KEYS_IN_REQUEST / self.kinds.len().max(1);
+        let presented = self.kinds.iter().flat_map(|kind| floors.of_page(kind, "", "", share).0);
         // One lower, because a value that was only written or read through this client is still news to a
         // subscription. It is the token that keeps a value from coming twice.
         presented.map(|floor| Floor { version: floor.version.saturating_sub(1), ..floor }).collect()

@@ -1,7 +1,8 @@
 """The calls of the API."""
 
 import os
-from collections.abc import AsyncIterator, Iterable, Mapping
+from collections.abc import Iterable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import ClassVar, TypeVar
 from weakref import WeakSet
@@ -16,8 +17,6 @@ from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
 from ._transport import AsyncioTransport, Transport
 from ._writes import Payload, Write
-
-_SOCKET = "rille.sock"
 
 S = TypeVar("S", AsyncSubscription, AsyncClaimWatch)
 
@@ -34,8 +33,7 @@ class AsyncClient:
         raises `NodeDown`; `math.inf` waits for ever.
         """
         path = Path(os.environ.get("RILLE_NODE", ".") if node is None else node).absolute()
-        socket = path if path.suffix == ".sock" or path.is_socket() else path / _SOCKET
-        self._connection = Connection(socket, patience, self._transport)
+        self._connection = Connection(path, patience, self._transport)
         self._floors = Floors()
         self._streams: WeakSet[AsyncSubscription | AsyncClaimWatch] = WeakSet()
 
@@ -81,7 +79,8 @@ class AsyncClient:
 
     def scan(self, kind: str, prefix: str = "", *, each_origin: bool = False) -> AsyncScan:
         """The current values of the keys that start with `prefix`, in order of key. It is no snapshot."""
-        return AsyncScan(self._pages(kind, prefix, each_origin))
+        read_page = partial(self._scan, kind, prefix, each_origin)
+        return AsyncScan(self._floors, read_page, partial(self._get, kind, each_origin), each_origin)
 
     async def subscribe(
         self,
@@ -211,26 +210,28 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _pages(self, kind: str, prefix: str, each_origin: bool) -> AsyncIterator[Values]:
-        start: str | None = ""
-        while start is not None:
-            floors, unchecked = self._floors.of_page(kind, prefix, start)
-            request = proto.ScanRequest(
-                kind=kind, prefix=prefix, start=start or None, each_origin=each_origin, floors=floors
-            )
-            page = await self._connection.call("Scan", request, proto.Values)
-            # The page ends where the floors that the node has checked do.
-            ends = (page.next if page.HasField("next") else None, unchecked)
-            start = min((end for end in ends if end is not None), default=None)
-            records = [record for record in page.records if unchecked is None or record.key < unchecked]
-            self._lift_floors(records, page.deletions)
-            yield Values(list(map(record_from, records)), page.in_step)
+    async def _scan(self, kind: str, prefix: str, each_origin: bool, start: str) -> proto.Values:
+        floors, unchecked = self._floors.of_page(kind, prefix, start)
+        request = proto.ScanRequest(
+            kind=kind, prefix=prefix, start=start or None, each_origin=each_origin, floors=floors
+        )
+        page = await self._connection.call("Scan", request, proto.Values)
+        # The page ends where the floors that the node has checked do.
+        if unchecked is not None and not (page.HasField("next") and page.next < unchecked):
+            page.next = unchecked
+            del page.records[sum(record.key < unchecked for record in page.records) :]
+        self._lift_floors(page.records, page.deletions)
+        return page
 
-    async def _read_key(self, kind: str, key: str, *, each_origin: bool) -> Values:
+    async def _get(self, kind: str, each_origin: bool, key: str) -> proto.Values:
         floors = self._floors.of_key(kind, key)
         request = proto.GetRequest(kind=kind, key=key, each_origin=each_origin, floors=floors)
         values = await self._connection.call("Get", request, proto.Values)
         self._lift_floors(values.records, values.deletions)
+        return values
+
+    async def _read_key(self, kind: str, key: str, *, each_origin: bool) -> Values:
+        values = await self._get(kind, each_origin, key)
         fresh = [record for record in map(record_from, values.records) if not record.is_expired()]
         return Values(fresh, values.in_step)
 

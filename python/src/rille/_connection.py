@@ -1,5 +1,6 @@
 """The connection to a node, and when a call is tried again."""
 
+import contextlib
 import math
 import os
 import time
@@ -15,10 +16,12 @@ from google.protobuf.message import Message
 from ._errors import REFUSALS, Invalid, NodeDown, OutcomeUnknown, TooLarge
 from ._transport import Transport
 
+_SOCKET = "rille.sock"
 _MAX_REQUEST_BYTES = 17 << 20
 # The pause between tries, in seconds.
 _RETRY_PAUSE = 0.05
-# A try that lasted this many seconds had reached the node, so its failure starts a new outage.
+# A try that lasted this many seconds had reached the node, so its failure starts a new outage, if any: the
+# node may only have given up on a reply that was not being read.
 _WAS_CONNECTED = 1.0
 # How gRPC starts the text of a call that never had a connection. Any other failure may have reached the node.
 _NOT_SENT = "failed to connect to all addresses"
@@ -51,22 +54,46 @@ def _raise_if_answered(error: grpc.RpcError) -> str:
     return call.details() or call.code().name
 
 
+class _Route:
+    """A transport to where a node's socket is now. A directory may appear, or be replaced by a backup."""
+
+    def __init__(self, node: Path, transport: type[Transport]) -> None:
+        self.place = self.place_of(node)
+        address, directory = self.place
+        if directory is not None:
+            with contextlib.suppress(OSError):
+                handle = os.open(address.parent, os.O_PATH)
+                weakref.finalize(self, os.close, handle)
+                address = Path(f"/proc/self/fd/{handle}/{address.name}")
+        # gRPC refuses a long address for good. Until its directory is there, each try must simply fail.
+        is_usable = len(bytes(address)) <= _ADDRESS_BYTES
+        self.transport = transport(f"unix://{quote(bytes(address)) if is_usable else os.devnull}")
+
+    @staticmethod
+    def place_of(node: Path) -> tuple[Path, tuple[int, int] | None]:
+        """The socket, and the identity of its directory if that must be reached through a handle."""
+        socket = node / _SOCKET if os.path.isdir(node) else node
+        with contextlib.suppress(OSError):
+            if len(bytes(socket)) > _ADDRESS_BYTES:
+                directory = socket.parent.stat()
+                return socket, (directory.st_dev, directory.st_ino)
+        return socket, None
+
+
 class Connection:
-    def __init__(self, socket: Path, patience: float, transport: type[Transport]) -> None:
-        self.socket = socket
+    def __init__(self, node: Path, patience: float, transport: type[Transport]) -> None:
+        """`node` is a socket or a node's directory, and need not exist yet."""
+        self._node = node
         self.patience = patience
-        self.transport = transport(f"unix://{quote(bytes(self._address()))}")
+        self._route = _Route(node, transport)
         self.closed = False
 
-    def _address(self) -> Path:
-        if len(bytes(self.socket)) <= _ADDRESS_BYTES:
-            return self.socket
-        directory = os.open(self.socket.parent, os.O_PATH)
-        weakref.finalize(self, os.close, directory)
-        return Path(f"/proc/self/fd/{directory}/{self.socket.name}")
+    @property
+    def transport(self) -> Transport:
+        return self._route.transport
 
     def separate(self) -> "Connection":
-        return Connection(self.socket, self.patience, type(self.transport))
+        return Connection(self._node, self.patience, type(self.transport))
 
     async def call(
         self,
@@ -95,18 +122,21 @@ class Connection:
                 return await attempt()
             except grpc.RpcError as error:
                 cause = _raise_if_answered(error)
+            has_moved = not self.closed and self._route.place != _Route.place_of(self._node)
+            if has_moved:
+                self._route = _Route(self._node, type(self.transport))
             self.transport.note_failure()
             if once and not cause.startswith(_NOT_SENT):
                 raise OutcomeUnknown(
                     f"the node went away, so the call may or may not have taken effect: {cause}"
                 )
             now = time.monotonic()
-            if now - started >= _WAS_CONNECTED:
+            if has_moved or now - started >= _WAS_CONNECTED:
                 down_since = now
-            if now - down_since >= self.patience:
-                raise NodeDown(f"no node answers at {self.socket}: {cause}")
+            elif now - down_since >= self.patience:
+                raise NodeDown(f"no node answers at {self._route.place[0]}: {cause}")
             if deadline.left() == 0:
-                raise TimeoutError(f"no node has answered at {self.socket} in time")
+                raise TimeoutError(f"no node has answered at {self._route.place[0]} in time")
             await self.transport.sleep(_RETRY_PAUSE)
         raise Invalid("this client or stream is closed")
 

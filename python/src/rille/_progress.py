@@ -106,15 +106,23 @@ class Floors:
                 highest = max(highest, versions.get(key, 0))
         return highest
 
+    def above(self, kind: str, key: str, version: int) -> list[tuple[str, int]]:
+        """The origins whose floors of a key are above a version, each with its floor."""
+        with self._lock:
+            origins = self._versions[kind].items()
+            return [(origin, floor) for origin, keys in origins if (floor := keys.get(key, 0)) > version]
+
     def of_key(self, kind: str, key: str) -> list[proto.Floor]:
         with self._lock:
             return self._messages(kind, [key])
 
-    def of_page(self, kind: str, prefix: str, start: str) -> tuple[list[proto.Floor], str | None]:
-        """The floors of the first keys from `start` that have `prefix`, and the first key left out."""
+    def of_page(
+        self, kind: str, prefix: str, start: str, most: int = KEYS_IN_REQUEST
+    ) -> tuple[list[proto.Floor], str | None]:
+        """The floors of the first `most` keys from `start` that have `prefix`, and the first key left out."""
         with self._lock:
-            keys = list(islice(self._with_prefix(kind, prefix, start), KEYS_IN_REQUEST + 1))
-            unchecked = keys.pop() if len(keys) > KEYS_IN_REQUEST else None
+            keys = list(islice(self._with_prefix(kind, prefix, start), most + 1))
+            unchecked = keys.pop() if len(keys) > most else None
             return self._messages(kind, keys), unchecked
 
     def forget(self, kind: str, prefix: str) -> None:

@@ -1,17 +1,36 @@
 """A scan in progress."""
 
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import Awaitable, Callable
 
-from ._records import Record, Values
+from . import rille_pb2 as proto
+from ._progress import Floors
+from ._records import Record, record_from
 
 
 class AsyncScan:
-    """An iterator of current values, which reads them a page at a time."""
+    """An iterator of current values, which reads them a page at a time.
 
-    def __init__(self, pages: AsyncIterator[Values]) -> None:
-        self._pages = pages
+    After an error or a cancellation it goes on where it was.
+    """
+
+    def __init__(
+        self,
+        floors: Floors,
+        read_page: Callable[[str], Awaitable[proto.Values]],
+        read_key: Callable[[str], Awaitable[proto.Values]],
+        each_origin: bool,
+    ) -> None:
+        self._floors = floors
+        self._read_page = read_page
+        self._read_key = read_key
+        self._each_origin = each_origin
+        # Where the next page starts, if there is one.
+        self._start: str | None = ""
         self._records: deque[Record] = deque()
+        # The version that has been read of each key and origin of this page, and those that were handed over.
+        self._read: dict[tuple[str, str], int] = {}
+        self._given: set[tuple[str, str]] = set()
         self._in_step: bool | None = None
 
     @property
@@ -23,10 +42,38 @@ class AsyncScan:
         return self
 
     async def __anext__(self) -> Record:
-        while True:
-            while not self._records:
-                page = await anext(self._pages)
-                self._records.extend(page.records)
-                self._in_step = page.in_step and self._in_step is not False
-            if not (record := self._records.popleft()).is_expired():
+        while self._records or self._start is not None:
+            if not self._records:
+                page = await self._read_page(self._start or "")
+                self._start = page.next if page.HasField("next") else None
+                self._read, self._given = {}, set()
+                self._take(page)
+                continue
+            key = self._records[0].key
+            if self._is_outdated(self._records[0]):
+                values = await self._read_key(key)
+                while self._records and self._records[0].key == key:
+                    self._records.popleft()
+                if not self._take(values):
+                    continue
+            record = self._records.popleft()
+            if self._each_origin:
+                self._given.add((key, record.id.origin))
+            if not record.is_expired():
                 return record
+        raise StopAsyncIteration
+
+    def _take(self, values: proto.Values) -> bool:
+        """Puts the records that have not been handed over first in line. Returns whether there are any."""
+        records = [
+            record_from(each) for each in values.records if (each.key, each.id.origin) not in self._given
+        ]
+        self._records.extendleft(reversed(records))
+        self._read.update(((record.key, record.id.origin), record.version) for record in records)
+        self._in_step = values.in_step and self._in_step is not False
+        return bool(records)
+
+    def _is_outdated(self, record: Record) -> bool:
+        """Whether the client has seen a newer value or a deletion of the key since this one was read."""
+        floors = self._floors.above(record.id.kind, record.key, record.version)
+        return any(floor > self._read.get((record.key, origin), 0) for origin, floor in floors)

@@ -11,7 +11,7 @@ from google.protobuf.message import Message
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
 from ._errors import Invalid
-from ._progress import Floors, Token
+from ._progress import KEYS_IN_REQUEST, Floors, Token
 from ._records import Gap, Record, bulk_record_from, deletion_from, id_from, record_from
 from ._tasks import Task, tasks_from
 from ._transport import Stream
@@ -82,7 +82,11 @@ class ResumingStream(ABC, Generic[Item]):
             raise
         if message is not None:
             self._take(message)
-        return message is not None or not self._finite
+        return message is not None or not self._finite or self._asks_again()
+
+    def _asks_again(self) -> bool:
+        """Whether a finite stream that the node has ended must go on from where it is."""
+        return False
 
     async def _read(self, deadline: Deadline) -> bytes | None:
         stream = self._stream = self._stream or self._connection.transport.stream(
@@ -129,6 +133,11 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         self._received: deque[proto.Event] = deque()
         # Covers exactly the events that have left `_received`. None until the node has said where they start.
         self._token: Token | None = None
+        # The type, key and origin of each value that a replay has skipped because the client has seen a newer
+        # one. It must ask for those before it ends.
+        self._skipped: set[tuple[str, str, str]] = set()
+        # Those that it is asking for. Only they can prolong it again, so a busy writer cannot keep it going.
+        self._asked_again: set[tuple[str, str, str]] | None = None
 
     def token(self) -> bytes:
         """The place just after the last event that was handed over.
@@ -157,10 +166,18 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
             record = record_from(message)
             if message.policy != proto.POLICY_LATEST:
                 return Gap(place) if record.is_expired() else record
-            is_current = self._floors.lift(record.id.kind, record.key, record.id.origin, record.version)
-            if is_current and not record.is_expired():
-                return record
+            slot = (record.id.kind, record.key, record.id.origin)
+            if self._floors.lift(*slot, record.version):
+                self._skipped.discard(slot)
+                if not record.is_expired():
+                    return record
+            elif self._finite and (self._asked_again is None or slot in self._asked_again):
+                self._skipped.add(slot)
         return None
+
+    def _asks_again(self) -> bool:
+        self._asked_again, self._skipped = self._skipped, set()
+        return bool(self._asked_again)
 
     def _request(self) -> Message:
         request = self._subscribe
@@ -169,7 +186,9 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         # A bounded share of the floors: `next_received` applies all of them.
         del request.floors[:]
         for kind in request.kinds:
-            request.floors.extend(self._floors.of_page(kind, "", "")[0])
+            request.floors.extend(
+                self._floors.of_page(kind, "", "", KEYS_IN_REQUEST // len(request.kinds))[0]
+            )
         # One lower, because a value that was only written or read through this client is still news to a
         # subscription. It is the token that keeps a value from coming twice.
         for floor in request.floors:

@@ -7,9 +7,11 @@ import asyncio
 import queue
 import threading
 import time
-from collections.abc import Callable
+import weakref
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import cache, cached_property
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 import grpc
 from google.protobuf.message import Message
@@ -25,6 +27,8 @@ _OPTIONS = [
     # Each transport has its own connection, so that a stream that is not read holds up nothing else.
     ("grpc.use_local_subchannel_pool", 1),
 ]
+
+T = TypeVar("T")
 
 
 class Stream(Protocol):
@@ -53,21 +57,57 @@ class Transport(Protocol):
     async def close(self) -> None: ...
 
 
+# The event loop keeps no task alive by itself.
+_closing: "set[asyncio.Task[None]]" = set()
+
+
+def _close_abandoned(loop: asyncio.AbstractEventLoop, channel: grpc.aio.Channel) -> None:
+    """gRPC's own tasks would keep a channel and its calls open for ever. Any thread may collect its owner."""
+
+    def start() -> None:
+        _closing.add(task := loop.create_task(channel.close()))
+        task.add_done_callback(_closing.discard)
+
+    with suppress(RuntimeError):  # The loop is closed.
+        loop.call_soon_threadsafe(start)
+
+
+def _start(step: Awaitable[T]) -> "asyncio.Future[T]":
+    """Runs a step of a call as a task, whose failure asyncio does not log if nobody waits for it any more."""
+    task = asyncio.ensure_future(step)
+    task.add_done_callback(lambda task: task.cancelled() or task.exception())
+    return task
+
+
 class AsyncioTransport:
     def __init__(self, target: str) -> None:
         self._target = target
+        self._on_abandon: weakref.finalize[..., Any] | None = None
 
     @cached_property
     def _channel(self) -> grpc.aio.Channel:
         # Made at first use, because a channel belongs to the event loop that is running then.
-        return grpc.aio.insecure_channel(self._target, _OPTIONS)
+        channel = grpc.aio.insecure_channel(self._target, _OPTIONS)
+        self._on_abandon = weakref.finalize(self, _close_abandoned, asyncio.get_running_loop(), channel)
+        return channel
 
     @cached_property
     def _method(self) -> Callable[[str], "grpc.aio.UnaryUnaryMultiCallable[bytes, bytes]"]:
         return cache(self._channel.unary_unary)
 
     async def call(self, method: str, request: bytes, timeout: float | None) -> bytes:
-        return await self._method(_SERVICE + method)(request, timeout=timeout)
+        # Closing the channel cancels its calls, which must not pass for a cancellation of their callers.
+        call = self._method(_SERVICE + method)(request, timeout=timeout)
+        answer = _start(call)
+        try:
+            await asyncio.wait([answer])
+        except asyncio.CancelledError:
+            call.cancel()
+            raise
+        if answer.cancelled():
+            nothing = grpc.aio.Metadata()
+            raise grpc.aio.AioRpcError(grpc.StatusCode.CANCELLED, nothing, nothing, "the client was closed")
+        return answer.result()
 
     def stream(self, method: str, request: Message) -> Stream:
         call: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_SERVICE + method)
@@ -80,17 +120,18 @@ class AsyncioTransport:
         await asyncio.sleep(seconds)
 
     async def close(self) -> None:
-        await self._channel.close()
+        if self._on_abandon and self._on_abandon.detach():
+            await self._channel.close()
 
 
 class _AsyncioStream:
     def __init__(self, call: "grpc.aio.UnaryStreamCall[bytes, bytes]") -> None:
         self._call = call
         # Cancelling gRPC's read would cancel the whole call, so it runs as a task that outlives a wait.
-        self._reading: asyncio.Task[Any] | None = None
+        self._reading: asyncio.Future[Any] | None = None
 
     async def read(self, timeout: float | None) -> bytes | None:
-        reading = self._reading = self._reading or asyncio.ensure_future(self._call.read())
+        reading = self._reading = self._reading or _start(self._call.read())
         if not (await asyncio.wait([reading], timeout=timeout))[0]:
             raise TimeoutError
         self._reading = None
@@ -99,8 +140,8 @@ class _AsyncioStream:
 
     def close(self) -> None:
         self._call.cancel()
-        if self._reading and not self._reading.cancel() and not self._reading.cancelled():
-            self._reading.exception()  # Or asyncio would log a failure that nobody has looked at.
+        if self._reading:
+            self._reading.cancel()
 
 
 class BlockingTransport:
