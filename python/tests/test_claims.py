@@ -6,6 +6,8 @@ import pytest
 from conftest import LONG, Node
 
 import rille
+from rille import rille_pb2 as proto
+from rille._transport import BlockingTransport
 
 
 def test_a_task_from_first_claim_to_completion(team: list[Node]) -> None:
@@ -64,3 +66,20 @@ def test_a_timeout_on_a_running_node_is_always_a_timeout(alone: Node) -> None:
 
     with ThreadPoolExecutor(20) as pool:
         list(pool.map(release, range(100)))
+
+
+def test_a_call_that_has_been_overtaken_is_sent_again(
+    team: list[Node], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, sent = team[0].client, []
+    assert client.claim("pit", timeout=LONG)
+    call = BlockingTransport.call
+
+    async def note(transport: BlockingTransport, method: str, request: bytes, timeout: float | None) -> bytes:
+        sent.append(proto.TaskRequest.FromString(request).called_us)
+        return await call(transport, method, request, timeout)
+
+    monkeypatch.setattr(BlockingTransport, "call", note)
+    monkeypatch.setattr("rille._client.now_us", lambda: 1)
+    assert client.release("pit", timeout=LONG)
+    assert len(sent) == 2 and sent[0] == 1 < sent[1]

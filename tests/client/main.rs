@@ -6,6 +6,7 @@ mod deletion;
 mod endings;
 mod library;
 mod limits;
+mod order;
 mod restore;
 mod stored;
 mod team;

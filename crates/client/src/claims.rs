@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tonic::Streaming;
+use tonic::transport::Channel;
 
 use crate::connection::{Connection, Repeat, receive};
+use crate::proto::node_client::NodeClient;
 use crate::proto::outcome::Kind;
 use crate::proto::{
     self, ChangeTeamRequest, Empty, Newcomer, RetireRequest, RevokeRequest, TaskRequest, Tasks,
 };
-use crate::{Client, Error, Result, Task};
+use crate::{Client, Error, Result, Task, clock};
 
 /// A majority's answer to a claim, a release or a completion.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,24 +92,21 @@ impl Client {
     /// Takes a task. Returns when a majority has answered, however long that takes. Cancelling the call does not
     /// withdraw the claim: claim again to learn how it went.
     pub async fn claim(&self, task: &str) -> Result<Outcome> {
-        let claim =
-            self.connection.call(Repeat::Safe, |mut node| async move { node.claim(named(task)).await });
-        claim.await?.try_into()
+        let claim = |mut node: Node, called_us| async move { node.claim(named(task, called_us)).await };
+        self.ask_in_order(Repeat::Safe, claim).await?.try_into()
     }
 
     /// Gives a task back. After [`Error::OutcomeUnknown`], ask again: [`Outcome::NotHolder`] then means that
     /// the first call may have worked.
     pub async fn release(&self, task: &str) -> Result<Outcome> {
-        let release =
-            self.connection.call(Repeat::Never, |mut node| async move { node.release(named(task)).await });
-        release.await?.try_into()
+        let release = |mut node: Node, called_us| async move { node.release(named(task, called_us)).await };
+        self.ask_in_order(Repeat::Never, release).await?.try_into()
     }
 
     /// Finishes a task for good. After [`Error::OutcomeUnknown`], ask again.
     pub async fn complete(&self, task: &str) -> Result<Outcome> {
-        let complete =
-            self.connection.call(Repeat::Never, |mut node| async move { node.complete(named(task)).await });
-        complete.await?.try_into()
+        let complete = |mut node: Node, called_us| async move { node.complete(named(task, called_us)).await };
+        self.ask_in_order(Repeat::Never, complete).await?.try_into()
     }
 
     /// The tasks that this node holds, once a majority has confirmed them.
@@ -121,12 +120,11 @@ impl Client {
     ///
     /// Without [`Terms::fence`] it can end in [`Error::OutcomeUnknown`], and a second call may take the next grant away.
     pub async fn revoke(&self, task: &str, Terms { fence, reopen }: Terms) -> Result<RevokeOutcome> {
-        let request = &RevokeRequest { task: task.into(), fence, reopen };
         let repeat = if fence.is_some() { Repeat::Safe } else { Repeat::Never };
-        let outcome = self
-            .connection
-            .call(repeat, |mut node| async move { node.revoke(request.clone()).await })
-            .await?;
+        let revoke = |mut node: Node, called_us| async move {
+            node.revoke(RevokeRequest { task: task.into(), fence, reopen, called_us }).await
+        };
+        let outcome = self.ask_in_order(repeat, revoke).await?;
         match outcome.kind() {
             Kind::Revoked => Ok(RevokeOutcome::Revoked { from: outcome.node, fence: outcome.fence }),
             Kind::Done => Ok(RevokeOutcome::WasFree),
@@ -169,10 +167,31 @@ impl Client {
         connection.patience = Duration::MAX;
         Ok(ClaimWatch { connection, stream, received: VecDeque::new(), told: BTreeMap::new() })
     }
+
+    /// Makes a call that carries its time, and again whenever the node says that a later one has overtaken it.
+    async fn ask_in_order<F>(
+        &self,
+        repeat: Repeat,
+        call: impl Fn(Node, Option<u64>) -> F,
+    ) -> Result<proto::Outcome>
+    where
+        F: Future<Output = tonic::Result<tonic::Response<proto::Outcome>>>,
+    {
+        let mut called_us = Some(clock::now().as_micros() as u64);
+        loop {
+            let outcome = self.connection.call(repeat, |node| call(node, called_us)).await?;
+            if outcome.overtaken_us.is_none() {
+                return Ok(outcome);
+            }
+            called_us = outcome.overtaken_us;
+        }
+    }
 }
 
-fn named(task: &str) -> TaskRequest {
-    TaskRequest { task: task.into() }
+type Node = NodeClient<Channel>;
+
+fn named(task: &str, called_us: Option<u64>) -> TaskRequest {
+    TaskRequest { task: task.into(), called_us }
 }
 
 async fn open_watch(connection: &Connection) -> Result<Streaming<Tasks>> {

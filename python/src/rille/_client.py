@@ -8,7 +8,7 @@ from typing import ClassVar, TypeVar
 from weakref import WeakSet
 
 from . import rille_pb2 as proto
-from ._connection import Connection
+from ._connection import Connection, Deadline
 from ._errors import Invalid
 from ._progress import Floors, token_from_bytes
 from ._records import Receipt, Value, Values, id_from, record_from
@@ -16,7 +16,7 @@ from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
 from ._transport import AsyncioTransport, Transport
-from ._writes import Payload, Write
+from ._writes import Payload, Write, now_us
 
 S = TypeVar("S", AsyncSubscription, AsyncClaimWatch)
 
@@ -118,15 +118,15 @@ class AsyncClient:
 
     async def claim(self, task: str, *, timeout: float | None = None) -> Outcome:
         """Takes a task, once a majority agrees. A timeout does not withdraw the claim: ask again."""
-        return await self._ask("Claim", task, timeout, once=False)
+        return outcome_from(await self._ask("Claim", proto.TaskRequest(task=task), timeout, once=False))
 
     async def release(self, task: str, *, timeout: float | None = None) -> Outcome:
         """Gives a task back. After `OutcomeUnknown` or a timeout, `NotHolder` may mean that it worked."""
-        return await self._ask("Release", task, timeout, once=True)
+        return outcome_from(await self._ask("Release", proto.TaskRequest(task=task), timeout, once=True))
 
     async def complete(self, task: str, *, timeout: float | None = None) -> Outcome:
         """Finishes a task for good. After `OutcomeUnknown` or a timeout, ask again."""
-        return await self._ask("Complete", task, timeout, once=True)
+        return outcome_from(await self._ask("Complete", proto.TaskRequest(task=task), timeout, once=True))
 
     async def my_tasks(self, *, timeout: float | None = None) -> list[Task]:
         """The tasks that this node holds, once a majority has confirmed them."""
@@ -141,9 +141,7 @@ class AsyncClient:
         task too.
         """
         request = proto.RevokeRequest(task=task, fence=fence, reopen=reopen)
-        return revoke_outcome_from(
-            await self._connection.call("Revoke", request, proto.Outcome, timeout=timeout, once=fence is None)
-        )
+        return revoke_outcome_from(await self._ask("Revoke", request, timeout, once=fence is None))
 
     async def change_team(
         self,
@@ -242,11 +240,23 @@ class AsyncClient:
             if value.policy == proto.POLICY_LATEST:
                 self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)
 
-    async def _ask(self, method: str, task: str, timeout: float | None, *, once: bool) -> Outcome:
-        request = proto.TaskRequest(task=task)
-        return outcome_from(
-            await self._connection.call(method, request, proto.Outcome, timeout=timeout, once=once)
-        )
+    async def _ask(
+        self,
+        method: str,
+        request: proto.TaskRequest | proto.RevokeRequest,
+        timeout: float | None,
+        *,
+        once: bool,
+    ) -> proto.Outcome:
+        """Makes a call that carries its time, and again whenever a later one has overtaken it."""
+        deadline, request.called_us = Deadline(timeout), now_us()
+        while True:
+            outcome = await self._connection.call(
+                method, request, proto.Outcome, timeout=deadline.left(), once=once
+            )
+            if not outcome.HasField("overtaken_us"):
+                return outcome
+            request.called_us = outcome.overtaken_us
 
     async def _open(self, stream: S) -> S:
         await stream._start()

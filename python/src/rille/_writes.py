@@ -12,11 +12,16 @@ Payload = bytes | bytearray | memoryview
 _BUFFERS = (bytes, bytearray, memoryview)
 
 
+def now_us() -> int:
+    """The time that a request gives for its call."""
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
+
+
 class Write:
     """One batch of records (type, key, payload)."""
 
     def __init__(self, records: Iterable[tuple[str, str, Payload]], floors: Floors) -> None:
-        self._called_us = time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
+        self._called_us = now_us()
         self._floors = floors
         self._kinds: list[str] = []
         self._keys: list[str] = []

@@ -12,6 +12,7 @@ use tonic::{Request, Response, Result, Streaming};
 
 use super::connections::Parcel;
 use super::inbox::Inbox;
+use super::order::Order;
 use super::outbox::Outbox;
 use super::streams::Subscriber;
 use super::turns::Turns;
@@ -29,6 +30,7 @@ pub struct Calls {
     /// For reads of bulk types. They have their own, so that stuck subscribers do not hold them up.
     turns: Turns,
     outbox: Outbox,
+    order: Order,
 }
 
 /// Lets the node forget a wait for replication when its caller leaves.
@@ -47,7 +49,14 @@ impl Drop for Wait<'_> {
 impl Calls {
     pub fn new(shared: Arc<Shared>) -> Self {
         let (writer, subscriber) = (Writer::new(shared.clone()), Subscriber::new(shared.clone()));
-        Self { writer, subscriber, turns: Turns::new(shared.clone()), outbox: Outbox::new(), shared }
+        Self {
+            writer,
+            subscriber,
+            turns: Turns::new(shared.clone()),
+            outbox: Outbox::new(),
+            order: Order::new(),
+            shared,
+        }
     }
 
     fn team(&self) -> &Team {
@@ -112,7 +121,16 @@ impl Calls {
         }
     }
 
-    async fn ask_about_task(&self, request: claims::Request) -> Reply<proto::Outcome> {
+    async fn ask_about_task(
+        &self,
+        request: claims::Request,
+        called_us: Option<u64>,
+    ) -> Reply<proto::Outcome> {
+        // For clients that give no time: a call whose cancellation has come along with it ends here.
+        tokio::task::yield_now().await;
+        if let Some(Err(now_us)) = request.task().map(|task| self.order.begin(task, called_us)) {
+            return Ok(proto::Outcome { overtaken_us: Some(now_us), ..Default::default() }.into());
+        }
         Ok(replies::outcome(self.team(), self.ask_majority(request).await?)?.into())
     }
 }
@@ -193,18 +211,22 @@ impl node_server::Node for Calls {
     }
 
     async fn claim(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        self.ask_about_task(claims::Request::Claim(request.into_inner().task)).await
+        let TaskRequest { task, called_us } = request.into_inner();
+        self.ask_about_task(claims::Request::Claim(task), called_us).await
     }
 
     async fn release(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        self.ask_about_task(claims::Request::Release(request.into_inner().task)).await
+        let TaskRequest { task, called_us } = request.into_inner();
+        self.ask_about_task(claims::Request::Release(task), called_us).await
     }
 
     async fn complete(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        self.ask_about_task(claims::Request::Complete(request.into_inner().task)).await
+        let TaskRequest { task, called_us } = request.into_inner();
+        self.ask_about_task(claims::Request::Complete(task), called_us).await
     }
 
     async fn my_tasks(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
+        self.order.begin_for_all();
         let state = TaskState::Held(self.shared.identity.me);
         match self.ask_majority(claims::Request::Mine).await? {
             Outcome::Mine(held) => {
@@ -224,8 +246,9 @@ impl node_server::Node for Calls {
     }
 
     async fn revoke(&self, request: Request<proto::RevokeRequest>) -> Reply<proto::Outcome> {
-        let proto::RevokeRequest { task, fence, reopen } = request.into_inner();
-        self.ask_about_task(claims::Request::Revoke(task, claims::Revocation { fence, reopen })).await
+        let proto::RevokeRequest { task, fence, reopen, called_us } = request.into_inner();
+        self.ask_about_task(claims::Request::Revoke(task, claims::Revocation { fence, reopen }), called_us)
+            .await
     }
 
     async fn change_team(&self, request: Request<proto::ChangeTeamRequest>) -> Reply<Empty> {

@@ -8,6 +8,7 @@ mod calls;
 mod connections;
 mod inbox;
 mod listener;
+mod order;
 mod outbox;
 mod packing;
 mod replies;

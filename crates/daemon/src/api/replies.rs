@@ -158,7 +158,7 @@ pub fn outcome(team: &Team, outcome: Outcome) -> tonic::Result<proto::Outcome> {
         other => return Err(mismatch(other)),
     };
     let node = node.map(|node| node_name(team, node)).unwrap_or_default();
-    Ok(proto::Outcome { kind: kind.into(), fence, node })
+    Ok(proto::Outcome { kind: kind.into(), fence, node, overtaken_us: None })
 }
 
 pub fn tasks(shared: &Shared, views: impl IntoIterator<Item = TaskView>) -> proto::Tasks {
