@@ -38,3 +38,21 @@ def test_a_deletion_is_handed_over_although_the_client_has_seen_a_later_value(al
     assert isinstance(deletion, rille.Deletion)
     assert isinstance(value, rille.Record)
     assert value.payload == b"latest"
+
+
+def test_no_origins_value_is_handed_over_below_a_deletion_that_the_client_has_seen(
+    stopped: list[Node],
+) -> None:
+    lander, rover, _ = stopped
+    lander.start()
+    lander.client.write("map.coarse", "a", b"wrong")
+    lander.kill()
+    rover.start()
+    rover.client.delete("map.coarse", "a")
+    rover.kill()
+    lander.start()
+    with rille.Client(lander.directory) as mirror:
+        mirror.restore_floors(rover.client.save_floors())
+        assert not list(mirror.subscribe("map.coarse", follow=False))
+        mirror.forget_floors("map.coarse")
+        assert list(mirror.subscribe("map.coarse", follow=False))

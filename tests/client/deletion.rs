@@ -66,3 +66,22 @@ async fn a_deletion_is_handed_over_although_the_client_has_seen_a_later_value() 
     assert!(matches!(tiles.next().await.unwrap(), Some(Event::Deletion(_))));
     assert!(matches!(tiles.next().await.unwrap(), Some(Event::Record(tile)) if tile.payload == "latest"));
 }
+
+#[tokio::test]
+async fn no_origins_value_is_handed_over_below_a_deletion_that_the_client_has_seen() {
+    let (_team, [mut lander, mut rover, _]) = team::stopped();
+    lander.start();
+    lander.client().write("map.coarse", "3/4", "wrong").await.unwrap();
+    lander.kill();
+    rover.start();
+    let (deleter, mirror) = (rover.client(), lander.client());
+    deleter.delete("map.coarse", "3/4").await.unwrap();
+    rover.kill();
+    lander.start();
+    mirror.restore_floors(&deleter.save_floors()).unwrap();
+    let first =
+        async || mirror.replay(["map.coarse"], Start::beginning()).await.unwrap().next().await.unwrap();
+    assert_eq!(first().await, None);
+    mirror.forget_floors("map.coarse", "");
+    assert!(first().await.is_some());
+}

@@ -16,6 +16,8 @@ pub(crate) struct Floors {
     /// Each name once. A team has few.
     origins: Vec<String>,
     kinds: BTreeMap<String, BTreeMap<Box<str>, Box<[Seen]>>>,
+    /// For each type and key, the highest deletion seen, which is a floor for every origin.
+    deletions: BTreeMap<String, BTreeMap<String, u64>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +30,9 @@ struct Seen {
 impl Floors {
     /// Notes a version. Returns false if it is below the floor.
     pub fn raise(&mut self, kind: &str, key: &str, origin: &str, version: u64) -> bool {
+        if self.deletions.get(kind).and_then(|keys| keys.get(key)).is_some_and(|deleted| version < *deleted) {
+            return false;
+        }
         let origin = self.origins.iter().position(|name| name == origin).unwrap_or_else(|| {
             self.origins.push(origin.to_owned());
             self.origins.len() - 1
@@ -44,6 +49,16 @@ impl Floors {
             None => *versions = [versions, &[new][..]].concat().into(),
         }
         true
+    }
+
+    pub fn note_deletion(&mut self, kind: &str, key: &str, origin: &str, version: u64) {
+        self.raise(kind, key, origin, version);
+        self.bar(kind, key, version);
+    }
+
+    fn bar(&mut self, kind: &str, key: &str, version: u64) {
+        let deleted = entry(entry(&mut self.deletions, kind), key);
+        *deleted = version.max(*deleted);
     }
 
     pub fn has_any(&self, kind: &str) -> bool {
@@ -82,6 +97,9 @@ impl Floors {
         if let Some(keys) = self.kinds.get_mut(kind) {
             keys.retain(|key, _| !key.starts_with(prefix));
         }
+        if let Some(keys) = self.deletions.get_mut(kind) {
+            keys.retain(|key, _| !key.starts_with(prefix));
+        }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -89,13 +107,24 @@ impl Floors {
         for (kind, keys) in &self.kinds {
             floors.extend(keys.iter().flat_map(|(key, versions)| self.messages(kind, key, versions)));
         }
-        saved::FLOORS.encode(&proto::Floors { floors })
+        let mut deletions = Vec::new();
+        for (kind, keys) in &self.deletions {
+            deletions.extend(keys.iter().map(|(key, &version)| Floor {
+                kind: kind.clone(),
+                key: key.clone(),
+                origin: String::new(),
+                version,
+            }));
+        }
+        saved::FLOORS.encode(&proto::Floors { floors, deletions })
     }
 
     pub fn restore(&mut self, bytes: &[u8]) -> Result<()> {
-        for floor in saved::FLOORS.decode::<proto::Floors>(bytes)?.floors {
+        let proto::Floors { floors, deletions } = saved::FLOORS.decode(bytes)?;
+        for floor in floors {
             self.raise(&floor.kind, &floor.key, &floor.origin, floor.version);
         }
+        deletions.iter().for_each(|floor| self.bar(&floor.kind, &floor.key, floor.version));
         Ok(())
     }
 

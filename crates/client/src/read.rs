@@ -60,7 +60,7 @@ impl Client {
         }
         for deletion in values.deletions {
             let Deletion { id, key, version } = deletion.try_into()?;
-            floors.raise(&id.kind, &key, &id.origin, version);
+            floors.note_deletion(&id.kind, &key, &id.origin, version);
         }
         records.retain(|record| !record.is_expired());
         Ok(Values { records, in_step: values.in_step })

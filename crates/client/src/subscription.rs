@@ -140,7 +140,12 @@ impl Subscription {
             self.token.advance(&place, &replaces, record.as_ref().map_or(0, |record| record.version));
             if let Some(deletion) = deletion.map(Deletion::try_from).transpose()? {
                 // Even below its origin's floor it removes the values of others.
-                self.client.floors().raise(&place.kind, &deletion.key, &place.origin, deletion.version);
+                self.client.floors().note_deletion(
+                    &place.kind,
+                    &deletion.key,
+                    &place.origin,
+                    deletion.version,
+                );
                 return Ok(Some(Event::Deletion(deletion)));
             }
             match record {

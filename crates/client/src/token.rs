@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use crate::{Result, proto, saved};
 
-/// How far a subscriber has read. It stays exact on any node's disk, old or empty.
+/// How far a subscriber has read. It holds on any node's disk, old or empty. After a disk fault, or on another node,
+/// the current values of `latest` types that are not time-sensitive come once more.
 ///
 /// Store it in the same transaction as the results of the records that it has passed, and each record is
 /// processed exactly once, whoever crashes. The default token is the beginning.

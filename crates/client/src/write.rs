@@ -64,7 +64,7 @@ impl Client {
             self.connection.call(Repeat::Never, |mut node| async move { node.delete(request.clone()).await });
         let proto::Receipt { id, key, version, .. } = delete.await?;
         let id = id.ok_or(Error::BadAnswer("receipt"))?;
-        self.floors().raise(kind, &key, &id.origin, version);
+        self.floors().note_deletion(kind, &key, &id.origin, version);
         Ok(Receipt { id, key, version })
     }
 

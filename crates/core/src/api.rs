@@ -127,7 +127,7 @@ pub struct Values {
     pub in_step: bool,
 }
 
-/// How far a subscriber has read. It stays exact on any node's disk, old or empty.
+/// How far a subscriber has read. It holds on any node's disk, old or empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Token(pub BTreeMap<(TypeId, NodeId, BootId), Mark>);
 

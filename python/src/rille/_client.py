@@ -52,7 +52,7 @@ class AsyncClient:
         """Deletes a key of a `latest` type that is not time-sensitive, whoever wrote it."""
         request = proto.DeleteRequest(kind=kind, key=key, after=self._floors.highest(kind, key))
         reply = await self._connection.call("Delete", request, proto.Receipt, once=True)
-        self._floors.lift(kind, key, reply.id.origin, reply.version)
+        self._floors.note_deletion(kind, key, reply.id.origin, reply.version)
         return Receipt(id_from(reply.id), key, reply.version)
 
     async def wait_replicated(self, receipt: Receipt, *, timeout: float | None = None) -> bool:
@@ -235,7 +235,7 @@ class AsyncClient:
 
     def _lift_floors(self, seen: Iterable[proto.Record], deletions: Iterable[proto.Deletion]) -> None:
         for deletion in deletions:
-            self._floors.lift(deletion.id.kind, deletion.key, deletion.id.origin, deletion.version)
+            self._floors.note_deletion(deletion.id.kind, deletion.key, deletion.id.origin, deletion.version)
         for value in seen:
             if value.policy == proto.POLICY_LATEST:
                 self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)

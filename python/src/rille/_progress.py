@@ -78,6 +78,8 @@ class Floors:
         self._versions: defaultdict[str, defaultdict[str, dict[str, int]]] = defaultdict(
             lambda: defaultdict(dict)
         )
+        # By type and key, the highest deletion seen, which is a floor for every origin.
+        self._deletions: defaultdict[str, dict[str, int]] = defaultdict(dict)
         self._sorted: defaultdict[str, SortedList[str]] = defaultdict(SortedList)
         # Keys that `_sorted` may lack. Sorting costs more than all the rest, and a writer never needs it.
         self._unsorted: defaultdict[str, list[str]] = defaultdict(list)
@@ -85,6 +87,8 @@ class Floors:
     def lift(self, kind: str, key: str, origin: str, version: int) -> bool:
         """Notes a version. Returns False if it is below the floor."""
         with self._lock:
+            if version < self._deletions[kind].get(key, 0):
+                return False
             versions = self._versions[kind][origin]
             floor = versions.get(key)
             if floor is None:
@@ -93,6 +97,14 @@ class Floors:
                 return False
             versions[key] = version
             return True
+
+    def note_deletion(self, kind: str, key: str, origin: str, version: int) -> None:
+        self.lift(kind, key, origin, version)
+        self._bar(kind, key, version)
+
+    def _bar(self, kind: str, key: str, version: int) -> None:
+        with self._lock:
+            self._deletions[kind][key] = max(version, self._deletions[kind].get(key, 0))
 
     def has_any(self, kind: str) -> bool:
         with self._lock:
@@ -129,17 +141,26 @@ class Floors:
         with self._lock:
             for key in list(self._with_prefix(kind, prefix, "")):
                 self._sorted[kind].remove(key)
+                self._deletions[kind].pop(key, None)
                 for versions in self._versions[kind].values():
                     versions.pop(key, None)
 
     def to_bytes(self) -> bytes:
         with self._lock:
             floors = [floor for kind in self._versions for floor in self._messages(kind, self._keys(kind))]
-        return _FLOORS_TAG + proto.Floors(floors=floors).SerializeToString()
+            deletions = [
+                proto.Floor(kind=kind, key=key, version=version)
+                for kind, keys in self._deletions.items()
+                for key, version in sorted(keys.items())
+            ]
+        return _FLOORS_TAG + proto.Floors(floors=floors, deletions=deletions).SerializeToString()
 
     def restore(self, saved: bytes) -> None:
-        for floor in _decode(saved, _FLOORS_TAG, proto.Floors, "a set of floors").floors:
+        stored = _decode(saved, _FLOORS_TAG, proto.Floors, "a set of floors")
+        for floor in stored.floors:
             self.lift(floor.kind, floor.key, floor.origin, floor.version)
+        for floor in stored.deletions:
+            self._bar(floor.kind, floor.key, floor.version)
 
     def _keys(self, kind: str) -> "SortedList[str]":
         keys = self._sorted[kind]

@@ -159,7 +159,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                     return Gap(place)
                 deletion = deletion_from(event.deletion)
                 # Even below its origin's floor it removes the values of others.
-                self._floors.lift(place.kind, deletion.key, place.origin, deletion.version)
+                self._floors.note_deletion(place.kind, deletion.key, place.origin, deletion.version)
                 return deletion
             if version == 0:
                 return bulk_record_from(place, message)

@@ -58,11 +58,13 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
     let kinds: BTreeSet<_> = new.0.keys().map(|(kind, ..)| *kind).collect();
     let mut merged = new.clone();
     for (place, (key, mark)) in old.places().zip(&old.0) {
-        let incarnation = |token| stamps::incarnation_of(store, token, place.kind);
+        let disk = |token| stamps::disk_of(store, token, place.kind);
         let stays = match streams.get(&(place.kind, place.origin)) {
             _ if !kinds.contains(&place.kind) => true,
-            _ if store.schema.is_bulk_latest(place.kind) && incarnation(old) != incarnation(new) => false,
-            _ if stamps::is_stamp(place.boot) => !new.0.contains_key(key),
+            _ if store.schema.is_bulk_latest(place.kind) && disk(old) != disk(new) => false,
+            _ if stamps::is_stamp(place.boot) => {
+                !new.places().any(|new| new.kind == place.kind && stamps::is_stamp(new.boot))
+            }
             None => true,
             Some(_) if store.schema.is_urgent(place.kind) => {
                 new.0.get(key).is_some_and(|new| (new.seq, new.version) < (mark.seq, mark.version))

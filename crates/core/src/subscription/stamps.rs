@@ -4,9 +4,10 @@
 //! cursor that is moved to it knows its types, even those that have no record yet.
 //!
 //! A place in a `latest` stream stands for all the values before it, also those that were skipped for a successor or a
-//! deletion. A disk fault can take that successor. So such places count only in their own incarnation.
+//! deletion. A disk fault can take that successor, and another node may never have had it. So such places count only
+//! on their own node, in their own incarnation.
 
-use rille_types::{BootId, TypeId};
+use rille_types::{BootId, NodeId, TypeId};
 
 use crate::store::Store;
 use crate::{Mark, Token};
@@ -17,17 +18,20 @@ pub fn is_stamp(boot: BootId) -> bool {
     boot == STAMP
 }
 
-/// The incarnation in which a token has read a type. Tokens of version 0.4.0 have the first.
-pub fn incarnation_of(store: &Store, token: &Token, kind: TypeId) -> u64 {
-    token.0.get(&(kind, store.me, STAMP)).map_or(0, |stamp| stamp.seq)
+/// The node and the incarnation in which a token has read a type. Tokens of version 0.4.0 count as of this node's first.
+pub fn disk_of(store: &Store, token: &Token, kind: TypeId) -> (NodeId, u64) {
+    let mut marks = token.0.range((kind, NodeId(0), STAMP)..).take_while(|((of, ..), _)| *of == kind);
+    marks
+        .find(|((.., boot), _)| is_stamp(*boot))
+        .map_or((store.me, 0), |((_, node, _), stamp)| (*node, stamp.seq))
 }
 
-/// Takes out the places that a disk fault has made unsafe, and stamps the token for `kinds`.
+/// Takes out the places that do not count on this disk, and stamps the token for `kinds`.
 pub fn renew(store: &Store, token: &mut Token, kinds: &[TypeId]) {
     let incarnation = store.incarnation();
     for &kind in kinds {
         let is_unsafe =
-            store.schema.is_bulk_latest(kind) && incarnation_of(store, token, kind) != incarnation;
+            store.schema.is_bulk_latest(kind) && disk_of(store, token, kind) != (store.me, incarnation);
         token.0.retain(|&(of, _, boot), _| of != kind || !is_unsafe && !is_stamp(boot));
         token.0.insert((kind, store.me, STAMP), Mark { seq: incarnation, version: 0 });
     }

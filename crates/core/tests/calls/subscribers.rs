@@ -18,16 +18,17 @@ struct Mirror {
     /// If it has one, it goes on from this named cursor.
     cursor: Option<&'static str>,
     floors: Vec<Floor>,
+    node: usize,
 }
 
 impl Mirror {
-    /// Subscribes on node 0, takes one event and stops.
+    /// Subscribes, takes one event and stops.
     fn step(&mut self, team: &mut Script) -> Option<Event> {
         let start = self.cursor.map_or(Start::Token(self.token.clone()), |name| Start::Cursor(name.into()));
         let request = Subscribe { kinds: vec![LATEST], start, floors: self.floors.clone() };
-        let (subscription, token) = team.nodes[0].subscribe(team.now, request).unwrap();
-        let event = team.nodes[0].next_event(team.now, subscription);
-        team.nodes[0].unsubscribe(subscription);
+        let (subscription, token) = team.nodes[self.node].subscribe(team.now, request).unwrap();
+        let event = team.nodes[self.node].next_event(team.now, subscription);
+        team.nodes[self.node].unsubscribe(subscription);
         self.token = token;
         event.iter().for_each(|event| self.apply(event));
         self.acknowledge(team);
@@ -36,7 +37,7 @@ impl Mirror {
 
     fn acknowledge(&self, team: &mut Script) {
         if let Some(name) = self.cursor {
-            team.nodes[0].set_cursor(team.now, name, Some(&self.token)).unwrap();
+            team.nodes[self.node].set_cursor(team.now, name, Some(&self.token)).unwrap();
         }
     }
 
@@ -59,7 +60,7 @@ impl Mirror {
         assert!(events.len() < 1000, "it does not move on");
         let keys = Keys::Prefix { prefix: String::new(), from: None };
         let read = Read { kind: LATEST, keys, each_origin: true, floors: Vec::new() };
-        let records = team.nodes[0].read(team.now, &read).unwrap().records.into_iter();
+        let records = team.nodes[self.node].read(team.now, &read).unwrap().records.into_iter();
         let scan: BTreeMap<_, _> =
             records.map(|value| ((value.key, value.id.origin), value.version)).collect();
         assert_eq!((&self.in_order, &self.by_version), (&scan, &scan));
@@ -158,6 +159,30 @@ fn a_subscriber_gets_the_values_that_a_restore_has_made_current_again() {
             team.restart(0);
             assert_eq!(mirror.finish(&mut team), [], "the values come again only once");
         }
+    }
+}
+
+#[test]
+fn a_deletion_comes_again_if_a_disk_that_lacked_it_has_given_what_it_deleted() {
+    for node in [0, 2] {
+        let (mut team, mut mirror) = (Script::new(3, None), Mirror::default());
+        write(&mut team, 2, "key");
+        team.run(3);
+        team.in_range[2] = false;
+        delete(&mut team, 1, "key");
+        team.run(3);
+        mirror.finish(&mut team);
+        team.in_range = vec![node == 0, false, true];
+        if node == 0 {
+            team.replace_disk(0, SimDisk::new(9));
+        }
+        team.run(10);
+        mirror.node = node;
+        mirror.finish(&mut team);
+        team.in_range.fill(true);
+        team.run(10);
+        mirror.finish(&mut team);
+        assert!(mirror.by_version.is_empty());
     }
 }
 

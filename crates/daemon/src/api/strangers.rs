@@ -6,7 +6,7 @@
 
 use rille_client::proto::{self, subscribe_request::Start};
 use rille_core::Refusal;
-use rille_types::MAX_NAME_BYTES;
+use rille_types::{MAX_NAME_BYTES, Policy, TypeDef};
 use tonic::Result;
 
 use super::replies;
@@ -36,7 +36,13 @@ pub fn take_marks(shared: &Shared, token: &mut proto::Token) -> Vec<proto::Mark>
 pub fn take_from(shared: &Shared, request: &mut proto::SubscribeRequest) -> Vec<proto::Mark> {
     request.floors.retain(|floor| !may_join(shared, &floor.origin));
     match &mut request.start {
-        Some(Start::Token(token)) => take_marks(shared, token),
+        Some(Start::Token(token)) => {
+            // A place in a `latest` stream counts only on the disk that gave it out, which knew the stream's origin.
+            let counts = |def: &TypeDef| def.policy != Policy::Latest || def.limits.is_some();
+            let mut marks = take_marks(shared, token);
+            marks.retain(|mark| shared.team().types.iter().any(|def| def.name == mark.kind && counts(def)));
+            marks
+        }
         _ => Vec::new(),
     }
 }
