@@ -187,7 +187,6 @@ impl Node {
         pages.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()
     }
 
-    #[allow(dead_code, reason = "the benchmarks use it")]
     pub fn peak_bytes(&self) -> usize {
         let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
         let kibibytes = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();

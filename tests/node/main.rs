@@ -8,4 +8,5 @@ mod hosts;
 mod init;
 mod lifecycle;
 mod network;
+mod requests;
 mod restore;

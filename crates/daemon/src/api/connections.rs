@@ -141,7 +141,7 @@ impl Server {
         if !is_admitted && method != Some("GetStatus") {
             return Err(Status::resource_exhausted(self.shared.connections.complaint()));
         }
-        let mut inbox = Inbox::new(body, self.limits.clone());
+        let mut inbox = Inbox::new(method.unwrap_or_default(), body, self.limits.clone());
         let (message, _admission) = if matches!(method, Some("Write" | "WriteStream")) {
             // Writes are decoded where they lie, without a copy in tonic's buffer. Tonic gets an empty message.
             head.extensions.insert(Parcel::new(inbox));

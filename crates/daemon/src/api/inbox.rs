@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tonic::{Result, Status};
 
 use super::allowance::{Allowance, Share};
+use super::census;
 
 /// A flag for compression, and the length.
 pub const PREFIX_BYTES: usize = 5;
@@ -69,15 +70,25 @@ pub struct Admission {
 
 /// The messages of one call.
 pub struct Inbox {
+    method: String,
     body: Incoming,
     /// Received, and not yet part of a message.
     unread: Bytes,
+    /// What is still to come of a message that has been refused.
+    refused_bytes: usize,
+    /// Whether the call itself has failed, and not just one of its messages.
+    is_broken: bool,
     limits: Limits,
 }
 
 impl Inbox {
-    pub fn new(body: Incoming, limits: Limits) -> Self {
-        Self { body, unread: Bytes::new(), limits }
+    pub fn new(method: &str, body: Incoming, limits: Limits) -> Self {
+        Self { method: method.into(), body, unread: Bytes::new(), refused_bytes: 0, is_broken: false, limits }
+    }
+
+    /// Whether more messages may follow the last error.
+    pub fn can_go_on(&self) -> bool {
+        !self.is_broken
     }
 
     /// The next message, decoded, or `None` at the end.
@@ -89,6 +100,13 @@ impl Inbox {
 
     /// The next message with its prefix, or `None` at the end.
     pub async fn next(&mut self) -> Result<Option<(Bytes, Admission)>> {
+        self.is_broken = true;
+        while self.refused_bytes > 0 {
+            if !self.fill().await? {
+                return Ok(None);
+            }
+            self.refused_bytes -= self.unread.split_to(self.unread.len().min(self.refused_bytes)).len();
+        }
         let mut message = BytesMut::new();
         while message.len() < PREFIX_BYTES {
             if !self.read_towards(PREFIX_BYTES, &mut message).await? {
@@ -99,29 +117,48 @@ impl Inbox {
             return Err(Status::unimplemented("the node takes no compressed requests"));
         }
         let length = (&message[1..]).get_u32() as usize;
-        let (admission, large) = (self.limits.admit(length).await?, self.limits.large.clone());
+        let admission = self.limits.admit(length).await.map_err(|refusal| self.refuse(length, refusal))?;
+        let large = self.limits.large.clone();
         message.reserve(length);
         while message.len() < PREFIX_BYTES + length {
             let step = self.read_towards(PREFIX_BYTES + length, &mut message);
             let read =
                 if admission.large.is_some() { large.unless_stalled(step).await } else { Some(step.await) };
-            let stalled =
-                || Status::resource_exhausted("the client stopped sending while others waited for the node");
-            if !read.ok_or_else(stalled)?? {
+            let Some(read) = read else {
+                let cause = "the client stopped sending while others waited for the node";
+                return Err(
+                    self.refuse(PREFIX_BYTES + length - message.len(), Status::resource_exhausted(cause))
+                );
+            };
+            if !read? {
                 return Err(cut_short());
             }
         }
+        self.is_broken = false;
+        census::check(&self.method, &message[PREFIX_BYTES..])?;
         Ok(Some((message.freeze(), admission)))
+    }
+
+    /// Has the rest of a message passed over.
+    fn refuse(&mut self, rest: usize, refusal: Status) -> Status {
+        (self.refused_bytes, self.is_broken) = (rest, false);
+        refusal
     }
 
     /// Adds to `message` without passing `length`. False at the end of the call.
     async fn read_towards(&mut self, length: usize, message: &mut BytesMut) -> Result<bool> {
+        let is_open = self.fill().await?;
+        message.extend_from_slice(&self.unread.split_to(self.unread.len().min(length - message.len())));
+        Ok(is_open)
+    }
+
+    /// Waits for the next frame, if nothing is unread. False at the end of the call.
+    async fn fill(&mut self) -> Result<bool> {
         if self.unread.is_empty() {
             let Some(frame) = self.body.frame().await else { return Ok(false) };
             self.unread =
                 frame.map_err(|error| Status::from_error(error.into()))?.into_data().unwrap_or_default();
         }
-        message.extend_from_slice(&self.unread.split_to(self.unread.len().min(length - message.len())));
         Ok(true)
     }
 }

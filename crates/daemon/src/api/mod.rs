@@ -5,6 +5,7 @@
 
 mod allowance;
 mod calls;
+mod census;
 mod connections;
 mod inbox;
 mod listener;

@@ -1,5 +1,7 @@
 //! From the API's messages, which use names, to the node's values, which use numbers.
 
+use std::collections::BTreeSet;
+
 use rille_claims::Change;
 use rille_client::proto::{self, subscribe_request};
 use rille_core::{Floor, Keys, Mark, Read, Receipt, RecordId, Start, Subscribe, Token, Write};
@@ -107,8 +109,8 @@ pub fn subscribe(team: &Team, request: proto::SubscribeRequest) -> Result<Subscr
         Some(subscribe_request::Start::Cursor(name)) => Start::Cursor(name),
         Some(subscribe_request::Start::Now(_)) => Start::Now,
     };
-    let kinds = request.kinds.iter().map(|name| kind(team, name)).collect::<Result<_>>()?;
-    Ok(Subscribe { kinds, start, floors: floors(team, request.floors)? })
+    let kinds: BTreeSet<_> = request.kinds.iter().map(|name| kind(team, name)).collect::<Result<_>>()?;
+    Ok(Subscribe { kinds: kinds.into_iter().collect(), start, floors: floors(team, request.floors)? })
 }
 
 /// A stored token may name a type that has since left the team file. Those marks are skipped.

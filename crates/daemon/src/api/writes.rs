@@ -19,6 +19,8 @@ use crate::shared::Shared;
 /// Bulk bytes that may be accepted and not yet saved; a larger write goes alone. This bounds memory, and the
 /// size of the commit that a pose may have to wait for.
 const UNSAVED_BYTES: usize = 4 << 20;
+/// The bulk bytes that pass those with a time-sensitive record of their batch. So much joins any commit.
+const COMPANION_BYTES: usize = 64 << 10;
 /// What a record costs beside its payload, roughly.
 const RECORD_OVERHEAD_BYTES: usize = 128;
 /// With the longest names and keys, the receipts of this many records still fit in one reply.
@@ -76,12 +78,16 @@ impl Writer {
         queue: mpsc::UnboundedSender<(Submitted, Option<OwnedSemaphorePermit>)>,
     ) -> Result<()> {
         let unanswered = Arc::new(Semaphore::new(UNANSWERED_RECORDS));
-        while let Some((request, admission)) = requests.next_decoded().await? {
-            let records = requests::record_count(&request).clamp(1, UNANSWERED_RECORDS);
-            let submitted = self.submit(boot, request).await;
-            // Before the wait for a client that may never read.
-            drop(admission);
-            let _ = queue.send((submitted, take(&unanswered, records).await));
+        while let Some(next) = requests.next_decoded().await.transpose() {
+            // The admission ends here, before the wait for a client that may never read.
+            let (records, submitted) = match next {
+                Ok((request, _admission)) => {
+                    (requests::record_count(&request), self.submit(boot, request).await)
+                }
+                Err(refusal) if requests.can_go_on() => (0, Err(refusal)),
+                Err(error) => return Err(error),
+            };
+            let _ = queue.send((submitted, take(&unanswered, records.clamp(1, UNANSWERED_RECORDS)).await));
         }
         Ok(())
     }
@@ -112,12 +118,14 @@ impl Writer {
         })?
     }
 
-    /// Time-sensitive records do not count: they have budgets of their own, and must not wait.
+    /// Time-sensitive records do not count: they have budgets of their own, and must not wait. So a little that comes
+    /// along with one does not count either.
     fn bulk_bytes(&self, records: &[Write]) -> usize {
         let types = &self.shared.team().types;
-        let bulk =
-            records.iter().filter(|record| types[record.kind.index()].urgency != Urgency::TimeSensitive);
-        bulk.map(|record| record.payload.len() + record.key.len() + RECORD_OVERHEAD_BYTES).sum()
+        let is_bulk = |record: &&Write| types[record.kind.index()].urgency != Urgency::TimeSensitive;
+        let bulk = records.iter().filter(is_bulk);
+        let bytes = bulk.map(|record| record.payload.len() + record.key.len() + RECORD_OVERHEAD_BYTES).sum();
+        if bytes <= COMPANION_BYTES && !records.iter().all(|record| is_bulk(&record)) { 0 } else { bytes }
     }
 
     async fn saved(&self, submitted: Submitted) -> Result<WriteReply> {
@@ -144,6 +152,37 @@ fn stream_reply(saved: Result<WriteReply>) -> Result<WriteStreamReply> {
             let refusal =
                 proto::Refusal { code: refused.code().into(), message: refused.message().to_owned() };
             Ok(WriteStreamReply { refusal: Some(refusal), ..Default::default() })
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rille_types::{NodeDir, NodeId, TeamKey};
+
+    use super::*;
+    use crate::clock::Clock;
+    use crate::directory::{Identity, create_node};
+
+    #[tokio::test]
+    async fn a_warning_takes_a_small_record_past_the_writes_that_wait_for_the_disk() {
+        let scratch = tempfile::tempdir().unwrap();
+        let dir = NodeDir::new(scratch.path());
+        let team = "format = 1\nname = 'test'\nnode = [{ name = 'a' }, { name = 'b' }]\ntype = [\
+            { name = 'warning', policy = 'all', urgency = 'time-sensitive', expiry = '2s' },\
+            { name = 'finding', policy = 'all', urgency = 'key', compress = false }]";
+        create_node(&dir, team, &TeamKey([7; 32]), NodeId(0)).unwrap();
+        let shared =
+            Arc::new(Shared::new(Identity::read(&dir).unwrap(), dir, Clock::start(Default::default())));
+        shared.start_boot().await.unwrap();
+
+        let (writer, boot) = (Writer::new(shared.clone()), shared.boot_id().ok().unwrap());
+        let _unsaved = take(&writer.room, UNSAVED_BYTES).await;
+        let record = |kind: &&str| proto::NewRecord { kind: (*kind).into(), ..Default::default() };
+        for (kinds, passes) in [(&["warning", "finding"][..], true), (&["finding"], false)] {
+            let request = WriteRequest { records: kinds.iter().map(record).collect(), ..Default::default() };
+            let submitted = tokio::time::timeout(Duration::ZERO, writer.submit(boot, request)).await;
+            assert_eq!(submitted.is_ok(), passes, "{kinds:?}");
         }
     }
 }
