@@ -56,19 +56,29 @@ async def warn(client: rille.AsyncClient, text: str) -> None:
     )
 
 
-async def survey(client: rille.AsyncClient) -> None:
+async def saved_finding(client: rille.AsyncClient, name: str, site: str) -> rille.Receipt | None:
+    """The finding that this rover saved before a crash, if any. Writing it again would deliver it twice."""
+    async with await client.subscribe("finding", follow=False) as findings:
+        async for event in findings:
+            if isinstance(event, rille.Record) and (event.id.origin, event.key) == (name, site):
+                return rille.Receipt(event.id, event.key, event.version)
+    return None
+
+
+async def survey(client: rille.AsyncClient, name: str) -> None:
     """Maps each site that no other rover has taken. A site that it held before a crash is granted again."""
     for site in SITES:
         grant = await client.claim(site)
         if not isinstance(grant, rille.Granted):
             print(f"leaving {site}: {grant}")
             continue
-        tiles = [(kind, site, os.urandom(size)) for kind, size in TILE_BYTES.items()]
-        receipts = await client.write_batch(
-            [*tiles, ("finding", site, f"basalt, grant {grant.fence}".encode())]
-        )
+        finding = await saved_finding(client, name, site)
+        if finding is None:
+            tiles = [(kind, site, os.urandom(size)) for kind, size in TILE_BYTES.items()]
+            report = f"basalt, grant {grant.fence}".encode()
+            *_, finding = await client.write_batch([*tiles, ("finding", site, report)])
         # Once the site is complete nobody will survey it again, so first get the finding off this rover.
-        await client.wait_replicated(receipts[-1])
+        await client.wait_replicated(finding)
         if await client.complete(site):
             print(f"completed {site}")
 
@@ -101,7 +111,7 @@ async def main(node: Path, linger: float) -> None:
     async with rille.AsyncClient(node) as client:
         name = (await client.status()).node
         background = asyncio.gather(drive(client, name), watch_teammates(client, last_poses))
-        await asyncio.gather(survey(client), collect_findings(client, ledger))
+        await asyncio.gather(survey(client, name), collect_findings(client, ledger))
         await warn(client, f"{name} is reversing")
         await asyncio.sleep(linger)
         background.cancel()

@@ -7,7 +7,7 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rille_client::{Client, Event, NewRecord, Outcome, Start, Token};
+use rille_client::{Client, Event, NewRecord, Outcome, Receipt, Record, Start, Token};
 
 const SITE: &str = "skylight";
 
@@ -22,21 +22,38 @@ async fn main() -> Result<()> {
     println!("warning: {:?}", client.wait_replicated(&warning).await?);
 
     match client.claim(SITE).await? {
-        Outcome::Granted { .. } => survey(&client).await?,
+        Outcome::Granted { .. } => survey(&client, &name).await?,
         outcome => println!("leaving {SITE}: {outcome:?}"),
     }
     println!("findings: {}", count_findings(&client, &node.join("rover.count")).await?);
     Ok(())
 }
 
-async fn survey(client: &Client) -> Result<()> {
+async fn survey(client: &Client, name: &str) -> Result<()> {
     let tiles = [("map.coarse", 500), ("map.medium", 2_000), ("map.fine", 8_000)];
     client.write_batch(tiles.map(|(kind, size)| NewRecord::new(kind, SITE, vec![0; size]))).await?;
     // Once the site is complete nobody will survey it again, so first get the finding off this rover.
-    let finding = client.write("finding", SITE, "basalt, 12 m wide").await?;
+    let finding = match saved_finding(client, name).await? {
+        Some(saved) => saved,
+        None => client.write("finding", SITE, "basalt, 12 m wide").await?,
+    };
     client.wait_replicated(&finding).await?;
     println!("completing {SITE}: {:?}", client.complete(SITE).await?);
     Ok(())
+}
+
+/// The finding that this rover saved before a crash, if any. Writing it again would deliver it twice.
+async fn saved_finding(client: &Client, name: &str) -> Result<Option<Receipt>> {
+    let mut findings = client.replay(["finding"], Start::beginning()).await?;
+    while let Some(event) = findings.next().await? {
+        if let Event::Record(Record { id, key, version, .. }) = event
+            && id.origin == name
+            && key == SITE
+        {
+            return Ok(Some(Receipt { id, key, version }));
+        }
+    }
+    Ok(None)
 }
 
 /// Counts each finding exactly once over all runs, because the count and the token are stored together.

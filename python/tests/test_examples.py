@@ -45,6 +45,19 @@ def test_rust_rover_counts_its_finding_once_and_python_reads_its_token(team: lis
     assert isinstance(event, rille.Record) and event.id == receipt.id
 
 
+@pytest.mark.parametrize(("site", "count"), [("site-0", 4), ("skylight", 1)])
+def test_a_rover_that_was_killed_after_saving_a_finding_counts_it_once(
+    team: list[Node], site: str, count: int
+) -> None:
+    node = team[1]
+    assert node.client.claim(site, timeout=LONG)
+    node.client.write("finding", site, b"basalt")
+    rover = (
+        [BINARY.parent / "examples/rover"] if count == 1 else [Path(sys.executable), EXAMPLES / "rover.py"]
+    )
+    assert f"findings: {count}" in run(*rover, node.directory)
+
+
 @pytest.mark.skipif(not shutil.which("grpc_cpp_plugin"), reason="needs the packages in examples/cpp/Makefile")
 def test_cpp_client(team: list[Node]) -> None:
     run("make", "-j3", "-C", EXAMPLES / "cpp")
