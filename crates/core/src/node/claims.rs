@@ -17,6 +17,7 @@ use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
 use crate::store::{Section, Store};
 use crate::subscription::{Floors, RunCursor, cursors};
+use crate::tempo::Class;
 use crate::{CallId, Deferred, Notice, Refusal, Token};
 
 pub struct ClaimsHost {
@@ -90,7 +91,9 @@ impl Node {
                 let (from, boot) = (event.place.origin, event.place.boot);
                 match pieces.join(&event) {
                     // The token stays before it, so that a restart reads it again from its start.
-                    Mail::Unfinished => continue,
+                    Mail::Unfinished if self.store.has_room(Class::Key) => continue,
+                    // Its pieces can then be pruned, and a restart asks for a snapshot.
+                    Mail::Unfinished => {}
                     _ if (from, boot) == (self.store.me, self.store.boot) => {}
                     Mail::Message(message) => machine.receive(now, from, boot, &message),
                     Mail::Missed => machine.missed(now, from),

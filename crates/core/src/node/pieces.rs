@@ -1,13 +1,15 @@
-//! Carries a claim message that is larger than a record, as a snapshot of very many tasks is.
+//! Carries a large claim message, as a snapshot of many tasks is, in records that can be pruned one by one.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rille_types::{BootId, MAX_RECORD_BYTES, NodeId};
+use rille_types::{BootId, NodeId};
 
 use crate::Event;
 use crate::store::payload::Payload;
 use crate::store::record::Content;
+
+const PIECE_BYTES: usize = 8 << 10;
 
 /// The keys of the records. A message that fits in one has no key.
 const WHOLE: &str = "";
@@ -17,7 +19,7 @@ const LAST: &str = "last";
 
 /// The records of a message, in order.
 pub fn cut(message: Bytes) -> impl Iterator<Item = Content> {
-    let count = message.len().div_ceil(MAX_RECORD_BYTES);
+    let count = message.len().div_ceil(PIECE_BYTES);
     (0..count).map(move |index| {
         let key = match (index == 0, index + 1 == count) {
             (true, true) => WHOLE,
@@ -25,8 +27,7 @@ pub fn cut(message: Bytes) -> impl Iterator<Item = Content> {
             (false, false) => MIDDLE,
             (false, true) => LAST,
         };
-        let piece =
-            message.slice(index * MAX_RECORD_BYTES..message.len().min((index + 1) * MAX_RECORD_BYTES));
+        let piece = message.slice(index * PIECE_BYTES..message.len().min((index + 1) * PIECE_BYTES));
         Content { key: key.into(), version: 0, payload: Payload::plain(piece) }
     })
 }
@@ -39,7 +40,7 @@ pub struct Pieces(BTreeMap<(NodeId, BootId), Vec<u8>>);
 pub enum Mail {
     Message(Bytes),
     Unfinished,
-    /// A gap, or a piece of a message that one has broken.
+    /// A gap, or the end of a message that one has broken.
     Missed,
 }
 
@@ -51,6 +52,8 @@ impl Pieces {
             (WHOLE, _) => return Mail::Message(record.payload.clone()),
             (FIRST, _) => Vec::new(),
             (_, Some(start)) => start,
+            // One request for a snapshot is enough.
+            (MIDDLE, None) => return Mail::Unfinished,
             (_, None) => return Mail::Missed,
         };
         message.extend_from_slice(&record.payload);
@@ -91,11 +94,11 @@ mod tests {
     }
 
     #[test]
-    fn a_message_is_cut_only_beyond_the_size_of_a_record() {
+    fn a_message_is_cut_only_beyond_the_size_of_a_piece() {
         let keys = |size| cut(vec![0; size].into()).map(|piece| piece.key).collect::<Vec<_>>();
-        assert_eq!(keys(MAX_RECORD_BYTES), [WHOLE]);
-        assert_eq!(keys(MAX_RECORD_BYTES + 1), [FIRST, LAST]);
-        assert_eq!(keys(2 * MAX_RECORD_BYTES + 1), [FIRST, MIDDLE, LAST]);
+        assert_eq!(keys(PIECE_BYTES), [WHOLE]);
+        assert_eq!(keys(PIECE_BYTES + 1), [FIRST, LAST]);
+        assert_eq!(keys(2 * PIECE_BYTES + 1), [FIRST, MIDDLE, LAST]);
     }
 
     #[test]
@@ -108,6 +111,6 @@ mod tests {
     #[test]
     fn no_message_is_joined_across_a_gap() {
         let events = [Some((FIRST, 1)), None, Some((MIDDLE, 2)), Some((LAST, 3)), Some((WHOLE, 4))];
-        assert_eq!(read(&events.map(|piece| (1, piece))), [None, None, None, Some(vec![4])]);
+        assert_eq!(read(&events.map(|piece| (1, piece))), [None, None, Some(vec![4])]);
     }
 }

@@ -18,6 +18,7 @@ mod carry;
 mod ceiling;
 mod chain;
 mod chains;
+mod claim_room;
 mod current;
 mod deltas;
 pub mod digest;
@@ -93,6 +94,7 @@ pub struct Store {
     pub boot: BootId,
     /// The nodes that are owed nothing any more.
     pub retired: NodeSet,
+    in_range: NodeSet,
     /// `None` for the runs of a type that the team file no longer has.
     runs: Vec<Option<Run>>,
     /// The runs by their first boots, and those that have later ones.

@@ -66,6 +66,7 @@ impl Store {
             me,
             boot,
             retired: NodeSet::EMPTY,
+            in_range: NodeSet::EMPTY,
             runs: Vec::new(),
             by_name: BTreeMap::new(),
             extended: BTreeSet::new(),

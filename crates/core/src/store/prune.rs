@@ -36,7 +36,7 @@ impl Store {
         // What only this node has any use for goes first.
         runs.sort();
         self.obstacles = Obstacles::default();
-        let limit = |store: &Self, no| passed(store, no).min(store.acked_by_all(no)).min(store[no].durable());
+        let limit = |store: &Self, no| passed(store, no).min(store.unowed_end(no)).min(store[no].durable());
         for (shared, no) in runs {
             let run = &self[no];
             let has_freed = match shared {

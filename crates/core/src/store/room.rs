@@ -83,7 +83,9 @@ impl Store {
     /// The offset from which received bytes of a run are refused for want of room, if there is one.
     pub fn limit(&self, no: RunNo) -> Option<u64> {
         let class = Class::of(&self.schema, self[no].name.kind);
-        if self.has_room(class) {
+        if class == Class::Claims {
+            return self.claims_limit(no);
+        } else if self.has_room(class) {
             return None;
         }
         let may_step = self.log.room() + self.step_room() > self.room_kept_from(class) && self[no].rooted;

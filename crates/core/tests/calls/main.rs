@@ -4,6 +4,7 @@ mod aging;
 mod batches;
 mod boots;
 mod budget;
+mod claim_room;
 mod claims;
 mod damage;
 mod deletion;

@@ -37,6 +37,7 @@ impl Node {
     }
 
     pub(in crate::node) fn watch_claims(&mut self, now: Time) {
+        self.store.set_in_range(self.links.neighbours);
         let hears_copy = self.claims.watch.copy_heard.is_some_and(|at| now - at < COPY_HEARD_WITHIN);
         self.claims.machine.suspect_copy(now, hears_copy);
         let missing = match self.claims.machine.obstacle() {

@@ -1,0 +1,72 @@
+//! Claim messages never use up the room that claims need.
+
+use rille_claims::{Outcome, Request};
+use rille_core::Notice;
+use rille_log::SimDisk;
+use rille_types::NodeId;
+
+use crate::team::*;
+
+fn task(number: usize) -> String {
+    format!("{number:.<250}")
+}
+
+/// Makes calls on node 0, all at once. Returns their answers, unless one is missing after a minute.
+fn ask(team: &mut Script, requests: impl IntoIterator<Item = Request>) -> Option<Vec<Outcome>> {
+    let count = requests.into_iter().map(|request| team.nodes[0].claim(team.now, request).unwrap()).count();
+    let mut answers = Vec::new();
+    for _ in 0..30_000 {
+        team.step();
+        answers.extend(team.notices[0].drain(..).filter_map(|notice| match notice {
+            Notice::Claim(_, outcome) => Some(outcome),
+            _ => None,
+        }));
+        if answers.len() == count {
+            return Some(answers);
+        }
+    }
+    None
+}
+
+#[test]
+fn claims_go_on_while_their_messages_are_owed_to_an_absent_node() {
+    for is_retired in [false, true] {
+        let mut team = Script::new(3, BUDGET);
+        team.run(3);
+        team.in_range[2] = false;
+        team.fill(0);
+        for round in 0..20 {
+            for request in [Request::Release, Request::Claim] {
+                assert!(
+                    ask(&mut team, (0..100).map(|number| request(task(number)))).is_some(),
+                    "round {round}"
+                );
+            }
+        }
+        if is_retired {
+            assert_eq!(ask(&mut team, [Request::Retire(NodeId(2))]), Some(vec![Outcome::Done]));
+            continue;
+        }
+        team.in_range.fill(true);
+        team.run(40);
+        assert!(
+            team.nodes[2].tasks().iter().all(|task| task.fence == 20) && team.nodes[2].tasks().len() == 100
+        );
+    }
+}
+
+#[test]
+fn snapshots_that_do_not_fit_together_pass_in_step() {
+    let mut team = Script::new(8, BUDGET);
+    team.run(3);
+    for first in (0..1800).step_by(100) {
+        ask(&mut team, (first..first + 100).map(|number| Request::Claim(task(number)))).unwrap();
+    }
+    team.replace_disk(7, SimDisk::new(9));
+    team.run(60);
+    assert!(team.nodes[7].status(team.now).voting);
+    assert_eq!(
+        ask(&mut team, [Request::Claim("one more".into())]),
+        Some(vec![Outcome::Granted { fence: 1 }])
+    );
+}
