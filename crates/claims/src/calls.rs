@@ -123,7 +123,7 @@ impl Claims {
                 proposal: self.succession.proposal.as_ref(),
                 recovered: self.recovered,
                 retired: self.retired,
-                leaving: self.retirements.proposed(),
+                leaving: self.retirements.leaving(&self.roster),
                 peers: &self.peers,
                 barriers: &mut self.barriers,
             };

@@ -3,6 +3,9 @@
 //! Retirements never conflict and are never undone, so they need no ballots. Whoever hears of one agrees to it, and
 //! it takes effect once a majority has, recovered or not. An agreement can be lost with a disk, so the call is done
 //! only when the next roster has dropped the node (`succession`).
+//!
+//! The one exception keeps two voters. Of retirements that were asked for apart and would leave fewer, some wait until
+//! the team has grown. The next roster settles which.
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -16,6 +19,9 @@ use crate::wire::Item;
 
 /// Stands for the nodes that agree once a majority does, so that it is one under every roster.
 const EVERYBODY: NodeSet = NodeSet(u32::MAX);
+
+/// A team of one could never add a node.
+const LEAST_VOTERS: usize = 2;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Retirements {
@@ -56,7 +62,14 @@ impl Retirements {
         let has_majority = |&node: &NodeId| (self.voters(node) & roster.voters).len() >= roster.majority();
         let decided: NodeSet = (self.proposed() & roster.voters).iter().filter(has_majority).collect();
         decided.iter().for_each(|node| self.agree(node, EVERYBODY));
-        decided | (roster.everyone() - roster.voters)
+        let effective: NodeSet =
+            decided.iter().take(roster.voters.len().saturating_sub(LEAST_VOTERS)).collect();
+        effective | (roster.everyone() - roster.voters)
+    }
+
+    /// The nodes that are retired, or that may be under this roster.
+    pub fn leaving(&self, roster: &Roster) -> NodeSet {
+        if roster.voters.len() > LEAST_VOTERS { self.proposed() } else { self.proposed() - roster.voters }
     }
 
     /// Whether a majority could still form without `node`.

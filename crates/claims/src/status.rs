@@ -145,7 +145,7 @@ impl Claims {
             return ("the team has no such node".into(), NodeSet::EMPTY);
         }
         let (voters, majority) = (self.retirements.voters(node), self.roster.majority());
-        if voters.is_empty() {
+        if !self.retirements.leaving(&self.roster).contains(node) {
             ("retiring this node would leave fewer nodes than a majority".into(), NodeSet::EMPTY)
         } else if self.retired.contains(node) {
             let (reason, silent) = self.explain_round();

@@ -210,3 +210,21 @@ fn a_retired_nodes_task_is_free_to_a_call_that_would_take_it_away() {
         assert_eq!(call(world, C, claim()), Outcome::Granted { fence: 2 });
     }
 }
+
+#[test]
+fn two_nodes_that_retire_each_other_leave_a_team_of_two_that_can_grow() {
+    for first in [A, B] {
+        let world = &mut World::settled(3, 1, None);
+        world.ask(A, Request::Retire(B));
+        world.ask(B, Request::Retire(A));
+        world.settle(group([first, C]));
+        world.settle(world.team());
+        let voters = world.roster.voters;
+        let stayer = (voters - group([C])).iter().next().expect("two voters are left");
+        assert_eq!(call_within(world, voters, stayer, claim()), Some(Outcome::Granted { fence: 1 }));
+        assert_eq!(call_within(world, voters, C, claim()), Some(Outcome::Refused { holder: stayer }));
+        assert_eq!(call_within(world, voters, C, add(&["d"])), Some(Outcome::Done));
+        world.settle_all(false);
+        assert_eq!((world.roster.voters, &world.verdict), (group([C, D]), &Ok(())));
+    }
+}
