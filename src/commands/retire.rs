@@ -23,7 +23,7 @@ pub struct Args {
     /// Confirm that this cannot be undone
     #[arg(long)]
     yes: bool,
-    /// Retire it even if it is running, as when it is out of control
+    /// Retire it even if it is running, or if records of it that have yet to arrive are then given up
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -41,6 +41,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         ensure!(
             args.force || !is_running(&client, dead).await?,
             "{dead} is running, so it has not been retired. Check the name, and stop its node or add --force"
+        );
+        let peers = client.status().await?.peers;
+        let peer = peers.iter().find(|peer| peer.node == *dead && peer.link() != Link::Retired);
+        let missing = peer.map_or(0, |peer| peer.missing);
+        ensure!(
+            args.force || missing == 0,
+            "{missing} bytes of {dead}'s records have yet to arrive here, so it has not been retired. Those that no \
+             teammate has would become gaps, even if it comes back. Wait for them, or add --force to give them up"
         );
         if args.timeout.wait(client.retire(dead)).await?.is_none() {
             return tasks::still_pending(&client, dead, args.output).await;

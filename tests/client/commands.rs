@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
+use rand::{RngCore, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -159,6 +160,19 @@ fn a_running_node_is_retired_only_by_force() {
     }
     assert_eq!(objects(&lander, &["status"], 0)[0]["peers"][0]["link"], "up");
     assert_eq!(text(&lander, &["retire", "rover-1", "--yes", "--force"], 0), "retired rover-1\n");
+}
+
+#[tokio::test]
+async fn a_node_whose_records_would_become_gaps_is_retired_only_by_force() {
+    let (_team, [lander, _rover, mut away]) = team::running();
+    // This takes over a minute of the radio.
+    let mut payload = vec![0; 10 << 20];
+    rand_pcg::Pcg64::seed_from_u64(1).fill_bytes(&mut payload);
+    away.client().write("finding", "survey", payload).await.unwrap();
+    while lander.client().status().await.unwrap().peers[1].missing == 0 {}
+    away.kill();
+    assert!(finish(&mut lander.command(&["retire", "rover-2", "--yes"]), 1).1.contains("would become gaps"));
+    assert_eq!(objects(&lander, &["status"], 0)[0]["roster"]["number"], 0);
 }
 
 #[test]

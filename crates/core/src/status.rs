@@ -64,6 +64,8 @@ pub struct PeerStatus {
     pub owed_key: u64,
     /// The same for time-sensitive records that have not expired.
     pub owed_time_sensitive: u64,
+    /// Bytes of its own `all` records that this node knows of and lacks. Retiring it gives up those that no teammate has.
+    pub missing: u64,
     /// The time in range that sending it all that would take.
     pub drain: Duration,
     /// What waits on it, if this boot has had its word, directly or through teammates.

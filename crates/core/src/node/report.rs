@@ -90,6 +90,7 @@ impl Node {
             loss,
             owed_mission_critical,
             owed_key,
+            missing: self.store.missing_of(node),
             owed_time_sensitive: self.urgent.owed(now, node),
             waiting: self.urgent.reports.waiting(now, node),
             drain: self.tempo.full_frame.mul_f64(frames / share),

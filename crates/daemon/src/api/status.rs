@@ -89,6 +89,7 @@ fn peer(team: &Team, status: &PeerStatus) -> proto::Peer {
         owed_time_sensitive: status.owed_time_sensitive,
         owed_mission_critical: status.owed_mission_critical,
         owed_key: status.owed_key,
+        missing: status.missing,
         drain_us: micros(status.drain),
         waiting: status.waiting.map(|Waiting { age, mission_critical, key, for_this_node }| proto::Waiting {
             age_us: micros(age),
