@@ -179,6 +179,17 @@ fn the_commands_that_up_suggests_work() {
 }
 
 #[test]
+fn up_goes_on_with_a_team_that_has_added_a_node() {
+    let sandbox = Sandbox::new();
+    for command in [["team", "change", "--add", "new"].as_slice(), &["put", "finding", "pit", "deep"]] {
+        let mut team = sandbox.start(&["up", "--dir", "team"]);
+        assert_eq!(team.line(), "8 nodes are running:");
+        sandbox.succeed(&[command, &["--node", "team/rover-1"]].concat());
+        assert!(team.end_with(Signal::INT));
+    }
+}
+
+#[test]
 fn up_goes_on_with_its_own_stopped_team_and_with_no_other() {
     let sandbox = Sandbox::new();
     let refusal = |args: &[&str]| String::from_utf8(sandbox.run(args).stderr).unwrap();

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::Result;
 use rille_daemon::Identity;
 use rille_scenario::Scenario;
-use rille_types::{NodeDir, NodeId, TeamFile, Transport, TransportTable};
+use rille_types::{NodeDir, NodeId, Team, TeamFile, Transport, TransportTable};
 
 /// Makes a directory for each node of a brand-new team, as `rille init` does.
 pub(crate) fn make_team(root: &Path, scenario: &Scenario) -> Result<Vec<NodeDir>> {
@@ -22,7 +22,9 @@ pub(crate) fn find_team(root: &Path, scenario: &Scenario) -> Option<Vec<NodeDir>
     let check = |(node, dir)| {
         let Identity { team, me, transport, .. } = Identity::read(&dir).ok()?;
         let is_emulated = matches!(transport, Some(Transport::Emulated { .. }));
-        (team == scenario.team && me == node && is_emulated).then_some(dir)
+        // Nodes may have been added by hand since.
+        let founders = Team { nodes: team.founders().into(), newcomers: 0, ..(*team).clone() };
+        (founders == *scenario.team && me == node && is_emulated).then_some(dir)
     };
     node_dirs(root, scenario).map(check).collect()
 }
