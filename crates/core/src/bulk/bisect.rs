@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crate::store::digest::{fingerprint, key_hash};
+use crate::store::digest::fingerprint;
 use crate::wire::{Contents, FAN_OUT, LIST_KEYS};
 
-const ROOT: u64 = 1;
+pub const ROOT: u64 = 1;
 /// Buckets from here on are not split, which keeps their numbers within a frame's varints.
 const FIRST_LEAF: u64 = 1 << 51;
 
@@ -30,8 +30,10 @@ struct Value {
 }
 
 impl Bisection {
-    pub fn new<'a>(versions: impl Iterator<Item = (&'a str, u64)>) -> Self {
-        let value = |(key, version)| Value { hash: key_hash(key), version, key: key.into(), is_taken: false };
+    /// Takes each value's hash, key and version.
+    pub fn new<'a>(versions: impl Iterator<Item = (u64, &'a str, u64)>) -> Self {
+        let value =
+            |(hash, key, version): (_, &str, _)| Value { hash, version, key: key.into(), is_taken: false };
         let mut values: Vec<_> = versions.map(value).collect();
         values.sort_unstable_by_key(|value| value.hash);
         Self { values, lacked: BTreeSet::new() }
@@ -45,10 +47,8 @@ impl Bisection {
     /// Takes the peer's contents of a bucket. Returns the steps to send in reply.
     pub fn compare(&mut self, bucket: u64, theirs: &Contents) -> Vec<(u64, Contents)> {
         match theirs {
-            Contents::Sums(_) if bucket >= FIRST_LEAF => Vec::new(),
             Contents::Sums(sums) => {
-                let differing = children(bucket).zip(sums).filter(|(child, sum)| self.sum(*child) != **sum);
-                differing.map(|(child, _)| self.describe(child, false)).collect()
+                self.differing(bucket, sums).map(|child| self.describe(child, false)).collect()
             }
             Contents::List { keys, is_last } => {
                 let places = self.places(bucket);
@@ -76,7 +76,13 @@ impl Bisection {
         Some((&value.key, value.version))
     }
 
-    fn describe(&self, bucket: u64, is_last: bool) -> (u64, Contents) {
+    /// The children of a bucket whose digests are not the peer's.
+    pub fn differing(&self, bucket: u64, sums: &[u32]) -> impl Iterator<Item = u64> {
+        let children = children(bucket).zip(sums).filter(move |_| bucket < FIRST_LEAF);
+        children.filter(|(child, sum)| self.sum(*child) != **sum).map(|(child, _)| child)
+    }
+
+    pub fn describe(&self, bucket: u64, is_last: bool) -> (u64, Contents) {
         let values = &self.values[self.places(bucket)];
         if values.len() > LIST_KEYS && bucket < FIRST_LEAF {
             let mut sums = children(bucket).map(|child| self.sum(child));
@@ -111,6 +117,7 @@ mod tests {
     use rand_pcg::Pcg64;
 
     use super::*;
+    use crate::store::digest::key_hash;
 
     #[test]
     fn each_side_finds_just_the_values_that_the_other_lacks_in_few_steps() {
@@ -122,9 +129,9 @@ mod tests {
                 let key = rng.random_range(0..=keys * 2).to_string();
                 tables[rng.random_range(0..2)].insert(key, rng.random_range(1..10));
             }
-            let mut sides = tables
-                .each_ref()
-                .map(|table| Bisection::new(table.iter().map(|(key, version)| (&**key, *version))));
+            let mut sides = tables.each_ref().map(|table| {
+                Bisection::new(table.iter().map(|(key, version)| (key_hash(key), &**key, *version)))
+            });
             let (mut steps, mut count) = (vec![(1, sides[0].root())], 0);
             while let Some((to, (bucket, contents))) = steps.pop() {
                 count += 1;

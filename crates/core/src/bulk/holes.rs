@@ -32,6 +32,13 @@ struct Stuck {
     idle_since: Time,
 }
 
+impl Holes {
+    /// Whether a run's first hole has long stood still.
+    pub fn stands(&self, now: Time, no: RunNo) -> bool {
+        self.stuck.get(&no).is_some_and(|stuck| stuck.since + PATIENCE < now)
+    }
+}
+
 impl Bulk {
     pub fn holes_given_up(&self) -> u64 {
         self.holes.given_up

@@ -23,15 +23,18 @@ impl Bulk {
                     self.take_summary(cx, from, stretch.no, &summary);
                 }
             }
-            Item::Void { run, range, beyond } => {
+            Item::Void { run, range, beyond, is_scattered } => {
                 for stretch in self.resolve(cx, from, run, range.end + beyond) {
-                    let (no, is_latest) =
-                        (stretch.no, cx.store.schema.is_bulk_latest(cx.store[stretch.no].name.kind));
-                    let Some(void) = stretch.range(range) else { continue };
-                    if is_latest && cx.store[no].done.gaps(&void).next().is_some() {
-                        self.level.note_skipped(no, stretch.position(range.end + beyond), from);
+                    if let Some(void) = stretch.range(range) {
+                        if cx.store[stretch.no].done.gaps(&void).next().is_some() {
+                            let is_near = !is_scattered && range.end + beyond <= stretch.theirs.end;
+                            cx.store.note_successors(
+                                stretch.no,
+                                is_near.then(|| stretch.position(range.end + beyond)),
+                            );
+                        }
+                        self.take_void(cx, from, stretch.no, &void);
                     }
-                    self.take_void(cx, from, no, &void);
                 }
             }
             Item::Dropped { run, range } => {
@@ -92,9 +95,11 @@ impl Bulk {
 
     fn take_value_item(&mut self, cx: &mut Context, from: NodeId, item: &ValueItem) {
         let (me, schema) = (cx.store.me, &cx.store.schema);
+        let ours = |kind| {
+            cx.links.session(from).kinds.ours(schema, kind).filter(|kind| schema.is_bulk_latest(*kind))
+        };
         let stream = |kind, origin| {
-            let kind = cx.links.session(from).kinds.ours(schema, kind)?;
-            (schema.is_bulk_latest(kind) && schema.team.everyone().contains(origin)).then_some((kind, origin))
+            ours(kind).zip(Some(origin).filter(|origin| schema.team.everyone().contains(*origin)))
         };
         match *item {
             ValueItem::Standing { standing, asks } => {
@@ -113,6 +118,23 @@ impl Bulk {
             ValueItem::Bucket { node, kind, origin, digest, bucket, ref contents } if node == me => {
                 if let Some(stream) = stream(kind, origin) {
                     self.take_bucket(cx, from, (stream, digest), bucket, contents);
+                }
+            }
+            ValueItem::AskBucket { node, kind, bucket } if node == me && self.level.is_asked_by(from) => {
+                if let Some(kind) = ours(kind) {
+                    self.level.matching.describe(cx, from, kind, bucket);
+                    self.teller.hasten(cx.now, NodeSet::of(from));
+                }
+            }
+            ValueItem::Listing { node, kind, bucket, ref contents } if node == me => {
+                if let Some(kind) = ours(kind) {
+                    self.level.matching.take_listing(cx.now, from, kind, bucket, contents);
+                    self.conclude_level(cx);
+                }
+            }
+            ValueItem::AskCopy { node, kind, hash, version } if node == me => {
+                if let Some(kind) = ours(kind) {
+                    self.take_copy_request(cx, from, kind, (hash, version));
                 }
             }
             _ => {}

@@ -3,20 +3,22 @@
 //! Every boot asks. The neighbour notes what it holds at that moment, and answers for each type once that much has
 //! been acknowledged. A node that knows that its disk is behind refuses reads of a type until then.
 //!
-//! Invariant: a type is level only when each value that was skipped on the way has been replaced. A void does not name
-//! its successor, so that takes all that the void's sender had of the stream.
+//! Invariant: a type is level only when this node has each of a neighbour's values, or what supersedes it. A void does not
+//! name its successor. If that may lie in another run, or is slow to come, only [matching](super::matching) shows that.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 
+use super::matching::Matching;
 use super::{Bulk, Context};
 use crate::store::Store;
 use crate::wire::{Draft, Item};
 
 const ASK_GAP: Duration = Duration::from_secs(1);
+/// How long after an answer the successors of skipped values are waited for, before values are matched instead.
+const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(4);
 
 pub struct Level {
     /// The types that have not been level with a peer.
@@ -27,8 +29,7 @@ pub struct Level {
     round: u8,
     /// For each type, who has answered.
     answers: Vec<Answers>,
-    /// The runs in which values have been skipped: how far their successors may lie, and who said so.
-    skipped: BTreeMap<RunNo, (u64, NodeId)>,
+    pub(super) matching: Matching,
     asked_at: Vec<Time>,
     /// For each node, its open question.
     questions: Vec<Option<Question>>,
@@ -36,9 +37,25 @@ pub struct Level {
 
 #[derive(Clone, Copy, Default)]
 struct Answers {
+    /// Those whose bytes this node has, and those of them that were not catching up themselves.
     nodes: NodeSet,
-    /// Whether one of them was not catching up itself, or they are the whole team.
-    are_enough: bool,
+    sound: NodeSet,
+    /// Those whose values it is known to have.
+    matched: NodeSet,
+    /// When the first answered.
+    since: Option<Time>,
+}
+
+impl Answers {
+    /// One empty disk is no measure for another, unless the whole team has no more.
+    fn suffice(&self, nodes: NodeSet, store: &Store) -> bool {
+        !(nodes & self.sound).is_empty() || !nodes.is_empty() && nodes.covers(store.teammates())
+    }
+
+    /// The neighbours whose values have yet to be matched.
+    fn unmatched(&self, cx: &Context, kind: TypeId) -> NodeSet {
+        (self.nodes - self.matched) & cx.links.sharing(kind)
+    }
 }
 
 struct Question {
@@ -56,7 +73,7 @@ impl Level {
             behind: store.is_behind(),
             round: store.is_behind().into(),
             answers: vec![Answers::default(); store.schema.types.len()],
-            skipped: BTreeMap::new(),
+            matching: Matching::default(),
             asked_at: vec![Time::ZERO; size],
             questions: (0..size).map(|_| None).collect(),
         }
@@ -82,7 +99,7 @@ impl Level {
 
     /// Whether this disk is behind, and has yet to regain all that any one teammate has of a type.
     pub fn awaits_past(&self, kind: TypeId) -> bool {
-        self.catching_up().contains(&kind) && self.answers[kind.index()].nodes.is_empty()
+        self.catching_up().contains(&kind) && self.answers[kind.index()].matched.is_empty()
     }
 
     /// Starts catching up, because the store has seen signs of a past that it lacks.
@@ -92,6 +109,7 @@ impl Level {
             tracing::info!("this node's disk is behind its own past; catching up");
             (self.open, self.behind, self.round) = (latest_types(store), true, self.round % u8::MAX + 1);
             self.answers.fill(Answers::default());
+            self.matching = Matching::default();
             store.set_behind(true);
         }
     }
@@ -102,14 +120,14 @@ impl Level {
         std::mem::take(&mut self.behind)
     }
 
-    /// Notes that `from`, which has a run up to `end`, has had this node skip values in it.
-    pub(super) fn note_skipped(&mut self, no: RunNo, end: u64, from: NodeId) {
-        let skipped = self.skipped.entry(no).or_insert((end, from));
-        *skipped = (end, from).max(*skipped);
-    }
-
     pub(super) fn forget(&mut self, node: NodeId) {
         self.questions[node.index()] = None;
+        // Its new boot may have an empty disk.
+        for answers in self.answers.iter_mut().filter(|answers| !answers.matched.contains(node)) {
+            answers.nodes.remove(node);
+            answers.sound.remove(node);
+        }
+        self.matching.retain(Time::NEVER, |_, peer| peer != node);
     }
 
     pub(super) fn asked(&mut self, cx: &Context, from: NodeId, round: u8) {
@@ -120,8 +138,14 @@ impl Level {
                 let runs = cx.store.runs().filter(|(_, run)| cx.store.schema.is_bulk_latest(run.name.kind));
                 let owed = runs.map(|(no, run)| (no, run.durable())).filter(|(_, held)| *held > 0).collect();
                 *question = Some(Question { round, owed, due: true });
+                self.matching.renew();
             }
         }
+    }
+
+    /// Whether a node's present boot has asked, so that the values described to it are no older than its question.
+    pub(super) fn is_asked_by(&self, node: NodeId) -> bool {
+        self.questions[node.index()].is_some()
     }
 
     /// Crosses off what the askers have acknowledged. `has` says how much of a run a node's present boot has fsynced.
@@ -139,14 +163,19 @@ impl Level {
         for kind in kinds.filter(|_| round == self.round) {
             let answers = &mut self.answers[kind.index()];
             answers.nodes.insert(from);
-            // One empty disk is no measure for another, unless the whole team has no more.
-            answers.are_enough |= !behind || answers.nodes.covers(cx.store.teammates());
+            answers.since.get_or_insert(cx.now);
+            if !behind {
+                answers.sound.insert(from);
+            }
         }
     }
 
     pub(super) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         let overdue = listeners.iter().any(|node| self.asked_at[node.index()] + ASK_GAP <= cx.now);
-        let is_unanswered = self.open.iter().any(|kind| !self.answers[kind.index()].are_enough);
+        let is_unanswered = self.open.iter().any(|kind| {
+            let answers = &self.answers[kind.index()];
+            !answers.suffice(answers.matched | answers.unmatched(cx, *kind), cx.store)
+        });
         if is_unanswered && overdue && draft.push(&Item::AskLevel { round: self.round }) {
             listeners.iter().for_each(|node| self.asked_at[node.index()] = cx.now);
         }
@@ -161,32 +190,40 @@ impl Level {
             question.due = !kinds.is_empty()
                 && !draft.push(&Item::Level { node, round: question.round, behind, kinds: &kinds });
         }
+        self.matching.fill(cx, listeners, draft);
     }
 }
 
 impl Bulk {
-    /// Closes the types that have been answered, and in which every skipped value has been replaced.
+    /// Matches the values of the types that have been answered, and closes those in which none is lacking.
     pub(super) fn conclude_level(&mut self, cx: &mut Context) {
         let level = &mut self.level;
+        let is_wanted = |kind: TypeId, peer| {
+            level.open.contains(&kind) && level.answers[kind.index()].unmatched(cx, kind).contains(peer)
+        };
+        level.matching.retain(cx.now, is_wanted);
         // During a hold, this node's own past is not in the table yet.
         if level.open.is_empty() && !level.behind || cx.store.hold_stage().is_some() {
             return;
         }
-        let is_answered = |no: &RunNo| level.answers[cx.store[*no].name.kind.index()].are_enough;
-        let mut open: Vec<_> = level.skipped.extract_if(.., |no, _| is_answered(no)).collect();
-        while let Some((no, (end, from))) = open.pop() {
-            if cx.store[no].durable() < end {
-                level.note_skipped(no, end, from);
-                continue;
-            }
-            // A successor may also lie in the run of a later boot.
-            for &child in &cx.store[no].children {
-                let prefix = self.views.get(child as usize).map_or(0, |view| view.nodes[from.index()].prefix);
-                open.push((child, (prefix.min(cx.store[child].end), from)));
+        for &kind in &level.open {
+            let answers = &mut level.answers[kind.index()];
+            let unmatched = answers.unmatched(cx, kind);
+            let awaited =
+                cx.store.runs_of(kind).map(|(no, run)| (cx.store.successors_end(no), run.durable()));
+            let awaited = awaited.filter(|(end, durable)| end > durable).map(|(end, _)| end).max();
+            let is_overdue = answers.since.is_some_and(|since| since + SUCCESSOR_PATIENCE <= cx.now);
+            if awaited.is_none() {
+                answers.matched = answers.nodes;
+            } else if let Some(peer) = (unmatched & answers.sound).iter().chain(unmatched.iter()).next()
+                && (is_overdue || awaited == Some(u64::MAX))
+            {
+                answers.matched |= level.matching.advance(cx, kind, peer).into_iter().collect();
             }
         }
-        let is_skipped = |kind: &TypeId| level.skipped.keys().any(|no| cx.store[*no].name.kind == *kind);
-        level.open.retain(|kind| !level.answers[kind.index()].are_enough || is_skipped(kind));
+        self.teller.hasten(cx.now, level.matching.addressees());
+        let answers = |kind: &TypeId| &level.answers[kind.index()];
+        level.open.retain(|kind| !answers(kind).suffice(answers(kind).matched, cx.store));
         if level.open.is_empty() && level.stop_catching_up(cx.store) {
             tracing::info!("caught up");
         }

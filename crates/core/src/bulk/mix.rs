@@ -65,8 +65,23 @@ impl Bulk {
                 continue;
             }
             let written = cx.store[no].durable();
-            let void =
-                |run| Item::Void { run, range: range.clone(), beyond: written.saturating_sub(range.end) };
+            let (name, skipped) = (cx.store[no].name, cx.store.given_up(no).skipped);
+            let is_scattered = skipped.start < range.end && range.start < skipped.end
+                || cx
+                    .store
+                    .stream(name.kind, name.origin)
+                    .any(|other| other != no && cx.store[other].top() > 0);
+            // A relay may have yet to get the successors of what it has skipped itself.
+            let (written, is_scattered) = match cx.store.successors_end(no) {
+                end if end > cx.store[no].end => (written, true),
+                end => (written.max(end), is_scattered),
+            };
+            let void = |run| Item::Void {
+                run,
+                range: range.clone(),
+                beyond: written.saturating_sub(range.end),
+                is_scattered,
+            };
             if !self.names.push(cx.store, no, listeners, frame.draft, void) {
                 break;
             }

@@ -18,6 +18,7 @@ mod large;
 mod learn;
 mod level;
 mod lineage;
+mod matching;
 mod mix;
 mod mix_cache;
 mod names;
@@ -351,6 +352,7 @@ impl Bulk {
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
         self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
         self.level.fill(cx, listeners, draft);
+        self.teller.hasten(cx.now, self.level.matching.addressees());
         self.repair.fill(cx, listeners, draft);
         self.fill_hearsay(cx, outlet, listeners, draft);
     }

@@ -1,7 +1,7 @@
 //! Finds the `latest` values that a neighbour lacks although it has every run, and sends them again (P4).
 //!
-//! A node is told to skip a superseded value before it has the successor, and never takes those bytes again. If a disk
-//! then takes the successor with it, some nodes are left with the value and others without. So neighbours that have the
+//! A node is told to skip a superseded value before it has the successor, and never takes those bytes again. If the
+//! successor then stays away or is lost, some nodes are left with the value and others without. So neighbours that have the
 //! same bytes of a stream compare digests of its values. If those differ, they [search](super::bisect) for the keys, and
 //! whichever has the higher version appends a copy to a proxy run.
 //!
@@ -14,6 +14,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::bisect::Bisection;
 use super::{Bulk, Context};
+use crate::store::digest::key_hash;
 use crate::store::{Current, Store};
 use crate::wire::{Contents, Draft, Item, ValueItem};
 
@@ -116,15 +117,16 @@ impl Bulk {
         }
     }
 
-    /// The teammates in range that have all of a stream that this node has, provided that it lacks none itself.
+    /// The teammates in range that have all of a stream that this node has, provided that no more of it is coming in.
     fn comparable(&self, cx: &Context, (kind, origin): Stream) -> NodeSet {
+        // The rest may be with a node that stays away for hours.
+        let is_at_rest = |no| cx.store[no].durable() >= cx.store[no].end || self.holes.stands(cx.now, no);
         // During a hold, some records are kept out of the table.
-        if cx.store.hold_stage().is_some() || !cx.store.stream(kind, origin).all(|no| cx.store[no].is_whole())
-        {
+        if cx.store.hold_stage().is_some() || !cx.store.stream(kind, origin).all(is_at_rest) {
             return NodeSet::EMPTY;
         }
         let tombstones = cx.store.digests.tombstones().filter(|(no, _)| cx.store[*no].name.kind == kind);
-        let places = cx.store.stream(kind, origin).map(|no| (no, cx.store[no].end)).chain(tombstones);
+        let places = cx.store.stream(kind, origin).map(|no| (no, cx.store[no].durable())).chain(tombstones);
         places.fold(cx.links.sharing(kind) & cx.store.teammates(), |nodes, (no, end)| {
             let view = self.views.get(no as usize);
             nodes
@@ -180,7 +182,7 @@ impl Bulk {
         let may_begin = self.repair.search.is_none() && self.comparable(cx, stream).contains(peer);
         if may_begin {
             let values = cx.store.values_of(stream.0, stream.1);
-            let bisection = Bisection::new(values.map(|(key, value)| (key, value.version)));
+            let bisection = Bisection::new(values.map(|(key, value)| (key_hash(key), key, value.version)));
             self.repair.compared(cx.store, stream).tell_at = Time::ZERO;
             self.repair.search = Some(Search { peer, stream, digest, bisection, until: cx.now });
         }

@@ -55,7 +55,7 @@ impl Store {
     }
 
     /// The keys, origins and values from the key `first` on.
-    fn entries(&self, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, NodeId, Current)> {
+    pub fn entries(&self, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, NodeId, Current)> {
         table::values(&self.log, self.type_prefix(kind), first)
             .filter(|(.., value)| self.get(value.run).is_some())
     }

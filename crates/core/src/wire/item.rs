@@ -45,8 +45,10 @@ pub enum Item<'a> {
     Void {
         run: Label,
         range: Range<u64>,
-        /// How much more of the run the sender has. Any successors of superseded values lie there, or in later runs.
+        /// How much further in the run the successors of superseded values may lie.
         beyond: u64,
+        /// Whether the successors of superseded values may lie in other runs.
+        is_scattered: bool,
     },
     /// The sender has pruned or voided these bytes, so a mix must not count on them.
     Dropped {
@@ -155,8 +157,8 @@ impl<'a> Item<'a> {
             }
             Self::Summary(summary) => summary.encode(out, said),
             Self::Mix(mix) => mix.encode(out, said),
-            Self::Void { run, range, beyond } => {
-                out.push(tagged(tag::VOID, &[*beyond > 0]));
+            Self::Void { run, range, beyond, is_scattered } => {
+                out.push(tagged(tag::VOID, &[*beyond > 0, false, false, *is_scattered]));
                 run.encode(out, said);
                 put_range(out, 0, range);
                 if *beyond > 0 {
@@ -267,6 +269,7 @@ impl<'a> Item<'a> {
                 run: Label::decode(input, said)?,
                 range: take_range(input, 0)?,
                 beyond: if flags[0] { take_offset(input)? } else { 0 },
+                is_scattered: flags[3],
             },
             tag::UNKNOWN if flags[0] => Self::Boots(Boots::decode(input, flags)?),
             tag::UNKNOWN => {

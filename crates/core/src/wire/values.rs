@@ -21,6 +21,10 @@ const DIGEST: u8 = 8;
 const SUMS: u8 = 9;
 const LIST: u8 = 10;
 const LAST_LIST: u8 = 11;
+/// Followed by a bucket, or by 0 and the value of which a copy is wanted.
+const ASK: u8 = 13;
+const LISTED_SUMS: u8 = 14;
+const LISTED_KEYS: u8 = 15;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ValueItem {
@@ -34,6 +38,12 @@ pub enum ValueItem {
     Digest { kind: TypeId, origin: NodeId, digest: u32, asked: NodeSet },
     /// One step of the search for the keys that differ, after a `digest` that did.
     Bucket { node: NodeId, kind: TypeId, origin: NodeId, digest: u32, bucket: u64, contents: Contents },
+    /// Asks `node` what it has in a bucket of all a type's values.
+    AskBucket { node: NodeId, kind: TypeId, bucket: u64 },
+    /// The answer to that.
+    Listing { node: NodeId, kind: TypeId, bucket: u64, contents: Contents },
+    /// The sender has long lacked a version that `node` has listed.
+    AskCopy { node: NodeId, kind: TypeId, hash: u64, version: u64 },
 }
 
 /// What a node has in a bucket of key hashes.
@@ -79,6 +89,21 @@ impl ValueItem {
                 out.put_varint(*bucket);
                 contents.encode(out);
             }
+            Self::AskBucket { node, kind, bucket } => {
+                out.extend([tagged(ASK), node.0, kind.0]);
+                out.put_varint(*bucket);
+            }
+            Self::Listing { node, kind, bucket, contents } => {
+                let form = if matches!(contents, Contents::Sums(_)) { LISTED_SUMS } else { LISTED_KEYS };
+                out.extend([tagged(form), node.0, kind.0]);
+                out.put_varint(*bucket);
+                contents.encode(out);
+            }
+            Self::AskCopy { node, kind, hash, version } => {
+                out.extend([tagged(ASK), node.0, kind.0, 0]);
+                out.extend(hash.to_le_bytes());
+                out.put_varint(*version);
+            }
         }
     }
 
@@ -113,6 +138,21 @@ impl ValueItem {
                 bucket: input.varint().filter(|bucket| *bucket > 0)?,
                 contents: Contents::decode(input, form)?,
             },
+            ASK => match (take_node(input)?, TypeId(input.byte()?), input.varint()?) {
+                (node, kind, 0) => Self::AskCopy {
+                    node,
+                    kind,
+                    hash: u64::from_le_bytes(input.array()?),
+                    version: input.varint()?,
+                },
+                (node, kind, bucket) => Self::AskBucket { node, kind, bucket },
+            },
+            LISTED_SUMS | LISTED_KEYS => Self::Listing {
+                node: take_node(input)?,
+                kind: TypeId(input.byte()?),
+                bucket: input.varint().filter(|bucket| *bucket > 0)?,
+                contents: Contents::decode(input, form)?,
+            },
             _ => return None,
         })
     }
@@ -133,7 +173,7 @@ impl Contents {
     }
 
     fn decode(input: &mut Take, form: u8) -> Option<Self> {
-        if form == SUMS {
+        if matches!(form, SUMS | LISTED_SUMS) {
             let sums: Option<Vec<_>> = (0..FAN_OUT).map(|_| input.u32()).collect();
             return Some(Self::Sums(sums?.try_into().ok()?));
         }
@@ -156,6 +196,15 @@ mod tests {
             ValueItem::Question(Some(BootId::from_u64(77))),
             ValueItem::Digest { kind, origin, digest, asked: NodeSet(5) },
             bucket(Contents::Sums([1, 2, 3, 4, 5, 6, 7, u32::MAX])),
+            ValueItem::AskBucket { node, kind, bucket: 1 },
+            ValueItem::Listing { node, kind, bucket: 8, contents: Contents::Sums([9; FAN_OUT]) },
+            ValueItem::Listing {
+                node,
+                kind,
+                bucket: 8,
+                contents: Contents::List { keys: vec![(1, 2)], is_last: false },
+            },
+            ValueItem::AskCopy { node, kind, hash: u64::MAX, version: 1 << 55 },
         ];
         for flag in [false, true] {
             let answer = Answer { top: 1 << 55, clock: 1 << 52, knows_boot: flag, is_behind: !flag };

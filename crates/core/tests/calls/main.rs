@@ -13,6 +13,7 @@ mod disks;
 mod epochs;
 mod gaps;
 mod left_out;
+mod level;
 mod links;
 mod newcomers;
 mod overload;

@@ -24,7 +24,7 @@ pub fn backlog(team: &mut Script, node: usize) {
 }
 
 /// Leaves only `nodes` in range, until the first of them has the start of a [`backlog`].
-pub fn short_contact(team: &mut Script, nodes: [usize; 2]) {
+fn short_contact(team: &mut Script, nodes: [usize; 2]) {
     team.group(&[]);
     team.run(10);
     team.group(&nodes);
@@ -80,14 +80,17 @@ fn a_delta_whose_base_a_teammate_has_dropped_is_replicated_only_by_a_copy() {
     }
 }
 
-/// Node 0 has node 1's "old", and has skipped its "new" for a deletion that it has not got.
+/// Takes a while to cross.
+pub static NEW: [u8; 1 << 20] = [2; _];
+
+/// Node 0 has node 1's "old", and has skipped its [`NEW`] for a deletion that it has not got.
 pub fn skipped_for_a_deletion(key: &str) -> (Script, rille_core::Receipt) {
     let mut team = Script::new(4, None);
     team.write(1, LATEST, key, b"old");
     team.run(5);
     team.group(&[1, 2]);
     team.run(10);
-    let receipt = team.write(1, LATEST, key, b"new");
+    let receipt = team.write(1, LATEST, key, &NEW);
     team.run(10);
     team.group(&[2, 3]);
     backlog(&mut team, 2);
@@ -107,13 +110,13 @@ fn a_node_that_has_skipped_a_value_for_a_third_nodes_deletion_has_not_received_i
         team.group(&[0, 1]);
         let call = team.nodes[1].wait_received(team.now, receipt, NodeId(0)).unwrap();
         run_until_answer(&mut team, 1, call);
-        assert_eq!(team.get(0, LATEST, &key).unwrap(), b"new");
+        assert!(team.get(0, LATEST, &key).unwrap() == NEW);
     }
     let (mut team, receipt) = skipped_for_a_deletion("key");
     team.group(&[0, 1]);
     let call = team.nodes[1].wait_received(team.now, receipt, NodeId(0)).unwrap();
     run_until_answer(&mut team, 1, call);
-    assert_eq!(team.get(0, LATEST, "key").unwrap(), b"new");
+    assert!(team.get(0, LATEST, "key").unwrap() == NEW);
 }
 
 #[test]

@@ -1,0 +1,104 @@
+//! Connected nodes end with the same values, and say that they are in step only then.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rille_core::{Keys, Read, Values};
+use rille_log::SimDisk;
+
+use crate::team::*;
+use crate::waits::{NEW, backlog, skipped_for_a_deletion};
+
+fn try_read(team: &mut Script, node: usize) -> Option<Values> {
+    let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors: Vec::new() };
+    team.nodes[node].read(team.now, &read).ok()
+}
+
+/// The key's value when a node first says that it is in step. `meanwhile` is called at each step.
+fn first_in_step(team: &mut Script, node: usize, mut meanwhile: impl FnMut(&mut Script)) -> Option<Vec<u8>> {
+    let end = team.now + Duration::from_secs(120);
+    loop {
+        if let Some(mut values) = try_read(team, node).filter(|values| values.in_step) {
+            return values.records.pop().map(|record| record.payload.into());
+        }
+        assert!(team.now < end, "it is never in step");
+        team.step();
+        meanwhile(team);
+    }
+}
+
+/// Node 2 has node 0's "first". Node 3 has skipped it for a value that lies behind a backlog, and has yet to get that.
+fn skipped_for_a_successor(is_emptied: bool) -> Script {
+    let mut team = Script::new(4, None);
+    team.run(5);
+    team.group(&[0, 1, 2]);
+    team.run(10);
+    team.write(0, LATEST, "key", b"first");
+    team.run(5);
+    team.group(&[0, 1]);
+    backlog(&mut team, 0);
+    team.write(0, LATEST, "key", b"second");
+    team.run(10);
+    if is_emptied {
+        team.replace_disk(3, SimDisk::new(9));
+    }
+    team.group(&[]);
+    team.run(10);
+    team.group(&[0, 3]);
+    while team.history(3, LATEST).len() < 5 {
+        team.step();
+    }
+    team.group(&[]);
+    team.run(10);
+    team
+}
+
+#[test]
+fn a_node_gets_the_value_that_it_has_skipped_while_its_successor_is_away() {
+    let mut team = skipped_for_a_successor(false);
+    team.group(&[2, 3]);
+    team.run(30);
+    assert_eq!(team.get(3, LATEST, "key").unwrap(), b"first");
+}
+
+#[test]
+fn a_sleep_does_not_put_a_node_in_step_that_has_skipped_a_value() {
+    for is_emptied in [false, true] {
+        let mut team = skipped_for_a_successor(is_emptied);
+        team.restart(3);
+        team.group(&[2, 3]);
+        assert_eq!(first_in_step(&mut team, 3, |_| ()).unwrap(), b"first");
+    }
+}
+
+#[test]
+fn a_node_that_has_skipped_a_value_for_a_deletion_is_not_in_step_with_one_that_has_it() {
+    let (mut team, _) = skipped_for_a_deletion("key");
+    team.restart(0);
+    team.group(&[0, 1]);
+    assert!(first_in_step(&mut team, 0, |_| ()).unwrap() == NEW);
+}
+
+#[test]
+fn an_emptied_disk_catches_up_while_values_are_rewritten_faster_than_the_radio() {
+    let (mut team, mut rng) = (Script::new(2, None), rand_pcg::Pcg64::seed_from_u64(1));
+    team.team.radio.rate_bps = 1_000_000;
+    (0..2).for_each(|node| team.restart(node));
+    team.write(0, LATEST, "key", b"written once");
+    let mut steps = 0;
+    let mut survey = |team: &mut Script| {
+        steps += 1;
+        if steps % 10 == 0 {
+            // One key is rewritten so often that each version is superseded before its turn comes.
+            let tile = format!("tile-{}", rng.random_range(0..200));
+            team.call_write(0, LATEST, &[(&tile, &[1; 4000]), ("battery", b"full")]).unwrap();
+        }
+    };
+    for _ in 0..10_000 {
+        team.step();
+        survey(&mut team);
+    }
+    team.replace_disk(1, SimDisk::new(9));
+    assert_eq!(first_in_step(&mut team, 1, survey).unwrap(), b"written once");
+    assert!(team.get(1, LATEST, "battery").is_some());
+}
