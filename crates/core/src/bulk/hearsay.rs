@@ -3,7 +3,8 @@
 //! Pruning, carriers and waits for a distant node depend on this. It is slow, and rides in frames that leave anyway.
 //!
 //! An acknowledgement that is passed on only rises, except in a run with carriers, which must learn that a keeper has
-//! lost its disk. There a neighbour that sees one fall counts a *setback*, and figures with fewer are ignored.
+//! lost its disk. There a neighbour that sees one fall counts a *setback*, and figures with fewer are ignored. Whoever
+//! tells one is told the count, which it may have lost with its own disk.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -26,8 +27,8 @@ const OTHERS: usize = 1;
 pub struct Hearsay {
     /// Each with the nodes that have yet to be told.
     changed: BTreeMap<(RunNo, NodeId), NodeSet>,
-    /// How often each has been seen to fall. Only the figures with the highest count are believed.
-    setbacks: BTreeMap<(RunNo, NodeId), u64>,
+    /// Each with the nodes that have told it with too few setbacks.
+    outdated: BTreeMap<(RunNo, NodeId), NodeSet>,
     /// For each outlet.
     rounds: Vec<Round>,
     /// The runs of this node's own whose acknowledgements have changed.
@@ -47,14 +48,10 @@ impl Hearsay {
     pub fn new(outlets: usize) -> Self {
         Self {
             changed: BTreeMap::new(),
-            setbacks: BTreeMap::new(),
+            outdated: BTreeMap::new(),
             rounds: vec![Round::default(); outlets],
             own: Vec::new(),
         }
-    }
-
-    fn setbacks(&self, no: RunNo, node: NodeId) -> u64 {
-        self.setbacks.get(&(no, node)).copied().unwrap_or(0)
     }
 
     pub fn note_own(&mut self, no: RunNo) {
@@ -67,15 +64,17 @@ impl Hearsay {
 impl Bulk {
     /// Takes a node's own word for what it has fsynced. That may be less than before.
     pub(super) fn acknowledge(&mut self, cx: &mut Context, no: RunNo, node: NodeId, mut acked: u64) {
-        let run = &cx.store[no];
-        if cx.store.has_carriers(no) && cx.store.keepers(no).contains(node) {
-            // An origin that has all of its run will have whatever it adds.
-            acked = if node == run.name.origin && acked >= run.end { u64::MAX } else { acked };
-            if acked < run.acked[node.index()] {
-                *self.hearsay.setbacks.entry((no, node)).or_default() += 1;
-            }
+        let (run, is_counted) =
+            (&cx.store[no], cx.store.has_carriers(no) && cx.store.keepers(no).contains(node));
+        // An origin that has all of its run will have whatever it adds.
+        if is_counted && node == run.name.origin && acked >= run.end {
+            acked = u64::MAX;
         }
+        let has_fallen = is_counted && acked < run.acked[node.index()];
         self.note_acked(cx, no, node, acked);
+        if has_fallen {
+            cx.store.set_setbacks(no, node, cx.store.setbacks(no, node) + 1);
+        }
     }
 
     fn note_acked(&mut self, cx: &mut Context, no: RunNo, node: NodeId, acked: u64) {
@@ -95,23 +94,27 @@ impl Bulk {
     pub(super) fn take_hearsay(
         &mut self,
         cx: &mut Context,
+        from: NodeId,
         stretch: &Stretch,
         node: NodeId,
         acked: Option<u64>,
         setbacks: u64,
     ) {
-        let (no, ours) = (stretch.no, self.hearsay.setbacks(stretch.no, node));
-        if !cx.store.keepers(no).contains(node) || setbacks < ours {
+        let (no, ours) = (stretch.no, cx.store.setbacks(stretch.no, node));
+        if !cx.store.keepers(no).contains(node) {
             return;
+        } else if setbacks < ours {
+            return self.hearsay.outdated.entry((no, node)).or_default().insert(from);
         }
-        if setbacks > ours {
-            self.hearsay.setbacks.insert((no, node), setbacks);
-            self.hearsay.changed.insert((no, node), cx.store.schema.team.everyone());
-        }
-        let known = if setbacks > ours { 0 } else { cx.store[no].acked[node.index()] };
+        let has_fallen = setbacks > ours && cx.store.has_carriers(no);
+        let known = if has_fallen { 0 } else { cx.store[no].acked[node.index()] };
         // A node in hearing speaks for itself. Taking a higher figure all the same shows when it has to be taken back.
         if !cx.links.heard.contains(node) || cx.store.has_carriers(no) {
             self.note_acked(cx, no, node, acked.map_or(u64::MAX, |acked| stretch.extend(known, acked)));
+        }
+        if has_fallen {
+            cx.store.set_setbacks(no, node, setbacks);
+            self.hearsay.changed.insert((no, node), cx.store.schema.team.everyone());
         }
     }
 
@@ -137,7 +140,7 @@ impl Bulk {
         listeners: NodeSet,
         draft: &mut Draft,
     ) {
-        let Hearsay { changed, setbacks, rounds, .. } = &mut self.hearsay;
+        let Hearsay { changed, outdated, rounds, .. } = &mut self.hearsay;
         let round = &mut rounds[outlet];
         let size = cx.store.schema.team.nodes.len();
         if cx.now < round.sent_at + GAP.max(self.tempo.idle_beacon) || draft.room() < 64 {
@@ -149,7 +152,7 @@ impl Bulk {
         let is_news = |&(no, node): &(RunNo, NodeId)| {
             let run = cx.store.get(no).filter(|run| cx.store.schema.is_bulk(run.name.kind));
             let says_something = |run: &Run| {
-                (1..u64::MAX).contains(&run.acked[node.index()]) || setbacks.contains_key(&(no, node))
+                (1..u64::MAX).contains(&run.acked[node.index()]) || cx.store.setbacks(no, node) > 0
             };
             unheard.contains(node) && run.is_some_and(says_something) && cx.store.keepers(no).contains(node)
         };
@@ -170,6 +173,13 @@ impl Bulk {
         };
         let pressing: Vec<_> = changed.iter().filter(is_pressing).map(|(pair, _)| *pair).collect();
         news.extend(pressing);
+        news.extend(
+            outdated.iter().filter(|(_, nodes)| !(**nodes & listeners).is_empty()).map(|(pair, _)| *pair),
+        );
+        outdated.retain(|_, nodes| {
+            *nodes &= cx.links.neighbours - listeners;
+            !nodes.is_empty()
+        });
         let pairs = cx.store.run_count() * size;
         let next_pair = |_| {
             round.turn = (round.turn + 1) % pairs;
@@ -178,7 +188,7 @@ impl Bulk {
         news.extend((0..pairs.min(256)).map(next_pair).filter(is_news).take(OTHERS));
         for (no, node) in news {
             let acked = Some(cx.store[no].acked[node.index()]).filter(|acked| *acked < u64::MAX);
-            let setbacks = setbacks.get(&(no, node)).copied().unwrap_or(0);
+            let setbacks = cx.store.setbacks(no, node);
             if self.names.push(cx.store, no, listeners, draft, |run| Item::Hearsay {
                 run,
                 node,

@@ -57,7 +57,7 @@ impl Bulk {
                 if node.index() < cx.store.schema.team.nodes.len() =>
             {
                 for stretch in self.resolve(cx, from, run, acked.unwrap_or(0)) {
-                    self.take_hearsay(cx, &stretch, node, acked, setbacks);
+                    self.take_hearsay(cx, from, &stretch, node, acked, setbacks);
                 }
             }
             &Item::Transit { round, proposer, ref run, end, signed } => {

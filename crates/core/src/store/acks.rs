@@ -1,5 +1,6 @@
 //! How much of each run the teammates have said that they have fsynced.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rille_log::RunNo;
@@ -28,9 +29,7 @@ impl Store {
     /// Acknowledgements are only a memory aid after a restart, so they are saved now and then.
     pub fn save_acks(&mut self) {
         for no in std::mem::take(&mut self.unsaved_acks) {
-            let acked = table::encode(&self[no].acked);
-            self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &acked);
-            self.repeat_run(no);
+            self.save_acked(no, &self.all_setbacks(no));
             if self.is_current(no) {
                 let prefix = self.acked_by_any(no).min(self.given_up(no).forfeit.unwrap_or(u64::MAX));
                 // A bare prefix says nothing of an earlier boot's records.
@@ -45,6 +44,30 @@ impl Store {
                 }
             }
         }
+    }
+
+    /// How often a node's acknowledgement of a run with carriers has been seen to fall.
+    pub fn setbacks(&self, no: RunNo, node: NodeId) -> u64 {
+        self.has_carriers(no).then(|| self.all_setbacks(no).get(&node).copied()).flatten().unwrap_or(0)
+    }
+
+    /// Saves that count soon, with the acknowledgement that it belongs to. No later figure would bring the fall back.
+    pub fn set_setbacks(&mut self, no: RunNo, node: NodeId, count: u64) {
+        let mut setbacks = self.all_setbacks(no);
+        setbacks.insert(node, count);
+        self.save_acked(no, &setbacks);
+        self.staged.push((no, 0..0));
+    }
+
+    fn all_setbacks(&self, no: RunNo) -> BTreeMap<NodeId, u64> {
+        let entry = self.log.get(&table::key(table::ACKED, &no.to_be_bytes()));
+        entry.map(table::decode_extended::<Vec<u64>, _>).unwrap_or_default().1
+    }
+
+    fn save_acked(&mut self, no: RunNo, setbacks: &BTreeMap<NodeId, u64>) {
+        let entry = table::encode(&(&self[no].acked, setbacks));
+        self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &entry);
+        self.repeat_run(no);
     }
 
     /// The latest bytes of an own run that peers had acknowledged while a bare prefix could be trusted.

@@ -143,3 +143,46 @@ fn a_former_recipient_lets_its_records_go_once_room_is_short() {
     team.run(15);
     assert!(!team.export(2, ALL).contains(&Some(b"sample".to_vec())));
 }
+
+#[test]
+fn a_relay_that_sleeps_or_is_emptied_still_passes_on_the_receipts_of_a_refilled_recipient() {
+    for is_emptied in [false, true] {
+        let mut team = addressed(None);
+        team.cut = vec![(0, 2), (2, 0)];
+        team.write(0, ALL, "", b"old");
+        team.run(20);
+        team.replace_disk(2, SimDisk::new(9));
+        team.run(40);
+        assert_eq!(team.history(2, ALL), records(["old"]));
+        if is_emptied {
+            team.replace_disk(1, SimDisk::new(8))
+        } else {
+            team.restart(1)
+        }
+        let receipt = team.write(0, ALL, "", b"new");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(60);
+        assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+    }
+}
+
+#[test]
+fn a_carrier_that_sleeps_on_its_way_refills_an_emptied_recipient() {
+    let mut team = addressed(None);
+    team.write(0, ALL, "", b"old");
+    team.run(40);
+    team.group(&[]);
+    team.replace_disk(2, SimDisk::new(9));
+    team.write(0, ALL, "", b"new");
+    team.run(10);
+    for _ in 0..2 {
+        team.group(&[1, 2]);
+        team.run(8);
+        team.restart(1);
+        team.group(&[0, 1]);
+        team.run(30);
+    }
+    team.group(&[1, 2]);
+    team.run(15);
+    assert_eq!(team.history(2, ALL), records(["old", "new"]));
+}
