@@ -20,6 +20,8 @@ use crate::store::Run;
 use crate::wire::{Draft, Item};
 
 const GAP: Duration = Duration::from_secs(2);
+/// For this long after nodes meet, a link that seems to work one way has most likely just not been reported yet.
+const MEETING: Duration = Duration::from_secs(4);
 /// Each time: this many acknowledgements that have changed, and this many others, for those who were away.
 const CHANGED: usize = 4;
 const OTHERS: usize = 1;
@@ -108,8 +110,8 @@ impl Bulk {
         }
         let has_fallen = setbacks > ours && cx.store.has_carriers(no);
         let known = if has_fallen { 0 } else { cx.store[no].acked[node.index()] };
-        // A node in hearing speaks for itself. Taking a higher figure all the same shows when it has to be taken back.
-        if !cx.links.heard.contains(node) || cx.store.has_carriers(no) {
+        // A neighbour speaks for itself. Taking a higher figure all the same shows when it has to be taken back.
+        if !cx.links.neighbours.contains(node) || cx.store.has_carriers(no) {
             self.note_acked(cx, no, node, acked.map_or(u64::MAX, |acked| stretch.extend(known, acked)));
         }
         if has_fallen {
@@ -147,7 +149,15 @@ impl Bulk {
             return;
         }
         round.sent_at = cx.now;
-        let unheard_by = |node| cx.store.teammates() - cx.links.session(node).hears - NodeSet::of(node);
+        // A node tells its summaries only to those that it hears, so a link that works one way does not count.
+        let unheard_by = |listener| {
+            let is_deaf = |node: &NodeId| {
+                let (theirs, listeners) = (cx.links.session(*node), cx.links.session(listener));
+                !theirs.hears.contains(listener) && theirs.since.max(listeners.since) + MEETING < cx.now
+            };
+            let deaf: NodeSet = cx.links.heard.iter().filter(is_deaf).collect();
+            cx.store.teammates() - (cx.links.session(listener).hears - deaf) - NodeSet::of(listener)
+        };
         let unheard = listeners.iter().fold(NodeSet::EMPTY, |nodes, listener| nodes | unheard_by(listener));
         let is_news = |&(no, node): &(RunNo, NodeId)| {
             let run = cx.store.get(no).filter(|run| cx.store.schema.is_bulk(run.name.kind));

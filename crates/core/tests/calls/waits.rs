@@ -161,3 +161,15 @@ fn waits_on_a_busy_key_end_while_it_is_being_rewritten() {
     calls.retain(|call| !team.notices[0].contains(&Notice::Replicated(*call)));
     assert_eq!(calls, []);
 }
+
+#[test]
+fn a_receipt_comes_by_a_relay_if_the_direct_link_works_only_one_way() {
+    for mut team in [Script::new(3, None), Script::new(3, None).without_broadcast()] {
+        team.run(3);
+        team.cut = vec![(0, 2)];
+        team.run(10);
+        let receipt = team.write(0, ALL, "", b"finding");
+        let call = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+        run_until_answer(&mut team, 0, call);
+    }
+}
