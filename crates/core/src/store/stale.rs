@@ -3,6 +3,9 @@
 //! That must not cost a replicated value. A relay voids a record at once, because it is a second disk for the
 //! successor. The successor's origin does so if nobody has been sent the record, or everybody has it. Otherwise it waits until a
 //! teammate has the successor, so that one absent node does not make it keep every version.
+//!
+//! A record of an earlier boot counts as unsent if nobody has acknowledged any of it. If a teammate has it after all, that
+//! one keeps it until it has the successor, and repair brings it to the others if the successor is lost.
 
 use std::ops::Range;
 
@@ -20,11 +23,12 @@ impl Store {
         } else if self.keep_deleted(loser, winner) {
             return;
         }
-        let run = &self[loser.run];
-        let is_unsent =
-            self.is_current(loser.run) && loser.start >= run.sent || loser.start >= self.held_from(loser.run);
+        let is_unsent = match self.is_of_this_boot(loser.run, loser.end) {
+            true => loser.start >= self[loser.run].sent,
+            false => self.is_own_work(loser.run) && loser.start >= self.acked_by_any(loser.run),
+        } || loser.start >= self.held_from(loser.run);
         if is_unsent {
-            // No teammate will ever have the loser, so the record that waited for it now waits for the winner.
+            // No teammate is to get the loser, so the record that waited for it now waits for the winner.
             let key = table::place_key(table::REPLACED, loser);
             if let Some((_, earlier)) = table::load::<(Current, Current)>(&self.log, &key) {
                 self.log.delete(&key);

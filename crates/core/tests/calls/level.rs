@@ -102,3 +102,20 @@ fn an_emptied_disk_catches_up_while_values_are_rewritten_faster_than_the_radio()
     assert_eq!(first_in_step(&mut team, 1, survey).unwrap(), b"written once");
     assert!(team.get(1, LATEST, "battery").is_some());
 }
+
+#[test]
+fn values_that_are_rewritten_between_sleeps_out_of_range_cross_once() {
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "key", b"home");
+    team.run(5);
+    team.group(&[]);
+    team.run(10);
+    for round in 1..=6 {
+        team.write(0, LATEST, "key", &[round; 100_000]);
+        team.restart(0);
+    }
+    team.group(&[0, 1]);
+    team.run(10);
+    assert_eq!(team.get(1, LATEST, "key").unwrap()[0], 6);
+    assert!(team.nodes[0].counters().sent.bulk < 150_000);
+}
