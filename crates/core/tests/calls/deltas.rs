@@ -336,7 +336,7 @@ fn a_streams_last_record_is_pruned_if_it_is_too_large_to_be_a_base() {
     team.write(0, ALL, "map", &map);
     team.run(5);
     team.in_range[1] = false;
-    team.fill(1);
+    while team.write_all(1, ALL, &[("", &noise(50_000))]).is_ok() {}
     team.run(5);
     assert!(!team.history(1, ALL).contains(&Some(map)));
 }
