@@ -316,6 +316,7 @@ impl Bulk {
                 |node| (team - NodeSet::of(node)).iter().map(|from| cx.links.delivery(from, node)).sum();
             self.fairness.update(cx.store.me, cx.links.neighbours, lag, reception);
         }
+        self.tend_spared(cx);
         self.tend_carried(cx);
         self.tend_transit(cx);
         self.tell_of_room(cx);
@@ -325,6 +326,16 @@ impl Bulk {
         self.tend_repair(cx);
         self.tend_queries(cx);
         self.lineage.expire(cx.now, cx.links.neighbours);
+    }
+
+    /// Tells the store for whom superseded values are to be spared. Where room is short, a void is more use.
+    fn tend_spared(&self, cx: &mut Context) {
+        let has_room = cx.store.has_room(Class::Key);
+        for no in cx.bulk_runs().into_iter().filter(|no| !cx.store.is_ordered(*no)).collect::<Vec<_>>() {
+            let is_taking =
+                |node: &NodeId| has_room && self.views[no as usize].nodes[node.index()].limit.is_none();
+            cx.store.follow_listeners(no, cx.sharing(no).iter().filter(is_taking).collect());
+        }
     }
 
     /// When news for the outlet is worth a frame, and when news of claims is.

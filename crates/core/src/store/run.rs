@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::BootId;
+use rille_types::{BootId, NodeSet};
 
 use crate::wire::{Ancestry, RunName};
 
@@ -39,6 +39,9 @@ pub struct Run {
     pub acked: Vec<u64>,
     /// No byte from here on has been sent in this boot.
     pub sent: u64,
+    /// The neighbours that are taking it, and the superseded records that are [spared](super::stale) for them.
+    pub(super) listeners: NodeSet,
+    pub(super) spared: Vec<Range<u64>>,
     /// Bytes at which a search has found that no record starts.
     pub searched: Range<u64>,
     /// The last record whose head was read without the rest.
@@ -66,6 +69,8 @@ impl Run {
             applied: 0,
             acked,
             sent: 0,
+            listeners: NodeSet::EMPTY,
+            spared: Vec::new(),
             searched: 0..0,
             glimpsed: 0..0,
         }

@@ -4,16 +4,22 @@
 //! successor. The successor's origin does so if nobody has been sent the record, or everybody has it. Otherwise it waits until a
 //! teammate has the successor, so that one absent node does not make it keep every version.
 //!
+//! A large record is *spared* while a neighbour is in the middle of it. One that is slower than the writer would otherwise
+//! never finish any version.
+//!
 //! A record of an earlier boot counts as unsent if nobody has acknowledged any of it. If a teammate has it after all, that
 //! one keeps it until it has the successor, and repair brings it to the others if the successor is lost.
 
 use std::ops::Range;
 
 use rille_log::RunNo;
-use rille_types::Policy;
+use rille_types::{NodeSet, Policy};
 
 use super::Store;
 use super::table::{self, Current};
+
+/// A smaller record takes a few frames, and is not worth sparing.
+const LEAST_SPARED_BYTES: u64 = 8 << 10;
 
 impl Store {
     /// Notes that `loser` has given way to `winner`, another value of its key and origin or a tombstone.
@@ -54,7 +60,7 @@ impl Store {
 
     /// After a disk fault a winner may be lost, and then only the loser's own acknowledgements count.
     fn keep_for_all(&mut self, loser: Current) {
-        table::save(&mut self.log, &table::place_key(table::STALE, loser), &loser.end);
+        table::save(&mut self.log, &stale_key(loser.run, loser.start), &loser.end);
     }
 
     /// Voids the superseded own records whose successors a teammate has acknowledged.
@@ -99,13 +105,46 @@ impl Store {
         }
     }
 
+    /// Notes the neighbours that are taking a run, and voids the spared records that none of them is in any more.
+    pub fn follow_listeners(&mut self, no: RunNo, listeners: NodeSet) {
+        self[no].listeners = listeners;
+        for range in std::mem::take(&mut self[no].spared) {
+            if self.is_awaited(no, &range) {
+                self[no].spared.push(range);
+            } else {
+                self.log.delete(&stale_key(no, range.start));
+                self.drop_superseded(no, range);
+            }
+        }
+    }
+
+    fn is_awaited(&self, no: RunNo, range: &Range<u64>) -> bool {
+        let run = &self[no];
+        range.end - range.start >= LEAST_SPARED_BYTES
+            && run
+                .listeners
+                .iter()
+                .any(|node| (range.start + 1..range.end).contains(&run.acked[node.index()]))
+            && self.holds(no, range)
+            // A deleted value is of no use.
+            && !self.may_be_skipped(no, range.end)
+    }
+
     pub(super) fn drop_superseded(&mut self, no: RunNo, range: Range<u64>) {
         if self.release(no, range.start) {
             return;
+        } else if self.is_awaited(no, &range) {
+            // This frees it if the node restarts first.
+            table::save(&mut self.log, &stale_key(no, range.start), &range.end);
+            return self[no].spared.push(range);
         }
         // Damage may have made some of the bytes needed again.
         self.put_void(no, &range);
         self.log.void(no, range.clone());
         self.unpin(no, range.start);
     }
+}
+
+fn stale_key(no: RunNo, start: u64) -> Vec<u8> {
+    table::key(table::STALE, &[&no.to_be_bytes()[..], &start.to_be_bytes()].concat())
 }

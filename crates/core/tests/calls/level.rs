@@ -1,5 +1,6 @@
 //! Connected nodes end with the same values, and say that they are in step only then.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -118,4 +119,24 @@ fn values_that_are_rewritten_between_sleeps_out_of_range_cross_once() {
     team.run(10);
     assert_eq!(team.get(1, LATEST, "key").unwrap()[0], 6);
     assert!(team.nodes[0].counters().sent.bulk < 150_000);
+}
+
+#[test]
+fn a_node_that_is_slower_than_the_writer_gets_versions_of_a_large_busy_key() {
+    let (mut team, mut rng) = (Script::new(3, None), rand_pcg::Pcg64::seed_from_u64(1));
+    team.team.radio.rate_bps = 1_000_000;
+    (0..3).for_each(|node| team.restart(node));
+    let mut versions = BTreeSet::new();
+    for version in 0..60 {
+        team.call_write(0, LATEST, &[("key", &[version; 100_000])]).unwrap();
+        for _ in 0..750 {
+            team.in_range[2] = rng.random();
+            team.step();
+        }
+        versions.extend(team.get(2, LATEST, "key").map(|value| value[0]));
+    }
+    assert!(versions.len() >= 5, "{versions:?}");
+    team.in_range[2] = false;
+    team.run(20);
+    assert_eq!([0, 1].map(|node| team.export(node, LATEST).iter().flatten().count()), [1, 1]);
 }
