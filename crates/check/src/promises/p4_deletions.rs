@@ -84,8 +84,16 @@ impl Deletions {
             .any(|((deleted, _), deletion)| deleted >= version && deletion.seen.contains_key(&node))
     }
 
+    /// The deletions that cover a write of a slot. Of its own version, they cover only another deletion.
+    fn covering(&self, facts: &Facts, slot: usize, version: u64) -> impl Iterator<Item = &Deletion> {
+        let write = (version, facts.history.slots[slot].origin);
+        let is_deletion = self.of(facts, slot).any(|(rank, _)| rank == write);
+        let covers = move |rank: (u64, NodeId)| rank.0 > version || is_deletion && rank > write;
+        self.of(facts, slot).filter(move |(rank, _)| covers(*rank)).map(|(_, deletion)| deletion)
+    }
+
     pub fn may_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {
-        self.of(facts, slot).any(|(rank, _)| rank > (version, facts.history.slots[slot].origin))
+        self.covering(facts, slot, version).next().is_some()
     }
 
     /// The same for a write whose version is unknown. It beats every deletion that its writer had seen by `called`,
@@ -104,10 +112,8 @@ impl Deletions {
 
     /// The same as `may_cover`, by a deletion that no lost disk excuses.
     pub fn must_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {
-        let origin = facts.history.slots[slot].origin;
-        self.of(facts, slot).any(|(rank, deletion)| {
-            rank > (version, origin) && self.survives(facts, &deletion.entry) && !deletion.is_lost_copy(facts)
-        })
+        self.covering(facts, slot, version)
+            .any(|deletion| self.survives(facts, &deletion.entry) && !deletion.is_lost_copy(facts))
     }
 
     fn survives(&self, facts: &Facts, Entry { write, run, .. }: &Entry) -> bool {

@@ -258,16 +258,19 @@ impl Latest {
             let Some(before) = self.floor(facts, at, node, slot).filter(|floor| floor.at <= called) else {
                 continue;
             };
-            let loses = |(entry, version): &(Entry, u64)| (*version, entry.origin) < (before.version, origin);
             let is_deletion = |(entry, _): &(Entry, u64)| facts.history.is_deletion(entry);
+            let was_deleted = facts.history.is_deletion(&before.entry(facts, slot));
+            let loses = |value @ (entry, version): &(Entry, u64)| match was_deleted && !is_deletion(value) {
+                true => *version < before.version,
+                false => (*version, entry.origin) < (before.version, origin),
+            };
             let of_origin = values.iter().filter(|(entry, _)| entry.origin == origin);
             let goes_back = match of_origin.max_by_key(|(_, version)| *version) {
                 _ if values.iter().any(|value| is_deletion(value) && !loses(value)) => false,
                 Some((entry, version)) => Sight::of(at, entry, *version).goes_back(facts, slot, &before),
                 None => lasting && (each_origin || values.iter().all(loses)),
             };
-            let comes_back = facts.history.is_deletion(&before.entry(facts, slot))
-                && values.iter().any(|value| !is_deletion(value) && loses(value));
+            let comes_back = was_deleted && values.iter().any(|value| !is_deletion(value) && loses(value));
             if goes_back || comes_back {
                 violations.add(Promise::P4, at, node, || {
                     let (name, writer) = (&facts.def(kind).name, facts.name(origin));

@@ -108,3 +108,18 @@ fn a_copy_of_a_deletion_covers_a_value_unless_it_was_lost_with_every_disk_that_h
         assert_eq!(objects, !is_lost, "{backup} {seen_by:?}: {violations:?}");
     }
 }
+
+#[test]
+fn a_deletion_does_not_cover_a_value_of_its_own_version() {
+    for is_kept in [true, false] {
+        let mut story = Story::new();
+        let deletion = story.begin(B, TILE, "key", Digest::DELETION, Phase::Run);
+        story.save(&deletion);
+        let value = story.write_version(A, deletion.version);
+        story.deliver(&deletion, &[A, B, C]);
+        story.deliver(&value, &[A, B, C]);
+        let records = if is_kept { vec![value, deletion] } else { vec![deletion] };
+        story.observe(Observation::Holds { node: C, records });
+        if is_kept { story.keeps_all() } else { drop(story.breaks(Promise::P4, "")) }
+    }
+}
