@@ -74,7 +74,7 @@ impl Store {
         } else if self.versions.hear(origin, new.version) && origin == self.me {
             self.fall_behind();
         }
-        if let Some(tombstone) = tombstone.filter(|tombstone| self.rank(*tombstone) > self.rank(new)) {
+        if let Some(tombstone) = tombstone.filter(|tombstone| self.deletes(*tombstone, key, new)) {
             return self.give_way(key, new, tombstone, again);
         }
         let order = old.map(|old| (old, self.compare(content, old)));
@@ -88,7 +88,7 @@ impl Store {
         }
         if let Some(deleted) = deleted_key(key) {
             let below =
-                self.entries_of_key(kind, deleted).filter(|(_, value)| self.rank(*value) < self.rank(new));
+                self.entries_of_key(kind, deleted).filter(|(key, value)| self.deletes(new, key, *value));
             for (key, value) in below.map(|(key, value)| (key.to_owned(), value)).collect::<Vec<_>>() {
                 self.set_current(kind, &key, self[value.run].name.origin, Some(value), None);
                 self.give_way(&key, value, new, again);

@@ -4,7 +4,7 @@
 //! is saved, sent, held and repaired like any value, and a later write of the key does not replace it. It is kept for
 //! good, because a backup can bring back what it has deleted at any time.
 //!
-//! Invariant: the table has nothing of a key that ranks below the key's tombstone, by version and then origin.
+//! Invariant: the table has one tombstone of a key at most, and no value with a lower version than that.
 
 use rille_types::{NodeId, TypeId};
 
@@ -29,6 +29,14 @@ impl Store {
     /// Orders the values and tombstones of one key.
     pub fn rank(&self, value: Current) -> (u64, NodeId) {
         (value.version, self[value.run].name.origin)
+    }
+
+    /// Whether a tombstone removes the entry of a record's `key`. Subscribers are told to go by the version alone.
+    pub(super) fn deletes(&self, tombstone: Current, key: &str, entry: Current) -> bool {
+        match deleted_key(key) {
+            Some(_) => self.rank(tombstone) > self.rank(entry),
+            None => tombstone.version > entry.version,
+        }
     }
 
     pub fn tombstone(&self, kind: TypeId, key: &str) -> Option<Current> {

@@ -140,3 +140,19 @@ fn a_node_that_is_slower_than_the_writer_gets_versions_of_a_large_busy_key() {
     team.run(20);
     assert_eq!([0, 1].map(|node| team.export(node, LATEST).iter().flatten().count()), [1, 1]);
 }
+
+#[test]
+fn a_deletion_leaves_a_value_of_its_own_version() {
+    for (writer, deleter) in [(0, 1), (1, 0)] {
+        let mut team = Script::new(2, None);
+        team.write(0, LATEST, "key", b"old");
+        team.run(5);
+        team.group(&[]);
+        let call = team.nodes[deleter].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+        let deletion = team.receipts(deleter, call).remove(0);
+        assert_eq!(team.write(writer, LATEST, "key", b"later").version, deletion.version);
+        team.group(&[0, 1]);
+        team.run(10);
+        (0..2).for_each(|node| assert_eq!(team.get(node, LATEST, "key").unwrap(), b"later"));
+    }
+}
