@@ -85,9 +85,9 @@ impl Store {
         self.log.refresh_room();
     }
 
-    /// Whether the log needs a commit soon to seal or compact, even an empty one.
+    /// Whether the log needs a commit soon to seal or compact, or to save the team's epoch.
     pub fn wants_upkeep(&self) -> bool {
-        self.log.wants_upkeep()
+        self.log.wants_upkeep() || self.versions.is_unsaved()
     }
 
     /// Whether anything waits for a commit.

@@ -42,8 +42,12 @@ impl Standing {
 
 pub struct Versions {
     standing: Standing,
+    /// The epoch in the last commit that was begun.
+    saved_epoch: u64,
     /// For each origin, the highest version heard from it.
     tops: Vec<u64>,
+    /// The teammates whose tops have risen since the last commit began.
+    risen: NodeSet,
     /// For each type and key, the highest version that this node has written and not yet entered in the table.
     pending: Vec<FxHashMap<String, u64>>,
     /// The highest own version that a client has shown, and that this disk had not given out.
@@ -53,13 +57,31 @@ pub struct Versions {
 impl Versions {
     pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
         let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
-        let mut tops = vec![0; team_size];
+        // The table's values do not show a top once its key has been deleted.
+        let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
+        let mut tops: Vec<_> = (0..team_size as u8).map(top).collect();
         tops[me.index()] = own_top;
-        Self { standing, tops, pending: vec![FxHashMap::default(); types], shown: 0 }
+        Self {
+            standing,
+            saved_epoch: standing.epoch,
+            tops,
+            risen: NodeSet::EMPTY,
+            pending: vec![FxHashMap::default(); types],
+            shown: 0,
+        }
     }
 
-    pub fn save(&self, log: &mut Log, me: NodeId) {
+    pub fn save(&mut self, log: &mut Log, me: NodeId) {
         table::save(log, &[table::STANDING], &(self.standing, self.top(me)));
+        self.saved_epoch = self.standing.epoch;
+        for node in (std::mem::take(&mut self.risen) - NodeSet::of(me)).iter() {
+            table::save(log, &[table::STANDING, node.0], &self.top(node));
+        }
+    }
+
+    /// Whether a sleep would forget an epoch.
+    pub(super) fn is_unsaved(&self) -> bool {
+        self.saved_epoch != self.standing.epoch
     }
 
     pub fn standing(&self) -> Standing {
@@ -86,7 +108,11 @@ impl Versions {
     /// Returns whether the version is above the origin's top.
     pub(super) fn hear(&mut self, origin: NodeId, version: u64) -> bool {
         let top = &mut self.tops[origin.index()];
-        std::mem::replace(top, version.max(*top)) < version
+        let has_risen = std::mem::replace(top, version.max(*top)) < version;
+        if has_risen {
+            self.risen.insert(origin);
+        }
+        has_risen
     }
 
     /// Starts an epoch above all that have been heard of. Returns its first version.

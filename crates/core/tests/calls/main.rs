@@ -22,6 +22,7 @@ mod reading;
 mod recipients;
 mod refill;
 mod retirement;
+mod sleeps;
 mod status;
 mod subscribers;
 mod team;
