@@ -164,7 +164,8 @@ impl Level {
             let answers = &mut self.answers[kind.index()];
             answers.nodes.insert(from);
             answers.since.get_or_insert(cx.now);
-            if !behind {
+            // A retired node is owed nothing, so it may lack any value.
+            if !behind && !cx.store.retired.contains(from) {
                 answers.sound.insert(from);
             }
         }

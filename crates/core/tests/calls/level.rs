@@ -8,7 +8,7 @@ use rille_core::{Keys, Read, Values};
 use rille_log::SimDisk;
 
 use crate::team::*;
-use crate::waits::{NEW, backlog, skipped_for_a_deletion};
+use crate::waits::{NEW, backlog, skipped_for_a_deletion, with_one_retired};
 
 fn try_read(team: &mut Script, node: usize) -> Option<Values> {
     let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors: Vec::new() };
@@ -155,4 +155,16 @@ fn a_deletion_leaves_a_value_of_its_own_version() {
         team.run(10);
         (0..2).for_each(|node| assert_eq!(team.get(node, LATEST, "key").unwrap(), b"later"));
     }
+}
+
+#[test]
+fn a_retired_node_puts_nobody_in_step() {
+    let mut team = with_one_retired();
+    team.write(1, LATEST, "key", b"value");
+    team.group(&[0, 2]);
+    team.restart(0);
+    team.run(10);
+    assert!(try_read(&mut team, 0).is_none_or(|values| !values.in_step));
+    team.group(&[0, 1]);
+    assert_eq!(first_in_step(&mut team, 0, |_| ()).unwrap(), b"value");
 }

@@ -173,3 +173,23 @@ fn a_receipt_comes_by_a_relay_if_the_direct_link_works_only_one_way() {
         run_until_answer(&mut team, 0, call);
     }
 }
+
+/// Node 2 is retired, and has not heard of anything since the team was together.
+pub fn with_one_retired() -> Script {
+    let mut team = Script::new(3, None);
+    team.run(5);
+    team.group(&[0, 1]);
+    team.nodes[0].claim(team.now, rille_claims::Request::Retire(NodeId(2))).unwrap();
+    team.run(10);
+    team
+}
+
+#[test]
+fn a_wait_for_a_retired_node_ends_though_nobody_is_in_range() {
+    let mut team = with_one_retired();
+    team.group(&[]);
+    let receipt = team.write(0, ALL, "", b"finding");
+    let call = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+    team.run(2);
+    assert!(team.notices[0].contains(&Notice::Expired(call)));
+}

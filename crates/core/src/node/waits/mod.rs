@@ -147,6 +147,11 @@ impl Node {
 
     /// Answers the waits that were held up by anything but their own streams.
     pub(super) fn check_all_waits(&mut self) {
+        let is_vain = |(call, node): (&CallId, &NodeId)| self.store.retired.contains(*node).then_some(*call);
+        for call in self.waits.named.iter().filter_map(is_vain).collect::<Vec<_>>() {
+            self.cancel_wait(call);
+            self.notices.push_back(Notice::Expired(call));
+        }
         let next = |no: &RunNo| self.waits.first_run(no + 1);
         let runs: Vec<_> = std::iter::successors(self.waits.first_run(0), next).collect();
         self.check_waits(&runs);
