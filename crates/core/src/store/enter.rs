@@ -25,8 +25,8 @@ impl Store {
             let start = self[no].applied;
             self[no].applied = match reader.next(self, no, start) {
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
-                Step::Record { content, .. } if self.would_delete_held(no, &content.key) => break,
                 Step::Record { content, .. } if self.must_wait_for_room(no, &content.key) => break,
+                Step::Record { content, .. } if self.waits_for_hold(no, &content) => break,
                 Step::Record { content, end } => {
                     self.enter(
                         &content,
@@ -48,14 +48,25 @@ impl Store {
             };
         }
         let RunName { kind, origin, .. } = self[no].name;
-        if !is_read && origin != self.me && self.schema.is_bulk(kind) && !self.log.voids(no).is_empty() {
-            // These bytes are acknowledged before anything shows whether their deltas have bases.
+        if !is_read && origin != self.me && self.schema.is_bulk(kind) {
+            // These bytes are acknowledged before readers get them, or anything shows whether their deltas have bases.
             self.note_skipped(no, self[no].applied..self[no].durable());
         }
         if self[no].applied != before {
             self.save_run(no);
         }
         again
+    }
+
+    /// Whether a record is a tombstone that would remove a held write by its provisional version.
+    fn waits_for_hold(&self, no: RunNo, Content { key, version, .. }: &Content) -> bool {
+        let kind = self[no].name.kind;
+        let own = || {
+            let entered =
+                [plain_key(key), key].map(|key| self.current(kind, key, self.me).map(|value| value.version));
+            self.versions.pending(kind, key).or(entered.into_iter().max().flatten())
+        };
+        self.would_delete_held(no, key) && own() <= Some(*version)
     }
 
     fn enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) {

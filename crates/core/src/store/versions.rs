@@ -125,7 +125,12 @@ impl Versions {
 
     /// Whether a write or a deletion of the key is on its way to the table.
     pub fn is_pending(&self, kind: TypeId, key: &str) -> bool {
-        self.pending[kind.index()].contains_key(plain_key(key))
+        self.pending(kind, key).is_some()
+    }
+
+    /// The highest version of those.
+    pub(super) fn pending(&self, kind: TypeId, key: &str) -> Option<u64> {
+        self.pending[kind.index()].get(plain_key(key)).copied()
     }
 
     pub(super) fn has_pending_below(&self, version: u64) -> bool {
@@ -159,7 +164,7 @@ impl Store {
     /// The version of a new bulk write, whose client has seen `after`. The caller must reserve its place next.
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
         let key = plain_key(key);
-        let pending = self.versions.pending[kind.index()].get(key).copied();
+        let pending = self.versions.pending(kind, key);
         let known = self.entries_of_key(kind, key).map(|(_, value)| value.version).chain(pending).max();
         let version = self.versions.at(wall_ms).max(known.unwrap_or(0).max(after.min(MAX_VERSION)) + 1);
         self.begin_write(kind, key, version);

@@ -168,3 +168,19 @@ fn a_retired_node_puts_nobody_in_step() {
     team.group(&[0, 1]);
     assert_eq!(first_in_step(&mut team, 0, |_| ()).unwrap(), b"value");
 }
+
+#[test]
+fn a_deletion_that_a_held_write_beats_holds_up_no_other_value() {
+    let mut team = Script::new(3, None);
+    team.run(5);
+    team.group(&[]);
+    team.nodes[1].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+    team.write(1, LATEST, "goal", b"new goal");
+    // Both are behind, so their holds last.
+    (0..2).for_each(|node| team.replace_disk(node, team.disks[node].copy_files()));
+    team.wall_ms += 1000;
+    team.write(0, LATEST, "key", b"held");
+    team.group(&[0, 1]);
+    team.run(10);
+    assert!(team.history(0, LATEST).contains(&Some(b"new goal".to_vec())));
+}
