@@ -86,6 +86,12 @@ impl Store {
         })
     }
 
+    /// Whether the table has anything that supersedes a version of a record's key.
+    pub(super) fn is_superseded(&self, kind: TypeId, key: &str, origin: NodeId, version: u64) -> bool {
+        let rivals = self.current(kind, key, origin).into_iter().chain(self.tombstone(kind, plain_key(key)));
+        rivals.map(|rival| rival.version).max() > Some(version)
+    }
+
     /// The keys from `first` on, as long as they are `wanted`.
     pub fn page(&self, kind: TypeId, first: &str, wanted: impl Fn(&str) -> bool) -> Page {
         let (mut page, mut bytes) = (Vec::<Keyed>::new(), 0);

@@ -95,6 +95,9 @@ impl Store {
         match order {
             Some((old, Some(Ordering::Greater))) => self.give_way(key, old, new, again),
             Some((old, Some(Ordering::Less))) => return self.give_way(key, new, old, again),
+            Some((old, Some(Ordering::Equal))) if old != new && self.schema.is_bulk(kind) => {
+                self.keep_copy(key, new)
+            }
             _ => {}
         }
         if let Some(deleted) = deleted_key(key) {

@@ -63,6 +63,11 @@ impl Store {
         table::save(&mut self.log, &stale_key(loser.run, loser.start), &loser.end);
     }
 
+    /// Notes a second record of a current value. It stays as long as that does, because a peer may lack either.
+    pub(super) fn keep_copy(&mut self, key: &str, copy: Current) {
+        table::save(&mut self.log, &stale_key(copy.run, copy.start), &(copy.end, Some((key, copy.version))));
+    }
+
     /// Voids the superseded own records whose successors a teammate has acknowledged.
     pub fn drop_replaced(&mut self) {
         let mut from = vec![table::REPLACED];
@@ -88,15 +93,19 @@ impl Store {
         (key[0] == table::REPLACED).then(|| table::decode(value))
     }
 
-    /// Voids the superseded own records that every teammate has acknowledged by now.
+    /// Voids the superseded own records that every teammate has acknowledged by now, and the copies of superseded values.
     pub fn drop_stale(&mut self) {
         let stale: Vec<_> = table::tagged(&self.log, table::STALE)
             .filter_map(|(key, value)| {
                 let (run, start) = key.split_first_chunk()?;
                 let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
-                let end: u64 = table::decode(value);
-                self.get(no)?;
-                (self.acked_by_all(no) >= end).then(|| (table::key(table::STALE, key), no, start..end))
+                let (end, copied): (u64, Option<(String, u64)>) = table::decode_extended(value);
+                let name = self.get(no)?.name;
+                let may_go = match copied {
+                    None => self.acked_by_all(no) >= end,
+                    Some((key, version)) => self.is_superseded(name.kind, &key, name.origin, version),
+                };
+                may_go.then(|| (table::key(table::STALE, key), no, start..end))
             })
             .collect();
         for (key, no, range) in stale {

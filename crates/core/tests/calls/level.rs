@@ -137,7 +137,7 @@ fn a_node_that_is_slower_than_the_writer_gets_versions_of_a_large_busy_key() {
     }
     assert!(versions.len() >= 5, "{versions:?}");
     team.in_range[2] = false;
-    team.run(20);
+    team.run(40);
     assert_eq!([0, 1].map(|node| team.export(node, LATEST).iter().flatten().count()), [1, 1]);
 }
 
@@ -183,4 +183,14 @@ fn a_deletion_that_a_held_write_beats_holds_up_no_other_value() {
     team.group(&[0, 1]);
     team.run(10);
     assert!(team.history(0, LATEST).contains(&Some(b"new goal".to_vec())));
+}
+
+#[test]
+fn a_copy_goes_once_its_value_is_superseded() {
+    let mut team = skipped_for_a_successor(false);
+    team.group(&[2, 3]);
+    team.run(30);
+    team.group(&[0, 1, 2, 3]);
+    team.run(70);
+    assert!((0..4).all(|node| !team.export(node, LATEST).contains(&Some(b"first".to_vec()))));
 }
