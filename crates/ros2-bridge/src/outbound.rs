@@ -23,8 +23,8 @@ use crate::state::State;
 
 /// A time-sensitive message does not wait out a restart of the node.
 const URGENT_PATIENCE: Duration = Duration::from_millis(20);
-/// The most waiting messages that share one fsync. Time-sensitive ones go alone, as a batch is refused whole.
-const BULK_BATCH: usize = 256;
+/// The most waiting messages that share one fsync.
+const BATCH: usize = 256;
 /// The pause before a refused write is tried again.
 const RETRY: Duration = Duration::from_millis(200);
 /// How often a topic with latches is checked for publishers that have gone.
@@ -83,13 +83,16 @@ impl<'a> Outbound<'a> {
 
     /// Writes each message as a record, whose key is the topic's name. Never returns.
     pub async fn save(&self, mut ledger: Ledger<'_>) -> Result<()> {
-        let largest = if self.route.is_urgent { 1 } else { BULK_BATCH };
-        let mut most = largest;
+        let mut most = BATCH;
         loop {
             self.until_waiting(|count| count > 0).await;
-            let batch = self.outbox.borrow().oldest(most);
+            let batch = self.outbox.borrow_mut().oldest(most, clock::now());
+            let Some(last) = batch.last() else {
+                self.changed.notify_waiters();
+                continue;
+            };
             match self.write(&batch, &mut ledger).await {
-                Ok(()) => most = largest.min(most * 2),
+                Ok(()) => most = BATCH.min(most * 2),
                 Err(cause) if !self.route.is_urgent && is_passing(&cause) => {
                     self.outbox.borrow().drops.note_delay(&self.route.topic, cause);
                     // There may be room for fewer.
@@ -104,7 +107,7 @@ impl<'a> Outbound<'a> {
                 }
                 Err(cause) => self.outbox.borrow().drops.note(&self.route.topic, cause),
             }
-            self.outbox.borrow_mut().done(&batch[batch.len() - 1]);
+            self.outbox.borrow_mut().done(last);
             self.changed.notify_waiters();
         }
     }

@@ -115,12 +115,19 @@ impl<'a> Outbox<'a> {
         }
     }
 
-    /// Up to `most` of the oldest messages, which fit in one call. They stay until they are [done](Self::done).
-    pub fn oldest(&self, most: usize) -> Vec<Waiting> {
+    /// Up to `most` of the oldest living messages, which fit in one call. They stay until they are [done](Self::done).
+    ///
+    /// A batch is as old as its first message, so time-sensitive ones go with those of about their own age.
+    pub fn oldest(&mut self, most: usize, now: Duration) -> Vec<Waiting> {
+        let expiry = self.route.expiry.unwrap_or(Duration::MAX);
+        while self.queue.front().is_some_and(|first| now.saturating_sub(first.arrived) >= expiry) {
+            self.remove(0);
+            self.drops.note(&self.route.topic, "it expired before the node could take it");
+        }
         let mut bytes = 0;
         let fits = |waiting: &&Waiting| {
             bytes += waiting.payload.len();
-            bytes <= MAX_RECORD_BYTES
+            bytes <= MAX_RECORD_BYTES && waiting.arrived.saturating_sub(self.queue[0].arrived) <= expiry / 8
         };
         self.queue.iter().take(most).take_while(fits).cloned().collect()
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU8;
+use std::time::Duration;
 
 use rille_client::{Policy, Status, Urgency};
 use rille_types::{FileError, Mistake, any_case, parse_toml};
@@ -21,6 +22,8 @@ pub struct Route {
     pub kind: String,
     pub policy: Policy,
     pub is_urgent: bool,
+    /// How long a time-sensitive message lives.
+    pub expiry: Option<Duration>,
     /// How many subscribers a backlog waits for, if the file says.
     pub subscribers: Option<NonZeroU8>,
     /// Each teammate, and the topic on which its messages appear.
@@ -149,6 +152,7 @@ fn route(
             .map(|(node, namespace)| (node.clone(), format!("/{namespace}{topic}")))
             .collect(),
         is_urgent,
+        expiry: def.expiry_us.map(Duration::from_micros),
         subscribers,
         topic,
         kind,
