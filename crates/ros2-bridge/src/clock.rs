@@ -11,6 +11,8 @@ const TICK: Duration = Duration::from_millis(25);
 const PAUSE: Duration = Duration::from_millis(200);
 /// Ample time for DDS to work off what has piled up in its sockets during a pause.
 const RECOVERY: Duration = Duration::from_millis(500);
+/// Two pauses count as one if DDS had less time than this between them.
+const WORKING_OFF: Duration = Duration::from_millis(100);
 /// A smaller step only delays messages by as much.
 const STEP: Duration = Duration::from_millis(50);
 
@@ -31,7 +33,7 @@ impl Arrivals {
         let (now, (mut began, mut ended)) = (now(), self.pause.get());
         let ticked = self.ticked.replace(now);
         if now - ticked > PAUSE {
-            (began, ended) = (if ticked < ended + RECOVERY { began } else { ticked }, now);
+            (began, ended) = (if ticked < ended + WORKING_OFF { began } else { ticked }, now);
             self.pause.set((began, ended));
         }
         if now < ended + RECOVERY { began } else { now }
