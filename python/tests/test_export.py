@@ -113,6 +113,8 @@ def test_no_file_of_a_node_is_overwritten(stopped: list[Node], tmp_path: Path) -
     (tmp_path / "hard").hardlink_to(segment)
     (tmp_path / "dangling").symlink_to(node.directory / "log/new")
     links = [tmp_path / name for name in ("soft", "hard", "dangling")]
+    (other.directory / "log").rename(tmp_path / "elsewhere")
+    (other.directory / "log").symlink_to(tmp_path / "elsewhere")
     others = [other.directory / "team.key", next((other.directory / "log").iterdir())]
     for path in [*links, node.directory / "newcomers.toml", *others]:
         before = path.exists() and path.read_bytes()

@@ -12,7 +12,9 @@ use rille_types::NodeDir;
 pub fn create(path: &Path, exported: &NodeDir) -> Result<File> {
     let target = resolve(path)?;
     // The export may be of a copy, and the path lead into the original.
-    let around = target.ancestors().skip(1).take(2).map(NodeDir::new).filter(|dir| dir.name_file().exists());
+    let typed = std::path::absolute(path)?;
+    let around = [&target, &typed].into_iter().flat_map(|path| path.ancestors().skip(1).take(2));
+    let around = around.map(NodeDir::new).filter(|dir| dir.name_file().exists());
     for dir in around.chain([exported.clone()]) {
         let is_in_log = target.parent().is_some_and(|parent| is_same(parent, &dir.log()));
         let mut logged = fs::read_dir(dir.log()).into_iter().flatten().flatten();
