@@ -48,6 +48,8 @@ pub struct Delivery<'a> {
     pub turn: &'a RwLock<()>,
     /// Whether the topic has had a reliable subscriber, so that best-effort ones, which prove nothing, are not enough.
     pub needs_proof: Cell<bool>,
+    /// Keeps that across restarts.
+    pub proof: StateFile,
 }
 
 /// Some of an origin's records.
@@ -64,6 +66,7 @@ impl Delivery<'_> {
         let stored = self.arrears.load::<Option<Vec<u8>>>();
         let mut arrears = stored.and_then(|bytes| Token::from_bytes(&bytes).ok());
         let mut greeted = Subscribers::new();
+        self.needs_proof.set(self.proof.load());
         loop {
             self.patiently(&mut arrears, self.gather(&mut greeted)).await?;
             self.relay(&mut arrears, &mut greeted).await?;
@@ -130,6 +133,7 @@ impl Delivery<'_> {
             let present = self.topic.subscribers();
             self.topic.greet(&(&present - greeted)).await?;
             *greeted = present;
+            self.proof.store(&self.needs_proof.get()).await;
         }
     }
 
@@ -152,7 +156,9 @@ impl Delivery<'_> {
         }
         tracing::info!("{} lacks subscribers, and the node may now prune its messages", self.topic.name);
         // Best-effort subscribers have waited long enough.
-        self.needs_proof.set(false);
+        if self.needs_proof.replace(false) {
+            self.proof.store(&false).await;
+        }
         self.topic.ros.look_again();
         if arrears.is_none() {
             self.note(arrears, Some(self.backlog.follow().await?.token().clone())).await;

@@ -86,11 +86,12 @@ async fn carry_route(
     }
     let deliveries = teammates.iter().map(async |(origin, name)| {
         let (backlog, topic) = (Backlog { client, route, origin }, Topic::advertise(ros, name, route)?);
-        let arrears = bridge.state.file(name, "arrears");
+        let [arrears, proof] = ["arrears", "proof"].map(|what| bridge.state.file(name, what));
         Delivery {
             backlog,
             topic,
             arrears,
+            proof,
             patience: bridge.patience,
             turn: &bridge.turn,
             needs_proof: false.into(),
