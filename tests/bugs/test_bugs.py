@@ -26,6 +26,7 @@ VARIANTS = [
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-publisher-exit-loses-waiting --latest",
     "bridge-restart-beside-other-subscriber-loses --echo",
+    "bridge-restart-revives-deleted-value --move",
     "bridge-stale-after-own-pause --long",
     "export-mcap-out-of-order --clock",
 ]

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use crate::positions::{Position, Positions, PublisherId};
+
 /// Far more than robots have. It bounds the keys, and the writers that teammates make for them.
 pub const MAX_PUBLISHERS: usize = 64;
 
@@ -23,70 +25,91 @@ pub fn place(topic: &str, key: &str) -> Option<usize> {
     }
 }
 
-/// The payloads to write, in order, each with its place.
-pub type Changes = Vec<(usize, Bytes)>;
+/// A payload to write.
+#[derive(Clone, Debug, Default)]
+pub struct Change {
+    pub place: usize,
+    pub payload: Bytes,
+    /// Of the message that comes or goes, if its publisher is known.
+    pub position: Option<Position>,
+    /// The place that the message moves from. If it has been deleted there, it must not come back.
+    pub from: Option<usize>,
+}
 
-pub struct Latches<Publisher> {
-    places: BTreeMap<usize, Latch<Publisher>>,
+pub struct Latches {
+    places: BTreeMap<usize, Latch>,
     turns: u64,
 }
 
-struct Latch<Publisher> {
-    /// `None` if it has gone, or has not been heard in this run.
-    publisher: Option<Publisher>,
+#[derive(Default)]
+struct Latch {
+    /// `None` if the state directory does not have it.
+    position: Option<Position>,
+    is_alive: bool,
     message: Bytes,
-    /// Counts this run's messages from 1.
+    /// Counts the messages of known publishers from 1.
     turn: u64,
 }
 
-impl<Publisher: Eq> Latches<Publisher> {
-    /// `stored`: what an earlier run of the bridge has left in the node.
-    pub fn new(stored: BTreeMap<usize, Bytes>) -> Self {
-        let latch = |(place, message)| (place, Latch { publisher: None, message, turn: 0 });
-        Self { places: stored.into_iter().map(latch).collect(), turns: 0 }
+impl Latch {
+    fn is_of(&self, publisher: PublisherId) -> bool {
+        self.position.is_some_and(|position| position.publisher == publisher)
     }
 
-    pub fn put(&mut self, publisher: Publisher, message: Bytes) -> Result<Changes, &'static str> {
-        let owner = |place: &usize| self.places.get(place).and_then(|latch| latch.publisher.as_ref());
-        let own = self.places.keys().copied().find(|place| owner(place) == Some(&publisher));
-        let free = || (0..MAX_PUBLISHERS).find(|place| owner(place).is_none());
+    fn written_to(&self, place: usize, from: Option<usize>) -> Change {
+        let position = self.position.map(|position| Position { place: Some(place), ..position });
+        Change { place, payload: self.message.clone(), position, from }
+    }
+}
+
+impl Latches {
+    /// An earlier run of the bridge has `saved` these positions, and the node has `stored` these messages.
+    pub fn new(saved: &Positions, stored: BTreeMap<usize, Bytes>) -> Self {
+        let latch = |(place, message)| (place, Latch { message, ..Latch::default() });
+        let mut latches = Self { places: stored.into_iter().map(latch).collect(), turns: 0 };
+        for (position, place) in saved.iter().filter_map(|position| Some((position, position.place?))) {
+            latches.turns += 1;
+            let latch = latches.places.entry(place).or_default();
+            (latch.position, latch.is_alive, latch.turn) = (Some(position), true, latches.turns);
+        }
+        latches
+    }
+
+    pub fn put(&mut self, position: Position, message: Bytes) -> Result<Change, &'static str> {
+        let own =
+            self.places.iter().find(|(_, latch)| latch.is_of(position.publisher)).map(|(place, _)| *place);
+        let free =
+            || (0..MAX_PUBLISHERS).find(|place| self.places.get(place).is_none_or(|latch| !latch.is_alive));
         let place = own.or_else(free).ok_or("the topic has too many publishers")?;
         self.turns += 1;
-        self.places
-            .insert(place, Latch { publisher: Some(publisher), message: message.clone(), turn: self.turns });
-        Ok(vec![(place, message)])
+        let latch = Latch { position: Some(position), is_alive: true, message, turn: self.turns };
+        Ok(self.places.entry(place).insert_entry(latch).get().written_to(place, None))
     }
 
-    /// Takes a message that has been put before, maybe in an earlier run.
-    pub fn put_again(&mut self, publisher: Publisher, message: Bytes) -> Result<Changes, &'static str> {
-        if self.places.values().any(|latch| latch.publisher.as_ref() == Some(&publisher)) {
-            return Ok(Vec::new());
-        }
-        match self.places.values_mut().find(|latch| latch.publisher.is_none() && latch.message == message) {
-            Some(latch) => latch.publisher = Some(publisher),
-            None => return self.put(publisher, message),
-        }
-        Ok(Vec::new())
+    /// Whether a publisher's message has a place.
+    pub fn has(&self, publisher: PublisherId) -> bool {
+        self.places.values().any(|latch| latch.is_of(publisher))
     }
 
-    /// Vacates the places of publishers that have gone.
-    pub fn retain(&mut self, is_alive: impl Fn(&Publisher) -> bool) -> Changes {
+    /// Vacates the places of publishers that are not `alive`.
+    pub fn retain(&mut self, alive: &[PublisherId]) -> Vec<Change> {
         for latch in self.places.values_mut() {
-            latch.publisher.take_if(|publisher| !is_alive(publisher));
+            latch.is_alive = alive.iter().any(|&publisher| latch.is_of(publisher));
         }
-        let is_deserted = self.places.values().all(|latch| latch.publisher.is_none());
+        let is_deserted = !self.places.values().any(|latch| latch.is_alive);
         let newest = self.places.values().map(|latch| latch.turn).max();
-        let gone = |_: &_, latch: &mut Latch<_>| {
-            latch.publisher.is_none() && !(is_deserted && Some(latch.turn) == newest)
+        let gone = |_: &_, latch: &mut Latch| !(latch.is_alive || is_deserted && Some(latch.turn) == newest);
+        let vacate = |(place, latch): (usize, Latch)| {
+            let position = latch.position.map(|position| Position { place: None, ..position });
+            Change { place, position, ..Change::default() }
         };
-        let mut changes: Changes =
-            self.places.extract_if(.., gone).map(|(place, _)| (place, Bytes::new())).collect();
+        let mut changes: Vec<_> = self.places.extract_if(.., gone).map(vacate).collect();
         // A publisher that was started again beside its predecessor gets the topic's own name.
         if !self.places.contains_key(&0)
             && let Some((place, latch)) =
                 self.places.extract_if(.., |_, it| it.turn == self.turns.max(1)).last()
         {
-            changes.extend([(0, latch.message.clone()), (place, Bytes::new())]);
+            changes.extend([latch.written_to(0, Some(place)), Change { place, ..Change::default() }]);
             self.places.insert(0, latch);
         }
         changes
@@ -97,49 +120,63 @@ impl<Publisher: Eq> Latches<Publisher> {
 mod tests {
     use super::*;
 
-    fn changes<const N: usize>(changes: [(usize, &'static str); N]) -> Changes {
-        changes.map(|(place, message)| (place, message.into())).into()
+    fn put(latches: &mut Latches, publisher: u8, message: &'static str) -> Change {
+        latches.put(Position { publisher: [publisher; 16], number: 1, place: None }, message.into()).unwrap()
     }
 
-    fn three() -> Latches<char> {
-        let mut latches = Latches::new(BTreeMap::new());
+    fn retain(latches: &mut Latches, alive: &[u8]) -> Vec<String> {
+        let alive: Vec<_> = alive.iter().map(|&publisher| [publisher; 16]).collect();
+        let text = |it: Change| format!("{}={}", it.place, String::from_utf8_lossy(&it.payload));
+        latches.retain(&alive).into_iter().map(text).collect()
+    }
+
+    /// Three publishers' places, in the run that made them and in the next.
+    fn three() -> [Latches; 2] {
+        let (mut saved, mut stored) = (Positions::default(), BTreeMap::new());
+        let mut latches = Latches::new(&saved, stored.clone());
         for (publisher, place, message) in
-            [('a', 0, "old"), ('b', 1, "lidar"), ('c', 2, "arm"), ('a', 0, "camera")]
+            [(b'a', 0, "old"), (b'b', 1, "lidar"), (b'c', 2, "arm"), (b'a', 0, "camera")]
         {
-            assert_eq!(latches.put(publisher, message.into()), Ok(changes([(place, message)])));
+            let change = put(&mut latches, publisher, message);
+            assert_eq!(change.place, place);
+            saved.extend(change.position);
+            stored.insert(place, change.payload);
         }
-        latches
+        [latches, Latches::new(&saved, stored)]
     }
 
     #[test]
     fn no_older_message_is_written_again_when_a_publisher_leaves() {
-        let mut latches = three();
-        assert_eq!(latches.retain(|_| true), []);
-        assert_eq!(latches.retain(|&publisher| publisher != 'a'), changes([(0, "")]));
-        assert_eq!(latches.retain(|_| false), changes([(1, "")]));
+        for mut latches in three() {
+            assert_eq!(retain(&mut latches, b"abc"), [""; 0]);
+            assert_eq!(retain(&mut latches, b"bc"), ["0="]);
+            assert_eq!(retain(&mut latches, b""), ["1="]);
+        }
     }
 
     #[test]
     fn the_last_message_outlives_all_publishers_until_there_is_another() {
-        let mut latches = three();
-        assert_eq!(latches.retain(|_| false), changes([(1, ""), (2, "")]));
-        assert_eq!(latches.put('d', "restarted".into()), Ok(changes([(0, "restarted")])));
+        for mut latches in three() {
+            assert_eq!(retain(&mut latches, b""), ["1=", "2="]);
+            assert_eq!(put(&mut latches, b'd', "restarted").place, 0);
+        }
     }
 
     #[test]
     fn a_publisher_that_replaces_the_others_gets_the_first_place() {
-        let mut latches = three();
-        latches.put('d', "new".into()).unwrap();
-        let expected = changes([(0, ""), (1, ""), (2, ""), (0, "new"), (3, "")]);
-        assert_eq!(latches.retain(|&publisher| publisher == 'd'), expected);
+        for mut latches in three() {
+            assert_eq!(put(&mut latches, b'd', "new").place, 3);
+            assert_eq!(retain(&mut latches, b"d"), ["0=", "1=", "2=", "0=new", "3="]);
+        }
     }
 
     #[test]
-    fn an_earlier_runs_messages_keep_their_places_and_stay_until_somebody_publishes() {
-        let mut latches = Latches::new(changes([(0, "arm"), (1, "lidar")]).into_iter().collect());
-        assert_eq!(latches.retain(|_| true), []);
-        assert_eq!(latches.put_again('b', "lidar".into()), Ok(Vec::new()));
-        assert_eq!(latches.retain(|_| true), changes([(0, "")]));
+    fn messages_of_unknown_publishers_stay_until_somebody_publishes() {
+        let mut latches =
+            Latches::new(&Positions::default(), [(0, "arm".into()), (1, "lidar".into())].into());
+        assert_eq!(retain(&mut latches, b"a"), [""; 0]);
+        assert_eq!(put(&mut latches, b'a', "new").place, 0);
+        assert_eq!(retain(&mut latches, b"a"), ["1="]);
     }
 
     #[test]

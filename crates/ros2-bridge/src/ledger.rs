@@ -54,15 +54,18 @@ impl<'a> Ledger<'a> {
         batch: &[Waiting],
         write: impl Future<Output = Result<Vec<Receipt>, Error>>,
     ) -> Result<(), Error> {
-        let positions = batch.iter().filter_map(|waiting| waiting.position);
+        let positions = batch.iter().filter_map(|waiting| waiting.change.position);
         if !self.route.has_backlog() {
-            // First, so that no older message can follow it. The next run takes the last one again anyway.
+            // No older message may follow these, even if the bridge never learns that they are saved.
+            self.entries.saved.extend(positions.clone().map(|it| Position { number: it.number - 1, ..it }));
+            self.store().await;
+            write.await?;
             self.entries.saved.extend(positions);
             self.store().await;
-            return write.await.map(drop);
+            return Ok(());
         }
         let after = self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes();
-        let first_checksum = crc32fast::hash(&batch[0].payload);
+        let first_checksum = crc32fast::hash(&batch[0].change.payload);
         self.entries.open = Some(Attempt { after, first_checksum, positions: positions.collect() });
         self.store().await;
         let outcome = write.await.map(drop);

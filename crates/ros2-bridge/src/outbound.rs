@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use rille_client::{Client, Error, NewRecord, clock};
 use tokio::sync::Notify;
-use tokio::time::{Instant, interval_at, sleep};
+use tokio::time::{interval, sleep};
 
 use crate::clock::Arrivals;
 use crate::latches;
@@ -35,6 +35,7 @@ const DISCOVERY: Duration = Duration::from_secs(3);
 /// One topic's way out. It outlasts the bridge's participants in DDS.
 pub struct Outbound<'a> {
     pub route: &'a Route,
+    me: &'a str,
     client: Client,
     outbox: RefCell<Outbox<'a>>,
     changed: Notify,
@@ -54,31 +55,38 @@ impl<'a> Outbound<'a> {
         let stored =
             if route.has_latches() { stored_places(&client, route, me).await? } else { BTreeMap::new() };
         let outbox = RefCell::new(Outbox::new(route, ledger.saved().clone(), stored));
-        Ok((Self { route, client, outbox, changed: Notify::new() }, ledger))
+        Ok((Self { route, me, client, outbox, changed: Notify::new() }, ledger))
     }
 
     /// Takes the topic's messages as they come. Returns only with an error.
     pub async fn listen(&self, ros: &Ros, arrivals: &Arrivals) -> Result<()> {
+        if self.route.has_latches() {
+            // Places are given out once it is known which are free. Publishers keep their messages meanwhile.
+            sleep(DISCOVERY).await;
+            self.roll_call(ros);
+        }
         let reader = ros.reader(self.route)?;
         let mut samples = pin!(reader.as_async_stream());
-        let mut roll_call = interval_at(Instant::now() + DISCOVERY, ROLL_CALL);
+        let mut roll_call = interval(ROLL_CALL);
         loop {
             tokio::select! {
                 sample = samples.next() => match sample {
                     Some(Ok(sample)) => {
                         let (publisher, number) = (sample.writer_guid.to_bytes(), sample.sequence_number.into());
-                        let (position, payload) = (Position { publisher, number }, sample.sample.into_payload());
+                        let (position, payload) = (Position { publisher, number, place: None }, sample.sample.into_payload());
                         self.outbox.borrow_mut().receive(position, payload, arrivals.earliest());
                     }
                     Some(Err(cause)) => self.outbox.borrow().drops.note(&self.route.topic, cause),
                     None => bail!("DDS has closed the subscription to {}", self.route.topic),
                 },
-                _ = roll_call.tick(), if self.route.has_latches() => {
-                    self.outbox.borrow_mut().roll_call(&ros.publishers(), clock::now());
-                }
+                _ = roll_call.tick(), if self.route.has_latches() => self.roll_call(ros),
             }
             self.changed.notify_waiters();
         }
+    }
+
+    fn roll_call(&self, ros: &Ros) {
+        self.outbox.borrow_mut().roll_call(&ros.publishers(), clock::now());
     }
 
     /// Writes each message as a record, whose key is the topic's name. Never returns.
@@ -114,9 +122,19 @@ impl<'a> Outbound<'a> {
 
     async fn write(&self, batch: &[Waiting], ledger: &mut Ledger<'_>) -> Result<(), Error> {
         let Route { kind, topic, .. } = self.route;
-        let record = |it: &Waiting| NewRecord::new(kind, latches::key(topic, it.place), it.payload.clone());
-        let write = self.client.write_batch_made_at(batch.iter().map(record), batch[0].arrived);
-        ledger.enter(batch, write).await
+        let mut records = Vec::new();
+        for Waiting { change, .. } in batch {
+            let is_deleted = match change.from {
+                Some(from) => {
+                    let values = self.client.get_each_origin(kind, &latches::key(topic, from)).await?;
+                    values.records.iter().all(|value| value.id.origin != self.me)
+                }
+                None => false,
+            };
+            let payload = if is_deleted { Bytes::new() } else { change.payload.clone() };
+            records.push(NewRecord::new(kind, latches::key(topic, change.place), payload));
+        }
+        ledger.enter(batch, self.client.write_batch_made_at(records, batch[0].arrived)).await
     }
 
     /// Waits until no message is left.

@@ -2,7 +2,6 @@
 //!
 //! DDS acknowledges a message on arrival, and forgets it with its publisher or the participant. So it waits here.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use rille_client::Policy;
 use rille_types::MAX_RECORD_BYTES;
 
 use crate::drops::Drops;
-use crate::latches::Latches;
+use crate::latches::{Change, Latches};
 use crate::positions::{Position, Positions, PublisherId};
 use crate::routes::Route;
 
@@ -23,18 +22,14 @@ const MAX_WAITING_BYTES: usize = 256 << 20;
 pub struct Waiting {
     /// Rises along the queue.
     turn: u64,
-    /// Which [key](crate::latches) of the topic it is for.
-    pub place: usize,
-    pub payload: Bytes,
+    pub change: Change,
     /// When it arrived, by the clock of records.
     pub arrived: Duration,
-    /// `None` if it only vacates a place, or moves.
-    pub position: Option<Position>,
 }
 
 impl Waiting {
     fn bytes(&self) -> usize {
-        size_of::<Self>() + self.payload.len()
+        size_of::<Self>() + self.change.payload.len()
     }
 }
 
@@ -44,14 +39,14 @@ pub struct Outbox<'a> {
     bytes: usize,
     turns: u64,
     seen: Positions,
-    latches: Option<Latches<PublisherId>>,
+    latches: Option<Latches>,
     pub drops: Drops,
 }
 
 impl<'a> Outbox<'a> {
     /// An earlier run of the bridge has saved the messages up to `saved`, and has left some `stored` in their places.
     pub fn new(route: &'a Route, saved: Positions, stored: BTreeMap<usize, Bytes>) -> Self {
-        let latches = route.has_latches().then(|| Latches::new(stored));
+        let latches = route.has_latches().then(|| Latches::new(&saved, stored));
         Self {
             route,
             queue: VecDeque::new(),
@@ -67,45 +62,44 @@ impl<'a> Outbox<'a> {
     pub fn receive(&mut self, position: Position, payload: Bytes, arrived: Duration) {
         let last = self.seen.of(position.publisher);
         self.seen.advance(position);
+        let is_new = last.is_none_or(|last| position.number > last);
         if let Some(latches) = &mut self.latches {
-            let changes = match last.map(|last| position.number.cmp(&last)) {
-                Some(Ordering::Less) => return,
-                Some(Ordering::Equal) => latches.put_again(position.publisher, payload),
-                Some(Ordering::Greater) | None => latches.put(position.publisher, payload),
-            };
-            for (place, payload) in
-                changes.inspect_err(|cause| self.drops.note(&self.route.topic, cause)).unwrap_or_default()
-            {
-                self.push(place, payload, arrived, Some(position));
+            // One that was taken for gone gets a place again.
+            if is_new || last == Some(position.number) && !latches.has(position.publisher) {
+                match latches.put(position, payload) {
+                    Ok(change) => self.push(change, arrived),
+                    Err(cause) => self.drops.note(&self.route.topic, cause),
+                }
             }
-        } else if last.is_none_or(|last| position.number > last) {
+        } else if is_new {
             if self.route.has_backlog() && last.is_some_and(|last| position.number > last + 1) {
                 self.drops.note(&self.route.topic, "DDS has skipped one or more of a publisher's messages");
             }
-            self.push(0, payload, arrived, Some(position));
+            self.push(Change { payload, position: Some(position), ..Change::default() }, arrived);
         }
     }
 
     /// Withdraws the latched messages of publishers that have gone.
     pub fn roll_call(&mut self, alive: &[PublisherId], now: Duration) {
-        let changes =
-            self.latches.as_mut().map(|latches| latches.retain(|publisher| alive.contains(publisher)));
-        for (place, payload) in changes.unwrap_or_default() {
-            self.push(place, payload, now, None);
+        for mut change in self.latches.as_mut().map(|latches| latches.retain(alive)).unwrap_or_default() {
+            // What has yet to be saved cannot have been deleted.
+            change.from.take_if(|from| self.queue.iter().any(|waiting| waiting.change.place == *from));
+            self.push(change, now);
         }
     }
 
-    fn push(&mut self, place: usize, payload: Bytes, arrived: Duration, position: Option<Position>) {
-        if payload.len() > MAX_RECORD_BYTES {
+    fn push(&mut self, change: Change, arrived: Duration) {
+        if change.payload.len() > MAX_RECORD_BYTES {
             return self.drops.note(&self.route.topic, "it is larger than a record may be");
         }
         if self.route.policy == Policy::Latest
-            && let Some(superseded) = self.queue.iter().position(|waiting| waiting.place == place)
+            && let Some(superseded) =
+                self.queue.iter().position(|waiting| waiting.change.place == change.place)
         {
             self.remove(superseded);
         }
         self.turns += 1;
-        let waiting = Waiting { turn: self.turns, place, payload, arrived, position };
+        let waiting = Waiting { turn: self.turns, change, arrived };
         self.bytes += waiting.bytes();
         self.queue.push_back(waiting);
         while self.bytes > MAX_WAITING_BYTES {
@@ -126,7 +120,7 @@ impl<'a> Outbox<'a> {
         }
         let mut bytes = 0;
         let fits = |waiting: &&Waiting| {
-            bytes += waiting.payload.len();
+            bytes += waiting.change.payload.len();
             bytes <= MAX_RECORD_BYTES && waiting.arrived.saturating_sub(self.queue[0].arrived) <= expiry / 8
         };
         self.queue.iter().take(most).take_while(fits).cloned().collect()

@@ -15,6 +15,8 @@ pub type PublisherId = [u8; 16];
 pub struct Position {
     pub publisher: PublisherId,
     pub number: i64,
+    /// Where a [latched](crate::latches) message is kept, unless it has been withdrawn.
+    pub place: Option<usize>,
 }
 
 /// The position of each publisher, with the most recent first.
@@ -24,6 +26,11 @@ pub struct Positions(VecDeque<Position>);
 impl Positions {
     pub fn of(&self, publisher: PublisherId) -> Option<i64> {
         self.0.iter().find(|known| known.publisher == publisher).map(|known| known.number)
+    }
+
+    /// From the least recent on.
+    pub fn iter(&self) -> impl Iterator<Item = Position> {
+        self.0.iter().rev().copied()
     }
 
     pub fn advance(&mut self, mut position: Position) {
