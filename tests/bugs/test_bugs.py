@@ -21,12 +21,13 @@ BINARY = Path(os.environ.get("RILLE_BINARY", HERE.parents[1] / "target/debug/ril
 LONG = 360
 # Some open bugs are races, which one run may miss.
 TRIES = 3
-# Further ways to play the script of a fixed bug.
+# Further ways to play a script, which must hold.
 VARIANTS = [
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-publisher-exit-loses-waiting --latest",
     "bridge-restart-beside-other-subscriber-loses --echo",
     "bridge-restart-revives-deleted-value --move",
+    "bridge-keeps-superseded-beside-viewer --left",
     "bridge-stale-after-own-pause --long",
     "export-mcap-out-of-order --clock",
 ]
@@ -42,7 +43,7 @@ def names(folder: str) -> list[str]:
     return sorted(path.stem for path in (HERE / folder).glob("*.py"))
 
 
-def play(folder: str, case: str, scratch: Path) -> None:
+def play(case: str, scratch: Path) -> None:
     name, *options = case.split()
     environment = os.environ | {
         "RILLE": str(BINARY),
@@ -53,7 +54,7 @@ def play(folder: str, case: str, scratch: Path) -> None:
     log = scratch / "output"
     with log.open("w") as output:
         script = subprocess.Popen(
-            [sys.executable, HERE / folder / f"{name}.py", *options],
+            [sys.executable, next(HERE.glob(f"*/{name}.py")), *options],
             env=environment,
             stdin=subprocess.DEVNULL,
             stdout=output,
@@ -72,14 +73,14 @@ def play(folder: str, case: str, scratch: Path) -> None:
 
 @pytest.mark.parametrize("case", names("fixed") + VARIANTS)
 def test_fixed(case: str, tmp_path: Path) -> None:
-    play("fixed", case, tmp_path)
+    play(case, tmp_path)
 
 
 @pytest.mark.xfail(raises=BugShown, reason="see the README's known issues")
 @pytest.mark.parametrize("case", names("open"))
 def test_open(case: str, tmp_path: Path) -> None:
     for _ in range(TRIES):
-        play("open", case, tmp_path)
+        play(case, tmp_path)
 
 
 def test_the_readme_lists_each_open_bug() -> None:

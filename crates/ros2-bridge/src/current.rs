@@ -22,8 +22,9 @@ struct Outlet<'a> {
     topic: Topic<'a>,
     /// Of the newest message that it was given.
     version: u64,
-    /// A message that waits for a subscriber. Without one, RustDDS would keep every replaced message for it.
-    held: Option<Bytes>,
+    current: Option<Bytes>,
+    /// Whether `current` waits for a subscriber. Without one, RustDDS would keep every replaced message for the next.
+    is_held: bool,
     is_used: bool,
 }
 
@@ -39,11 +40,13 @@ pub async fn publish(
         outlets.insert((origin.as_str(), 0), Outlet::new(ros, name, route)?);
     }
     let mut events = client.subscribe([&route.kind], Start::beginning()).await?;
+    let mut discoveries = ros.discoveries();
     loop {
         // It is made first, so that a match during the releases is not missed.
         let matched = ros.next_match();
+        let is_discovery = std::mem::replace(&mut discoveries, ros.discoveries()) != discoveries;
         for outlet in outlets.values_mut() {
-            outlet.release().await?;
+            outlet.release(is_discovery).await?;
         }
         let event = tokio::select! {
             event = events.next() => event?,
@@ -79,7 +82,13 @@ pub async fn publish(
 
 impl<'a> Outlet<'a> {
     fn new(ros: &'a Ros, name: &str, route: &'a Route) -> Result<Self> {
-        Ok(Self { topic: Topic::advertise(ros, name, route)?, version: 0, held: None, is_used: false })
+        Ok(Self {
+            topic: Topic::advertise(ros, name, route)?,
+            version: 0,
+            current: None,
+            is_held: false,
+            is_used: false,
+        })
     }
 
     async fn take(&mut self, record: Record) -> Result<()> {
@@ -89,10 +98,7 @@ impl<'a> Outlet<'a> {
         }
         self.version = record.version;
         let Some(expires) = record.expires else {
-            if self.topic.subscribers().is_empty() {
-                self.clear()?;
-            }
-            self.held = Some(record.payload);
+            (self.current, self.is_held) = (Some(record.payload), true);
             return Ok(());
         };
         // A subscriber that has fallen behind holds a message up, but not past its expiry.
@@ -101,8 +107,15 @@ impl<'a> Outlet<'a> {
             .unwrap_or(Ok(()))
     }
 
-    async fn release(&mut self) -> Result<()> {
-        if let Some(payload) = self.held.take_if(|_| !self.topic.subscribers().is_empty()) {
+    /// Publishes what is held, or holds the message again if discovery has taken the last subscriber.
+    async fn release(&mut self, is_discovery: bool) -> Result<()> {
+        let Some(payload) = self.current.clone().filter(|_| self.is_held || is_discovery) else {
+            return Ok(());
+        };
+        if self.topic.subscribers().is_empty() {
+            self.clear()?;
+            (self.current, self.is_held) = (Some(payload), true);
+        } else if std::mem::take(&mut self.is_held) {
             if !std::mem::replace(&mut self.is_used, true) {
                 timeout(GREETING, self.topic.greet(&self.topic.subscribers())).await.unwrap_or(Ok(()))?;
             }
@@ -113,7 +126,7 @@ impl<'a> Outlet<'a> {
 
     /// Leaves nothing for a late subscriber.
     fn clear(&mut self) -> Result<()> {
-        self.held = None;
+        self.current = None;
         if std::mem::take(&mut self.is_used) {
             self.topic.renew()?;
         }

@@ -1,7 +1,7 @@
 //! The bridge's place in the robot's ROS domain, and the QoS of its readers and writers.
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use anyhow::Result;
@@ -36,6 +36,7 @@ pub struct Ros {
     /// The bridge's writers, with each subscriber that DDS has matched to them.
     matches: RefCell<BTreeSet<(GUID, GUID)>>,
     matched: Notify,
+    discoveries: Cell<u64>,
 }
 
 impl Ros {
@@ -49,6 +50,7 @@ impl Ros {
             participant,
             matches: RefCell::default(),
             matched: Notify::new(),
+            discoveries: Cell::new(0),
         })
     }
 
@@ -65,6 +67,7 @@ impl Ros {
             Event::ReaderLost { .. } | Event::ParticipantLost { .. } => {
                 let alive = self.readers();
                 self.matches.borrow_mut().retain(|(_, reader)| alive.contains(reader));
+                self.look_again();
             }
             _ => {}
         });
@@ -78,14 +81,20 @@ impl Ros {
         subscribers
     }
 
-    /// Is ready once any writer has got a subscriber since this call.
+    /// Is ready once any writer has got or lost a subscriber since this call.
     pub fn next_match(&self) -> impl Future<Output = ()> {
         self.matched.notified()
     }
 
     /// Wakes those that wait for a match.
     pub fn look_again(&self) {
+        self.discoveries.update(|count| count + 1);
         self.matched.notify_waiters();
+    }
+
+    /// Changes whenever they are woken.
+    pub fn discoveries(&self) -> u64 {
+        self.discoveries.get()
     }
 
     fn readers(&self) -> Subscribers {
