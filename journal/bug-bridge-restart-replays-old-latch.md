@@ -14,3 +14,6 @@ below is stored, so that no older message can follow. A message moves only if th
 **Cost.** Latched `latest` topics are subscribed 3 s after the start, and each write takes two small files.
 
 **Test.** `tests/bugs/fixed/bridge-restart-replays-old-latch.py`.
+
+A remainder was found by reading: withdrawn messages were not counted at a start, so the newest of those that were left passed for
+the topic's newest, and moved to a free first place. They count now (`a_restart_does_not_make_an_older_message_the_newest`).

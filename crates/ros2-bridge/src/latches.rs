@@ -67,8 +67,10 @@ impl Latches {
     pub fn new(saved: &Positions, stored: BTreeMap<usize, Bytes>) -> Self {
         let latch = |(place, message)| (place, Latch { message, ..Latch::default() });
         let mut latches = Self { places: stored.into_iter().map(latch).collect(), turns: 0 };
-        for (position, place) in saved.iter().filter_map(|position| Some((position, position.place?))) {
+        for position in saved.iter() {
+            // A withdrawn message may have been the newest.
             latches.turns += 1;
+            let Some(place) = position.place else { continue };
             let latch = latches.places.entry(place).or_default();
             (latch.position, latch.is_alive, latch.turn) = (Some(position), true, latches.turns);
         }
@@ -152,6 +154,17 @@ mod tests {
             assert_eq!(retain(&mut latches, b"bc"), ["0="]);
             assert_eq!(retain(&mut latches, b""), ["1="]);
         }
+    }
+
+    #[test]
+    fn a_restart_does_not_make_an_older_message_the_newest() {
+        let mut saved = Positions::default();
+        let mut latches = Latches::new(&saved, BTreeMap::new());
+        for (publisher, message) in [(b'a', "old"), (b'b', "lidar"), (b'a', "camera")] {
+            saved.extend(put(&mut latches, publisher, message).position);
+        }
+        saved.extend(latches.retain(&[[b'b'; 16]]).into_iter().filter_map(|change| change.position));
+        assert_eq!(retain(&mut Latches::new(&saved, [(1, "lidar".into())].into()), b"b"), [""; 0]);
     }
 
     #[test]
