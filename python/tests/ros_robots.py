@@ -229,9 +229,12 @@ def play_gathering(lander: Robot, rover: Robot) -> None:
 
 
 def play_latches(lander: Robot, rover: Robot) -> None:
-    def stored() -> dict[str, str]:
+    def in_use() -> dict[str, tuple[int, str]]:
         records = [record for record in lander.node.client.scan("map.coarse", "/tf_static") if record.payload]
-        return {record.key: String.deserialize(record.payload).data for record in records}
+        return {record.key: (record.version, String.deserialize(record.payload).data) for record in records}
+
+    def stored() -> dict[str, str]:
+        return {key: text for key, (_, text) in in_use().items()}
 
     def late_subscriber_gets(*expected: str) -> None:
         eventually(lambda: sorted(stored().values()) == sorted(expected))
@@ -258,10 +261,11 @@ def play_latches(lander: Robot, rover: Robot) -> None:
     publishers.pop(stored()["/tf_static"]).close()
     late_subscriber_gets(*publishers)
     rover.stop_bridge()
+    before = in_use()
     publishers.popitem()[1].close()
     rover.start_bridge()
     late_subscriber_gets(*publishers)
-    assert list(stored().values()) == list(publishers)
+    assert in_use() == {key: (version, text) for key, (version, text) in before.items() if text in publishers}
 
 
 def play_graph(robot: Robot, info: type[IdlStruct]) -> None:
