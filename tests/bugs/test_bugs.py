@@ -25,6 +25,7 @@ TRIES = 3
 VARIANTS = [
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-publisher-exit-loses-waiting --latest",
+    "bridge-rejoin-repeats-to-healthy-subscriber --latched",
     "bridge-restart-beside-other-subscriber-loses --echo",
     "bridge-restart-revives-deleted-value --move",
     "bridge-keeps-superseded-beside-viewer --left",

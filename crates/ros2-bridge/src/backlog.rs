@@ -6,13 +6,13 @@
 //! A topic that nobody wants must not keep the node from ever pruning. When its patience ends, it notes its place as
 //! *arrears* and lets the cursor go. A subscriber that comes later gets all from there that the node still has.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
-use bytes::Bytes;
-use rille_client::{Client, Event, Start, Subscription, Token, proto};
+use rille_client::{Client, Event, Record, RecordId, Start, Subscription, Token, proto};
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -27,6 +27,9 @@ const GATHERING: Duration = Duration::from_secs(3);
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_secs(1);
 /// A batch ends once it has this much.
 const BATCH_BYTES: usize = 16 << 20;
+
+/// The subscribers that have acknowledged a record which the cursor has yet to pass.
+pub type Served = RefCell<HashMap<RecordId, Subscribers>>;
 
 /// One origin's records of a route, from the cursor on.
 #[derive(Clone, Copy)]
@@ -46,6 +49,8 @@ pub struct Delivery<'a> {
     pub patience: Duration,
     /// Held for reading from a batch's publication until the cursor has passed it. The bridge stops between those.
     pub turn: &'a RwLock<()>,
+    /// It outlasts the bridge's participants in DDS.
+    pub served: &'a Served,
     /// Whether the topic has had a reliable subscriber, so that best-effort ones, which prove nothing, are not enough.
     pub needs_proof: Cell<bool>,
     /// Keeps that across restarts.
@@ -55,7 +60,7 @@ pub struct Delivery<'a> {
 /// Some of an origin's records.
 #[derive(Default)]
 struct Batch {
-    messages: Vec<Bytes>,
+    messages: Vec<Record>,
     has_gap: bool,
     is_last: bool,
 }
@@ -97,6 +102,9 @@ impl Delivery<'_> {
             if arrears.is_some() {
                 self.note(arrears, (!batch.is_last).then(|| events.token().clone())).await;
             }
+            for message in &batch.messages {
+                self.served.borrow_mut().remove(&message.id);
+            }
         }
         Ok(())
     }
@@ -104,19 +112,31 @@ impl Delivery<'_> {
     /// Returns once the messages have been acknowledged, with no subscriber leaving meanwhile.
     ///
     /// DDS stops waiting for a subscriber that has left. Its successor gets them, and nobody gets them twice.
-    async fn hand_over(&self, messages: &[Bytes], greeted: &mut Subscribers) -> Result<()> {
+    async fn hand_over(&self, messages: &[Record], greeted: &mut Subscribers) -> Result<()> {
         self.gather(greeted).await?;
         let mut audience = greeted.clone();
         for message in messages {
-            self.topic.publish(message.clone()).await?;
+            let served = self.served.borrow().get(&message.id).cloned().unwrap_or_default();
+            if audience.is_disjoint(&served) {
+                self.topic.publish(message.payload.clone()).await?;
+            } else {
+                self.topic.publish_to(&(&audience - &served), &message.payload).await?;
+            }
         }
-        self.topic.flush().await?;
-        while !audience.is_subset(&self.topic.subscribers()) {
+        let payloads: Vec<_> = messages.iter().map(|message| message.payload.clone()).collect();
+        loop {
+            self.topic.flush().await?;
+            let stayed = &audience & &self.topic.subscribers();
+            for message in messages {
+                self.served.borrow_mut().entry(message.id.clone()).or_default().extend(&stayed);
+            }
+            if stayed == audience {
+                return Ok(());
+            }
             self.gather(greeted).await?;
-            self.topic.repeat(&(&*greeted - &audience), messages).await?;
+            self.topic.repeat(&(&*greeted - &audience), &payloads).await?;
             audience = greeted.clone();
         }
-        Ok(())
     }
 
     /// Waits until there are enough subscribers, and each has found the bridge. `greeted` is then just those.
@@ -217,7 +237,7 @@ impl Backlog<'_> {
                 None => return Ok(Batch { is_last: true, ..batch }),
                 Some(Event::Record(record)) if record.id.origin == self.origin => {
                     if record.key == self.route.topic {
-                        batch.messages.push(record.payload);
+                        batch.messages.push(record);
                         due = Some(Instant::now());
                     }
                 }
@@ -233,6 +253,6 @@ impl Backlog<'_> {
 impl Batch {
     fn has_room(&self) -> bool {
         self.messages.len() < DEPTH as usize
-            && self.messages.iter().map(Bytes::len).sum::<usize>() < BATCH_BYTES
+            && self.messages.iter().map(|message| message.payload.len()).sum::<usize>() < BATCH_BYTES
     }
 }

@@ -10,6 +10,7 @@ use rille_client::Client;
 use tokio::sync::RwLock;
 use tokio::time::timeout;
 
+use crate::backlog::Served;
 use crate::clock::{self, Arrivals};
 use crate::inbound;
 use crate::outbound::Outbound;
@@ -19,6 +20,8 @@ use crate::state::State;
 
 /// How long a stop waits for subscribers to acknowledge their messages, and then for the node to save the robot's.
 const GRACE: Duration = Duration::from_secs(5);
+/// How long a participant that must go waits for subscribers to acknowledge. It is short, as a program goes unheard meanwhile.
+const PARTING: Duration = Duration::from_millis(500);
 /// After a pause this long, programs may have given the bridge up. It announces itself every 10 s, with a lease of 50.
 const LEASE_AT_RISK: Duration = Duration::from_secs(35);
 
@@ -36,6 +39,7 @@ pub struct Bridge {
     pub patience: Duration,
     /// Whoever holds it for writing knows that no backlog is in the middle of a batch.
     pub turn: RwLock<()>,
+    pub served: Served,
 }
 
 impl Bridge {
@@ -74,9 +78,14 @@ impl Bridge {
     async fn carry_reliably(&self, outbound: &[&Outbound<'_>], arrivals: &Arrivals) -> Result<()> {
         loop {
             let ros = self.join(&self.distro)?;
+            let parted = async {
+                let cause = given_up(&ros, arrivals).await;
+                drop(timeout(PARTING, self.turn.write()).await);
+                cause
+            };
             let cause = tokio::select! {
                 failure = try_join(listen(&ros, outbound, arrivals), inbound::carry(self, &ros)) => return failure.map(drop),
-                cause = given_up(&ros, arrivals) => cause?,
+                cause = parted => cause?,
             };
             tracing::warn!("{cause}, so the bridge joins the domain anew");
         }

@@ -94,6 +94,7 @@ async fn carry_route(
             proof,
             patience: bridge.patience,
             turn: &bridge.turn,
+            served: &bridge.served,
             needs_proof: false.into(),
         }
         .run()

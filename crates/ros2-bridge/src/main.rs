@@ -107,6 +107,7 @@ async fn run(args: Args) -> Result<()> {
         distro: args.distro,
         patience: args.patience.0,
         turn: RwLock::default(),
+        served: Default::default(),
     };
     bridge.run(interruption()?).await
 }

@@ -45,6 +45,14 @@ impl<'a> Topic<'a> {
         self.write(payload, None).await
     }
 
+    /// Publishes to some of the subscribers.
+    pub async fn publish_to(&self, subscribers: &Subscribers, payload: &Bytes) -> Result<()> {
+        for &reader in subscribers {
+            self.write(payload.clone(), Some(reader)).await?;
+        }
+        Ok(())
+    }
+
     async fn write(&self, payload: Bytes, only_for: Option<GUID>) -> Result<()> {
         let mut message = match Message::from_payload(payload) {
             Ok(message) => message,
@@ -99,10 +107,8 @@ impl<'a> Topic<'a> {
         let topic = stand_in.as_ref().unwrap_or(self);
         topic.write(Message::empty().into_payload(), Some(GUID::GUID_UNKNOWN)).await?;
         topic.flush().await?;
-        for reader in subscribers {
-            for payload in payloads {
-                topic.write(payload.clone(), Some(reader)).await?;
-            }
+        for payload in payloads {
+            topic.publish_to(&subscribers, payload).await?;
         }
         topic.flush().await
     }
