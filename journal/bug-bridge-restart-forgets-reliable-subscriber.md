@@ -12,3 +12,6 @@ them.
 **Cost.** A viewer waits for the reliable subscriber after each start too, for up to `--patience`.
 
 **Test.** `tests/bugs/fixed/bridge-restart-forgets-reliable-subscriber.py`.
+
+The first fix failed three runs in four on a busy machine. If the viewer was found first and the planner during the three seconds of
+gathering, the state was stored before the planner had been looked at. It is now stored from the subscribers that were greeted.

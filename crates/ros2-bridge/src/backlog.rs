@@ -152,16 +152,22 @@ impl Delivery<'_> {
             }
             let present = self.topic.subscribers();
             self.topic.greet(&(&present - greeted)).await?;
-            *greeted = present;
+            self.has_proof(&present);
             self.proof.store(&self.needs_proof.get()).await;
+            *greeted = present;
         }
     }
 
     fn is_enough(&self, subscribers: &Subscribers) -> bool {
+        self.has_proof(subscribers) == self.needs_proof.get()
+            && subscribers.len() >= self.backlog.route.subscribers.map_or(1, |wanted| wanted.get().into())
+    }
+
+    /// Whether one of them is reliable. From then on the topic needs one.
+    fn has_proof(&self, subscribers: &Subscribers) -> bool {
         let has_proof = subscribers.iter().any(|&reader| self.topic.ros.is_reliable(reader));
         self.needs_proof.update(|needed| needed || has_proof);
-        has_proof == self.needs_proof.get()
-            && subscribers.len() >= self.backlog.route.subscribers.map_or(1, |wanted| wanted.get().into())
+        has_proof
     }
 
     /// Waits for subscribers. Past the patience, the cursor moves on meanwhile.
