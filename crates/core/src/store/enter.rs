@@ -27,6 +27,7 @@ impl Store {
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
                 Step::Record { content, .. } if self.must_wait_for_room(no, &content.key) => break,
                 Step::Record { content, .. } if self.waits_for_hold(no, &content) => break,
+                Step::Record { content, .. } if self.defers_lost_past(no, content.version) => break,
                 Step::Record { content, end } => {
                     self.enter(
                         &content,
@@ -137,8 +138,8 @@ impl Store {
         self.compare(content, value) == Some(Ordering::Equal)
     }
 
-    /// Looks for a write of this disk that loses to one from another disk of its node, which takes a silent restore.
-    /// A write of this boot is surely the newer, and is returned to be written again. Any other is counted.
+    /// Looks for a write of this disk that loses to one from another disk of its node, which takes a silent restore or
+    /// two faults. One that is surely the newer is returned to be written again. Any other is counted.
     fn weigh_own_loss(&mut self, key: &str, loser: Current, winner: Current) -> Option<Content> {
         let RunName { kind, origin, .. } = self[loser.run].name;
         if (origin, self[winner.run].name.origin) != (self.me, self.me)
@@ -149,7 +150,8 @@ impl Store {
             return None;
         }
         // After damage, the winner may be a teammate's copy of a later write of this boot.
-        let is_newer = self.is_of_this_boot(loser.run, loser.end) && !self.wounds.has_hit_this_boot;
+        let is_newer = self.is_of_this_boot(loser.run, loser.end) && !self.wounds.has_hit_this_boot
+            || self.is_fresher(loser, winner);
         let again = is_newer.then(|| self.fetch(loser)).flatten();
         if again.is_none() {
             tracing::warn!(

@@ -10,6 +10,8 @@
 //!   that key, are entered in the table only after the hold.
 //! - A hold counts as ended only once that is durable.
 
+mod fresh;
+
 use std::collections::BTreeMap;
 
 use rille_log::{Log, RunNo};
@@ -101,6 +103,7 @@ impl Store {
                 if matches!(self.hold_stage(), Some(Stage::Copying(_))) {
                     self.set_stage(Stage::Behind);
                 }
+                self.begin_fresh_writes();
                 self.fall_behind();
             }
             Some(stage) if self.hold.is_none() => self.begin_hold(stage),

@@ -18,6 +18,8 @@ pub const BEHIND: u8 = b'B';
 pub const STANDING: u8 = b'e';
 /// The [hold](super::hold), if it must last through a restart.
 pub const HOLD: u8 = b'h';
+/// Alone: present once the disk has noticed a fault. Type number: the run and the end of the first byte written since.
+pub const FRESH: u8 = b'f';
 /// Run number: where the held writes of a left-out type start, and the epoch's first version that they are to get.
 pub const SHELVED: u8 = b's';
 /// Type name: present if the team file lacked it while the disk was behind. Whether commits were damaged then.

@@ -186,5 +186,6 @@ impl Store {
         self.versions.hear(self.me, version);
         let no = self.own_run(kind);
         self.hold_from(no, self[no].end);
+        self.note_fresh_write(no, self[no].end);
     }
 }

@@ -400,6 +400,59 @@ fn two_silent_restores_with_right_clocks_end_with_the_newer_value() {
     assert_ends_with(&mut team, "newer");
 }
 
+/// Node 0 writes "old" in an epoch that node 2 has not heard of. After a fault it meets only that node, writes "new" with a
+/// clock that is an hour behind, and restarts.
+fn write_in_a_used_epoch(fault: Fault) -> Script {
+    let (mut team, backup) = met(3);
+    team.in_range[2] = false;
+    team.replace_disk(1, SimDisk::new(8));
+    team.run(7);
+    put(&mut team, 0, HOUR_MS, "old");
+    team.run(2);
+    team.in_range = vec![true, false, true];
+    strike(&mut team, fault, &backup);
+    team.run(7);
+    put(&mut team, 0, 0, "new");
+    team.run(2);
+    team.restart(0);
+    team
+}
+
+#[test]
+fn a_write_after_a_second_fault_beats_the_lost_past_without_a_meeting_in_between() {
+    for fault in [Fault::Emptied, Fault::Announced, Fault::Copied] {
+        for (is_answered, has_reply) in [(false, false), (true, false), (false, true), (true, true)] {
+            let mut team = write_in_a_used_epoch(fault);
+            team.run(if is_answered { 3 } else { 0 });
+            if has_reply {
+                put(&mut team, 2, 2 * HOUR_MS, "reply");
+            }
+            assert_ends_with(&mut team, if has_reply { "reply" } else { "new" });
+        }
+    }
+}
+
+#[test]
+fn a_write_after_a_fault_does_not_beat_what_a_silent_restore_has_taken_since() {
+    let (mut team, backup) = met(2);
+    strike(&mut team, Fault::Emptied, &backup);
+    team.run(7);
+    put(&mut team, 0, 0, "first");
+    team.run(3);
+    let first = team.disks[0].snapshot();
+    team.in_range[1] = false;
+    team.restart(0);
+    put(&mut team, 0, 0, "older");
+    let second = team.disks[0].snapshot();
+    team.replace_disk(0, first);
+    team.in_range[1] = true;
+    team.run(3);
+    put(&mut team, 0, 0, "newer");
+    team.run(5);
+    team.replace_disk(0, second);
+    assert_ends_with(&mut team, "newer");
+}
+
 #[test]
 fn a_backup_of_a_hold_does_not_bring_its_writes_into_a_new_epoch() {
     for is_emptied in [false, true] {
