@@ -1,5 +1,7 @@
 //! Each usual way of putting a backup back is noticed, and nothing that a node goes through by itself passes for one.
 
+use std::fs;
+
 use std::process::Command;
 
 use rille_client::Error;
@@ -128,6 +130,31 @@ async fn kills_stops_checks_and_taking_backups_pass_for_no_restore() {
             _ => drop(node.stop().await),
         }
         shell(&team, line);
+    }
+}
+
+#[tokio::test]
+async fn new_modes_after_a_clean_stop_pass_for_no_restore_and_hide_none() {
+    let team = Team::pair();
+    shell(&team, "mkdir backup");
+    if fs::metadata(team.path()).unwrap().created().is_err() {
+        return skip("a file system with birth times", "this one has none");
+    }
+    team.start("a").await.stop().await;
+    for line in ["chmod -R g-w a", "chown -R $(id -u) a", "cp -al a/log backup/links", ":"] {
+        shell(&team, line);
+        let node = team.start("a").await;
+        assert!(!is_behind(&node).await, "{line}");
+        node.stop().await;
+    }
+    let ways = [
+        ("cp -a a backup", "cp -a backup/. a"),
+        ("cp -al a backup", "rm -r a/log; cp -al backup/log a/log"),
+        ("mv a/log aside", "rm -r a/log; mv aside a/log"),
+        ("mv a aside; cp -a aside a", "rm -r a; mv aside a"),
+    ];
+    for (back_up, restore) in ways {
+        assert!(notices(back_up, &format!("{restore}; chmod -R g-w a"), false).await, "{restore}");
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rille_core::Node;
-use rille_log::{Disk, FileTimes, FsDisk, void_witnesses};
+use rille_log::{FileTimes, FsDisk, void_witnesses};
 use rille_types::{
     Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKey, Transport, parse_toml, read_text_file,
 };
@@ -106,7 +106,8 @@ impl Identity {
 pub fn create_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -> Result<()> {
     let Deployment { team, .. } = TeamFile::parse(team_file)?;
     furnish_node(dir, team_file, &NewcomerFile::default(), key, &team.nodes[me.index()])?;
-    Node::format(&team, me, open_disk(dir)?).with_context(|| format!("cannot format {}", dir.log().display()))
+    Node::format(&team, me, Arc::new(open_disk(dir)?))
+        .with_context(|| format!("cannot format {}", dir.log().display()))
 }
 
 /// Tells a stopped node that its log is a backup, so that it catches up when it next starts.
@@ -117,7 +118,7 @@ pub fn mark_restored(dir: &NodeDir) -> Result<()> {
         // The node knows that it is behind, and must own the directory that it makes.
         return Ok(());
     }
-    Node::mark_restored(&team, me, open_disk(dir)?)
+    Node::mark_restored(&team, me, Arc::new(open_disk(dir)?))
         .with_context(|| format!("cannot mark {}", dir.log().display()))
 }
 
@@ -136,7 +137,7 @@ pub(crate) fn prepare_first_start(dir: &NodeDir, Identity { team, me, .. }: &Ide
     if !dir.first_start_file().exists() {
         return Ok(());
     }
-    Node::format_newcomer(team, *me, open_disk(dir)?)
+    Node::format_newcomer(team, *me, Arc::new(open_disk(dir)?))
         .with_context(|| format!("cannot format {}", dir.log().display()))?;
     remove_file(&dir.first_start_file())
 }
@@ -207,7 +208,7 @@ pub fn write_key(path: &Path, key: &TeamKey) -> Result<()> {
 }
 
 /// Opens the log's directory, which is made if it is missing.
-pub(crate) fn open_disk(dir: &NodeDir) -> Result<Arc<dyn Disk>> {
+pub(crate) fn open_disk(dir: &NodeDir) -> Result<FsDisk> {
     // The directory of a running node may have been deleted, and no node could start from a log alone.
     ensure!(dir.name_file().exists(), "{} is no longer a node's directory", dir.path().display());
     create_dir(&dir.log(), 0o700)?;
@@ -215,7 +216,7 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<Arc<dyn Disk>> {
     // Whoever made the directory or put it back may not have synced its name. Nor must a power cut bring back the sign of
     // a move that binding the socket has erased.
     sync_parent(&dir.log()).with_context(|| format!("cannot sync {}", dir.path().display()))?;
-    Ok(Arc::new(disk))
+    Ok(disk)
 }
 
 /// Has the log count as put back if the whole directory was moved. Any new or removed file in it erases that sign.

@@ -16,6 +16,7 @@ mod growth;
 mod heap;
 mod link;
 mod metrics;
+mod rest;
 mod shared;
 mod steady;
 
@@ -39,6 +40,7 @@ pub use directory::{
 use crate::clock::{Alarm, Clock};
 use crate::driver::{Driver, Exit, REOPEN_PAUSE};
 use crate::link::Link;
+use crate::rest::Rest;
 use crate::shared::Shared;
 
 /// How long a stopping node lets its last replies drain to clients.
@@ -87,6 +89,8 @@ async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
             Err(Failure::ToStart(error) | Failure::ToRun(error)) => return Err(error),
         }
     }
+    // Without the list, the next start only takes more changes for a restore.
+    let _ = directory::notice_move(dir).and_then(|()| Rest::begin(dir));
     tracing::info!("stopped");
     Ok(())
 }
@@ -109,7 +113,10 @@ async fn serve_team(
     options: &Options,
     stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<Exit, Failure> {
-    directory::notice_move(dir)?;
+    let rest = Rest::end(dir);
+    if !rest.has_stayed() {
+        directory::notice_move(dir)?;
+    }
     directory::prepare_first_start(dir, &identity)?;
     // Bound before the log is opened, so that an early client waits its turn and is not turned away.
     let sockets: Vec<_> = [dir.socket()].into_iter().chain(options.socket.clone()).collect();
@@ -118,7 +125,7 @@ async fn serve_team(
 
     let clock = Clock::start(options.skew);
     let link = Link::new(&identity, clock);
-    let shared = Arc::new(Shared::new(identity, dir.clone(), clock));
+    let shared = Arc::new(Shared::new(identity, dir.clone(), clock).after(rest));
     shared.start_boot().await?;
 
     let mut tasks = JoinSet::new();

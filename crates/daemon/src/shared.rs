@@ -11,6 +11,7 @@ use crate::boot::Boot;
 use crate::clock::Clock;
 use crate::directory::{Identity, open_disk};
 use crate::files::Connections;
+use crate::rest::Rest;
 
 /// Why there is no boot just now.
 #[derive(Clone, Debug)]
@@ -22,6 +23,7 @@ pub struct Shared {
     pub clock: Clock,
     pub connections: Connections,
     dir: NodeDir,
+    rest: Rest,
     boot: Mutex<Result<Boot, Down>>,
     link_problems: Mutex<Vec<String>>,
     input: Notify,
@@ -37,7 +39,22 @@ impl Shared {
         let boot = Mutex::new(Err(Down("the node is starting".to_owned())));
         let (link_problems, input, turn_ended) = Default::default();
         let connections = Connections::within_file_limit();
-        Self { identity, clock, connections, dir, boot, link_problems, input, turn_ended }
+        Self {
+            identity,
+            clock,
+            connections,
+            dir,
+            rest: Rest::default(),
+            boot,
+            link_problems,
+            input,
+            turn_ended,
+        }
+    }
+
+    /// Has the log overlook what was harmless about the node's last rest.
+    pub fn after(self, rest: Rest) -> Self {
+        Self { rest, ..self }
     }
 
     pub fn team(&self) -> &Team {
@@ -78,7 +95,8 @@ impl Shared {
         let Identity { team, me, key, .. } = &self.identity;
         let boot = BootId::from_u64(bits);
         let config = Config { team: team.clone(), key: key.clone(), me: *me, boot };
-        let node = Node::open(config, open_disk(&self.dir)?, self.clock.now())
+        let disk = open_disk(&self.dir)?.overlooking(self.rest.harmless.clone());
+        let node = Node::open(config, Arc::new(disk), self.clock.now())
             .with_context(|| format!("cannot open {}", self.dir.log().display()))?;
         Ok(Boot::new(boot, node))
     }

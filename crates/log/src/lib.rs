@@ -43,7 +43,7 @@ use std::sync::Arc;
 
 pub use bad_blocks::RETRY_PAUSE;
 pub use check::{Damage, Loss, Report, check};
-pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, SimDisk};
+pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, HarmlessChange, SimDisk};
 use format::{Entry, SegmentNo};
 use rangemap::RangeSet;
 use store::{Chunk, Suspect};

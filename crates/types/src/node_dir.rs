@@ -39,6 +39,11 @@ impl NodeDir {
         self.0.join("first-start")
     }
 
+    /// What the log's files were like when the node last stopped cleanly.
+    pub fn stopped_file(&self) -> PathBuf {
+        self.0.join("stopped")
+    }
+
     /// The team's key, as 64 hexadecimal digits.
     pub fn key_file(&self) -> PathBuf {
         self.0.join(Self::KEY_FILE)

@@ -17,6 +17,18 @@ pub struct FsDisk {
     /// Holds the lock. Locking the directory itself needs no room, and leaves nothing stale behind.
     directory: FsFile,
     writable: bool,
+    harmless: Vec<HarmlessChange>,
+}
+
+/// A new change time that is known to stand for nothing but a file's owner, mode or links.
+#[derive(Clone, Debug)]
+pub struct HarmlessChange {
+    /// The file's name in the directory, which itself is ".".
+    pub file: String,
+    /// Its change time before.
+    pub from: u64,
+    /// The one that it has now.
+    pub to: u64,
 }
 
 /// An open file or directory, with the name that the next process will look for.
@@ -60,13 +72,18 @@ impl FsDisk {
         Self::lock(path.as_ref(), false)
     }
 
+    /// Has these changes count as no sign of a restore.
+    pub fn overlooking(self, harmless: Vec<HarmlessChange>) -> Self {
+        Self { harmless, ..self }
+    }
+
     fn lock(path: &Path, writable: bool) -> io::Result<Self> {
         let directory = FsFile::open(path, File::options().read(true)).map_err(|error| name(path, error))?;
         if !directory.file.metadata()?.is_dir() {
             return Err(name(path, io::ErrorKind::NotADirectory.into()));
         }
         match if writable { directory.file.try_lock() } else { directory.file.try_lock_shared() } {
-            Ok(()) => Ok(Self { directory, writable }),
+            Ok(()) => Ok(Self { directory, writable, harmless: Vec::new() }),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!("{} is in use by another process; stop that one first", path.display()),
@@ -140,7 +157,9 @@ impl Disk for FsDisk {
     }
 
     fn times(&self, file: &str) -> io::Result<FileTimes> {
-        FileTimes::of(&self.directory.path.join(file))
+        let times = FileTimes::of(&self.directory.path.join(file))?;
+        let harmless = self.harmless.iter().find(|change| change.file == file && change.to == times.changed);
+        Ok(harmless.map_or(times, |change| FileTimes { changed: change.from, ..times }))
     }
 
     fn times_above(&self) -> io::Result<Vec<FileTimes>> {

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use fs::FsDisk;
+pub use fs::{FsDisk, HarmlessChange};
 pub use sim::{Archive, SimDisk};
 
 /// A directory of files: real, or simulated.

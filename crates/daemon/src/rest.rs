@@ -1,0 +1,66 @@
+//! Tells `chown -R` and its like from a restore, for a node that was stopped cleanly.
+//!
+//! Both give files new change times. So a node that stops lists all else about its log's files, and about the directories
+//! up to the one above its own: inode, birth time, size and modification time. A copy has other births or older
+//! contents, and moving a directory writes to the one above. If the next start finds the list true, nothing was put back.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+
+use rille_log::{FileTimes, HarmlessChange};
+use rille_types::NodeDir;
+
+/// The node's directory, as seen from `log/`.
+const NODE_DIR: &str = "..";
+
+/// What has happened to a directory since its node stopped.
+#[derive(Default)]
+pub struct Rest {
+    pub harmless: Vec<HarmlessChange>,
+}
+
+impl Rest {
+    /// Lists the files of a node that has stopped. It fails where they have no birth times.
+    pub fn begin(dir: &NodeDir) -> io::Result<()> {
+        // Made first, because that changes the directory. A list that a power cut tears is not true.
+        let mut list = File::create(dir.stopped_file())?;
+        let lines = survey(dir)?.into_iter().map(|(_, facts, changed)| format!("{changed} {facts}\n"));
+        list.write_all(lines.collect::<String>().as_bytes())
+    }
+
+    /// Looks at a directory before anything is written to it.
+    pub fn end(dir: &NodeDir) -> Self {
+        let compare = || {
+            let (list, found) = (fs::read_to_string(dir.stopped_file()).ok()?, survey(dir).ok()?);
+            let change = |((file, facts, to), line): ((String, String, u64), &str)| {
+                let (from, _) = line.split_once(' ').filter(|(_, listed)| *listed == facts)?;
+                Some(HarmlessChange { file, from: from.parse().ok()?, to })
+            };
+            let is_whole = found.len() == list.lines().count();
+            found.into_iter().zip(list.lines()).map(change).collect::<Option<_>>().filter(|_| is_whole)
+        };
+        Self { harmless: compare().unwrap_or_default() }
+    }
+
+    /// Whether the node's directory is known to be where it was.
+    pub fn has_stayed(&self) -> bool {
+        self.harmless.iter().any(|change| change.file == NODE_DIR)
+    }
+}
+
+/// For each file and directory: its name, all that a harmless change leaves alone, and its change time.
+fn survey(dir: &NodeDir) -> io::Result<Vec<(String, String, u64)>> {
+    let names = fs::read_dir(dir.log())?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+    let mut names = names.collect::<io::Result<Vec<_>>>()?;
+    names.sort_unstable();
+    let home = dir.path().canonicalize()?;
+    let directories = [(".", dir.log()), (NODE_DIR, home.clone()), ("../..", home.join(".."))];
+    let files = names.iter().map(|name| (name.as_str(), dir.log().join(name)));
+    let look = |(name, path): (&str, std::path::PathBuf)| {
+        let (found, FileTimes { modified, changed }) = (fs::metadata(&path)?, FileTimes::of(&path)?);
+        let facts = format!("{name:?} {} {:?} {} {modified}", found.ino(), found.created()?, found.size());
+        Ok((name.to_owned(), facts, changed))
+    };
+    files.chain(directories).map(look).collect()
+}
