@@ -164,14 +164,21 @@ fn a_running_node_is_retired_only_by_force() {
 
 #[tokio::test]
 async fn a_node_whose_records_would_become_gaps_is_retired_only_by_force() {
-    let (_team, [lander, _rover, mut away]) = team::running();
-    // This takes over a minute of the radio.
+    let (_team, [mut lander, _, mut away]) = team::stopped();
+    away.start();
+    // This takes over a minute of the radio. A new neighbour is told how long each run is.
     let mut payload = vec![0; 10 << 20];
     rand_pcg::Pcg64::seed_from_u64(1).fill_bytes(&mut payload);
     away.client().write("finding", "survey", payload).await.unwrap();
-    while lander.client().status().await.unwrap().peers[1].missing == 0 {}
+    lander.start();
+    let is_announced = async { while lander.client().status().await.unwrap().peers[1].missing == 0 {} };
+    tokio::time::timeout(team::LONG, is_announced).await.unwrap();
     away.kill();
-    assert!(finish(&mut lander.command(&["retire", "rover-2", "--yes"]), 1).1.contains("would become gaps"));
+    assert!(
+        finish(&mut lander.command(&["retire", "rover-2", "--yes", "--timeout", "5s"]), 1)
+            .1
+            .contains("would become gaps")
+    );
     assert_eq!(objects(&lander, &["status"], 0)[0]["roster"]["number"], 0);
 }
 
