@@ -222,7 +222,7 @@ impl Node {
             Start::Token(token) => self.check_token(&token).map(|()| token)?,
             Start::Now => {
                 let mut token = Token::default();
-                let marks = Subscription::token_of_all(&mut self.store, &self.urgent.board, &kinds);
+                let marks = Subscription::token_of_all(now, &mut self.store, &self.urgent.board, &kinds);
                 stamps::renew(&self.store, &mut token, &kinds);
                 token.0.extend(marks.0);
                 token

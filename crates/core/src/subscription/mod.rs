@@ -2,6 +2,7 @@
 
 pub mod cursors;
 mod floors;
+mod keys;
 mod marks;
 mod posts;
 pub mod repeats;
@@ -9,9 +10,10 @@ mod runs;
 pub mod stamps;
 
 use rille_log::RunNo;
-use rille_types::{NodeId, Time, TypeId};
+use rille_types::{NodeId, Policy, Time, TypeId};
 
 pub use self::floors::Floors;
+use self::keys::KeyMarks;
 use self::posts::PostCursor;
 pub use self::runs::RunCursor;
 use crate::store::Current;
@@ -44,7 +46,7 @@ impl Subscription {
             kinds.iter().partition(|kind| store.schema.is_urgent(**kind));
         let mut subscription = Self {
             runs: RunCursor::new(store, run_kinds, token),
-            posts: PostCursor::new(now, board, urgent_kinds, token),
+            posts: PostCursor::new(now, store, board, urgent_kinds, token),
             floors: Floors::default(),
             first_tops: store.versions.tops().to_vec(),
             dry: false,
@@ -66,11 +68,14 @@ impl Subscription {
     }
 
     /// The token of a subscriber that has read all that is here.
-    pub fn token_of_all(store: &mut Store, board: &Board, kinds: &[TypeId]) -> Token {
+    pub fn token_of_all(now: Time, store: &mut Store, board: &Board, kinds: &[TypeId]) -> Token {
         let run_kinds: Vec<_> = kinds.iter().copied().filter(|kind| !store.schema.is_urgent(*kind)).collect();
         let mut token = RunCursor::token_of_all(store, &run_kinds);
         for &(id, version) in board.newest.values().filter(|(id, _)| kinds.contains(&id.kind)) {
             token.0.insert((id.kind, id.origin, id.boot), Mark { seq: id.seq, version });
+        }
+        for &kind in kinds.iter().filter(|kind| store.schema[**kind].policy == Policy::Latest) {
+            KeyMarks::pass(&mut token, board.values(now, kind, ""));
         }
         token
     }

@@ -2,12 +2,15 @@
 //!
 //! Versions order the boots of a stream. But a token's version may be from a past that the origin has lost, or from
 //! another team, and the node takes no client's word for it. So it withholds no `all` record of a boot that has run since
-//! the token was presented: boots do not overlap, and that one is the later. Of a `latest` type it is a floor (P4).
+//! the token was presented: boots do not overlap, and that one is the later.
+//!
+//! A `latest` type has [marks of its keys](super::keys). A boot's mark, which version 0.4.0 gave, is a floor for other boots.
 
 use std::collections::BTreeMap;
 
 use rille_types::{BootId, NodeId, Policy, Time, TypeId, UrgentLimits};
 
+use super::keys::KeyMarks;
 use super::{Floors, stamps};
 use crate::store::Store;
 use crate::urgent::{Board, seq_after};
@@ -22,6 +25,7 @@ pub struct PostCursor {
     /// The subscriber's marks, now and as it presented them.
     marks: Token,
     presented: Token,
+    keys: KeyMarks,
     /// For each stream, the highest version that this subscription has given of each boot.
     given: BTreeMap<(TypeId, NodeId, BootId), u64>,
     /// For each origin, the last boot that has written since the subscription began.
@@ -38,11 +42,12 @@ fn others<T>(
 }
 
 impl PostCursor {
-    pub fn new(now: Time, board: &Board, kinds: Vec<TypeId>, token: &Token) -> Self {
+    pub fn new(now: Time, store: &Store, board: &Board, kinds: Vec<TypeId>, token: &Token) -> Self {
         let mut marks = token.clone();
         marks.0.retain(|(kind, _, boot), _| kinds.contains(kind) && !stamps::is_stamp(*boot));
+        let keys = KeyMarks::take_from(now, &store.schema, &mut marks);
         let (presented, given, running) = (marks.clone(), BTreeMap::new(), BTreeMap::new());
-        Self { kinds, next: 0, first_new: board.next(), began: now, marks, presented, given, running }
+        Self { kinds, next: 0, first_new: board.next(), began: now, marks, presented, keys, given, running }
     }
 
     /// Passes over the records that were here when the subscription began.
@@ -67,10 +72,19 @@ impl PostCursor {
                 continue;
             }
             let key = (id.kind, id.origin, id.boot);
-            if store.schema[id.kind].policy == Policy::Latest {
-                if !floors.admit(id.kind, id.origin, &record.key, record.version) {
+            let event = if store.schema[id.kind].policy == Policy::Latest {
+                if self.keys.had_passed(record)
+                    || !floors.admit(id.kind, id.origin, &record.key, record.version)
+                {
                     continue;
                 }
+                let (place, mut replaces) = self.keys.give(now, &store.schema, record);
+                let boots = self
+                    .marks
+                    .0
+                    .extract_if(.., |&(kind, origin, _), _| (kind, origin) == (id.kind, id.origin));
+                replaces.extend(boots.map(|((.., boot), _)| boot));
+                Event::new(place, replaces, Some(record.clone()))
             } else {
                 let mark = self.marks.0.get(&key).or(self.presented.0.get(&key));
                 let newest_other = others(&self.marks.0, id).map(|(boot, mark)| (mark.version, boot)).max();
@@ -85,10 +99,11 @@ impl PostCursor {
                     self.next = number;
                     return Some(gap);
                 }
-            }
-            let replaces = others(&self.marks.0, id).map(|(boot, _)| boot).collect();
-            let event = Event::new(id, replaces, Some(record.clone()));
-            self.marks.advance(&event);
+                let replaces = others(&self.marks.0, id).map(|(boot, _)| boot).collect();
+                let event = Event::new(id, replaces, Some(record.clone()));
+                self.marks.advance(&event);
+                event
+            };
             self.note_given(record);
             self.next = number + 1;
             return Some(event);

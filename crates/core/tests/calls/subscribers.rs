@@ -1,11 +1,12 @@
 //! A token or a cursor alone says what its subscriber is owed.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rille_core::{Event, Floor, Keys, Read, Receipt, Start, Subscribe, Token};
 use rille_log::SimDisk;
-use rille_types::{NodeId, TypeId};
+use rille_types::{NodeId, Policy, TypeId};
 
 use crate::team::*;
 
@@ -259,4 +260,42 @@ fn a_late_acknowledgement_does_not_move_a_cursor_back() {
         }
         assert_eq!(read_on(&mut team, kind, Start::Cursor("planner".into())).0, 0);
     }
+}
+
+#[test]
+fn a_token_or_a_cursor_gets_no_living_value_again_and_misses_none() {
+    for starts_now in [false, true] {
+        let mut team = Script::new(2, None);
+        let order = team.add_urgent_type(Policy::Latest, Duration::from_secs(60));
+        team.run(2);
+        team.write_all(1, order, &[("a", b"go"), ("b", b"go"), ("c", b"go")]).unwrap();
+        team.run(2);
+        let (_, token) =
+            read_on(&mut team, order, if starts_now { Start::Now } else { Start::Token(Token::default()) });
+        team.nodes[0].set_cursor(team.now, "planner", Some(&token)).unwrap();
+        team.write(1, order, "b", b"stop");
+        team.run(1);
+        for _ in 0..2 {
+            for start in [Start::Token(token.clone()), Start::Cursor("planner".into())] {
+                assert_eq!(team.events(0, order, start), records(["stop"]));
+            }
+            team.restart(0);
+            team.run(5);
+        }
+    }
+}
+
+#[test]
+fn a_token_keeps_few_marks_of_time_sensitive_keys() {
+    let mut team = Script::new(2, None);
+    let order = team.add_urgent_type(Policy::Latest, Duration::from_secs(10));
+    let (subscription, mut token) = team.subscribe(0, order, Start::Now);
+    let mut write_key = |team: &mut Script, key: usize| {
+        team.write(0, order, &key.to_string(), b"");
+        team.drain(0, subscription).iter().for_each(|event| token.advance(event));
+        token.0.len()
+    };
+    assert_eq!((0..1100).map(|key| write_key(&mut team, key)).max(), Some(1025));
+    team.run(21);
+    assert_eq!(write_key(&mut team, 0), 2);
 }

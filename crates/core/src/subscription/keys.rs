@@ -1,0 +1,80 @@
+//! The marks by which a token says which living values of time-sensitive `latest` types it has passed.
+//!
+//! Keys arrive out of the order of their versions, and in another order after a restart, so no one place can say that. Each
+//! key has a mark of its own: its boot is a hash of the key, its sequence is 0, and its version is the last that was given.
+//! It goes once no value up to that one can be alive.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+
+use super::stamps;
+use crate::schema::Schema;
+use crate::store::digest::key_hash;
+use crate::{Mark, Record, RecordId, Token};
+
+/// The most keys of one type and origin that a token has marks for. The values of others may come again.
+const MOST_KEYS: usize = 1024;
+
+pub struct KeyMarks {
+    /// For each stream, the keys that the token has marks for, and until when each is needed.
+    kept: BTreeMap<(TypeId, NodeId), BTreeMap<BootId, Time>>,
+    presented: Token,
+}
+
+fn place(Record { id, key, .. }: &Record) -> RecordId {
+    RecordId { boot: BootId::from_u64(key_hash(key) >> 16), seq: 0, ..*id }
+}
+
+/// How long a mark is kept. Nodes know a value's age only within bounds, so that is twice its life.
+fn lifetime(schema: &Schema, kind: TypeId) -> Duration {
+    schema[kind].limits.map_or(Duration::ZERO, |limits| limits.expiry * 2)
+}
+
+impl KeyMarks {
+    /// Takes these marks out of a token that has only time-sensitive types.
+    pub fn take_from(now: Time, schema: &Schema, token: &mut Token) -> Self {
+        let is_of_key = |&(kind, _, boot): &(TypeId, NodeId, BootId), mark: &mut Mark| {
+            schema[kind].policy == Policy::Latest && mark.seq == 0 && !stamps::is_stamp(boot)
+        };
+        let presented = Token(token.0.extract_if(.., is_of_key).collect());
+        let mut kept: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+        for &(kind, origin, boot) in presented.0.keys() {
+            kept.entry((kind, origin)).or_default().insert(boot, now + lifetime(schema, kind));
+        }
+        Self { kept, presented }
+    }
+
+    /// Adds to a token the marks of one that has passed these values.
+    pub fn pass<'a>(token: &mut Token, values: impl Iterator<Item = &'a Record>) {
+        let mut counts = BTreeMap::<_, usize>::new();
+        for value in values {
+            let RecordId { kind, origin, boot, seq } = place(value);
+            let count = counts.entry((kind, origin)).or_default();
+            *count += 1;
+            token.0.extend(
+                (*count <= MOST_KEYS).then_some(((kind, origin, boot), Mark { seq, version: value.version })),
+            );
+        }
+    }
+
+    /// Whether the token had passed this value, or a later one of its key and origin.
+    pub fn had_passed(&self, value: &Record) -> bool {
+        let RecordId { kind, origin, boot, .. } = place(value);
+        self.presented.0.get(&(kind, origin, boot)).is_some_and(|mark| mark.version >= value.version)
+    }
+
+    /// The place of the event that gives a value, and the marks that it replaces.
+    pub fn give(&mut self, now: Time, schema: &Schema, value: &Record) -> (RecordId, Vec<BootId>) {
+        let place = place(value);
+        let keys = self.kept.entry((place.kind, place.origin)).or_default();
+        keys.remove(&place.boot);
+        let oldest = keys.iter().min_by_key(|(_, until)| **until).map(|(boot, _)| *boot);
+        let crowded_out = oldest.filter(|_| keys.len() >= MOST_KEYS);
+        let gone = keys.extract_if(.., |boot, until| *until <= now || crowded_out == Some(*boot));
+        let replaces = gone.map(|(boot, _)| boot).collect();
+        keys.insert(place.boot, now + lifetime(schema, place.kind));
+        (place, replaces)
+    }
+}

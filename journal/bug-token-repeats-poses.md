@@ -1,0 +1,18 @@
+# Tokens and cursors repeated living time-sensitive values
+
+**Found by** model testers of clients and of time-sensitive records.
+
+**How it showed.** A value of a time-sensitive `latest` type came again at each resume, and after each restart of the node, for as long as it lived.
+
+**Cause.** The token's mark of the value's boot was never consulted. It could not be: keys arrive out of the order of their versions, so one
+mark would have lost values.
+
+**Fix.** A token has a mark for each key that it has passed: the boot is a hash of the key, and the version is the last one given. Events set
+and replace those marks by the usual rule, so cursors and existing clients need no change. A mark goes after twice the type's expiry.
+A list kept by the clients was the other design; it would have needed a change of each client and of cursors.
+
+**Cost.** A token grows by one mark for each such key, up to 1,024 for each type and origin. Beyond that the oldest keys' values may still come
+again. Each event looks through its stream's marks.
+
+**Tests.** `a_token_or_a_cursor_gets_no_living_value_again_and_misses_none` and `a_token_keeps_few_marks_of_time_sensitive_keys`
+in `crates/core/tests/calls/subscribers.rs`.
