@@ -236,9 +236,10 @@ impl Node {
                 token
             }
         };
+        let is_vouched = token.places().any(|place| self.store.find(&place.into()).is_some());
         stamps::renew(&self.store, &mut token, &kinds);
         for (place, _) in subscription::places(&token).filter(|(place, _)| kinds.contains(&place.kind)) {
-            self.seek_mark(place);
+            self.seek_mark(place, is_vouched);
         }
         // The token itself may have shown a fault.
         self.follow_store(now);
@@ -254,13 +255,13 @@ impl Node {
     }
 
     /// Has teammates asked about a mark whose boot is not known here, or that shows a longer past of this node.
-    fn seek_mark(&mut self, place: RecordId) {
+    fn seek_mark(&mut self, place: RecordId, is_vouched: bool) {
         let is_news = match place.origin == self.store.me {
             true => place.boot != self.store.boot,
             false => self.store.find(&place.into()).is_none(),
         };
         if is_news && self.schema.is_bulk(place.kind) {
-            self.store.seek(place);
+            self.store.seek_vouched(place, is_vouched);
         }
     }
 

@@ -46,6 +46,12 @@ impl Store {
 
     /// Looks for a place in a stream that teammates share, and has them asked if it is not known here.
     pub fn seek(&mut self, place: RecordId) -> Presence {
+        self.seek_vouched(place, false)
+    }
+
+    /// The same, for a place that may have come with proof that it is of this team: a boot that this disk knows. Only with
+    /// such proof does a place under this node's name show a lost past.
+    pub fn seek_vouched(&mut self, place: RecordId, is_vouched: bool) -> Presence {
         if let Some((no, position)) = self.locate(place) {
             return Presence::Here(no, position);
         }
@@ -53,7 +59,7 @@ impl Store {
         let beyond = |(no, span): (RunNo, Span)| span.offset_at(span.end.min(self[no].end)) + 1;
         let seq = self.nearest(name, place.seq).map_or(0, beyond);
         let stored: Option<StoredQuery> = table::load(&self.log, &key);
-        if stored.is_none() && place.origin == self.me {
+        if stored.is_none() && place.origin == self.me && (is_vouched || self.find(&name).is_some()) {
             self.note_lost_past();
         }
         let asked_in =

@@ -204,3 +204,18 @@ fn a_token_gets_the_poses_of_an_emptied_origin_whose_clock_has_stopped() {
     team.run(1);
     assert_eq!(first_bytes(&team.drain(1, subscription)), [Some(b'n')]);
 }
+
+#[test]
+fn a_foreign_token_or_receipt_stops_no_read_and_rewinds_no_other_token() {
+    let mut team = Script::new(2, None);
+    let receipt = team.write(0, LATEST, "key", b"value");
+    team.run(3);
+    let (_, own) = team.subscribe(0, LATEST, Start::Now);
+    team.in_range[1] = false;
+    team.subscribe(0, ALL, token(0, FOREIGN, 500));
+    let foreign = Receipt { id: RecordId { boot: FOREIGN, ..receipt.id }, ..receipt };
+    team.nodes[0].wait_replicated(team.now, foreign).unwrap();
+    team.run(3);
+    assert_eq!(team.get(0, LATEST, "key"), Some(b"value".into()));
+    assert_eq!(team.events(0, LATEST, Start::Token(own)), []);
+}

@@ -1,0 +1,15 @@
+# One client's foreign token stopped every client's reads
+
+**Found by** model testers of clients and of values.
+
+**How it showed.** A token of an earlier team with the same names was presented to a node with an intact disk. Every `latest` read then failed with
+"catching up" until a teammate came, and other subscribers got all values again.
+
+**Cause.** Any unknown boot under the node's own name counted as a past that its disk had lost. Receipts did the same.
+
+**Fix.** A token or a receipt shows a lost past only if it also names a boot that this disk knows, which 48 random bits make proof that it is
+of this team. Otherwise its own subscription or wait still waits for the teammates' word, and they show a lost past if there is one.
+
+**Cost.** A restore that left no sign is no longer noticed by a token whose every boot is newer than the backup. It is noticed at the next meeting.
+
+**Tests.** `a_foreign_token_or_receipt_stops_no_read_and_rewinds_no_other_token` in `crates/core/tests/calls/tokens.rs`.
