@@ -297,9 +297,11 @@ impl Node {
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
-            let version = if self.schema.is_bulk_latest(kind) {
+            let version = if self.schema.is_tabled(kind) {
                 store.stamp(kind, &key, after, wall_ms)
-            } else if is_urgent || def.policy != Policy::All {
+            } else if def.policy == Policy::None {
+                store.next_local_version(after, wall_ms)
+            } else if is_urgent {
                 store.raise_clock(after.min(MAX_VERSION));
                 store.next_version(wall_ms)
             } else {

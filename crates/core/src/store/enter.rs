@@ -79,11 +79,9 @@ impl Store {
             tombstone = tombstone.or(deleted_key(other).map(|_| value));
         }
         tracing::trace!(name = ?self[new.run].name, key, ?new, ?old, "value");
-        if !self.schema.is_bulk(kind) {
-            self.raise_clock(new.version);
-        } else if self.is_of_this_boot(new.run, new.end) {
+        if self.is_of_this_boot(new.run, new.end) {
             self.versions.entered(kind, key, new.version);
-        } else if self.versions.hear(origin, new.version) && origin == self.me {
+        } else if self.schema.is_bulk(kind) && self.versions.hear(origin, new.version) && origin == self.me {
             self.fall_behind();
         }
         if let Some(tombstone) = tombstone.filter(|tombstone| self.deletes(*tombstone, key, new)) {

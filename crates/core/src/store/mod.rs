@@ -130,7 +130,7 @@ pub struct Store {
     pins: pins::Pins,
     /// How many of this disk's values have lost to one from another disk of this node, in this boot.
     pub values_overtaken: u64,
-    /// The highest version given out or seen, of time-sensitive and `none` types. Every commit saves it.
+    /// The highest version given out or seen, of shared time-sensitive types. Every commit saves it.
     clock: u64,
     pub ceiling: Ceiling,
     /// The Unix time at the start of the last commit.

@@ -26,7 +26,7 @@ pub const SHELVED: u8 = b's';
 pub const MISSED: u8 = b'l';
 /// The last boot's [witness](super::restore), or that the log is a backup.
 pub const WITNESS: u8 = b'b';
-/// The highest version that this node has given out, of time-sensitive and `none` types.
+/// The highest version that this node has given out, of shared time-sensitive types.
 pub const CLOCK: u8 = b'V';
 /// The [ceiling](super::ceiling) of the time-sensitive versions that have been shown.
 pub const CEILING: u8 = b'c';

@@ -9,7 +9,7 @@
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
-use rille_types::{NodeId, NodeSet, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, TypeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,8 @@ pub struct Versions {
     pending: Vec<FxHashMap<String, u64>>,
     /// The highest own version that a client has shown, and that this disk had not given out.
     shown: u64,
+    /// The last version of a time-sensitive `none` type. No such record outlives its boot.
+    last_local: u64,
 }
 
 impl Versions {
@@ -68,6 +70,7 @@ impl Versions {
             risen: NodeSet::EMPTY,
             pending: vec![FxHashMap::default(); types],
             shown: 0,
+            last_local: 0,
         }
     }
 
@@ -161,7 +164,7 @@ pub fn moved_to_epoch(version: u64, start: u64) -> u64 {
 }
 
 impl Store {
-    /// The version of a new bulk write, whose client has seen `after`. The caller must reserve its place next.
+    /// The version of a new write that is not time-sensitive, whose client has seen `after`. The caller must reserve its place next.
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
         let key = plain_key(key);
         let pending = self.versions.pending(kind, key);
@@ -171,10 +174,18 @@ impl Store {
         version
     }
 
+    /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.
+    pub fn next_local_version(&mut self, after: u64, wall_ms: u64) -> u64 {
+        let last = self.versions.last_local.max(self.clock).max(after.min(MAX_VERSION));
+        self.versions.last_local = self.versions.at(wall_ms).max(last + 1);
+        self.versions.last_local
+    }
+
     /// Notes that the disk is old, if a client has seen a version of this node's that it has not given out.
     pub fn heed_floor(&mut self, &Floor { kind, origin, version, .. }: &Floor) {
         let given = if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock() };
-        if origin == self.me && version > given.max(self.versions.shown) {
+        let is_shared = self.schema[kind].policy != Policy::None;
+        if is_shared && origin == self.me && version > given.max(self.versions.shown) {
             self.versions.shown = version;
             self.note_lost_past();
         }
@@ -183,9 +194,11 @@ impl Store {
     /// Notes a write that has its version. The caller must reserve its place next.
     pub fn begin_write(&mut self, kind: TypeId, key: &str, version: u64) {
         self.versions.pending[kind.index()].insert(plain_key(key).to_owned(), version);
-        self.versions.hear(self.me, version);
-        let no = self.own_run(kind);
-        self.hold_from(no, self[no].end);
-        self.note_fresh_write(no, self[no].end);
+        if self.schema.is_bulk(kind) {
+            self.versions.hear(self.me, version);
+            let no = self.own_run(kind);
+            self.hold_from(no, self[no].end);
+            self.note_fresh_write(no, self[no].end);
+        }
     }
 }

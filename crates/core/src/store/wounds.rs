@@ -34,13 +34,9 @@ impl Store {
                 .into_iter()
                 .for_each(|tag| table::delete_tagged(&mut self.log, tag));
         }
-        for kind in self.schema.ids().filter(|kind| self.schema.is_tabled(*kind)).collect::<Vec<_>>() {
-            let (mut dead, mut damaged, mut highest) = (Vec::new(), Vec::new(), 0);
+        for kind in self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)).collect::<Vec<_>>() {
+            let (mut dead, mut damaged) = (Vec::new(), Vec::new());
             for (key, origin, value) in table::values(&self.log, self.type_prefix(kind), "") {
-                highest = value.version.max(highest);
-                if !self.schema.is_bulk(kind) {
-                    continue;
-                }
                 self.versions.hear(origin, value.version);
                 if is_obsolete(key) || self.get(value.run).is_none() || self.is_void(value) {
                     dead.push(self.current_key(kind, key, origin));
@@ -51,9 +47,6 @@ impl Store {
                 if !self.is_intact(value) {
                     damaged.push((key.to_owned(), value));
                 }
-            }
-            if !self.schema.is_bulk(kind) {
-                self.raise_clock(highest);
             }
             dead.iter().for_each(|key| self.log.delete(key));
             for (key, value) in damaged {

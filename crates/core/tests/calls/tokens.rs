@@ -219,3 +219,24 @@ fn a_foreign_token_or_receipt_stops_no_read_and_rewinds_no_other_token() {
     assert_eq!(team.get(0, LATEST, "key"), Some(b"value".into()));
     assert_eq!(team.events(0, LATEST, Start::Token(own)), []);
 }
+
+#[test]
+fn local_records_move_no_version_of_a_shared_type() {
+    let mut team = Script::new(2, None);
+    let local = team.add_urgent_type(Policy::None, Duration::from_secs(2));
+    let order = team.add_urgent_type(Policy::Latest, Duration::from_secs(60));
+    team.wall_ms = 1_000_000;
+    for kind in [NONE, local] {
+        let write = |after| Write { kind, key: "imu".into(), payload: "sample".into(), after };
+        let call = team.nodes[0].write(team.now, team.wall_ms, [0, 0, 1 << 40, 0].map(write).into()).unwrap();
+        let receipts = team.receipts(0, call);
+        assert!(receipts.is_sorted_by(|a, b| a.version < b.version) && receipts[2].version > 1 << 40);
+    }
+    assert_eq!(team.write(0, NONE, "other key", b"sample").version, team.wall_ms);
+    assert_eq!(team.write(0, order, "rover", b"go").version, team.wall_ms);
+    team.wall_ms += 10_000;
+    team.restart(0);
+    assert_eq!(team.write(0, order, "rover", b"go").version, team.wall_ms);
+    team.write(0, NONE, "imu", b"last");
+    assert_eq!(team.get(0, NONE, "imu"), Some(b"last".into()));
+}
