@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
@@ -160,4 +161,23 @@ async fn a_read_that_the_node_breaks_off_is_repeated_without_patience() {
         std::os::unix::fs::symlink(directory, path).unwrap();
     });
     client.get("map.coarse", "k").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_replay_that_meets_damage_gives_the_rest_before_it_ends() {
+    let (_team, node) = team::alone();
+    let client = node.client();
+    let mut random = vec![0; 100_000];
+    rand::fill(&mut random[..]);
+    for payload in random.chunks(1000) {
+        client.write("diagnostics", "k", payload.to_vec()).await.unwrap();
+    }
+    for path in std::fs::read_dir(node.path.join("log")).unwrap().map(|entry| entry.unwrap().path()) {
+        let content = std::fs::read(&path).unwrap();
+        if let Some(at) = content.windows(16).position(|window| window == &random[20_100..20_116]) {
+            File::options().write(true).open(path).unwrap().write_all_at(&[!content[at]], at as u64).unwrap();
+        }
+    }
+    let printed = text(&node, &["sub", "diagnostics", "--no-follow"], 0);
+    assert!(printed.contains("gap") && printed.lines().count() > 90, "{printed}");
 }

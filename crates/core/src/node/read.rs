@@ -281,6 +281,11 @@ impl Node {
         self.subscriptions.get_mut(&subscription)?.next(now, &mut self.store, &self.urgent.board, deferred)
     }
 
+    /// Whether a subscription that has no next event still owes records that damage or a failing disk withholds.
+    pub fn is_stalled(&self, subscription: SubscriptionId) -> bool {
+        self.subscriptions.get(&subscription).is_some_and(|subscription| subscription.runs().is_stalled())
+    }
+
     /// Closes a subscription.
     pub fn unsubscribe(&mut self, subscription: SubscriptionId) {
         self.subscriptions.remove(&subscription);

@@ -23,6 +23,8 @@ pub struct Run {
     pub end: u64,
     /// How far this boot has stored it. Damage can lower [`top`](Self::top), but not this.
     pub reached: u64,
+    /// How much of it was durable before damage was found in this boot.
+    pub before_damage: u64,
     /// The bytes that this node does not need: held, void or pruned.
     pub done: RangeSet<u64>,
     /// The part of `done` that is fsynced.
@@ -61,6 +63,7 @@ impl Run {
             children: Vec::new(),
             end: 0,
             reached: 0,
+            before_damage: 0,
             done: RangeSet::new(),
             settled: RangeSet::new(),
             rooted: false,

@@ -154,6 +154,22 @@ impl Store {
             && self.runs_of(kind).any(|(_, run)| run.applied < run.durable())
     }
 
+    /// Whether a reader that waits at `offset` waits for bytes which this disk has had, and cannot give just now.
+    pub fn withholds(&self, no: RunNo, offset: u64) -> bool {
+        let kind = self[no].name.kind;
+        let had = |no: RunNo| {
+            let (run, hole) = (&self[no], self[no].prefix());
+            // A hole in what earlier boots wrote to this disk is damage that they have found.
+            let is_wounded = hole < run.top()
+                && !self.is_of_this_boot(no, hole + 1)
+                && self.head(kind).is_some_and(|head| self.precedes((no, hole + 1), (head, u64::MAX)));
+            run.before_damage.max(run.durable()).max(if is_wounded { hole + 1 } else { 0 })
+        };
+        // A delta's base may lie in another run.
+        offset < had(no)
+            && self.runs_of(kind).any(|(no, run)| self.has_failed_reads(no) || run.durable() < had(no))
+    }
+
     /// Why the disk's reads are failing, if they are.
     pub fn read_error(&self) -> Option<String> {
         self.log.read_error()
@@ -165,6 +181,7 @@ impl Store {
             if self.get(no).is_none() {
                 continue;
             }
+            self[no].before_damage = self[no].before_damage.max(self[no].durable());
             self.recount(no);
             self.find_wounds(no);
             self.events.insert(Event::Damaged(no));

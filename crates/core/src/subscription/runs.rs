@@ -113,6 +113,11 @@ impl RunCursor {
         token
     }
 
+    /// Whether it waits for records that this node has had, and cannot read just now.
+    pub fn is_stalled(&self) -> bool {
+        !self.stalled.is_empty()
+    }
+
     /// How far a run has been read. All of it, if it is not of this subscriber's types.
     pub fn passed(&self, store: &Store, no: RunNo) -> u64 {
         if self.kinds.contains(&store[no].name.kind) {
@@ -207,6 +212,7 @@ impl RunCursor {
             let is_latest = store.schema[store[no].name.kind].policy == Policy::Latest;
             // Until a record is in the table, it cannot be told whether it is current.
             let is_held = is_latest && offset >= store[no].applied || self.is_unsure(store, no, offset);
+            let durable = store[no].durable();
             let mut step =
                 if is_held { Step::Wait { needed: offset + 1 } } else { self.reader.next(store, no, offset) };
             if !is_latest && !is_held && self.must_look_back(store, no, offset, &step) {
@@ -220,8 +226,11 @@ impl RunCursor {
                 Step::Record { content, end } => (Some(content), end),
                 // Each boot has a gap of its own, wherever this disk has cut the stream into runs.
                 Step::Gap { end } => (None, end.min(store[no].span_at(offset).end)),
+                // Reading ahead has found damage, and what precedes that can still be read.
+                Step::Wait { .. } if store[no].durable() < durable => continue,
                 Step::Wait { .. } => {
                     self.open.remove(&no);
+                    self.stalled.extend(store.withholds(no, offset).then_some(no));
                     self.passed.insert(no, offset);
                     self.open
                         .extend(store[no].children.iter().filter(|child| !self.passed.contains_key(child)));

@@ -299,3 +299,25 @@ fn a_token_keeps_few_marks_of_time_sensitive_keys() {
     team.run(21);
     assert_eq!(write_key(&mut team, 0), 2);
 }
+
+#[test]
+fn a_subscription_that_meets_damage_gives_what_precedes_it_and_says_that_it_owes_more() {
+    for (kind, origin) in [(NONE, 0), (ALL, 0), (ALL, 1), (LATEST, 0), (LATEST, 1)] {
+        let mut team = Script::new(2, None);
+        for number in 0..30u8 {
+            team.write(origin, kind, &number.to_string(), &[number + 100; 1000]);
+        }
+        team.run(3);
+        team.in_range[1] = false;
+        team.damage_first(0, &[120; 100]);
+        let (subscription, _) = team.subscribe(0, kind, Start::Token(Token::default()));
+        let mut events = team.drain(0, subscription);
+        assert!((15..=20).contains(&events.len()), "{}", events.len());
+        assert!(team.nodes[0].is_stalled(subscription));
+        team.in_range[1] = true;
+        team.run(5);
+        events.extend(team.drain(0, subscription));
+        assert!(!team.nodes[0].is_stalled(subscription));
+        assert_eq!(events.last().unwrap().record.as_ref().unwrap().key, "29");
+    }
+}

@@ -2,11 +2,13 @@
 //! costs no more than its connection's buffer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rille_client::proto::{self, Events};
-use rille_core::{Deferred, Event, Node, Subscribe, SubscriptionId};
+use rille_core::{Deferred, Event, Node, Refusal, Subscribe, SubscriptionId};
 use rille_types::{BootId, Time};
 use tokio::sync::broadcast::error::RecvError;
+use tokio::time::{Instant, timeout_at};
 use tonic::{Response, Result};
 
 use super::outbox::Outbox;
@@ -18,6 +20,9 @@ use crate::shared::Shared;
 const BATCH_BYTES: usize = 64 << 10;
 /// What an event takes beside its key and payload, roughly.
 const EVENT_OVERHEAD_BYTES: usize = 96;
+
+/// How long a replay waits for records that the disk withholds. A read error has passed or become damage by then.
+const STALL_PATIENCE: Duration = Duration::from_secs(15);
 
 /// These streams are sent by the [`Outbox`], so the generated code has nothing to send.
 pub type Unsent<M> = tokio_stream::Empty<Result<M>>;
@@ -37,8 +42,18 @@ struct Batch {
     deferred: Deferred,
     /// Without the deferred payloads.
     bytes: usize,
-    /// Whether the node has no more for now.
-    dry: bool,
+    supply: Supply,
+}
+
+/// What follows a batch.
+#[derive(Clone, Copy, Default)]
+enum Supply {
+    #[default]
+    More,
+    /// The node has no more for now.
+    Dry,
+    /// It has more, but cannot read it.
+    Stalled,
 }
 
 impl Batch {
@@ -46,7 +61,10 @@ impl Batch {
         let mut batch = Self::default();
         while batch.bytes() < BATCH_BYTES {
             let Some(event) = node.next_event_deferring(now, id, &mut batch.deferred) else {
-                return Self { dry: true, ..batch };
+                return Self {
+                    supply: if node.is_stalled(id) { Supply::Stalled } else { Supply::Dry },
+                    ..batch
+                };
             };
             let content = event.record.as_ref().map_or(0, |record| record.key.len() + record.payload.len());
             batch.bytes += content + EVENT_OVERHEAD_BYTES;
@@ -67,20 +85,20 @@ impl Drop for Subscription {
 }
 
 impl Subscription {
-    /// The next events, and whether the node has no more for now.
-    async fn batch(&self) -> Result<(Vec<proto::Event>, bool)> {
+    /// The next events, and what follows them.
+    async fn batch(&self) -> Result<(Vec<proto::Event>, Supply)> {
         let (boot, id) = (self.boot, self.id);
         let read = move |shared: &Shared| {
             let batch = shared.with_same_boot(boot, |boot, now| Batch::read(&mut boot.node, now, id));
             let bytes = batch.as_ref().map_or(0, Batch::bytes);
             (batch, bytes)
         };
-        let Batch { events, deferred, dry, .. } = self.turns.take(read).await?;
+        let Batch { events, deferred, supply, .. } = self.turns.take(read).await?;
         let fill = |deferred: &Deferred, events: Vec<_>| {
             events.into_iter().map(|each| deferred.fill_event(each)).collect()
         };
         let events = packing::inflate(events, deferred, fill).await?;
-        Ok((events.into_iter().map(|event| replies::event(&self.shared, event)).collect(), dry))
+        Ok((events.into_iter().map(|event| replies::event(&self.shared, event)).collect(), supply))
     }
 }
 
@@ -117,20 +135,28 @@ impl Subscriber {
         let subscription = Subscription { shared, boot, id, turns };
         Ok(self.outbox.stream(tokio_stream::empty(), async move |outlet| {
             outlet.send(Events { start: Some(start), events: Vec::new() }, None).await?;
+            let mut moved_at = Instant::now();
             loop {
                 outlet.ready().await;
                 let share = if is_urgent { None } else { Some(outbox.reserve().await) };
-                let (events, dry) = subscription.batch().await?;
+                let (events, supply) = subscription.batch().await?;
                 if events.is_empty() {
                     drop(share);
                 } else {
                     outlet.send(Events { start: None, events }, share).await?;
+                    moved_at = Instant::now();
                 }
-                if dry && until_caught_up {
-                    return Ok(());
-                } else if dry {
-                    readiness.changed().await.map_err(|_| subscription.shared.why_ended())?;
-                }
+                let woken = match supply {
+                    Supply::More => continue,
+                    Supply::Dry if until_caught_up => return Ok(()),
+                    Supply::Stalled if until_caught_up => {
+                        timeout_at(moved_at + STALL_PATIENCE, readiness.changed())
+                            .await
+                            .map_err(|_| incomplete())?
+                    }
+                    Supply::Dry | Supply::Stalled => readiness.changed().await,
+                };
+                woken.map_err(|_| subscription.shared.why_ended())?;
             }
         }))
     }
@@ -158,4 +184,10 @@ impl Subscriber {
             }
         })
     }
+}
+
+fn incomplete() -> tonic::Status {
+    let cause = "the replay is incomplete: some records are damaged or unreadable on this disk, and have yet to be fetched \
+                 again or given up";
+    replies::refusal(Refusal::CatchingUp(cause.into()))
 }
