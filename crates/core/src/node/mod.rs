@@ -170,6 +170,7 @@ impl Node {
         node.runs_grew(now, &runs);
         node.store.renew_witness()?;
         node.store.start_hold();
+        node.store.note_local_ends();
         node.follow_store(now);
         node.step_claims(now);
         Ok(node)

@@ -5,11 +5,11 @@
 //! said that they do not. That answer is saved, because the token will be presented again.
 
 use rille_log::RunNo;
-use rille_types::BootId;
+use rille_types::{BootId, TypeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Span, Store, table};
+use super::{Span, Stage, Store, table};
 use crate::RecordId;
 use crate::wire::RunName;
 
@@ -42,6 +42,28 @@ impl Store {
     pub fn begin_incarnation(&mut self) {
         let next = xxh3_64_with_seed(&self.boot.0, self.incarnation()) >> 24;
         table::save(&mut self.log, &[table::INCARNATION], &next);
+    }
+
+    /// Notes how far each `none` stream reaches on a disk that may have been restored, before this boot adds to it.
+    pub fn note_local_ends(&mut self) {
+        if self.hold_stage() != Some(Stage::Behind) || self.opened_damaged() {
+            return;
+        }
+        let is_local = |kind: &TypeId| self.schema.is_tabled(*kind) && !self.schema.is_bulk(*kind);
+        for no in self.schema.ids().filter(is_local).filter_map(|kind| self.head(kind)).collect::<Vec<_>>() {
+            let RecordId { kind, boot, seq, .. } = self[no].id_at(self[no].end);
+            let key = self.local_end_key(kind, self.incarnation());
+            table::save(&mut self.log, &key, &(boot, seq));
+        }
+    }
+
+    /// Where a `none` stream ended when this disk was put back, and so left an incarnation.
+    pub fn local_end(&self, kind: TypeId, incarnation: u64) -> Option<(BootId, u64)> {
+        table::load(&self.log, &self.local_end_key(kind, incarnation))
+    }
+
+    fn local_end_key(&self, kind: TypeId, incarnation: u64) -> Vec<u8> {
+        [&self.type_key(table::INCARNATION, kind)[..], &incarnation.to_be_bytes()].concat()
     }
 
     /// Looks for a place in a stream that teammates share, and has them asked if it is not known here.

@@ -82,7 +82,8 @@ pub const RELEASED: u8 = b'z';
 pub const DELETED: u8 = b'k';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';
-/// The disk's [incarnation](super::Store::incarnation), if it has had a fault.
+/// The disk's [incarnation](super::Store::incarnation), if it has had a fault. With a type number and an earlier
+/// incarnation: where that `none` stream ended in the backup.
 pub const INCARNATION: u8 = b'i';
 /// Present while the node has subscriptions, or waits for those of an earlier boot.
 pub const SUBSCRIBED: u8 = b'j';

@@ -14,7 +14,7 @@ use rille_types::{BootId, NodeId, TypeId};
 use crate::store::{Run, Span, Store};
 
 /// No peer can tell the boots of a `none` type after a rollback, so tokens keep this many of their marks.
-const LOCAL_MARKS: usize = 16;
+pub const LOCAL_MARKS: usize = 16;
 /// How many runs back a replay looks for marks to drop. The stream's last run looks all the way.
 const REPLAY_REACH: usize = 2 * LOCAL_MARKS;
 

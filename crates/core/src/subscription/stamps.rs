@@ -7,10 +7,11 @@
 //! deletion. A disk fault can take that successor, and another node may never have had it. So such places count only
 //! on their own node, in their own incarnation.
 
-use rille_types::{BootId, NodeId, TypeId};
+use rille_types::{BootId, NodeId, Policy, TypeId};
 
+use super::marks::LOCAL_MARKS;
 use crate::store::Store;
-use crate::{Mark, Token};
+use crate::{Mark, RecordId, Token};
 
 const STAMP: BootId = BootId([0; 6]);
 
@@ -30,9 +31,34 @@ pub fn disk_of(store: &Store, token: &Token, kind: TypeId) -> (NodeId, u64) {
 pub fn renew(store: &Store, token: &mut Token, kinds: &[TypeId]) {
     let incarnation = store.incarnation();
     for &kind in kinds {
+        pass_backup(store, token, kind);
+        // Those marks were not made in this incarnation, and must not pass for that later.
+        if strange_boots(store, token, kind) > 0 {
+            continue;
+        }
         let is_unsafe =
             store.schema.is_bulk_latest(kind) && disk_of(store, token, kind) != (store.me, incarnation);
         token.0.retain(|&(of, _, boot), _| of != kind || !is_unsafe && !is_stamp(boot));
         token.0.insert((kind, store.me, STAMP), Mark { seq: incarnation, version: 0 });
+    }
+}
+
+/// How many boots of a `none` stream a token has marks for, if this disk knows none of them. Otherwise 0.
+fn strange_boots(store: &Store, token: &Token, kind: TypeId) -> usize {
+    let is_own = |place: &RecordId| (place.kind, place.origin) == (kind, store.me) && !is_stamp(place.boot);
+    let own = || token.places().filter(is_own);
+    let is_strange = store.schema[kind].policy == Policy::None
+        && !store.schema.is_urgent(kind)
+        && own().all(|place| store.find(&place.into()).is_none());
+    if is_strange { own().count() } else { 0 }
+}
+
+/// No teammate can tell the order of a `none` stream's boots. But a token that has dropped marks, and has only boots which
+/// came after a backup, has read all that the backup holds.
+fn pass_backup(store: &Store, token: &mut Token, kind: TypeId) {
+    let (node, incarnation) = disk_of(store, token, kind);
+    let Some((boot, seq)) = store.local_end(kind, incarnation).filter(|_| node == store.me) else { return };
+    if strange_boots(store, token, kind) >= LOCAL_MARKS {
+        token.0.insert((kind, node, boot), Mark { seq, version: 0 });
     }
 }

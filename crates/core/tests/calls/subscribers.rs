@@ -321,3 +321,22 @@ fn a_subscription_that_meets_damage_gives_what_precedes_it_and_says_that_it_owes
         assert_eq!(events.last().unwrap().record.as_ref().unwrap().key, "29");
     }
 }
+
+#[test]
+fn a_token_that_is_many_boots_ahead_of_a_backup_repeats_no_local_record_and_misses_none() {
+    let mut team = Script::new(2, None);
+    team.write(0, NONE, "", b"read");
+    let backup = team.disks[0].copy_files();
+    for _ in 0..20 {
+        team.restart(0);
+        team.write(0, NONE, "", b"read");
+    }
+    let (_, token) = read_on(&mut team, NONE, Start::Token(Token::default()));
+    team.replace_disk(0, backup);
+    for _ in 0..2 {
+        team.write(0, NONE, "", b"new");
+        team.run(3);
+        team.restart(0);
+    }
+    assert_eq!(team.events(0, NONE, Start::Token(token)), records(["new", "new"]));
+}
