@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use rille_client::{Client, Event, NewRecord, Start, proto};
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::commands::text;
 use crate::team::{self, LONG, Node};
@@ -61,6 +62,8 @@ fn the_exit_status_is_the_answer_whatever_becomes_of_the_output() {
 
 #[tokio::test]
 async fn a_cursor_passes_just_what_was_printed_however_sub_ends() {
+    // Under `nohup` the command would inherit that SIGHUP is ignored. A signal that is caught is not inherited.
+    let _caught = signal(SignalKind::hangup()).unwrap();
     let (_team, node) = team::alone();
     fill(&node, 3000, 50).await;
     for (cursor, signal) in
