@@ -13,8 +13,8 @@ in another stream.
 
 ## Fix and cost
 As in [the dropped base](bug-delta-on-deleted-base.md). A value that gives way to another node's tombstone is marked as skipped,
-and so is a superseded tombstone, which a wait may have moved to. Probes go hop by hop, or with a carrier, so the named node need not
-be in range. A carrier keeps them only in memory, and the origin asks again at least every 8 s.
+and so is a superseded tombstone, which a wait may have moved to. Probes are [carried](bug-wait-received-never-ends-over-carriers.md), so the named node
+need not be in range.
 
 ## Test
 `a_node_that_has_skipped_a_value_for_a_third_nodes_deletion_has_not_received_it` in `crates/core/tests/calls/waits.rs`.

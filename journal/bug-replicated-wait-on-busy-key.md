@@ -15,7 +15,7 @@ or a newer one. Moving the wait to the next version that is sent would do for `w
 one too. The version is not the receipt's, because a held write's receipt can be below a value from its node's lost past.
 
 ## Cost
-A probe of about 25 bytes for each such wait, at gaps that grow to 8 s, and at most one a tick for each 50 kbps.
+A probe of about 25 bytes for each such wait, at gaps that grow to 8 s (30 s for a node out of range), and at most one a tick for each 50 kbps.
 
 ## Test
 `waits_on_a_busy_key_end_while_it_is_being_rewritten` in `crates/core/tests/calls/waits.rs`, over one hop and two.

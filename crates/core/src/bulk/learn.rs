@@ -80,7 +80,7 @@ impl Bulk {
                     self.take_verdict(cx, no, range, *whole);
                 }
             }
-            Item::Probe { probe, via } => self.take_probe(cx, from, probe, *via),
+            Item::Probe { probe, seconds } => self.take_probe(cx, from, probe, *seconds),
             Item::Boots(boots) => self.take_boots(cx, from, boots),
             Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),
             Item::AskLevel { round } => self.level.asked(cx, from, *round),

@@ -325,6 +325,7 @@ impl Bulk {
         self.conclude_level(cx);
         self.tend_repair(cx);
         self.tend_queries(cx);
+        self.probes.tend(cx);
         self.lineage.expire(cx.now, cx.links.neighbours);
     }
 

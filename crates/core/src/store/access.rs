@@ -18,6 +18,8 @@ pub enum Section {
     Claims = table::CLAIMS,
     /// `subscription/cursors`.
     Cursors = table::CURSOR,
+    /// `bulk/probes`.
+    Probes = b'w',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,
     /// `urgent/versions`.

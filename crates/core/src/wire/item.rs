@@ -124,8 +124,8 @@ pub enum Item<'a> {
     Value(ValueItem),
     Probe {
         probe: Probe,
-        /// The listeners that are to pass it on.
-        via: NodeSet,
+        /// For how long listeners are to carry it.
+        seconds: u64,
     },
 }
 
@@ -218,7 +218,7 @@ impl<'a> Item<'a> {
             }
             Self::Full { mission_critical } => out.push(tagged(tag::FULL, &[*mission_critical])),
             Self::Value(item) => item.encode(out),
-            Self::Probe { probe, via } => probe.encode(*via, out),
+            Self::Probe { probe, seconds } => probe.encode(*seconds, out),
             Self::AskLevel { round } => out.extend([tagged(tag::LEVEL, &[false, true]), *round]),
             Self::Level { node, round, behind, kinds } => {
                 out.extend([tagged(tag::LEVEL, &[*behind]), node.0, *round]);
@@ -312,7 +312,7 @@ impl<'a> Item<'a> {
                 },
             },
             tag::VALUES if first == probe::TAG => {
-                Probe::decode(input).map(|(probe, via)| Self::Probe { probe, via })?
+                Probe::decode(input).map(|(probe, seconds)| Self::Probe { probe, seconds })?
             }
             tag::VALUES => Self::Value(ValueItem::decode(input, first >> 4)?),
             tag::LEVEL if flags[1] => Self::AskLevel { round: input.byte()? },

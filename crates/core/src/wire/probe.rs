@@ -1,6 +1,7 @@
 //! An origin's question whether teammates hold one of its records, and their answers.
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
+use serde::{Deserialize, Serialize};
 
 use super::fields::{tag, take_node, take_nodes, take_offset};
 use crate::codec::{Put, Take};
@@ -17,7 +18,7 @@ const VALUE: u8 = 4;
 const TOMBSTONE: u8 = 8;
 const HASHED: u8 = 16;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
     pub origin: NodeId,
     /// The nodes that are asked, or the one that answers.
@@ -27,7 +28,7 @@ pub struct Probe {
     pub answer: Option<bool>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Subject {
     /// An `all` record, by its identity.
     Record { boot: BootId, seq: u64 },
@@ -35,7 +36,7 @@ pub enum Subject {
     Value { key: ShortKey, is_tombstone: bool, version: u64 },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShortKey {
     pub start: String,
     /// Of the whole key, if that is longer.
@@ -50,8 +51,7 @@ impl ShortKey {
 }
 
 impl Probe {
-    /// `via`: the listeners that are to pass it on.
-    pub(super) fn encode(&self, via: NodeSet, out: &mut Vec<u8>) {
+    pub(super) fn encode(&self, seconds: u64, out: &mut Vec<u8>) {
         let answer = self.answer.map_or(0, |holds| ANSWERED + HOLDS * u8::from(holds));
         let subject = match &self.subject {
             Subject::Record { .. } => 0,
@@ -61,7 +61,7 @@ impl Probe {
         };
         out.extend([TAG, answer + subject, self.origin.0, self.kind.0]);
         out.put_varint(self.nodes.0.into());
-        out.put_varint(via.0.into());
+        out.put_varint(seconds);
         match &self.subject {
             Subject::Record { boot, seq } => {
                 out.extend(boot.0);
@@ -75,9 +75,9 @@ impl Probe {
         }
     }
 
-    pub(super) fn decode(input: &mut Take) -> Option<(Self, NodeSet)> {
+    pub(super) fn decode(input: &mut Take) -> Option<(Self, u64)> {
         let (flags, origin, kind) = (input.byte()?, take_node(input)?, TypeId(input.byte()?));
-        let (has, nodes, via) = (|flag: u8| flags & flag != 0, take_nodes(input)?, take_nodes(input)?);
+        let (has, nodes, seconds) = (|flag: u8| flags & flag != 0, take_nodes(input)?, input.varint()?);
         let subject = match has(VALUE) {
             false => Subject::Record { boot: input.boot()?, seq: take_offset(input).filter(|seq| *seq > 0)? },
             true => Subject::Value {
@@ -89,7 +89,7 @@ impl Probe {
                 version: input.varint()?,
             },
         };
-        Some((Self { origin, nodes, kind, subject, answer: has(ANSWERED).then_some(has(HOLDS)) }, via))
+        Some((Self { origin, nodes, kind, subject, answer: has(ANSWERED).then_some(has(HOLDS)) }, seconds))
     }
 }
 
@@ -109,9 +109,9 @@ mod tests {
         for (subject, answer) in subjects.into_iter().zip([None, Some(false), Some(true)]) {
             let probe = Probe { origin: NodeId(31), nodes: NodeSet(5), kind: TypeId(99), subject, answer };
             let mut out = Vec::new();
-            probe.encode(NodeSet(2), &mut out);
+            probe.encode(600, &mut out);
             assert!((1..out.len()).all(|len| Probe::decode(&mut Take(&out[1..len])).is_none()));
-            assert_eq!(Probe::decode(&mut Take(&out[1..])), Some((probe, NodeSet(2))));
+            assert_eq!(Probe::decode(&mut Take(&out[1..])), Some((probe, 600)));
         }
     }
 }

@@ -193,3 +193,24 @@ fn a_wait_for_a_retired_node_ends_though_nobody_is_in_range() {
     team.run(2);
     assert!(team.notices[0].contains(&Notice::Expired(call)));
 }
+
+#[test]
+fn a_wait_between_deleted_values_ends_over_carriers_that_sleep() {
+    let mut team = Script::new(4, None);
+    team.run(5);
+    team.group(&[0, 1]);
+    team.run(10);
+    let receipts = ["1", "2", "3"].map(|key| team.write(0, LATEST, key, b"tile"));
+    team.run(2);
+    ["1", "3"].into_iter().for_each(|key| delete(&mut team, 1, key));
+    let call = team.nodes[0].wait_received(team.now, receipts[1].clone(), NodeId(3)).unwrap();
+    team.run(2);
+    for first in [1, 2, 1, 0].repeat(2) {
+        team.group(&[]);
+        team.run(40);
+        (1..3).for_each(|carrier| team.restart(carrier));
+        team.group(&[first, first + 1]);
+        team.run(18);
+    }
+    assert!(team.notices[0].contains(&Notice::Replicated(call)));
+}

@@ -12,6 +12,8 @@ use crate::{CallId, Notice, Receipt};
 /// The time between two probes for one wait doubles from the first to the second of these.
 const FIRST_GAP: Duration = Duration::from_millis(500);
 const LONGEST_GAP: Duration = Duration::from_secs(8);
+/// A probe for a node out of range reaches the whole team, and is kept until it meets that node.
+const FAR_GAP: Duration = Duration::from_secs(30);
 /// A tick sends one probe for each so many bits a second of the radio, which with its answer takes 2% of the air.
 const RATE_BPS: u64 = 50_000;
 const MOST_AT_ONCE: u64 = 32;
@@ -57,7 +59,8 @@ impl Node {
                 false => self.waited_for(call) & neighbours,
             };
             let Some(question) = self.waits.questions.get_mut(&call) else { continue };
-            (question.due, question.gap) = (Some(now + question.gap), LONGEST_GAP.min(question.gap * 2));
+            let gap = if neighbours.covers(nodes) { question.gap } else { FAR_GAP };
+            (question.due, question.gap) = (Some(now + gap), LONGEST_GAP.min(question.gap * 2));
             let subject = question.subject.clone();
             let (bulk, cx) = self.bulk(now);
             bulk.send_probe(&cx, Probe { origin: id.origin, nodes, kind: id.kind, subject, answer: None });
