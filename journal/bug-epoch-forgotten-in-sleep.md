@@ -20,7 +20,7 @@ boot.
 The other state that the bulk protocol keeps only in memory was read through. [Skipped values](bug-wiped-node-level-too-early.md),
 [setbacks](bug-receipts-ignored-after-relay-sleeps.md) and [what has been sent](bug-sleeps-keep-superseded-tiles.md) were faults.
 A teammate's run's end is forgotten too, which can [orphan a delta](bug-delta-on-deleted-base.md), and is harmless now. Views,
-confirmations, probes and searches are asked for again. Acknowledgements are saved every 30 s, and a lower one only costs air.
+confirmations and searches are asked for again. [Acknowledgements](bug-carrier-forgets-acknowledgement.md) were saved too late for a carrier.
 
 ## Cost
 A commit for each new epoch. One small entry for each teammate, in commits that enter its values.

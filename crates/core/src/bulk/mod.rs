@@ -76,6 +76,8 @@ use crate::wire::Draft;
 /// A run is a steady flow once it has grown for this long without such a pause.
 const STEADY: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_secs(1);
+/// A node that has heard nobody for this long has left. After a shorter silence the link has most likely just faded.
+const ALONE: Duration = Duration::from_secs(8);
 
 pub struct Bulk {
     tempo: Tempo,
@@ -315,6 +317,11 @@ impl Bulk {
             let reception =
                 |node| (team - NodeSet::of(node)).iter().map(|from| cx.links.delivery(from, node)).sum();
             self.fairness.update(cx.store.me, cx.links.neighbours, lag, reception);
+        }
+        let heard_at = cx.store.teammates().iter().filter_map(|node| cx.links.last_heard(node)).max();
+        if heard_at.is_some_and(|at| at + ALONE <= cx.now) {
+            // It may be carrying them to a node that waits, and may sleep on the way.
+            cx.store.save_acks();
         }
         self.tend_spared(cx);
         self.tend_carried(cx);

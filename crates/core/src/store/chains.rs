@@ -149,10 +149,14 @@ impl Store {
         (fits && is_intact).then_some((Content { key: String::new(), version: 0, payload }, chain))
     }
 
-    /// How far after the end of its base a delta of an own `all` run may end.
-    pub(super) fn reach_of_deltas(&self, no: RunNo) -> u64 {
-        let has_deltas = self.is_ordered(no) && self.schema[self[no].name.kind].compress;
-        if has_deltas { 1 << self.window_bits() } else { 0 }
+    /// How far back the base of an own `all` record may end. An earlier boot may have had another team file.
+    pub(super) fn reach_of_deltas(&self, no: RunNo, end: u64) -> u64 {
+        match self.is_of_this_boot(no, end) {
+            _ if !self.is_ordered(no) => 0,
+            true if !self.schema[self[no].name.kind].compress => 0,
+            true => 1 << self.window_bits(),
+            false => 1 << MOST_WINDOW_BITS,
+        }
     }
 
     fn window_bits(&self) -> u8 {

@@ -103,8 +103,11 @@ impl Store {
             return Ok(());
         }
         let start = self.boundary_before(no, end - 1);
-        let Ok((stored, _)) = self.read_base(no, start) else { return Ok(()) };
-        self.resolve(Place { run: no, start, end }, stored).map(drop)
+        match self.read_base(no, start) {
+            Ok((stored, _)) => self.resolve(Place { run: no, start, end }, stored).map(drop),
+            Err(NoBase::NotYet) => Err(NoBase::NotYet),
+            Err(NoBase::Gone(_)) => Ok(()),
+        }
     }
 
     /// The run and position that lie `distance` bytes before a record in its boot.

@@ -86,7 +86,7 @@ impl Store {
 
     /// Whether a node that has acknowledged the record that ends at `end` may have skipped it, or its base.
     pub fn may_be_skipped(&self, no: RunNo, end: u64) -> bool {
-        let (given_up, reach) = (self.given_up(no), self.reach_of_deltas(no));
+        let (given_up, reach) = (self.given_up(no), self.reach_of_deltas(no, end));
         let Range { start, end: last } = given_up.skipped;
         start < last && start < end && end <= last + reach
     }

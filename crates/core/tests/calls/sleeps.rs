@@ -1,6 +1,8 @@
 //! What a node has heard or told outlasts its sleep.
 
+use rille_core::Notice;
 use rille_log::SimDisk;
+use rille_types::NodeId;
 
 use crate::team::*;
 
@@ -38,4 +40,22 @@ fn a_teammate_that_has_deleted_a_value_and_slept_still_shows_its_writer_to_be_be
     team.write(0, LATEST, "key", b"later");
     team.run(20);
     assert_eq!(team.get(1, LATEST, "key").unwrap(), b"later");
+}
+
+#[test]
+fn a_carrier_that_sleeps_soon_after_a_contact_still_brings_the_acknowledgement_back() {
+    let mut team = Script::new(3, None);
+    team.run(5);
+    team.group(&[0, 1]);
+    let receipt = team.write(0, ALL, "", b"finding");
+    let call = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+    team.run(27);
+    team.group(&[1, 2]);
+    team.run(5);
+    team.group(&[]);
+    team.run(20);
+    team.restart(1);
+    team.group(&[0, 1]);
+    team.run(60);
+    assert_eq!(team.notices[0], [Notice::Replicated(call)]);
 }
