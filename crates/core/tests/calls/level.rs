@@ -194,3 +194,32 @@ fn a_copy_goes_once_its_value_is_superseded() {
     team.run(70);
     assert!((0..4).all(|node| !team.export(node, LATEST).contains(&Some(b"first".to_vec()))));
 }
+
+#[test]
+fn nodes_agree_on_two_values_of_one_version_though_one_has_skipped_the_winner() {
+    let mut team = Script::new(4, None);
+    team.write(0, LATEST, "before", b"the backup");
+    team.run(7);
+    let backup = team.disks[0].snapshot();
+    team.group(&[0, 1, 2]);
+    team.run(10);
+    let winner = team.write(0, LATEST, "key", b"z");
+    team.run(5);
+    team.group(&[0, 1]);
+    backlog(&mut team, 0);
+    team.write(0, LATEST, "key", b"a successor that stays away");
+    team.run(10);
+    team.group(&[]);
+    team.run(10);
+    team.group(&[0, 3]);
+    while team.history(3, LATEST).len() < 5 {
+        team.step();
+    }
+    team.replace_disk(0, backup);
+    assert_eq!(team.write(0, LATEST, "key", b"a").version, winner.version);
+    team.run(10);
+    assert_eq!(team.get(3, LATEST, "key").unwrap(), b"a");
+    team.group(&[2, 3]);
+    team.run(60);
+    assert_eq!([2, 3].map(|node| team.get(node, LATEST, "key").unwrap()), [b"z"; 2]);
+}
