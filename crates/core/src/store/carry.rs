@@ -8,7 +8,8 @@
 //!   keeper turns out to lack the bytes again.
 //! - So a carrier's acknowledgement proves nothing, and no wait or pruning rests on one. It could pass for a keeper's once
 //!   the type's `to` has changed, so a change voids all that was acknowledged.
-//! - What a node held as a keeper stays when it becomes a carrier, until pruning would take it. The file may be wrong.
+//! - What a node held as a keeper stays when it becomes a carrier, and is given to its subscribers, until pruning
+//!   would take it. The file may be wrong.
 
 use rille_log::RunNo;
 use rille_types::{NodeSet, Policy};
@@ -42,8 +43,9 @@ impl Store {
             && self.schema[name.kind].to.is_some_and(|to| !to.contains(self.me))
     }
 
-    /// Follows the changes that the team file has made to the types' recipients.
-    pub(super) fn load_recipients(&mut self) {
+    /// Follows the changes that the team file has made to the types' recipients. `is_upgrade`: the disk's format did
+    /// not note them.
+    pub(super) fn load_recipients(&mut self, is_upgrade: bool) {
         for kind in self.schema.ids().filter(|kind| self.schema.is_bulk(*kind)).collect::<Vec<_>>() {
             let (key, def) = (self.type_key(table::RECIPIENTS, kind), &self.schema[kind]);
             let (before, to) = (table::load::<NodeSet>(&self.log, &key), def.to);
@@ -56,9 +58,12 @@ impl Store {
             }
             for no in self.by_kind[kind.index()].clone() {
                 self.forget_acks(no);
-                if self.is_carried(no) && before.is_none_or(|to| to.contains(self.me)) {
-                    let top = self[no].top();
-                    table::save(&mut self.log, &kept_key(no), &top);
+                if self.is_carried(no)
+                    && self[no].rooted
+                    && before.map_or(!is_upgrade, |to| to.contains(self.me))
+                {
+                    let readable = self.last_boundary(no);
+                    table::save(&mut self.log, &kept_key(no), &readable);
                 }
             }
         }
@@ -69,7 +74,12 @@ impl Store {
         table::load(&self.log, &kept_key(no)).unwrap_or(0)
     }
 
-    /// Lets go of that too, if its readers have `passed` it. Returns whether there was any.
+    /// How much of a run is for this node's applications.
+    pub fn shown_end(&self, no: RunNo) -> u64 {
+        if self.is_carried(no) { self.kept(no) } else { u64::MAX }
+    }
+
+    /// Lets go of what is kept, if its readers have `passed` it. Returns whether there was any.
     pub(super) fn prune_kept(&mut self, no: RunNo, passed: u64) -> bool {
         let may_go = (1..=passed).contains(&self.kept(no));
         if may_go {

@@ -89,7 +89,7 @@ impl RunCursor {
     }
 
     fn marks_of_all(store: &mut Store, kinds: &[TypeId]) -> Token {
-        let is_started = |no: RunNo| store[no].rooted && store[no].durable() > 0 && !store.is_carried(no);
+        let is_started = |no: RunNo| store[no].rooted && store[no].durable().min(store.shown_end(no)) > 0;
         let is_implied = |no: RunNo| {
             let implies = |&child: &RunNo| {
                 is_started(child)
@@ -205,7 +205,7 @@ impl RunCursor {
             };
             self.turn = (no, if no == self.turn.0 && self.turn.1 > 0 { self.turn.1 - 1 } else { TURN_STEPS });
             let start = self.passed.get(&no).copied().or_else(|| self.may_start(store, no).then_some(0));
-            let Some(mut offset) = start.filter(|_| !store.is_carried(no)) else {
+            let Some(mut offset) = start.filter(|start| *start < store.shown_end(no)) else {
                 self.open.remove(&no);
                 continue;
             };

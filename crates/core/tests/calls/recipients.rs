@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_core::{Notice, Refusal};
+use rille_core::{Notice, Refusal, Start};
 use rille_log::SimDisk;
 use rille_types::{NodeId, NodeSet, Policy};
 
@@ -185,4 +185,24 @@ fn a_carrier_that_sleeps_on_its_way_refills_an_emptied_recipient() {
     team.group(&[1, 2]);
     team.run(15);
     assert_eq!(team.history(2, ALL), records(["old", "new"]));
+}
+
+#[test]
+fn a_former_recipients_cursor_gets_what_the_node_has_kept_and_then_holds_nothing_up() {
+    let mut team = addressed(BUDGET);
+    let cursor = || Start::Cursor("viewer".into());
+    team.events(2, ALL, cursor());
+    team.write(0, ALL, "", b"sample");
+    team.run(5);
+    readdress(&mut team, &[1]);
+    team.write(0, ALL, "", b"not for it");
+    team.run(10);
+    let (subscription, mut token) = team.subscribe(2, ALL, cursor());
+    let [event] = &team.drain(2, subscription)[..] else { panic!("not one event") };
+    token.advance(event);
+    team.nodes[2].set_cursor(team.now, "viewer", Some(&token)).unwrap();
+    team.in_range[2] = false;
+    team.fill(2);
+    team.run(15);
+    assert!(!team.export(2, ALL).contains(&Some(b"sample".to_vec())));
 }
