@@ -33,6 +33,8 @@ pub struct Level {
     asked_at: Vec<Time>,
     /// For each node, its open question.
     questions: Vec<Option<Question>>,
+    /// Whether to ask on behalf of time-sensitive types.
+    pub seeks_urgent: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -62,6 +64,8 @@ struct Question {
     round: u8,
     /// The runs that it had not acknowledged, and how much of each was here.
     owed: Vec<(RunNo, u64)>,
+    /// The time-sensitive types to name too.
+    urgent: Vec<TypeId>,
     due: bool,
 }
 
@@ -76,6 +80,7 @@ impl Level {
             matching: Matching::default(),
             asked_at: vec![Time::ZERO; size],
             questions: (0..size).map(|_| None).collect(),
+            seeks_urgent: false,
         }
     }
 
@@ -137,9 +142,17 @@ impl Level {
             _ => {
                 let runs = cx.store.runs().filter(|(_, run)| cx.store.schema.is_bulk_latest(run.name.kind));
                 let owed = runs.map(|(no, run)| (no, run.durable())).filter(|(_, held)| *held > 0).collect();
-                *question = Some(Question { round, owed, due: true });
+                *question = Some(Question { round, owed, urgent: Vec::new(), due: true });
                 self.matching.renew();
             }
+        }
+    }
+
+    /// Has the answer to a node name these time-sensitive types.
+    pub fn vouch(&mut self, node: NodeId, urgent: Vec<TypeId>) {
+        if let Some(question) = &mut self.questions[node.index()] {
+            question.due |= urgent.len() > question.urgent.len();
+            question.urgent = urgent;
         }
     }
 
@@ -177,7 +190,10 @@ impl Level {
             let answers = &self.answers[kind.index()];
             !answers.suffice(answers.matched | answers.unmatched(cx, *kind), cx.store)
         });
-        if is_unanswered && overdue && draft.push(&Item::AskLevel { round: self.round }) {
+        if (is_unanswered || self.seeks_urgent)
+            && overdue
+            && draft.push(&Item::AskLevel { round: self.round })
+        {
             listeners.iter().for_each(|node| self.asked_at[node.index()] = cx.now);
         }
         let behind = !self.catching_up().is_empty();
@@ -187,7 +203,7 @@ impl Level {
             };
             let mut kinds = latest_types(cx.store);
             kinds.retain(|kind| question.owed.iter().all(|(no, _)| cx.store[*no].name.kind != *kind));
-            let kinds: Vec<u8> = kinds.into_iter().map(|kind| kind.0).collect();
+            let kinds: Vec<u8> = kinds.iter().chain(&question.urgent).map(|kind| kind.0).collect();
             question.due = !kinds.is_empty()
                 && !draft.push(&Item::Level { node, round: question.round, behind, kinds: &kinds });
         }

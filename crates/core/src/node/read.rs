@@ -81,7 +81,7 @@ impl Node {
                 None => records.push(record.clone()),
             }
         }
-        Values { records, deletions: Vec::new(), next, in_step: self.counters.frames_received > 0 }
+        Values { records, deletions: Vec::new(), next, in_step: self.urgent.is_level(now, read.kind) }
     }
 
     fn read_table(

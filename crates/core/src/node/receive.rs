@@ -1,6 +1,6 @@
 //! Checks each frame, and hands its items to the parts that they are for.
 
-use rille_types::{NodeId, Time};
+use rille_types::{NodeId, Time, TypeId};
 
 use super::Node;
 use crate::bulk::Context;
@@ -122,6 +122,7 @@ impl Node {
             is_bulk_in_the_way: scheduler.is_bulk_in_the_way(now),
         };
         self.urgent.take_feedback(&self.links, envelope, items, channel);
+        self.follow_urgent_level(now, from, items);
         if self.links.set_full(from, full) {
             self.bulk.meet_again(from);
         }
@@ -129,6 +130,25 @@ impl Node {
         self.check_waits(&acknowledged);
         self.wake_subscriptions(&[]);
         Some(Sender::Fresh(from))
+    }
+
+    /// Has time-sensitive types take part in the question whether a node is level, which `bulk` asks and answers.
+    fn follow_urgent_level(&mut self, now: Time, from: NodeId, items: &[Item]) {
+        for item in items {
+            match *item {
+                Item::AskLevel { .. } => self.urgent.note_level_question(now, &self.links, from),
+                Item::Level { node, kinds, .. }
+                    if node == self.store.me && !self.store.retired.contains(from) =>
+                {
+                    let theirs = &self.links.session(from).kinds;
+                    let kinds = kinds.iter().filter_map(|kind| theirs.ours(&self.schema, TypeId(*kind)));
+                    kinds.for_each(|kind| self.urgent.take_level(kind));
+                }
+                _ => {}
+            }
+        }
+        self.bulk.level.vouch(from, self.urgent.level_types(now, &self.links, from));
+        self.bulk.level.seeks_urgent = self.urgent.seeks_level();
     }
 
     fn take_item(&mut self, now: Time, envelope: Envelope, item: &Item) {

@@ -21,6 +21,7 @@ mod fill;
 mod floors;
 mod flow;
 mod lateness;
+mod level;
 mod load;
 mod parts;
 mod pick;
@@ -50,6 +51,7 @@ use self::confirm::Confirmations;
 use self::feed::Feed;
 use self::feedback::Questions;
 use self::lateness::Lateness;
+use self::level::Level;
 use self::load::Load;
 use self::reports::Reports;
 pub use self::sizes::{Measured, Sizes};
@@ -87,6 +89,7 @@ pub struct Urgent {
     budget: Budget,
     load: Load,
     lateness: Lateness,
+    level: Level,
     pub reports: Reports,
     /// For each `latest` type that this boot has written.
     thinning: BTreeMap<TypeId, Thinning>,
@@ -120,6 +123,7 @@ impl Urgent {
             questions: Questions::default(),
             budget: Budget::new(&schema.team, &tempo, now),
             lateness: Lateness::default(),
+            level: Level::default(),
             load: Load::new(&schema, tempo.clone()),
             reports: Reports::new(&schema.team, &tempo, store.me),
             thinning: BTreeMap::new(),
@@ -199,6 +203,7 @@ impl Urgent {
     }
 
     pub fn take_staged(&mut self) -> Staged {
+        self.level.taken += self.staged.len();
         Staged {
             posts: std::mem::take(&mut self.staged),
             saves: std::mem::take(&mut self.confirmations.staged),
@@ -206,6 +211,7 @@ impl Urgent {
     }
 
     pub fn settle(&mut self, now: Time, staged: Staged) {
+        self.level.posted += staged.posts.len();
         staged.posts.into_iter().for_each(|record| self.post(now, record));
         self.confirmations.saved.extend(staged.saves.into_iter().map(|save| (save, now)));
     }

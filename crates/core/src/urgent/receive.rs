@@ -155,8 +155,9 @@ impl Urgent {
                     true => self.post(now, record),
                     false => self.staged.push(record),
                 }
-            } else if !part.superseded {
-                self.feeds[feed].unshown.push(part.first());
+            } else {
+                self.level.withhold(&record);
+                self.feeds[feed].unshown.extend((!part.superseded).then_some(part.first()));
             }
         }
     }

@@ -3,6 +3,7 @@
 mod acknowledgements;
 mod charges;
 mod freezes;
+mod level;
 mod memory;
 mod reports;
 mod restarts;

@@ -1,0 +1,137 @@
+//! Finds out when this node shows all that a neighbour had, for each time-sensitive `latest` type.
+//!
+//! It shares the question and the answer of the [other types](crate::bulk). The neighbour notes its living values when it is
+//! asked, and names a type once each has been acknowledged, in that version or a later one, or has expired.
+
+use std::collections::BTreeMap;
+
+use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+
+use super::Urgent;
+use super::feed::Feed;
+use crate::Record;
+use crate::link::Links;
+
+#[derive(Default)]
+pub struct Level {
+    /// For each type that a neighbour has named, how many records had been staged by then.
+    answered: BTreeMap<TypeId, usize>,
+    /// How many staged records have gone into commits, and how many of those have been posted.
+    pub taken: usize,
+    pub posted: usize,
+    /// For each type, until when a value lives that was acknowledged and may not be shown.
+    withheld: BTreeMap<TypeId, Time>,
+    questions: BTreeMap<NodeId, Question>,
+}
+
+struct Question {
+    boot: BootId,
+    at: Time,
+    owed: BTreeMap<TypeId, Vec<Owed>>,
+}
+
+/// A value that was here at a question.
+struct Owed {
+    key: String,
+    origin: NodeId,
+    version: u64,
+    expires: Option<Time>,
+    /// Its feed and first part, or those of its successor, once it has any.
+    part: Option<(BootId, u64)>,
+}
+
+impl Level {
+    pub(super) fn withhold(&mut self, record: &Record) {
+        let until = self.withheld.entry(record.id.kind).or_default();
+        *until = record.expires.unwrap_or(*until).max(*until);
+    }
+}
+
+impl Urgent {
+    /// Whether this node has shown all the values that a neighbour had, at some time since it booted.
+    pub fn is_level(&self, now: Time, kind: TypeId) -> bool {
+        let Level { answered, posted, withheld, .. } = &self.level;
+        self.schema[kind].policy != Policy::Latest
+            || answered.get(&kind).is_some_and(|staged| staged <= posted)
+                && withheld.get(&kind).is_none_or(|until| *until <= now)
+    }
+
+    /// Whether there is a type that no neighbour has named.
+    pub fn seeks_level(&self) -> bool {
+        self.latest_types().any(|kind| !self.level.answered.contains_key(&kind))
+    }
+
+    pub fn take_level(&mut self, kind: TypeId) {
+        self.level.answered.entry(kind).or_insert(self.level.taken + self.staged.len());
+    }
+
+    /// Notes what is here, unless the same boot has asked since it last came into range.
+    pub fn note_level_question(&mut self, now: Time, links: &Links, from: NodeId) {
+        let session = links.session(from);
+        let is_same =
+            |question: &Question| question.boot == session.boot && question.at >= session.heard_since;
+        if self.level.questions.get(&from).is_some_and(is_same) {
+            return;
+        }
+        let note = |Record { id, key, version, expires, .. }: &Record| Owed {
+            key: key.clone(),
+            origin: id.origin,
+            version: *version,
+            expires: *expires,
+            part: None,
+        };
+        let owed =
+            self.latest_types().map(|kind| (kind, self.board.values(now, kind, "").map(note).collect()));
+        let question = Question { boot: session.boot, at: now, owed: owed.collect() };
+        self.level.questions.insert(from, question);
+    }
+
+    /// The types of which a node has all that was here at its question.
+    pub fn level_types(&mut self, now: Time, links: &Links, node: NodeId) -> Vec<TypeId> {
+        let is_current = |question: &Question| question.boot == links.session(node).boot;
+        let Some(mut question) = self.level.questions.remove(&node).filter(is_current) else {
+            return Vec::new();
+        };
+        for (&kind, owed) in &mut question.owed {
+            while owed.pop_if(|owed| self.has_reached(now, links, node, kind, owed)).is_some() {}
+        }
+        let kinds = question.owed.iter().filter(|(_, owed)| owed.is_empty()).map(|(kind, _)| *kind).collect();
+        self.level.questions.insert(node, question);
+        kinds
+    }
+
+    fn has_reached(&self, now: Time, links: &Links, node: NodeId, kind: TypeId, owed: &mut Owed) -> bool {
+        let mut values = self.board.values(now, kind, &owed.key).take_while(|value| value.key == owed.key);
+        let value = values.find(|value| value.id.origin == owed.origin);
+        let Some(id) = value.filter(|_| owed.expires > Some(now)).map(|value| value.id) else { return true };
+        let session = links.session(node);
+        if id.origin == node {
+            return id.boot == session.boot;
+        }
+        let Ok(feed) = self.find_feed(kind, id.origin, id.boot).map(|index| &self.feeds[index]) else {
+            return false;
+        };
+        let Some((_, newest)) = feed.newest(&owed.key).filter(|(version, _)| *version >= owed.version) else {
+            return false;
+        };
+        owed.part.take_if(|(boot, _)| *boot != id.boot);
+        let (_, oldest) = *owed.part.get_or_insert((id.boot, newest));
+        // An older acknowledgement may be of the node's last boot.
+        let ack = &feed.acks[node.index()];
+        feed.is_current && ack.covers >= session.opened_at && passes(now, feed, ack.frontier, oldest, newest)
+    }
+
+    fn latest_types(&self) -> impl Iterator<Item = TypeId> {
+        let is_latest = |kind: &TypeId| self.schema[*kind].policy == Policy::Latest;
+        self.schema.ids().filter(|kind| self.schema.is_urgent(*kind)).filter(is_latest)
+    }
+}
+
+/// Whether a frontier shows that its node has one of a key's versions, from part `oldest` to part `newest`. It passes a
+/// superseded one that has not arrived too, but only when that is no longer young.
+fn passes(now: Time, feed: &Feed, frontier: u64, oldest: u64, newest: u64) -> bool {
+    let Some(head) = feed.record_at(newest).map(|parts| &feed.parts[parts.start]) else { return false };
+    let young = feed.parts.iter().rev().take_while(|part| part.is_young(now) && part.seq >= oldest);
+    let mut versions = young.filter(|part| part.index == 0 && part.line == head.line).chain([head]);
+    versions.any(|part| part.seq + part.count <= frontier)
+}
