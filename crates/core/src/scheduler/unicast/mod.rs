@@ -108,6 +108,11 @@ impl Unicast {
 
 impl Scheduler {
     pub(super) fn advance_unicast(&mut self, now: Time, links: &Links, traffic: &Traffic) {
+        // Bulk for a teammate that has left cannot be sent, so a bid for it would keep the air from the neighbours.
+        for outlet in self.outlets.iter_mut().filter(|outlet| (outlet.audience & links.neighbours).is_empty())
+        {
+            outlet.backlog = 0;
+        }
         self.unicast.writers.watch(now, self.me, traffic.last_written);
         let (present, risk) =
             (links.neighbours.len(), links.losses.radio_risk().max(self.unicast.unknown_risk()));
