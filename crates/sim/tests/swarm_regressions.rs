@@ -32,6 +32,11 @@ fn the_first_four_hundred_disk_cases_give_no_wrong_answer() {
     assert_clean(Focus::Disks, &Vec::from_iter(1..=400), true);
 }
 
+#[test]
+fn the_first_three_hundred_contact_cases_give_no_wrong_answer() {
+    assert_clean(Focus::Contacts, &Vec::from_iter(1..=300), true);
+}
+
 fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: bool) {
     assert_none_fails(seeds, |&seed| {
         let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;

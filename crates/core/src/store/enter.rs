@@ -150,11 +150,6 @@ impl Store {
         }
     }
 
-    /// Whether `content` is the current `value` or a copy of it.
-    pub fn is_copy(&mut self, value: Current, content: &Content) -> bool {
-        self.compare(content, value) == Some(Ordering::Equal)
-    }
-
     /// Looks for a write of this disk that loses to one from another disk of its node, which takes a silent restore or
     /// two faults. One that is surely the newer is returned to be written again. Any other is counted.
     fn weigh_own_loss(&mut self, key: &str, loser: Current, winner: Current) -> Option<Content> {

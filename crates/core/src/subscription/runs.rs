@@ -338,13 +338,10 @@ impl RunCursor {
         let RunName { kind, origin, .. } = store[no].name;
         let current = store.current(kind, &content.key, origin);
         // Of a value that was sent twice, the table lists the copy that came first, which differs between disks. So
-        // the earlier place always counts. A later one counts if the token may have passed the first while it was void.
+        // the earlier place always counts.
         current.is_some_and(|current| {
-            let was_passed = || self.resumed.get(&current.run).is_some_and(|resumed| *resumed >= current.end);
             (current.run, current.end) == (no, end)
-                || current.version == content.version
-                    && (store.precedes((no, end), (current.run, current.end))
-                        || was_passed() && store.is_copy(current, content))
+                || current.version == content.version && store.precedes((no, end), (current.run, current.end))
         })
     }
 
