@@ -4,6 +4,7 @@ mod admission;
 mod claims;
 mod commit;
 mod invariants;
+mod pace;
 mod pieces;
 mod read;
 mod receive;
@@ -25,6 +26,7 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 use self::admission::Admission;
 use self::claims::ClaimsHost;
 use self::commit::Commits;
+use self::pace::Pace;
 pub use self::receive::Sender;
 use self::schedule::Outbox;
 use self::waits::Waits;
@@ -103,6 +105,7 @@ pub struct Node {
     claims: ClaimsHost,
     admission: Admission,
     writer: Writer,
+    pace: Pace,
     commits: Commits,
     waits: Waits,
     outbox: Outbox,
@@ -145,6 +148,7 @@ impl Node {
             claims: ClaimsHost::new(&mut store, now),
             admission: Admission::new(&schema.types, now),
             writer: Writer::new(&store),
+            pace: Pace::new(&store, now),
             commits: Commits::default(),
             waits: Waits::default(),
             outbox: Outbox::new(&audiences),
@@ -188,6 +192,7 @@ impl Node {
             .min(self.commits.due())
             .min(self.claims.poll_at())
             .min(self.admission.due)
+            .min(self.pace.due())
     }
 
     fn next_call(&mut self) -> CallId {
@@ -254,6 +259,7 @@ impl Node {
     fn run_timers(&mut self, now: Time) {
         self.links.expire(now);
         self.decide_waiting_writes(now);
+        self.notices.extend(self.pace.take_due(now));
         let (bulk, cx) = self.bulk(now);
         bulk.follow_links(&cx);
         if self.claims.poll_at() <= now {
@@ -273,6 +279,7 @@ impl Node {
             self.runs_grew(now, &unread);
         }
         self.watch_claims(now);
+        self.pace.sweep(&mut self.store, now);
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
         if self.ticks % REPORT_TICKS == 1 {

@@ -11,11 +11,11 @@ use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId
 use super::Node;
 use crate::store::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
-use crate::store::tombstone::{deleted_key, tombstone_key};
+use crate::store::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::store::{Section, Store};
 use crate::tempo::Class;
 use crate::urgent::{self, Coder};
-use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
+use crate::{Batch, CallId, MAX_VERSION, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
 
 /// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.
 const SHORT_COMMIT_BYTES: usize = 1 << 20;
@@ -41,6 +41,8 @@ pub struct Writer {
 pub struct Accepted {
     call: Option<CallId>,
     at: Time,
+    /// From when it may be [answered](super::pace).
+    answer_at: Time,
     receipts: Vec<Receipt>,
     /// Its time-sensitive records, by their place in `receipts`.
     urgent: Vec<(usize, Record, Option<Coder>)>,
@@ -59,7 +61,18 @@ pub struct Accepted {
 impl Accepted {
     fn new(call: Option<CallId>, at: Time) -> Self {
         let (receipts, urgent, encoded, places, unfinished) = Default::default();
-        Self { call, at, receipts, urgent, encoded, staged: 0, places, unfinished, table_bytes: 0 }
+        Self {
+            call,
+            at,
+            answer_at: Time::ZERO,
+            receipts,
+            urgent,
+            encoded,
+            staged: 0,
+            places,
+            unfinished,
+            table_bytes: 0,
+        }
     }
 
     /// Adds a record to this boot's run of its type. Returns its identity.
@@ -154,7 +167,8 @@ impl Writer {
 }
 
 impl Node {
-    /// Accepts all of `records` or none. Answered by [`Notice::Saved`], or by [`Notice::Refused`] if it had to wait for air.
+    /// Accepts all of `records` or none. Answered by [`Notice::Saved`](crate::Notice::Saved), or by
+    /// [`Notice::Refused`](crate::Notice::Refused) if it had to wait for air.
     pub fn write(&mut self, now: Time, wall_ms: u64, records: Vec<Write>) -> Result<CallId, Refusal> {
         let mut batch = Batch::new(&self.schema.team, records);
         self.find_bases(now, &mut batch);
@@ -173,7 +187,8 @@ impl Node {
         self.admit(now, wall_ms, batch)
     }
 
-    /// Deletes every origin's values of a key, up to the version `after` at least. Answered by [`Notice::Saved`].
+    /// Deletes every origin's values of a key, up to the version `after` at least. Answered by
+    /// [`Notice::Saved`](crate::Notice::Saved).
     pub fn delete(
         &mut self,
         now: Time,
@@ -307,6 +322,10 @@ impl Node {
             } else {
                 0
             };
+            if self.schema.is_bulk_latest(kind) {
+                let due = self.pace.count(now, kind, plain_key(&key), store.lead(version, wall_ms));
+                write.answer_at = write.answer_at.max(due);
+            }
             let (bytes, before) = (&mut self.writer.type_bytes[kind.index()], write.encoded.len());
             bytes.written += payload.len() as u64;
             let urgent_payload = is_urgent.then(|| payload.clone());
@@ -331,6 +350,7 @@ impl Node {
             let key = deleted_key(&content.key).map(str::to_owned).unwrap_or(content.key);
             write.receipts.push(Receipt { id, key, version });
         }
+        self.pace.save(&mut self.store, now, write.answer_at);
         self.writer.queue.push_back(write);
         self.commits.within(now, Duration::ZERO);
     }
@@ -338,7 +358,7 @@ impl Node {
     pub(super) fn finish_write(
         &mut self,
         now: Time,
-        Accepted { call, at, mut receipts, urgent, table_bytes, .. }: Accepted,
+        Accepted { call, at, answer_at, mut receipts, urgent, table_bytes, .. }: Accepted,
     ) {
         self.writer.table_bytes -= table_bytes;
         for (index, record, coder) in urgent {
@@ -349,7 +369,10 @@ impl Node {
                 receipt.version = receipt.id.seq;
             }
         }
-        self.notices.extend(call.map(|call| Notice::Saved(call, receipts)));
+        if let Some(call) = call {
+            self.pace.answer_at(answer_at, call, receipts);
+            self.notices.extend(self.pace.take_due(now));
+        }
     }
 
     /// Writes a record that has its version already.

@@ -18,6 +18,8 @@ pub enum Section {
     Claims = table::CLAIMS,
     /// `subscription/cursors`.
     Cursors = table::CURSOR,
+    /// `node/pace`.
+    Lead = b'd',
     /// `bulk/probes`.
     Probes = b'w',
     /// `urgent/floors`.

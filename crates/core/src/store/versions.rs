@@ -181,6 +181,11 @@ impl Store {
         self.versions.last_local
     }
 
+    /// By how many milliseconds a version is ahead of the wall clock.
+    pub fn lead(&self, version: u64, wall_ms: u64) -> u64 {
+        version.saturating_sub(self.versions.at(wall_ms))
+    }
+
     /// Notes that the disk is old, if a client has seen a version of this node's that it has not given out.
     pub fn heed_floor(&mut self, &Floor { kind, origin, version, .. }: &Floor) {
         let given = if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock() };

@@ -17,6 +17,7 @@ mod level;
 mod links;
 mod newcomers;
 mod overload;
+mod pace;
 mod piles;
 mod reading;
 mod recipients;

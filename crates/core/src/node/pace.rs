@@ -1,0 +1,84 @@
+//! Keeps the versions of a busy key from outrunning the wall clock (P4).
+//!
+//! Versions count milliseconds, and each write of a key needs its own. A writer that is faster than that runs ahead, and
+//! would beat what other nodes write after it has finished. So its call is answered only when the clock has caught up.
+//!
+//! Only the lead that this node's own writes have made is waited for, on the monotonic clock. One that comes from a wrong
+//! clock or a wrong `after` holds nobody up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::{Time, TypeId};
+use rustc_hash::FxHashMap;
+
+use crate::store::{Section, Store};
+use crate::tempo::ms;
+use crate::{CallId, Notice, Receipt};
+
+/// The time that one version stands for.
+const STEP: Duration = ms(1);
+/// A longer lead is saved, since a restart may take less than that.
+const SAVED_LEAD: Duration = ms(20);
+
+pub struct Pace {
+    /// For each key that is ahead, when the clock reaches its last version.
+    level_at: FxHashMap<(TypeId, String), Time>,
+    /// By then it has reached those that the last boot gave out.
+    inherited: Time,
+    /// By then it has reached the lead that is saved, if one is.
+    saved: Option<Time>,
+    answers: BTreeMap<(Time, CallId), Vec<Receipt>>,
+}
+
+impl Pace {
+    pub fn new(store: &Store, now: Time) -> Self {
+        let saved = store.load(Section::Lead, &[]).map(|millis| now + ms(millis));
+        let inherited = saved.unwrap_or(Time::ZERO);
+        Self { level_at: FxHashMap::default(), inherited, saved, answers: BTreeMap::new() }
+    }
+
+    /// Notes a write whose version is `lead` steps ahead of the clock. Returns from when its call may be answered.
+    pub fn count(&mut self, now: Time, kind: TypeId, key: &str, lead: u64) -> Time {
+        if lead == 0 {
+            return Time::ZERO;
+        }
+        let level_at = self.level_at.entry((kind, key.to_owned())).or_insert(self.inherited);
+        *level_at = now + ms(lead).min(*level_at - now + STEP);
+        *level_at - STEP
+    }
+
+    /// Stages what the next boot must know of a write that is to be answered at `due`.
+    pub fn save(&mut self, store: &mut Store, now: Time, due: Time) {
+        if due > now + SAVED_LEAD && self.saved < Some(due) {
+            self.saved = Some(due);
+            store.save(Section::Lead, &[], &((due - now).as_millis() as u64));
+        }
+    }
+
+    /// Takes the answer to a write that is saved.
+    pub fn answer_at(&mut self, due: Time, call: CallId, receipts: Vec<Receipt>) {
+        self.answers.insert((due, call), receipts);
+    }
+
+    /// When the next answer is due.
+    pub fn due(&self) -> Time {
+        self.answers.keys().next().map_or(Time::NEVER, |(due, _)| *due)
+    }
+
+    pub fn take_due(&mut self, now: Time) -> impl Iterator<Item = Notice> {
+        std::iter::from_fn(move || {
+            let ((_, call), receipts) = (self.due() <= now).then(|| self.answers.pop_first())??;
+            Some(Notice::Saved(call, receipts))
+        })
+    }
+
+    /// Forgets the leads that the clock has made up.
+    pub fn sweep(&mut self, store: &mut Store, now: Time) {
+        self.level_at.retain(|_, level_at| now < *level_at);
+        self.level_at.shrink_to_fit();
+        if self.saved.take_if(|saved| *saved <= now).is_some() {
+            store.delete(Section::Lead, &[]);
+        }
+    }
+}
