@@ -6,7 +6,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::Links;
 use super::Session;
-use crate::schema::fingerprint;
+use crate::schema::{Schema, fingerprint};
 use crate::tempo::ms;
 use crate::wire::{Draft, Echo, Envelope, Item};
 
@@ -147,17 +147,11 @@ impl Links {
             }
             let Some((newest, at)) = peer.newest.filter(|_| self.unanswered.contains(node)) else { continue };
             let session = peer.session.as_ref().filter(|session| session.boot == newest.boot);
-            let ask_types = session.is_some_and(|session| !session.kinds.is_known());
             let echo = Echo {
-                node,
-                boot: newest.boot,
-                stamp: newest.stamp,
-                held_micros: (now - at).as_micros() as u64,
                 ask: session.is_none_or(|session| session.needs_echo(now, self.echo_round)),
-                ask_types,
-                roster_digest: self.schema.roster_digest,
-                types_digest: self.schema.types_digest,
+                ask_types: session.is_some_and(|session| !session.kinds.is_known()),
                 version: past_version(node, newest.boot),
+                ..echo_of(&self.schema, newest, now - at)
             };
             if draft.push(&Item::Echo(echo)) {
                 peer.echo_sent = now;
@@ -173,6 +167,7 @@ impl Links {
                 self.greet(now, node);
             }
         }
+        self.fill_namesake(now, draft);
         self.fill_report(now, audience, draft);
     }
 
@@ -189,5 +184,20 @@ impl Links {
             }
             *askers -= audience;
         }
+    }
+}
+
+/// An echo of a frame that came `held` ago, which asks for nothing.
+pub(super) fn echo_of(schema: &Schema, frame: Envelope, held: Duration) -> Echo {
+    Echo {
+        node: frame.sender,
+        boot: frame.boot,
+        stamp: frame.stamp,
+        held_micros: held.as_micros() as u64,
+        ask: false,
+        ask_types: false,
+        roster_digest: schema.roster_digest,
+        types_digest: schema.types_digest,
+        version: 0,
     }
 }

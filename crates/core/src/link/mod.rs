@@ -10,6 +10,7 @@ mod health;
 mod kinds;
 mod layout;
 mod loss;
+mod namesake;
 mod quality;
 mod session;
 
@@ -22,6 +23,7 @@ use self::greet::{GREETINGS, PRESSED_TIME};
 pub use self::kinds::Kinds;
 use self::layout::Layout;
 use self::loss::Losses;
+use self::namesake::Namesake;
 pub use self::session::Session;
 use crate::schema::Schema;
 use crate::tempo::{Class, Tempo, ms};
@@ -47,6 +49,7 @@ pub struct Links {
     /// When a node last came into range.
     pub met_at: Time,
     pub losses: Losses,
+    namesake: Option<Namesake>,
     /// The nodes that are owed an echo.
     unanswered: NodeSet,
     /// For each type, the nodes known to have it.
@@ -110,6 +113,7 @@ impl Links {
             neighbours: NodeSet::EMPTY,
             layout: Layout::default(),
             met_at: Time::ZERO,
+            namesake: None,
             unanswered: NodeSet::EMPTY,
         }
     }
@@ -183,13 +187,15 @@ impl Links {
             (peer.greetings_left, peer.called_at, self.met_at) = (GREETINGS, now, now);
         }
         peer.newest = Some((envelope, now));
+        // Only a boot that outlived the last one to be heard from can echo a later stamp.
+        let echo =
+            echo.filter(|echo| !first || peer.session.as_ref().is_none_or(|old| echo.stamp > old.echoed));
         if let Some(echo) = echo {
             peer.other_roster = echo.roster_digest != self.schema.roster_digest;
         }
         let echo = echo.filter(|_| !peer.other_roster);
         if first {
-            // Only a boot that outlived the present one can echo a later stamp.
-            match echo.filter(|echo| peer.session.as_ref().is_none_or(|old| echo.stamp > old.echoed)) {
+            match echo {
                 Some(echo) => self.open_session(now, envelope, preamble, echo),
                 None => {
                     self.greet(now, from);

@@ -35,10 +35,12 @@ impl Node {
             .open(frame, &mut body)
             .filter(|envelope| envelope.sender.index() < self.schema.team.nodes.len());
         let sender = match envelope.and_then(|envelope| Some((envelope, wire::parse(&body)?))) {
-            Some((envelope, _)) if envelope.sender == self.store.me => {
+            Some((envelope, (_, items))) if envelope.sender == self.store.me => {
                 if envelope.boot != self.store.boot {
                     self.counters.frames_replayed += 1;
-                    self.hear_copy(now);
+                    if self.links.hear_namesake(now, envelope, &items) {
+                        self.hear_copy(now);
+                    }
                 }
                 None
             }

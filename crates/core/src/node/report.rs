@@ -210,6 +210,7 @@ impl Node {
             }),
             self.query_problem(now),
             self.claims_problem(now),
+            self.namesake_problem(now),
             self.store.retired.contains(self.store.me).then(|| "The team has retired this node.".into()),
         ];
         problems.into_iter().flatten()

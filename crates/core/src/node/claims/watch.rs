@@ -7,8 +7,6 @@ use rille_types::{NodeSet, Time};
 
 use crate::node::Node;
 
-/// Just after a restart, frames of the boot before may still be on their way for this long.
-const LAST_FRAMES: Duration = Duration::from_secs(5);
 /// Another boot of this node that has been heard this lately is taken to be running.
 const COPY_HEARD_WITHIN: Duration = Duration::from_secs(30);
 /// Ten times what a call or a recovery takes on a mesh that is up, so a longer wait is no ordinary one.
@@ -28,12 +26,10 @@ impl Watch {
 }
 
 impl Node {
-    /// A frame has come in this node's name from another boot.
+    /// A frame has come in this node's name from another boot, which is running.
     pub(in crate::node) fn hear_copy(&mut self, now: Time) {
-        if now - self.links.born > LAST_FRAMES {
-            self.claims.watch.copy_heard = Some(now);
-            self.claims.machine.suspect_copy(now, true);
-        }
+        self.claims.watch.copy_heard = Some(now);
+        self.claims.machine.suspect_copy(now, true);
     }
 
     pub(in crate::node) fn watch_claims(&mut self, now: Time) {
@@ -52,6 +48,15 @@ impl Node {
     fn group(&self) -> Option<NodeSet> {
         let group = self.links.neighbours | NodeSet::of(self.store.me);
         self.links.neighbours.iter().all(|node| group.covers(self.links.session(node).hears)).then_some(group)
+    }
+
+    /// Names frames in this node's name that have not been shown to be a running copy's.
+    pub(in crate::node) fn namesake_problem(&self, now: Time) -> Option<String> {
+        (self.links.has_namesake(now) && !matches!(self.claims.machine.obstacle(), Some(Obstacle::Copy))).then(|| {
+            "Frames in this node's name come from another boot, and are ignored. They are a recording, or a robot that \
+             does not hear this one runs from a copy of its directory. Stop any such robot."
+                .into()
+        })
     }
 
     pub(in crate::node) fn claims_problem(&self, now: Time) -> Option<String> {
