@@ -48,6 +48,11 @@ impl Hosts {
         self.ip(host, "link set radio0 up");
     }
 
+    /// Moves a `radio0` to another host, where it is down and has no address.
+    pub fn move_radio(&self, from: &str, to: &str) {
+        self.ip(from, &format!("link set radio0 netns {}", self.namespace(to)));
+    }
+
     /// Joins two hosts by a cable of their own, whose ends are both `cable0`.
     pub fn lay_cable(&self, ends: [(&str, &str); 2]) {
         let far = self.namespace(ends[1].0);

@@ -82,6 +82,18 @@ async fn the_interface_comes_and_goes(transport: &[&str]) {
     outlasts(&a, &b, "radio0 has no IPv4 address", || hosts.ip("a", "address add 192.0.2.77/24 dev radio0"))
         .await;
 
+    // Lent to another host, for long or between two looks. It keeps its index, but has left its groups.
+    for is_brief in [false, true] {
+        hosts.move_radio("a", "c");
+        if !is_brief {
+            a.problem("radio0 does not exist").await;
+        }
+        hosts.move_radio("c", "a");
+        hosts.ip("a", "address add 192.0.2.1/24 dev radio0");
+        hosts.ip("a", "link set radio0 up");
+        carry(&b, &a, &format!("back again, {is_brief}")).await;
+    }
+
     // Made anew between two looks, so that only its index tells.
     hosts.ip("a", "link delete radio0");
     hosts.plug_in("a", "192.0.2.88/24");

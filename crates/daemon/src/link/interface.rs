@@ -25,12 +25,14 @@ pub struct Interface {
     pub outage: Option<String>,
     /// The ends of frames that the host will loop back to us.
     echoes: VecDeque<[u8; 16]>,
+    /// Whether some were awaited at the last look, and none has come since.
+    is_deaf: bool,
 }
 
 impl Interface {
     /// The socket is opened by the first [`mend`](Self::mend).
     pub fn new(name: Option<String>) -> Self {
-        Self { name, socket: None, index: None, outage: None, echoes: VecDeque::new() }
+        Self { name, socket: None, index: None, outage: None, echoes: VecDeque::new(), is_deaf: false }
     }
 
     /// Opens the socket if it is missing or out of date. Returns whether the outage has changed.
@@ -41,9 +43,13 @@ impl Interface {
 
     fn reopen(&mut self, route: &Route, clock: Clock) -> Result<(), String> {
         let index = self.name.as_deref().map(index_if_usable).transpose()?;
-        if self.socket.is_none() || index != self.index {
+        // An interface that has been away may have its old index, but it has left the socket's group. That can happen
+        // between two looks, and then shows only in that this node's own frames do not come back.
+        let was_deaf = std::mem::replace(&mut self.is_deaf, !self.echoes.is_empty());
+        if self.socket.is_none() || index != self.index || self.outage.is_some() || was_deaf {
             // The old socket may hold the port.
-            self.socket = None;
+            (self.socket, self.is_deaf) = (None, false);
+            self.echoes.clear();
             let socket = RadioSocket::open(route, self.name.as_deref().zip(index), clock)
                 .map_err(|error| format!("Cannot listen at {}: {error}.", route.local_address()))?;
             (self.socket, self.index) = (Some(socket), index);
@@ -61,7 +67,10 @@ impl Interface {
         loop {
             let datagram = self.socket.as_mut()?.receive(buffer).ok()?;
             match self.echoes.iter().position(|end| buffer[..datagram.length].ends_with(end)) {
-                Some(place) => drop(self.echoes.drain(..=place)),
+                Some(place) => {
+                    self.echoes.drain(..=place);
+                    self.is_deaf = false;
+                }
                 None => return Some((&buffer[..datagram.length], datagram)),
             }
         }
