@@ -38,6 +38,8 @@ pub struct Driver {
 enum End {
     Exit(Exit),
     CommitFailed(io::Error),
+    /// Its nonces were about to run out.
+    WornOut,
 }
 
 /// Why the driver has returned.
@@ -64,12 +66,18 @@ impl Driver {
     /// Drives one boot after another, until `stop` or until the team grows.
     pub async fn run(mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> anyhow::Result<Exit> {
         let exit = loop {
-            let error = match self.drive_boot(stop.as_mut()).await? {
+            match self.drive_boot(stop.as_mut()).await? {
                 End::Exit(exit) => break exit,
-                End::CommitFailed(error) => error,
-            };
-            tracing::error!("a commit failed, so the node starts a new boot: {error}");
-            self.shared.end_boot(format!("a commit failed, and the node is reopening its log: {error}"));
+                End::CommitFailed(error) => {
+                    tracing::error!("a commit failed, so the node starts a new boot: {error}");
+                    self.shared
+                        .end_boot(format!("a commit failed, and the node is reopening its log: {error}"));
+                }
+                End::WornOut => {
+                    tracing::info!("this boot's nonces are running out, so the node starts a new one");
+                    self.shared.end_boot("the node is reopening its log, after four years".to_owned());
+                }
+            }
             tokio::select! {
                 () = self.reopen() => {}
                 () = &mut stop => break Exit::Stopped,
@@ -95,6 +103,9 @@ impl Driver {
                 return Ok(End::Exit(Exit::Outgrown(Box::new(grown))));
             } else if self.growth.problem != problem {
                 self.show_problems();
+            }
+            if self.shared.with_boot(|boot, now| boot.node.is_worn_out(now)).unwrap_or(false) {
+                return Ok(self.finish_commits().await.map_or_else(End::CommitFailed, |()| End::WornOut));
             }
             if more_frames {
                 tokio::task::yield_now().await;

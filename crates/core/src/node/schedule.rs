@@ -8,9 +8,12 @@ use super::{Node, Transmit};
 use crate::bulk::Offers;
 use crate::scheduler::{Demand, Grant, Reason, Scheduler, Traffic, Tuning};
 use crate::tempo::ms;
+use crate::wire::LAST_STAMP;
 
 /// How far stamps may run ahead of the clock to stay unique.
 const STAMP_LEAD: Duration = ms(2);
+/// A boot is to be replaced at this age, months before its stamps run out.
+const LONGEST_BOOT: Duration = Duration::from_secs(4 * 365 * 24 * 3600);
 
 /// While a node's writes come closer together than this, it gathers them: it sends bulk only when it has this many
 /// frames of it, or after this long. That fills its frames, and gives it several repairs to mix.
@@ -101,7 +104,7 @@ impl Node {
         if self.bulk.take_news() {
             self.outbox.outlets.iter_mut().for_each(|outlet| outlet.quiet_until = Time::ZERO);
         }
-        if self.stamp_at() > now {
+        if self.stamp_at() > now || !self.has_stamps(now) {
             return None;
         }
         let traffic = Traffic {
@@ -118,6 +121,16 @@ impl Node {
                 return Some(self.transmit(now, &grant, &traffic, offers));
             }
         }
+    }
+
+    /// Whether the driver must open the node anew, because this boot's nonces are about to run out. It sends nothing once
+    /// they have.
+    pub fn is_worn_out(&self, now: Time) -> bool {
+        now - self.links.born > LONGEST_BOOT
+    }
+
+    fn has_stamps(&self, now: Time) -> bool {
+        Time::ZERO + (now - self.links.born) + STAMP_LEAD * 2 < LAST_STAMP
     }
 
     /// Gives a node that has just been opened other constants, to see what they are worth.

@@ -22,7 +22,7 @@ pub use preamble::{Congestion, Preamble};
 pub use probe::{Probe, ShortKey, Subject};
 pub use runs::*;
 pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, Receipt, Schedule, TableEntry};
-pub use seal::{Envelope, SEAL_BYTES, Sealer, TICK_MICROS};
+pub use seal::{Envelope, LAST_STAMP, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use urgent::*;
 pub use values::*;
 

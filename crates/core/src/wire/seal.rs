@@ -16,6 +16,8 @@ pub(super) const TAG_BYTES: usize = 16;
 pub const SEAL_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 /// The resolution of a stamp. Forty bits of it last for four years of one boot.
 pub const TICK_MICROS: u64 = 128;
+/// The highest stamp, which is 4.4 years.
+pub const LAST_STAMP: Time = Time(((1 << 40) - 1) * TICK_MICROS);
 
 /// The clear header of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

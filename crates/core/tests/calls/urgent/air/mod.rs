@@ -5,6 +5,7 @@ mod charges;
 mod freezes;
 mod level;
 mod memory;
+mod nonces;
 mod recordings;
 mod reports;
 mod restarts;
