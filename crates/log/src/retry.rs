@@ -56,6 +56,11 @@ impl Log {
         std::mem::take(&mut self.failed.runs).into_iter().collect()
     }
 
+    /// Says whether a read that fails is to block and make its own tries, as those of opening do.
+    pub fn wait_for_reads(&mut self, waits: bool) {
+        self.store.files.waits = waits;
+    }
+
     /// Whether a read of a run has failed, without damage, since the last [`retry`](Self::retry).
     pub fn has_failed_reads(&self, run: RunNo) -> bool {
         self.failed.runs.contains(&run)

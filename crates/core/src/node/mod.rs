@@ -172,6 +172,7 @@ impl Node {
         // The claims say who is retired, and so whose acknowledgements count.
         node.store.retired = node.retired();
         node.runs_grew(now, &runs);
+        node.store.finish_opening()?;
         node.store.renew_witness()?;
         node.store.start_hold();
         node.store.note_local_ends();

@@ -21,7 +21,6 @@ impl Store {
     pub fn apply(&mut self, no: RunNo) -> Vec<Content> {
         let (mut reader, mut again, before) = (Reader::default(), Vec::new(), self[no].applied);
         let mut is_read = false;
-        self.waiting_for_room.remove(&no);
         while !self.is_deferred(no) {
             let start = self[no].applied;
             self[no].applied = match reader.next(self, no, start) {
@@ -45,6 +44,7 @@ impl Store {
                 }
                 Step::Wait { .. } => {
                     is_read = true;
+                    self.waiting_for_room.remove(&no);
                     break;
                 }
             };

@@ -276,6 +276,7 @@ impl Store {
         let Some(Stage::Copying(start)) = self.hold_stage() else { return Vec::new() };
         let (mut ready, mut is_done) = (Vec::new(), !self.versions.has_pending_below(start));
         for kind in self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)) {
+            is_done &= !self.has_unentered_held(kind);
             for (key, value) in self.values_of(kind, self.me) {
                 let is_held = value.version < start && value.start >= self.held_from(value.run);
                 // A copy of a tombstone could delete the later write.

@@ -34,6 +34,7 @@ impl Store {
     pub fn open(mut log: Log, schema: Arc<Schema>, me: NodeId, boot: BootId) -> Result<Self, OpenError> {
         let stored_format = check_identity(&log, &schema.team, me)?;
         log.describe_runs_by(table::RUN);
+        log.wait_for_reads(true);
         let blank = stored_format.is_none();
         format(&mut log, &schema.team, me);
         let (damaged, restored) = (log.opened_damaged(), restore::is_restored(&log));

@@ -127,6 +127,11 @@ impl Store {
         names.filter(|name| name.kind == kind).map(|name| name.origin).collect()
     }
 
+    /// Whether held writes of a type are among them.
+    pub(super) fn has_unentered_held(&self, kind: TypeId) -> bool {
+        self.waiting_for_room.iter().any(|no| self[*no].name.kind == kind && self.held_from(*no) < u64::MAX)
+    }
+
     /// The runs whose values have waited for room, if there is some now.
     pub fn enterable(&self) -> impl Iterator<Item = RunNo> {
         self.waiting_for_room.iter().copied().filter(|_| !self.is_table_full())

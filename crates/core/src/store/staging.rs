@@ -1,6 +1,7 @@
 //! Stores and reads the bytes of runs, and follows which of them are durable or damaged.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 
 use rille_log::RunNo;
@@ -140,6 +141,23 @@ impl Store {
         let failed = self.log.retry();
         self.note_damage();
         failed.into_iter().filter(|no| self.get(*no).is_some()).collect()
+    }
+
+    /// Ends the reads of a start, which wait for the disk. All that follows takes the table to have every own value, and
+    /// after damage every pin, so the start fails if a read for those has.
+    pub fn finish_opening(&mut self) -> io::Result<()> {
+        self.log.wait_for_reads(false);
+        let is_needed = |run: &Run| {
+            self.schema.is_bulk_latest(run.name.kind)
+                && (run.name.origin == self.me || self.log.opened_damaged())
+        };
+        match self.runs().any(|(no, run)| is_needed(run) && self.has_failed_reads(no)) {
+            true => Err(io::Error::other(format!(
+                "cannot read {}; check the disk and start again",
+                self.read_error().unwrap_or_default()
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// Whether the disk has just failed to read bytes of a run that it still holds.

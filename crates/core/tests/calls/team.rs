@@ -117,10 +117,14 @@ impl Script {
     }
 
     pub fn open(&mut self, node: usize) -> Node {
+        self.try_open(node).unwrap()
+    }
+
+    pub fn try_open(&mut self, node: usize) -> Result<Node, rille_core::OpenError> {
         self.boots += 1;
         let (team, boot) = (Arc::new(self.team.clone()), BootId::from_u64(self.boots));
         let config = Config { team, key: TeamKey([7; 32]), me: NodeId(node as u8), boot };
-        Node::open(config, Arc::new(self.disks[node].clone()), self.now).unwrap()
+        Node::open(config, Arc::new(self.disks[node].clone()), self.now)
     }
 
     /// Cuts a node's power, and starts it again with the present team file.

@@ -41,6 +41,8 @@ pub struct Files {
     cached_bytes: usize,
     bad_blocks: BTreeMap<SegmentName, BadBlocks>,
     on_error: OnError<'static>,
+    /// Whether a read that would fail makes its own tries.
+    pub waits: bool,
     pub in_flight: Option<InFlight>,
     /// Index files that are not on the disk yet.
     pub unwritten: BTreeMap<SegmentName, Arc<Vec<u8>>>,
@@ -55,6 +57,7 @@ impl Files {
             cached_bytes: 0,
             bad_blocks: BTreeMap::new(),
             on_error,
+            waits: false,
             in_flight: None,
             unwritten: BTreeMap::new(),
         }
@@ -73,12 +76,8 @@ impl Files {
         match self.file(name, kind)? {
             Some(file) if file.read_at(position.into(), buffer).is_ok() => {}
             Some(file) if kind == Kind::Segment => {
-                self.bad_blocks.entry(name).or_default().read(
-                    &*file,
-                    position.into(),
-                    buffer,
-                    self.on_error,
-                )?;
+                let (bad_blocks, on_error) = self.bad_blocks_of(name);
+                bad_blocks.read(&*file, position.into(), buffer, on_error)?;
             }
             // An index can be made again.
             _ => buffer.fill(0),
@@ -103,7 +102,16 @@ impl Files {
 
     pub fn read_whole(&mut self, name: SegmentName) -> io::Result<Vec<u8>> {
         let Some(file) = self.file(name, Kind::Segment)? else { return Ok(Vec::new()) };
-        self.bad_blocks.entry(name).or_default().read_whole(&*file, self.on_error)
+        let (bad_blocks, on_error) = self.bad_blocks_of(name);
+        bad_blocks.read_whole(&*file, on_error)
+    }
+
+    fn bad_blocks_of(&mut self, name: SegmentName) -> (&mut BadBlocks, OnError<'_>) {
+        let on_error = match self.on_error {
+            OnError::Fail if self.waits => OnError::Wait(&*self.disk),
+            on_error => on_error,
+        };
+        (self.bad_blocks.entry(name).or_default(), on_error)
     }
 
     /// Takes over what opening has found out about a segment.

@@ -65,3 +65,28 @@ fn a_saved_value_that_could_not_be_read_back_is_never_passed_over() {
         assert_eq!(team.get(0, kind, "key").unwrap(), b"new");
     }
 }
+
+#[test]
+fn a_start_waits_for_the_own_values_that_it_must_enter_or_fails() {
+    for seconds in [2, 60] {
+        let mut team = Script::new(2, BUDGET);
+        team.run(2);
+        team.in_range[1] = false;
+        team.write(0, LATEST, "key", b"old");
+        team.run(6);
+        // The value fills its segment, and cannot be read until a checkpoint has covered that.
+        fail_reads(&team, 4096..u64::MAX);
+        team.write(0, LATEST, "key", &[7; 200_000]);
+        team.run(1);
+        let first = team.disks[0].list().unwrap().into_iter().find(|name| name.ends_with(".log")).unwrap();
+        team.disks[0].mend_reads();
+        team.disks[0].fail_reads(&first, 4096..u64::MAX, Duration::from_secs(seconds)).unwrap();
+
+        let opened = team.try_open(0);
+        assert_eq!(opened.is_ok(), seconds == 2);
+        team.disks[0].mend_reads();
+        team.nodes[0] = opened.unwrap_or_else(|_| team.open(0));
+        team.run(2);
+        assert_eq!(team.get(0, LATEST, "key").unwrap().len(), 200_000);
+    }
+}
