@@ -326,6 +326,11 @@ impl Node {
     }
 
     fn prune(&mut self, now: Time, spare_readers: bool) {
+        if self.absent_readers.is_none()
+            && cursors::names(&self.store).iter().all(|name| name == cursors::CLAIMS)
+        {
+            self.store.prune_left_out();
+        }
         let places = cursors::places(&self.store);
         let readers = (self.subscriptions.values_mut())
             .filter_map(|reader| (reader.keeps_up() || spare_readers).then_some(Subscription::runs(reader)));

@@ -27,6 +27,7 @@ mod event;
 mod given_up;
 mod hold;
 mod invariants;
+mod left_out;
 mod living;
 mod open;
 mod pages;

@@ -161,7 +161,13 @@ impl Store {
                 }
             }),
         ];
-        causes.into_iter().flatten().collect::<Vec<_>>().join(" ")
+        let left_out = self.left_out_bytes().into_iter().map(|(name, bytes)| {
+            format!(
+                "{bytes} bytes are records of the type {name:?}, which the team file no longer has: put it back until \
+                 they are delivered, read or deleted."
+            )
+        });
+        left_out.chain(causes.into_iter().flatten()).collect::<Vec<_>>().join(" ")
     }
 
     /// The room that not even a transit may take.

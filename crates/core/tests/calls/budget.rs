@@ -1,5 +1,6 @@
 //! Pruning under a disk budget.
 
+mod intake;
 mod keys;
 mod pruning;
 mod reclaiming;

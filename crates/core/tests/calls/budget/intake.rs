@@ -1,0 +1,54 @@
+//! What must go on flowing among nodes whose budgets are full.
+
+use rille_types::{TypeDef, TypeId, Urgency};
+
+use crate::team::*;
+
+const FINDING: TypeId = TypeId(3);
+
+fn add_findings(team: &mut Script) {
+    let def =
+        TypeDef { name: "finding".into(), urgency: Urgency::MissionCritical, ..team.team.types[0].clone() };
+    team.team.types.push(def);
+}
+
+fn with_findings(size: usize) -> Script {
+    let mut team = Script::new(size, BUDGET);
+    add_findings(&mut team);
+    (0..size).for_each(|node| team.restart(node));
+    team
+}
+
+/// Writes records under new keys until they have been refused for three seconds. Returns how many were taken.
+fn fill_up(team: &mut Script, node: usize, kind: TypeId, size: usize) -> usize {
+    let (mut count, mut refusals) = (0, 0);
+    while refusals < 3 {
+        let is_taken = team.write_all(node, kind, &[(&count.to_string(), &vec![count as u8; size])]).is_ok();
+        (count, refusals) = if is_taken { (count + 1, 0) } else { (count, refusals + 1) };
+        (0..if is_taken { 25 } else { 500 }).for_each(|_| team.step());
+    }
+    count
+}
+
+#[test]
+fn a_type_that_is_left_out_is_pruned_if_it_was_delivered_and_named_otherwise() {
+    for is_delivered in [false, true] {
+        let mut team = with_findings(2);
+        team.in_range[1] = is_delivered;
+        (0..18).for_each(|_| drop(team.write(0, FINDING, "", &[1; 50_000])));
+        team.run(40);
+        let def = team.team.types.pop().unwrap();
+        team.restart(0);
+        let count = fill_up(&mut team, 0, NONE, 50_000);
+        let why = team.call_write(0, NONE, &[("", &[1; 500_000])]).unwrap_err().to_string();
+        assert_eq!(
+            (count > 30, why.contains("\"finding\"")),
+            (is_delivered, !is_delivered),
+            "{count}: {why}"
+        );
+
+        team.team.types.push(def);
+        team.restart(0);
+        assert_eq!(team.history(0, FINDING).len(), if is_delivered { 1 } else { 18 });
+    }
+}
