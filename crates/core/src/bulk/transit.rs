@@ -3,6 +3,9 @@
 //! A node without room proposes one when the last is over. Each node keeps, signs and passes on the greatest that it
 //! has heard of. So the greatest proposal of a round collects every signature, and no other can: its proposer signs no
 //! lesser one. A signature is told only once it is fsynced. This needs the whole team, but so does pruning.
+//!
+//! A node does not sign one that a neighbour cannot take part in. Nobody has
+//! taken bytes for that one, so it starts the next round with a proposal of its own.
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
@@ -27,23 +30,24 @@ impl Bulk {
     pub(super) fn tend_transit(&mut self, cx: &mut Context) {
         self.tell_full_neighbours(cx);
         let (store, last) = (&*cx.store, cx.store.transit());
-        if last.is_some_and(|last| !store.is_over(&last)) {
-            if self.transit.repeat_at <= cx.now {
+        if let Some(last) = last.filter(|last| !store.is_over(last)) {
+            if !can_spread(cx, last.run) {
+                self.propose_transit(cx, last.round + 1);
+            } else if self.transit.repeat_at <= cx.now {
                 self.transit.untold = store.teammates();
                 self.transit.repeat_at = cx.now + self.tempo.idle_beacon;
             }
-        } else if !store.has_room(Class::Key) && !store.retired.contains(store.me) {
-            let round = last.map_or(0, |last| last.round + 1);
-            let can_spread = |no: RunNo| {
-                let mut sessions = store.teammates().iter().flat_map(|node| &cx.links.peer(node).session);
-                sessions.all(|session| session.kinds.shares(store[no].name.kind))
-            };
-            if let Some((run, end)) = store.next_transit(can_spread, |no| lot(round, no.into())) {
-                self.sign_transit(
-                    cx,
-                    Transit { round, proposer: store.me, run, end, signed: NodeSet::EMPTY },
-                );
-            }
+        } else if !store.has_room(Class::Key) {
+            self.propose_transit(cx, last.map_or(0, |last| last.round + 1));
+        }
+    }
+
+    fn propose_transit(&mut self, cx: &mut Context, round: u64) {
+        let store = &*cx.store;
+        let may_go = |no| can_spread(cx, no);
+        let next = store.next_transit(may_go, |no| lot(round, no.into()));
+        if let Some((run, end)) = next.filter(|_| !store.retired.contains(store.me)) {
+            self.sign_transit(cx, Transit { round, proposer: store.me, run, end, signed: NodeSet::EMPTY });
         }
     }
 
@@ -78,6 +82,9 @@ impl Bulk {
                 Transit { end: ours.end.max(heard.end), signed: ours.signed | heard.signed, ..ours }
             }
             Some(ours) if rank(&ours) >= rank(&heard) => ours,
+            _ if !heard.signed.contains(cx.store.me) && !can_spread(cx, heard.run) => {
+                return self.propose_transit(cx, heard.round + 1);
+            }
             _ => heard,
         };
         self.sign_transit(cx, merged);
@@ -108,6 +115,12 @@ impl Bulk {
             self.transit.untold -= listeners;
         }
     }
+}
+
+/// Whether every teammate that has been met has the run's type.
+fn can_spread(cx: &Context, no: RunNo) -> bool {
+    let mut sessions = cx.store.teammates().iter().flat_map(|node| &cx.links.peer(node).session);
+    sessions.all(|session| session.kinds.shares(cx.store[no].name.kind))
 }
 
 /// An order that changes from round to round.

@@ -31,6 +31,24 @@ fn fill_up(team: &mut Script, node: usize, kind: TypeId, size: usize) -> usize {
 }
 
 #[test]
+fn a_type_that_only_one_node_has_does_not_keep_the_others_from_draining() {
+    for edited in 0..2 {
+        let mut team = Script::new(2, BUDGET);
+        add_findings(&mut team);
+        team.restart(edited);
+        team.in_range.fill(false);
+        team.write(edited, FINDING, "", b"first");
+        for node in 0..2 {
+            [700_000, 50_000].into_iter().for_each(|size| _ = fill_up(&mut team, node, ALL, size));
+        }
+        fill_up(&mut team, edited, FINDING, 20_000);
+        team.in_range.fill(true);
+        team.run(60);
+        assert_eq!([0, 1].map(|node| team.nodes[node].status(team.now).peers[0].owed_key), [0, 0]);
+    }
+}
+
+#[test]
 fn a_type_that_is_left_out_is_pruned_if_it_was_delivered_and_named_otherwise() {
     for is_delivered in [false, true] {
         let mut team = with_findings(2);
