@@ -26,6 +26,7 @@ mod enter;
 mod event;
 mod given_up;
 mod hold;
+mod intake;
 mod invariants;
 mod left_out;
 mod living;

@@ -2,7 +2,8 @@
 //!
 //! From the top down, the room is for: own records; teammates' records in step; the [`Transit`](super::Transit), which
 //! lets full nodes drain; time-sensitive records; claims. Nothing takes room from a part below its own.
-//! A large segment raises the log's reserve after its write was accepted, so only the two upper parts allow for that.
+//! A large segment raises the log's reserve after its write was accepted, so only key records allow for that. Mission-critical
+//! writes also reach into the second part, so that teammates' key records cannot stop them.
 
 use rille_log::{Log, RunNo};
 use rille_types::{MAX_RECORD_BYTES, NodeSet, TypeId};
@@ -13,9 +14,6 @@ use crate::wire::RunName;
 
 /// Pruning starts when a quarter of a budget is left, or this much, so that writes seldom have to wait for it.
 const MOST_HEADROOM: u64 = 256 << 20;
-
-/// The runs that can each have a full window in the room for moving in step.
-const WINDOWS: u64 = 4;
 
 /// What a value's table entry takes beside its key. In a run of gigabytes it takes 3 more, which the margin of a
 /// record's own charge covers.
@@ -37,12 +35,12 @@ pub struct Obstacles {
 impl Store {
     /// The room that writes of a class must leave.
     pub fn room_kept_from(&self, class: Class) -> u64 {
-        // An eighth more covers the log's framing of the smallest frames' bytes.
-        let transit = self.largest_record() * 9 / 8 + self.step_room();
         match class {
             Class::Claims => 0,
-            Class::MissionCritical => self.log.reserve() + transit,
-            Class::Key => self.log.reserve() + self.log.least_reserve() / 4 + transit,
+            Class::MissionCritical => self.least_room() + self.transit_room() + self.step_room() / 2,
+            Class::Key => {
+                self.log.reserve() + self.log.least_reserve() / 4 + self.transit_room() + self.step_room()
+            }
         }
     }
 
@@ -88,15 +86,9 @@ impl Store {
         } else if self.has_room(class) {
             return None;
         }
-        let may_step = self.log.room() + self.step_room() > self.room_kept_from(class) && self[no].rooted;
-        let step = if may_step {
-            self.acked_by_all(no).min(self[no].prefix()) + self.step_room() / WINDOWS
-        } else {
-            0
-        };
         // The holes before any byte that is taken must still fit.
         let fitting = self[no].prefix() + self.log.room().saturating_sub(self.least_room());
-        Some(self.transit_end(no).max(step).min(fitting))
+        Some(self.intake_end(no, class).min(fitting))
     }
 
     /// The room that the table entry of a value takes, with its copies in the checkpoints.
@@ -170,14 +162,19 @@ impl Store {
         left_out.chain(causes.into_iter().flatten()).collect::<Vec<_>>().join(" ")
     }
 
+    /// An eighth more than the largest record covers the log's framing of the smallest frames' bytes.
+    pub(super) fn transit_room(&self) -> u64 {
+        self.largest_record() * 9 / 8
+    }
+
     /// The room that not even a transit may take.
-    fn least_room(&self) -> u64 {
+    pub(super) fn least_room(&self) -> u64 {
         self.log.least_reserve() + self.log.room_for_checkpoints()
     }
 
     /// The room in which a node takes a little more of each run than everybody has. Small records then flow from all
     /// origins at once, which mixes better than one transit. Parts of large ones can jam it, and the transit clears that.
-    fn step_room(&self) -> u64 {
+    pub(super) fn step_room(&self) -> u64 {
         self.largest_record() / 4
     }
 }

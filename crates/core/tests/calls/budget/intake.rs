@@ -1,5 +1,6 @@
 //! What must go on flowing among nodes whose budgets are full.
 
+use rille_core::Start;
 use rille_types::{TypeDef, TypeId, Urgency};
 
 use crate::team::*;
@@ -28,6 +29,29 @@ fn fill_up(team: &mut Script, node: usize, kind: TypeId, size: usize) -> usize {
         (0..if is_taken { 25 } else { 500 }).for_each(|_| team.step());
     }
     count
+}
+
+#[test]
+fn findings_pass_the_transits_of_key_records() {
+    let mut team = with_findings(4);
+    team.team.radio.rate_bps = 1_000_000;
+    team.in_range.fill(false);
+    for node in 1..4 {
+        team.restart(node);
+        [900_000, 100_000, 20_000].into_iter().for_each(|size| _ = fill_up(&mut team, node, ALL, size));
+    }
+    team.team.disk_budget = Some(64 << 20);
+    team.restart(0);
+    let readers: Vec<_> = (1..4).map(|node| (node, team.subscribe(node, FINDING, Start::Now).0)).collect();
+    team.in_range.fill(true);
+    team.run(3);
+    for round in 0..20 {
+        team.write(0, FINDING, "", &[1; 200]);
+        team.run(4);
+        for (node, reader) in &readers {
+            assert_eq!(team.drain(*node, *reader).len(), 1, "round {round}, node {node}");
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,43 @@
+//! Which bytes of its teammates a node still takes when its own writes are refused.
+//!
+//! Invariant: but for the [`Transit`](super::Transit), all of them leave the
+//! transit's room alone.
+
+use rille_log::RunNo;
+use rille_types::Policy;
+
+use super::Store;
+use crate::tempo::Class;
+
+/// The runs that can each have a full window in the room for moving in step.
+const WINDOWS: u64 = 4;
+
+impl Store {
+    /// The offset before which a run's bytes may be taken, if they fit at all.
+    pub(super) fn intake_end(&self, no: RunNo, class: Class) -> u64 {
+        self.transit_end(no).max(self.step_end(no, class))
+    }
+
+    /// A little more of each run than everybody has.
+    fn step_end(&self, no: RunNo, class: Class) -> u64 {
+        let is_pruned = self.schema[self[no].name.kind].policy == Policy::All;
+        let has_room = match class {
+            Class::MissionCritical if is_pruned => self.room_after_transit() > 0,
+            Class::MissionCritical => self.log.room() > self.least_room() + self.transit_room(),
+            _ => self.log.room() + self.step_room() > self.room_kept_from(class),
+        };
+        match has_room && self[no].rooted {
+            true => self.acked_by_all(no).min(self[no].prefix()) + self.step_room() / WINDOWS,
+            false => 0,
+        }
+    }
+
+    /// The room above the transit's, once the bytes of the present transit are pruned.
+    fn room_after_transit(&self) -> u64 {
+        let is_pruned = |no: RunNo| self.schema[self[no].name.kind].policy == Policy::All;
+        let transit = self.transit().filter(|transit| self.is_agreed(transit) && is_pruned(transit.run));
+        let passing = transit.map_or(0, |transit| self.held_bytes(transit.run, 0..transit.end));
+        (self.log.room() + passing.min(self.transit_room()))
+            .saturating_sub(self.least_room() + self.transit_room())
+    }
+}
