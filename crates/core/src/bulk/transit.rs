@@ -4,7 +4,7 @@
 //! has heard of. So the greatest proposal of a round collects every signature, and no other can: its proposer signs no
 //! lesser one. A signature is told only once it is fsynced. This needs the whole team, but so does pruning.
 //!
-//! A node does not sign one that a neighbour cannot take part in. Nobody has
+//! A node does not sign one that a neighbour cannot take part in, or that a cursor here would keep in its room. Nobody has
 //! taken bytes for that one, so it starts the next round with a proposal of its own.
 
 use rille_log::RunNo;
@@ -44,7 +44,7 @@ impl Bulk {
 
     fn propose_transit(&mut self, cx: &mut Context, round: u64) {
         let store = &*cx.store;
-        let may_go = |no| can_spread(cx, no);
+        let may_go = |no| can_spread(cx, no) && !store.would_keep_transit(no, store.stretch_end(no));
         let next = store.next_transit(may_go, |no| lot(round, no.into()));
         if let Some((run, end)) = next.filter(|_| !store.retired.contains(store.me)) {
             self.sign_transit(cx, Transit { round, proposer: store.me, run, end, signed: NodeSet::EMPTY });
@@ -82,7 +82,9 @@ impl Bulk {
                 Transit { end: ours.end.max(heard.end), signed: ours.signed | heard.signed, ..ours }
             }
             Some(ours) if rank(&ours) >= rank(&heard) => ours,
-            _ if !heard.signed.contains(cx.store.me) && !can_spread(cx, heard.run) => {
+            _ if !heard.signed.contains(cx.store.me)
+                && (!can_spread(cx, heard.run) || cx.store.would_keep_transit(heard.run, heard.end)) =>
+            {
                 return self.propose_transit(cx, heard.round + 1);
             }
             _ => heard,

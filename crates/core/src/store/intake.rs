@@ -1,7 +1,7 @@
 //! Which bytes of its teammates a node still takes when its own writes are refused.
 //!
 //! Invariant: but for the [`Transit`](super::Transit), all of them leave the
-//! transit's room alone.
+//! transit's room alone. Nothing enters either room that a cursor here would keep there.
 
 use rille_log::RunNo;
 use rille_types::Policy;
@@ -26,7 +26,7 @@ impl Store {
             Class::MissionCritical => self.log.room() > self.least_room() + self.transit_room(),
             _ => self.log.room() + self.step_room() > self.room_kept_from(class),
         };
-        match has_room && self[no].rooted {
+        match has_room && self[no].rooted && !self.is_kept_unread(no) {
             true => self.acked_by_all(no).min(self[no].prefix()) + self.step_room() / WINDOWS,
             false => 0,
         }
@@ -34,10 +34,23 @@ impl Store {
 
     /// The room above the transit's, once the bytes of the present transit are pruned.
     fn room_after_transit(&self) -> u64 {
-        let is_pruned = |no: RunNo| self.schema[self[no].name.kind].policy == Policy::All;
+        let is_pruned =
+            |no: RunNo| self.schema[self[no].name.kind].policy == Policy::All && !self.is_kept_unread(no);
         let transit = self.transit().filter(|transit| self.is_agreed(transit) && is_pruned(transit.run));
         let passing = transit.map_or(0, |transit| self.held_bytes(transit.run, 0..transit.end));
         (self.log.room() + passing.min(self.transit_room()))
             .saturating_sub(self.least_room() + self.transit_room())
+    }
+
+    /// Whether a reader here is so far behind in a run's type that more of it would stay too.
+    fn is_kept_unread(&self, no: RunNo) -> bool {
+        self.obstacles.unread.get(&self[no].name.kind).is_some_and(|bytes| *bytes > self.largest_record() / 2)
+    }
+
+    /// Whether a transit up to `end` would leave its room taken on this node.
+    pub fn would_keep_transit(&self, no: RunNo, end: u64) -> bool {
+        self[no].prefix() < end
+            && self.is_kept_unread(no)
+            && self.log.room() < self.room_kept_from(Class::Key) + self.transit_room()
     }
 }

@@ -73,11 +73,14 @@ impl Store {
         let teammates = if self.schema.is_bulk(run.name.kind) { self.keepers(no) } else { NodeSet::EMPTY };
         let lagging: NodeSet = teammates.iter().filter(|node| run.acked[node.index()] < run.top()).collect();
         let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
-        let held = |range| self.held_bytes(no, range);
-        let (owed, unread) = (held(acked..u64::MAX), held(passed.min(acked)..acked));
-        self.obstacles.owed += owed;
+        self.obstacles.owed += self.held_bytes(no, acked..u64::MAX);
         self.obstacles.owed_to |= lagging;
-        self.obstacles.unread += unread;
+        if passed < acked && self[no].rooted {
+            // No reader can pass the part of a record.
+            let readable = self.last_boundary(no).min(acked);
+            let unread = self.held_bytes(no, passed.min(readable)..readable);
+            *self.obstacles.unread.entry(self[no].name.kind).or_default() += unread;
+        }
     }
 
     /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.

@@ -5,6 +5,8 @@
 //! A large segment raises the log's reserve after its write was accepted, so only key records allow for that. Mission-critical
 //! writes also reach into the second part, so that teammates' key records cannot stop them.
 
+use std::collections::BTreeMap;
+
 use rille_log::{Log, RunNo};
 use rille_types::{MAX_RECORD_BYTES, NodeSet, TypeId};
 
@@ -23,13 +25,13 @@ const ENTRY_BYTES: usize = 26;
 const FEW_BYTES: u64 = 16 << 10;
 
 /// What kept the last pruning from freeing more.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Obstacles {
     /// The bytes that teammates have yet to acknowledge, and those teammates.
     pub owed: u64,
     pub owed_to: NodeSet,
-    /// The bytes that nobody is owed, but that a named cursor or a subscriber has yet to pass.
-    pub unread: u64,
+    /// For each type, the whole records that nobody is owed, but that a named cursor or a subscriber has yet to pass.
+    pub unread: BTreeMap<TypeId, u64>,
 }
 
 impl Store {
@@ -131,7 +133,8 @@ impl Store {
 
     /// In words, what takes the room and what would free it.
     pub fn why_full(&self) -> String {
-        let (Obstacles { owed, owed_to, unread }, team) = (self.obstacles, &self.schema.team);
+        let (&Obstacles { owed, owed_to, .. }, team) = (&self.obstacles, &self.schema.team);
+        let unread: u64 = self.obstacles.unread.values().sum();
         let names: Vec<_> = owed_to.iter().map(|node| format!("{:?}", team.nodes[node.index()])).collect();
         let budget = team.disk_budget.filter(|_| !self.log.is_disk_the_limit());
         let causes = [

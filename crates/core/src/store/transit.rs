@@ -84,7 +84,7 @@ impl Store {
     }
 
     /// How far a new transit of a run should reach, before that is rounded up to the end of a record.
-    fn stretch_end(&self, no: RunNo) -> u64 {
+    pub fn stretch_end(&self, no: RunNo) -> u64 {
         // The last record may be the largest, and what precedes it is pruned while it arrives.
         let bytes = TRANSIT_BYTES.min(self.largest_record() / 2).max(1);
         (self.everywhere(no) + bytes).min(self.known_end(no))

@@ -55,6 +55,26 @@ fn findings_pass_the_transits_of_key_records() {
 }
 
 #[test]
+fn a_cursor_that_nobody_reads_stops_only_its_own_type() {
+    // The larger findings need transits, and a writer with more room.
+    for (size, budget) in [(50_000, BUDGET), (300_000, Some(16 << 20))] {
+        let mut team = with_findings(3);
+        team.team.disk_budget = budget;
+        team.restart(1);
+        team.events(2, ALL, Start::Cursor("leftover".into()));
+        fill_up(&mut team, 0, ALL, 50_000);
+        let (reader, _) = team.subscribe(2, FINDING, Start::Now);
+        let mut read = 0;
+        for _ in 0..120 {
+            team.call_write(1, FINDING, &[("", &vec![1; size])]).ok();
+            team.run(1);
+            read += team.drain(2, reader).len();
+        }
+        assert!(read * size > 2_000_000, "{read} of {size} bytes");
+    }
+}
+
+#[test]
 fn a_type_that_only_one_node_has_does_not_keep_the_others_from_draining() {
     for edited in 0..2 {
         let mut team = Script::new(2, BUDGET);
