@@ -1,6 +1,6 @@
 //! Which bytes of its teammates a node still takes when its own writes are refused.
 //!
-//! Invariant: but for the [`Transit`](super::Transit), all of them leave the
+//! Invariant: but for the [`Transit`](super::Transit) and bytes that this node has held before, all of them leave the
 //! transit's room alone. Nothing enters either room that a cursor here would keep there.
 
 use rille_log::RunNo;
@@ -15,7 +15,9 @@ const WINDOWS: u64 = 4;
 impl Store {
     /// The offset before which a run's bytes may be taken, if they fit at all.
     pub(super) fn intake_end(&self, no: RunNo, class: Class) -> u64 {
-        self.transit_end(no).max(self.step_end(no, class))
+        // What is entered has been here, and compaction frees the room that it had.
+        let damaged = if self[no].prefix() < self[no].applied { self[no].applied } else { 0 };
+        damaged.max(self.transit_end(no)).max(self.step_end(no, class))
     }
 
     /// A little more of each run than everybody has.

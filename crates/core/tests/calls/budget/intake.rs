@@ -31,6 +31,26 @@ fn fill_up(team: &mut Script, node: usize, kind: TypeId, size: usize) -> usize {
     count
 }
 
+/// Three nodes of which the last is asleep, and the others are full of the first one's values.
+fn full_while_one_sleeps() -> (Script, usize) {
+    let mut team = Script::new(3, BUDGET);
+    team.run(2);
+    team.in_range[2] = false;
+    team.write(0, ALL, "", b"a finding");
+    let count = fill_up(&mut team, 0, LATEST, 20_000);
+    fill_up(&mut team, 1, NONE, 2000);
+    (team, count)
+}
+
+#[test]
+fn a_full_node_fetches_damaged_bytes_again_while_a_teammate_is_away() {
+    let (mut team, _) = full_while_one_sleeps();
+    team.damage_first(1, &[40; 1000]);
+    team.history(1, LATEST);
+    team.run(10);
+    assert_eq!(team.get(1, LATEST, "40").unwrap(), [40; 20_000]);
+}
+
 #[test]
 fn findings_pass_the_transits_of_key_records() {
     let mut team = with_findings(4);
