@@ -169,6 +169,11 @@ impl Log {
     /// Says below how much [`room`](Self::room) the caller refuses writes, so that compaction then tries harder.
     pub fn want_room(&mut self, bytes: u64) {
         self.limits.wanted = bytes;
+        // Only a seal lets the waste in the tail go, and no write may come to bring one.
+        let tail = &self.store.tail;
+        self.seal_soon |= self.room() < bytes
+            && u64::from(tail.end) >= self.limits.segment / 4
+            && u64::from(tail.end) >= 2 * tail.index.bytes();
     }
 
     /// The room that compaction may fill before it removes a segment: within the budget, and on the disk.

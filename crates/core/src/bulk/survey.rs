@@ -141,12 +141,12 @@ impl Surveyor<'_> {
     fn walk(&mut self, top: u64) -> u64 {
         let (view, store) = (self.view, &*self.cx.store);
         let (mut held, mut voids) = (Ahead::new(store.held(self.no)), Ahead::new(store.voids(self.no)));
-        let mut at = 0;
+        let (mut at, last_void) = (0, store.voids(self.no).last().map_or(0, |void| void.end));
         while let Some(first) = self.open.iter().map(|node| view.nodes[node.index()].prefix).min() {
             let (from, open) = (at.max(first), self.open);
             let spans = view.spread.from(from).take_while(|(span, _)| span.start < top);
             let mut wanted = (spans.filter(|(span, _)| !span.done.covers(open)))
-                .map(|(span, end)| (span, end, self.want(span)));
+                .map(|(span, end)| (span, end, self.want(span, span.start < last_void)));
             let Some((span, end, want)) = wanted.find(|(.., want)| !(*want & open).is_empty()) else {
                 return top;
             };
@@ -160,10 +160,13 @@ impl Surveyor<'_> {
             } else if void.start < bytes.start {
                 at = void.end.min(end);
                 self.offer_void(span, want, void.start..at);
+            } else if ((want - self.full(span)) & open).is_empty() {
+                at = void.start.min(end);
+                continue;
             } else {
                 let range = bytes.start..bytes.end.min(end);
                 at = range.end.min(duty::stripe_end(range.start));
-                self.offer_bytes(span, want, range, at);
+                self.offer_bytes(span, want - self.full(span), range, at);
             }
             self.count_step(want);
         }
@@ -181,13 +184,18 @@ impl Surveyor<'_> {
         (nodes & self.open).iter().for_each(|node| self.searches[node.index()].leads += 1);
     }
 
-    /// The listeners that should be sent a span, and have room for it.
-    fn want(&mut self, span: &Span) -> NodeSet {
+    /// The listeners that should be sent a span, and have room for it. Voids take none.
+    fn want(&mut self, span: &Span, may_have_voids: bool) -> NodeSet {
         let missing = self.missing(span);
         let want = self.routes.want(missing) & self.audience;
+        if may_have_voids { want } else { want - self.full(span) }
+    }
+
+    /// The neighbours that have no room for a span's bytes.
+    fn full(&self, span: &Span) -> NodeSet {
         let is_full =
             |node: &NodeId| self.view.nodes[node.index()].limit.is_some_and(|limit| limit <= span.start);
-        want - (self.limited & want).iter().filter(is_full).collect()
+        self.limited.iter().filter(is_full).collect()
     }
 
     /// The neighbours that have a span, or most likely will, because it is on its way to them.

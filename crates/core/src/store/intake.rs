@@ -17,7 +17,7 @@ impl Store {
     pub(super) fn intake_end(&self, no: RunNo, class: Class) -> u64 {
         // What is entered has been here, and compaction frees the room that it had.
         let damaged = if self[no].prefix() < self[no].applied { self[no].applied } else { 0 };
-        damaged.max(self.transit_end(no)).max(self.step_end(no, class))
+        damaged.max(self.transit_end(no)).max(self.step_end(no, class)).max(self.spare_end(no))
     }
 
     /// A little more of each run than everybody has.
@@ -31,6 +31,29 @@ impl Store {
         match has_room && self[no].rooted && !self.is_kept_unread(no) {
             true => self.acked_by_all(no).min(self[no].prefix()) + self.step_room() / WINDOWS,
             false => 0,
+        }
+    }
+
+    /// What is worth room although an absent teammate keeps the run from moving in step.
+    fn spare_end(&self, no: RunNo) -> u64 {
+        let kept = self.room_kept_from(Class::MissionCritical) + self.log.least_reserve() / 8;
+        let spare = self.log.room().saturating_sub(kept);
+        let (run, held_end) = (&self[no], self.log.held(no).last().map_or(0, |held| held.end));
+        let needed = |end: u64| run.done.gaps(&(0..end.max(1))).map(|gap| gap.end - gap.start).sum::<u64>();
+        // By taking at most half each time, values leave room for the deletions that would free theirs.
+        let if_fitting = |end: u64| if 2 * needed(end) <= spare { end } else { 0 };
+        let holes = if_fitting(held_end.max(run.reached.min(run.top())));
+        match self.schema.is_bulk_latest(run.name.kind) {
+            _ if spare == 0 => 0,
+            // Reads wait for these.
+            true if self.is_behind() => u64::MAX,
+            // Its origin keeps a record that it has begun to send, so the rest of that is in the way of a deletion.
+            true => holes.max(if_fitting(run.end)).max(if needed(run.glimpsed.end) <= spare {
+                run.glimpsed.end
+            } else {
+                0
+            }),
+            false => holes,
         }
     }
 

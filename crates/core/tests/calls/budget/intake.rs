@@ -1,6 +1,7 @@
 //! What must go on flowing among nodes whose budgets are full.
 
-use rille_core::Start;
+use rille_core::{Keys, Start};
+use rille_log::SimDisk;
 use rille_types::{TypeDef, TypeId, Urgency};
 
 use crate::team::*;
@@ -49,6 +50,35 @@ fn a_full_node_fetches_damaged_bytes_again_while_a_teammate_is_away() {
     team.history(1, LATEST);
     team.run(10);
     assert_eq!(team.get(1, LATEST, "40").unwrap(), [40; 20_000]);
+}
+
+#[test]
+fn a_wiped_node_regains_the_values_of_a_full_team_while_a_teammate_is_away() {
+    let mut team = Script::new(3, BUDGET);
+    team.run(2);
+    team.in_range[2] = false;
+    let count = fill_up(&mut team, 0, LATEST, 20_000);
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, NONE, "", &[1; 100_000]);
+    team.run(40);
+    assert!(team.get(0, LATEST, &(count - 5).to_string()).is_some());
+}
+
+#[test]
+fn deletions_free_full_nodes_while_a_teammate_is_away() {
+    let mut team = Script::new(3, BUDGET);
+    team.run(2);
+    team.in_range[2] = false;
+    // The first node goes on long after the second is full.
+    team.write(1, NONE, "", &vec![1; 700_000]);
+    let count = fill_up(&mut team, 0, LATEST, 20_000);
+    for key in 0..count {
+        team.nodes[0].delete(team.now, 1, LATEST, &key.to_string(), 0).unwrap();
+    }
+    team.run(20);
+    let all = Keys::Prefix { prefix: String::new(), from: None };
+    assert_eq!(team.read(1, LATEST, all).records.len(), 0);
+    (0..2).for_each(|node| drop(team.write(node, LATEST, "new", &[1; 20_000])));
 }
 
 #[test]
