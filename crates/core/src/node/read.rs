@@ -101,8 +101,7 @@ impl Node {
         if self.store.has_unread_values(read.kind) {
             return Err(unreadable());
         }
-        let unentered = self.store.unentered(read.kind);
-        if unentered.contains(self.store.me) {
+        if self.store.may_have_shown_unentered(read.kind) {
             return Err(Refusal::CatchingUp(format!(
                 "this node's disk has no room to list its {name:?} values"
             )));
@@ -171,7 +170,7 @@ impl Node {
             records,
             deletions,
             next,
-            in_step: self.bulk.level.is_level(read.kind) && unentered.is_empty(),
+            in_step: self.bulk.level.is_level(read.kind) && self.store.unentered(read.kind).next().is_none(),
         })
     }
 

@@ -119,6 +119,8 @@ pub struct Store {
     obstacles: room::Obstacles,
     /// Runs whose values cannot be entered until the table has room.
     waiting_for_room: BTreeSet<RunNo>,
+    /// How far an earlier boot may have entered each run that the start could not enter whole.
+    unentered_at_start: BTreeMap<RunNo, u64>,
     given_up: GivenUpByRun,
     living: BTreeMap<RunNo, Living>,
     sweeps: BTreeMap<RunNo, prune::Sweep>,

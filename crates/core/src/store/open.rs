@@ -50,6 +50,7 @@ impl Store {
             transit: table::load(&log, &[table::TRANSIT]),
             obstacles: Default::default(),
             waiting_for_room: BTreeSet::new(),
+            unentered_at_start: BTreeMap::new(),
             given_up: GivenUpByRun::default(),
             living: BTreeMap::new(),
             sweeps: BTreeMap::new(),

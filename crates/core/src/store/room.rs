@@ -115,15 +115,22 @@ impl Store {
         self.log.room() <= self.log.least_reserve() / 2 + self.log.room_for_checkpoints()
     }
 
-    /// The origins whose values of a type wait for room in the table.
-    pub fn unentered(&self, kind: TypeId) -> NodeSet {
-        let names = self.waiting_for_room.iter().map(|no| self[*no].name);
-        names.filter(|name| name.kind == kind).map(|name| name.origin).collect()
+    /// The runs of a type whose values wait for room in the table.
+    pub fn unentered(&self, kind: TypeId) -> impl Iterator<Item = RunNo> {
+        self.waiting_for_room.iter().copied().filter(move |no| self[*no].name.kind == kind)
+    }
+
+    /// Whether an application may know of such a value: as its writer, or from a boot whose last entries a crash has taken.
+    pub fn may_have_shown_unentered(&self, kind: TypeId) -> bool {
+        self.unentered(kind).any(|no| {
+            self[no].name.origin == self.me
+                || self.unentered_at_start.get(&no).is_some_and(|end| self[no].applied < *end)
+        })
     }
 
     /// Whether held writes of a type are among them.
     pub(super) fn has_unentered_held(&self, kind: TypeId) -> bool {
-        self.waiting_for_room.iter().any(|no| self[*no].name.kind == kind && self.held_from(*no) < u64::MAX)
+        self.unentered(kind).any(|no| self.held_from(no) < u64::MAX)
     }
 
     /// The runs whose values have waited for room, if there is some now.
