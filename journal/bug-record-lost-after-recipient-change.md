@@ -11,9 +11,8 @@ recipient believed the same, discarded the only replica, and one lost disk then 
 A carrier acknowledges what it has let go. Such acknowledgements were saved, and loaded under the new `to`.
 
 ## Fix
-The table has each `all` type's `to`. A start with another one voids the type's acknowledgements, in the same commit. That also
-covers disks of 0.4.0, which have no such entry, unless the same start removes a `to` altogether: nothing on those disks says that
-there was one.
+The table has each `all` type's `to`. A start with another one voids the type's acknowledgements, in the same commit. Disks of 0.4.0
+have no such entry, so [their upgrade](bug-upgrade-changes-recipients.md) voids those of every `all` type.
 
 Leaving carriers' acknowledgements out when saving would not have covered those disks.
 

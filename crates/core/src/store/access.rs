@@ -19,9 +19,9 @@ pub enum Section {
     /// `subscription/cursors`.
     Cursors = table::CURSOR,
     /// `node/pace`.
-    Lead = b'd',
+    Lead = b'v',
     /// `bulk/probes`.
-    Probes = b'w',
+    Probes = b'x',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,
     /// `urgent/versions`.

@@ -43,30 +43,40 @@ impl Store {
             && self.schema[name.kind].to.is_some_and(|to| !to.contains(self.me))
     }
 
-    /// Follows the changes that the team file has made to the types' recipients. `is_upgrade`: the disk's format did
-    /// not note them.
-    pub(super) fn load_recipients(&mut self, is_upgrade: bool) {
-        for kind in self.schema.ids().filter(|kind| self.schema.is_bulk(*kind)).collect::<Vec<_>>() {
+    /// Follows the changes that the team file has made to the types' recipients. Format 1 had none. Format 2 did not note
+    /// them, so any `to` may have changed.
+    pub(super) fn load_recipients(&mut self, stored_format: u32) {
+        let is_unknown = stored_format == 2;
+        let kinds =
+            self.schema.ids().filter(|kind| self.schema.is_bulk(*kind) && *kind != self.schema.claims);
+        for kind in kinds.collect::<Vec<_>>() {
             let (key, def) = (self.type_key(table::RECIPIENTS, kind), &self.schema[kind]);
             let (before, to) = (table::load::<NodeSet>(&self.log, &key), def.to);
-            if def.policy != Policy::All || before == to {
+            if def.policy != Policy::All || before == to && !is_unknown {
                 continue;
             }
             match to {
                 Some(to) => table::save(&mut self.log, &key, &to),
                 None => self.log.delete(&key),
             }
-            for no in self.by_kind[kind.index()].clone() {
+            let runs = self.by_kind[kind.index()].clone();
+            let was_keeper = match before {
+                None if is_unknown => runs.iter().any(|no| self.holds_delivered(*no)),
+                _ => before.is_none_or(|to| to.contains(self.me)),
+            };
+            for no in runs {
                 self.forget_acks(no);
-                if self.is_carried(no)
-                    && self[no].rooted
-                    && before.map_or(!is_upgrade, |to| to.contains(self.me))
-                {
+                if was_keeper && self.is_carried(no) && self[no].rooted {
                     let readable = self.last_boundary(no);
                     table::save(&mut self.log, &kept_key(no), &readable);
                 }
             }
         }
+    }
+
+    /// Whether this node holds bytes of a carried run that a carrier would have let go.
+    fn holds_delivered(&self, no: RunNo) -> bool {
+        self.is_carried(no) && self.held(no).first().is_some_and(|held| held.start < self.acked_by_all(no))
     }
 
     /// How much of a carried run this node held as a keeper, and still keeps.

@@ -86,7 +86,7 @@ impl Store {
             store.note_all_missed(damaged);
         }
         store.load_runs(|kind| damaged || missed_damage.contains(&kind));
-        store.load_recipients(stored_format.is_some_and(|format| format < 3));
+        store.load_recipients(stored_format.unwrap_or(table::FORMAT));
         // Format 1 has no holds, and may have left the writes of a node that was catching up below its lost past.
         let is_behind = blank || damaged || restored || stored_format == Some(1) && was_behind;
         store.first_stage = Some(match () {

@@ -55,7 +55,7 @@ pub const ACKED: u8 = b'A';
 /// Type number: the `to` of an `all` type at the last start, if it had one.
 pub const RECIPIENTS: u8 = b'o';
 /// Run number: how much of it this node held when it became a [carrier](super::carry).
-pub const KEPT: u8 = b'K';
+pub const KEPT: u8 = b'y';
 /// Run number: the end and the start of the bytes that a peer acknowledged while their boot was running.
 pub const REPLICATED: u8 = b'P';
 /// Run number: before which offset this node takes no bytes from which retired nodes.

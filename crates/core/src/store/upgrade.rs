@@ -15,7 +15,7 @@ const SPARE: u8 = b'X';
 const FIRST_LOSS: u8 = b'D';
 /// How many spares of a value are followed. Damage can make their list a ring.
 const MOST_SPARES: usize = 8;
-/// The entries by which format 1 guessed the order of a node's boots.
+/// The entries by which format 1 guessed the order of a node's boots. No later format may use their tags.
 const RETIRED_TAGS: [u8; 9] = [FIRST_LOSS, b'd', b'J', b'K', b'O', b'Q', b'W', b'w', SPARE];
 
 impl Store {

@@ -1,9 +1,10 @@
 //! Types with recipients, and waits for a named node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rille_core::{Notice, Refusal, Start};
-use rille_log::SimDisk;
+use rille_log::{Log, SimDisk};
 use rille_types::{NodeId, NodeSet, Policy};
 
 use crate::team::*;
@@ -205,4 +206,59 @@ fn a_former_recipients_cursor_gets_what_the_node_has_kept_and_then_holds_nothing
     team.fill(2);
     team.run(15);
     assert!(!team.export(2, ALL).contains(&Some(b"sample".to_vec())));
+}
+
+/// Restarts the team with a new `to`, on disks of an older format, which does not note the last.
+fn upgrade(team: &mut Script, format: u8, to: Option<&[u8]>) {
+    team.team.types[ALL.index()].to = to.map(|nodes| nodes.iter().copied().map(NodeId).collect());
+    for node in 0..team.nodes.len() {
+        let disk = team.disks[node].snapshot();
+        let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
+        log.put(b"I", &[&[format], &log.get(b"I").unwrap()[1..]].concat());
+        let noted = log.entries_from(b"o").map(|(key, _)| key.to_vec()).take_while(|key| key[0] == b'o');
+        noted.collect::<Vec<_>>().iter().for_each(|key| log.delete(key));
+        log.delete(b"b");
+        let outcome = log.begin_commit(0).run();
+        log.finish_commit(outcome).unwrap();
+        team.replace_disk(node, disk);
+    }
+}
+
+#[test]
+fn a_wrong_list_of_recipients_at_an_upgrade_discards_nothing_that_a_node_has_kept() {
+    for format in [1, 2] {
+        let mut team = Script::new(3, None);
+        team.write(0, ALL, "", b"sample");
+        team.run(40);
+        upgrade(&mut team, format, Some(&[2]));
+        team.run(40);
+        team.group(&[]);
+        readdress(&mut team, &[1, 2]);
+        assert_eq!(team.history(1, ALL), records(["sample"]), "format {format}");
+    }
+}
+
+#[test]
+fn an_upgraded_carrier_shows_nothing_and_lets_go_of_what_it_has_delivered() {
+    let mut team = addressed(None);
+    team.group(&[0, 1]);
+    team.write(0, ALL, "", b"sample");
+    team.run(40);
+    upgrade(&mut team, 2, Some(&[2]));
+    assert_eq!(team.history(1, ALL), []);
+    team.group(&[0, 1, 2]);
+    team.run(20);
+    assert!(team.export(1, ALL).iter().all(Option::is_none));
+}
+
+#[test]
+fn a_former_carrier_does_not_count_as_having_a_record_if_the_upgrade_removes_the_recipients() {
+    let mut team = addressed(None);
+    let receipt = team.write(0, ALL, "", b"sample");
+    team.run(40);
+    team.group(&[0, 2]);
+    upgrade(&mut team, 2, None);
+    team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+    team.run(10);
+    assert_eq!(team.notices[0], []);
 }
