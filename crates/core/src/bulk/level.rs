@@ -49,9 +49,11 @@ struct Answers {
 }
 
 impl Answers {
-    /// One empty disk is no measure for another, unless the whole team has no more.
+    /// One empty disk is no measure for another, unless the whole team has no more. A retired node is owed nothing, so it
+    /// may lack any value, and an emptied node may hear of the retirement only after the answer.
     fn suffice(&self, nodes: NodeSet, store: &Store) -> bool {
-        !(nodes & self.sound).is_empty() || !nodes.is_empty() && nodes.covers(store.teammates())
+        !(nodes & self.sound & store.teammates()).is_empty()
+            || !nodes.is_empty() && nodes.covers(store.teammates())
     }
 
     /// The neighbours whose values have yet to be matched.
@@ -177,8 +179,7 @@ impl Level {
             let answers = &mut self.answers[kind.index()];
             answers.nodes.insert(from);
             answers.since.get_or_insert(cx.now);
-            // A retired node is owed nothing, so it may lack any value.
-            if !behind && !cx.store.retired.contains(from) {
+            if !behind {
                 answers.sound.insert(from);
             }
         }
@@ -196,7 +197,7 @@ impl Level {
         {
             listeners.iter().for_each(|node| self.asked_at[node.index()] = cx.now);
         }
-        let behind = !self.catching_up().is_empty();
+        let behind = !self.catching_up().is_empty() || cx.store.retired.contains(cx.store.me);
         for node in listeners.iter() {
             let Some(question) = self.questions[node.index()].as_mut().filter(|question| question.due) else {
                 continue;
@@ -232,7 +233,8 @@ impl Bulk {
             let is_overdue = answers.since.is_some_and(|since| since + SUCCESSOR_PATIENCE <= cx.now);
             if awaited.is_none() {
                 answers.matched = answers.nodes;
-            } else if let Some(peer) = (unmatched & answers.sound).iter().chain(unmatched.iter()).next()
+            } else if let Some(peer) =
+                (unmatched & answers.sound & cx.store.teammates()).iter().chain(unmatched.iter()).next()
                 && (is_overdue || awaited == Some(u64::MAX))
             {
                 answers.matched |= level.matching.advance(cx, kind, peer).into_iter().collect();

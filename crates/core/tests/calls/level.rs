@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rille_core::{Keys, Read, Values};
 use rille_log::SimDisk;
+use rille_types::NodeId;
 
 use crate::team::*;
 use crate::waits::{NEW, backlog, skipped_for_a_deletion, with_one_retired};
@@ -222,4 +223,21 @@ fn nodes_agree_on_two_values_of_one_version_though_one_has_skipped_the_winner() 
     team.group(&[2, 3]);
     team.run(60);
     assert_eq!([2, 3].map(|node| team.get(node, LATEST, "key").unwrap()), [b"z"; 2]);
+}
+
+#[test]
+fn a_retired_node_puts_no_emptied_node_in_step_that_has_yet_to_hear_of_the_retirement() {
+    let mut team = Script::new(4, None);
+    team.run(5);
+    team.nodes[0].claim(team.now, rille_claims::Request::Retire(NodeId(3))).unwrap();
+    team.run(10);
+    team.group(&[0, 1, 2]);
+    backlog(&mut team, 0);
+    team.write(0, LATEST, "key", b"value");
+    team.run(10);
+    team.replace_disk(0, SimDisk::new(9));
+    team.group(&[0, 3]);
+    team.run(10);
+    team.group(&[0, 1]);
+    assert_eq!(first_in_step(&mut team, 0, |_| ()).unwrap(), b"value");
 }
