@@ -2,6 +2,7 @@
 
 ## Who found it
 A model tester who tried to break [the probes](bug-delta-on-deleted-base.md). That fix had caused it.
+Another found it as `wait-received-never-ends-over-mules`.
 
 ## How it showed
 A third node had deleted values before and after the tile, so the wait needed a probe. It was open after three round trips.

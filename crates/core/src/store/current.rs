@@ -50,7 +50,9 @@ impl Store {
             Some(new) => table::save(&mut self.log, &entry, &new),
             None => self.log.delete(&entry),
         }
-        new.into_iter().for_each(|new| self.digests.note_place(key, new));
+        new.filter(|_| self.schema.is_bulk(kind))
+            .into_iter()
+            .for_each(|new| self.digests.note_place(key, new));
         self.digests.replace(kind, origin, key, [old, new].map(|value| value.map(|value| value.version)));
     }
 
@@ -75,12 +77,11 @@ impl Store {
     /// Whether this node can read `origin`'s value of a key at `version`, or else a tombstone at `version`, or has
     /// anything that supersedes that.
     pub fn has_version(&self, kind: TypeId, key: &ShortKey, origin: Option<NodeId>, version: u64) -> bool {
-        let is_near = |other: &str| other == key.start || key.hash.is_some() && other.starts_with(&key.start);
-        let near = self.entries(kind, &key.start).take_while(|(other, ..)| is_near(plain_key(other)));
-        near.filter(|(other, ..)| ShortKey::of(plain_key(other)) == *key).any(|(other, of, value)| {
+        let Some(key) = self.digests.key(key) else { return false };
+        self.entries_of_key(kind, key).any(|(other, value)| {
             let suffices = match deleted_key(other) {
                 Some(_) => value.version > version || value.version == version && origin.is_none(),
-                None => value.version >= version && origin == Some(of),
+                None => value.version >= version && origin == Some(self[value.run].name.origin),
             };
             suffices && self.is_intact(value)
         })

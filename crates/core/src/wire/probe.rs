@@ -9,8 +9,8 @@ use crate::store::digest::key_hash;
 
 /// The first byte of a probe.
 pub(super) const TAG: u8 = tag::VALUES | 12 << 4;
-/// A longer key is named by its start and its hash, so that a probe fits in any frame.
-const KEY_BYTES: usize = 32;
+/// A longer key is named by its hash, so that a probe fits in any frame.
+const KEY_BYTES: usize = 64;
 
 const ANSWERED: u8 = 1;
 const HOLDS: u8 = 2;
@@ -37,16 +37,19 @@ pub enum Subject {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShortKey {
-    pub start: String,
-    /// Of the whole key, if that is longer.
-    pub hash: Option<u64>,
+pub enum ShortKey {
+    Whole(String),
+    Hash(u64),
 }
 
 impl ShortKey {
     pub fn of(key: &str) -> Self {
-        let start = &key[..key.floor_char_boundary(KEY_BYTES)];
-        Self { start: start.into(), hash: (start != key).then(|| key_hash(key)) }
+        Self::hash_of(key).map_or_else(|| Self::Whole(key.into()), Self::Hash)
+    }
+
+    /// The hash by which a key is named, if it is too long.
+    pub fn hash_of(key: &str) -> Option<u64> {
+        (key.len() > KEY_BYTES).then(|| key_hash(key))
     }
 }
 
@@ -56,7 +59,9 @@ impl Probe {
         let subject = match &self.subject {
             Subject::Record { .. } => 0,
             Subject::Value { key, is_tombstone, .. } => {
-                VALUE + TOMBSTONE * u8::from(*is_tombstone) + HASHED * u8::from(key.hash.is_some())
+                VALUE
+                    + TOMBSTONE * u8::from(*is_tombstone)
+                    + HASHED * u8::from(matches!(key, ShortKey::Hash(_)))
             }
         };
         out.extend([TAG, answer + subject, self.origin.0, self.kind.0]);
@@ -68,8 +73,10 @@ impl Probe {
                 out.put_varint(*seq);
             }
             Subject::Value { key, version, .. } => {
-                out.put_sized(key.start.as_bytes());
-                out.extend(key.hash.iter().flat_map(|hash| hash.to_le_bytes()));
+                match key {
+                    ShortKey::Whole(key) => out.put_sized(key.as_bytes()),
+                    ShortKey::Hash(hash) => out.extend(hash.to_le_bytes()),
+                }
                 out.put_varint(*version);
             }
         }
@@ -81,9 +88,9 @@ impl Probe {
         let subject = match has(VALUE) {
             false => Subject::Record { boot: input.boot()?, seq: take_offset(input).filter(|seq| *seq > 0)? },
             true => Subject::Value {
-                key: ShortKey {
-                    start: input.text().filter(|start| start.len() <= KEY_BYTES)?.into(),
-                    hash: if has(HASHED) { Some(u64::from_le_bytes(input.array()?)) } else { None },
+                key: match has(HASHED) {
+                    true => ShortKey::Hash(u64::from_le_bytes(input.array()?)),
+                    false => ShortKey::Whole(input.text().filter(|key| key.len() <= KEY_BYTES)?.into()),
                 },
                 is_tombstone: has(TOMBSTONE),
                 version: input.varint()?,

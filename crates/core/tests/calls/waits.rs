@@ -214,3 +214,21 @@ fn a_wait_between_deleted_values_ends_over_carriers_that_sleep() {
     }
     assert!(team.notices[0].contains(&Notice::Replicated(call)));
 }
+
+#[test]
+fn a_wait_that_needs_a_probe_ends_whatever_the_length_of_its_key_and_after_a_restart() {
+    for length in [64, 65, 255] {
+        let mut team = Script::new(2, None);
+        let keys = ['a', 'b', 'c'].map(|last| format!("{}{last}", "k".repeat(length - 1)));
+        let [_, receipt, _] = keys.each_ref().map(|key| team.write(0, LATEST, key, b"value"));
+        team.run(5);
+        for key in [&keys[0], &keys[2]] {
+            team.nodes[1].delete(team.now, team.wall_ms, LATEST, key, 0).unwrap();
+        }
+        team.run(10);
+        team.restart(1);
+        let call = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+        team.run(10);
+        assert_eq!(team.notices[0], [Notice::Replicated(call)], "{length} bytes");
+    }
+}
