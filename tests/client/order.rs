@@ -1,4 +1,4 @@
-//! One node's calls on a task run in the order in which they were made, however they reach it.
+//! One node's calls on a task or a key run in the order in which they were made, however they reach it.
 
 use std::time::Duration;
 
@@ -6,7 +6,13 @@ use rille_client::{Client, Outcome};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::time::timeout;
 
-use crate::team;
+use crate::team::{self, Node};
+
+async fn pass_on(listener: UnixListener, node: &Node) {
+    let mut from = listener.accept().await.unwrap().0;
+    let mut to = UnixStream::connect(node.path.join("rille.sock")).await.unwrap();
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut from, &mut to).await });
+}
 
 #[tokio::test]
 async fn a_release_that_is_read_after_a_later_call_runs_only_if_its_caller_still_waits() {
@@ -24,14 +30,39 @@ async fn a_release_that_is_read_after_a_later_call_runs_only_if_its_caller_still
             true => assert!(holder.my_tasks().await.unwrap().iter().any(|mine| mine.name == task)),
             false => assert_eq!(holder.claim(task).await.unwrap(), granted),
         }
-        let mut from = listener.accept().await.unwrap().0;
-        let mut to = UnixStream::connect(lander.path.join("rille.sock")).await.unwrap();
-        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut from, &mut to).await });
+        pass_on(listener, &lander).await;
         match waits {
             true => assert_eq!(release.await.unwrap(), Outcome::Done),
             false => tokio::time::sleep(Duration::from_secs(1)).await,
         }
         let theirs = rover.client().claim(task).await.unwrap();
         assert_eq!(matches!(theirs, Outcome::Granted { .. }), waits, "{task}: {theirs:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_write_or_a_deletion_that_is_read_after_a_later_write_runs_only_if_its_caller_still_waits() {
+    let (team, node) = team::alone();
+    for (key, deletes, waits) in
+        [("a", false, false), ("b", true, false), ("c", false, true), ("d", true, true)]
+    {
+        let detour = team.path().join(key);
+        let listener = UnixListener::bind(&detour).unwrap();
+        let early = Client::new(detour);
+        let mut call = Box::pin(async {
+            match deletes {
+                true => early.delete("map.coarse", key).await,
+                false => early.write("map.coarse", key, "old").await,
+            }
+        });
+        assert!(timeout(Duration::from_millis(200), &mut call).await.is_err());
+        node.client().write("map.coarse", key, "new").await.unwrap();
+        pass_on(listener, &node).await;
+        match waits {
+            true => drop(call.await.unwrap()),
+            false => tokio::time::sleep(Duration::from_secs(1)).await,
+        }
+        let value = node.client().get("map.coarse", key).await.unwrap().record;
+        assert_eq!(value.is_some_and(|value| value.payload == "new"), !waits, "{key}");
     }
 }

@@ -1,15 +1,18 @@
 """The calls of the API."""
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import ClassVar, TypeVar
 from weakref import WeakSet
 
+from google.protobuf.message import Message
+
 from . import rille_pb2 as proto
-from ._connection import Connection, Deadline
-from ._errors import Invalid
+from ._connection import Connection, Deadline, M
+from ._errors import Invalid, Overtaken
 from ._progress import Floors, token_from_bytes
 from ._records import Receipt, Value, Values, id_from, record_from
 from ._scan import AsyncScan
@@ -17,6 +20,9 @@ from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
 from ._transport import AsyncioTransport, Transport
 from ._writes import Payload, Write, now_us
+
+# After this many tries a write goes without its time, or a busy writer of one of its keys could hold it up.
+_TIMED_TRIES = 3
 
 S = TypeVar("S", AsyncSubscription, AsyncClaimWatch)
 
@@ -44,14 +50,12 @@ class AsyncClient:
     async def write_batch(self, records: Iterable[tuple[str, str, Payload]]) -> list[Receipt]:
         """Saves records (type, key, payload) together. The node accepts all of them or none."""
         write = Write(records, self._floors)
-        return write.receipts(
-            await self._connection.call("Write", write.request(), proto.WriteReply, once=True)
-        )
+        return write.receipts(await self._call_in_order("Write", write.request, proto.WriteReply))
 
     async def delete(self, kind: str, key: str) -> Receipt:
         """Deletes a key of a `latest` type that is not time-sensitive, whoever wrote it."""
-        request = proto.DeleteRequest(kind=kind, key=key, after=self._floors.highest(kind, key))
-        reply = await self._connection.call("Delete", request, proto.Receipt, once=True)
+        request = partial(proto.DeleteRequest, kind=kind, key=key, after=self._floors.highest(kind, key))
+        reply = await self._call_in_order("Delete", lambda sent_us: request(sent_us=sent_us), proto.Receipt)
         self._floors.note_deletion(kind, key, reply.id.origin, reply.version)
         return Receipt(id_from(reply.id), key, reply.version)
 
@@ -239,6 +243,15 @@ class AsyncClient:
         for value in seen:
             if value.policy == proto.POLICY_LATEST:
                 self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)
+
+    async def _call_in_order(
+        self, method: str, request: Callable[[int | None], Message | bytes], reply: type[M]
+    ) -> M:
+        """Makes a call that carries the time of its sending, and again if a later one has overtaken it."""
+        for _ in range(_TIMED_TRIES):
+            with suppress(Overtaken):
+                return await self._connection.call(method, request(now_us()), reply, once=True)
+        return await self._connection.call(method, request(None), reply, once=True)
 
     async def _ask(
         self,

@@ -39,6 +39,10 @@ class OutcomeUnknown(Error):
     """The node went away during a call that is not safe to repeat. It may or may not have taken effect."""
 
 
+class Overtaken(Error):
+    """A later write has come first. The client sends this one again, so applications never see it."""
+
+
 # As the `.proto` lists them.
 REFUSALS: dict[grpc.StatusCode, type[Error]] = {
     grpc.StatusCode.INVALID_ARGUMENT: Invalid,
@@ -48,4 +52,5 @@ REFUSALS: dict[grpc.StatusCode, type[Error]] = {
     grpc.StatusCode.FAILED_PRECONDITION: DiskFull,
     grpc.StatusCode.ABORTED: CatchingUp,
     grpc.StatusCode.PERMISSION_DENIED: Retired,
+    grpc.StatusCode.ALREADY_EXISTS: Overtaken,
 }

@@ -35,9 +35,9 @@ class Write:
             self._keys.append(key)
             self._payloads.append(payload if type(payload) is bytes else bytes(payload))
 
-    def request(self) -> bytes:
+    def request(self, sent_us: int | None) -> bytes:
         """A group costs as much as several single records, so it is kept for batches of one type."""
-        request = proto.WriteRequest(called_us=self._called_us, group_receipts=True)
+        request = proto.WriteRequest(called_us=self._called_us, sent_us=sent_us, group_receipts=True)
         kinds, keys, payloads = self._kinds, self._keys, self._payloads
         if len(kinds) > 1 and len(set(kinds)) == 1:
             return b"".join([request.SerializeToString(), *self._group_head(), *payloads])

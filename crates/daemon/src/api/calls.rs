@@ -12,7 +12,7 @@ use tonic::{Request, Response, Result, Streaming};
 
 use super::connections::Parcel;
 use super::inbox::Inbox;
-use super::order::Order;
+use super::order::{Order, Subject};
 use super::outbox::Outbox;
 use super::streams::Subscriber;
 use super::turns::Turns;
@@ -54,7 +54,7 @@ impl Calls {
             subscriber,
             turns: Turns::new(shared.clone()),
             outbox: Outbox::new(),
-            order: Order::new(),
+            order: Order::default(),
             shared,
         }
     }
@@ -128,7 +128,9 @@ impl Calls {
     ) -> Reply<proto::Outcome> {
         // For clients that give no time: a call whose cancellation has come along with it ends here.
         tokio::task::yield_now().await;
-        if let Some(Err(now_us)) = request.task().map(|task| self.order.begin(task, called_us)) {
+        if let Some(Err(now_us)) =
+            request.task().map(|task| self.order.begin(&[Subject::of(task)], called_us))
+        {
             return Ok(proto::Outcome { overtaken_us: Some(now_us), ..Default::default() }.into());
         }
         Ok(replies::outcome(self.team(), self.ask_majority(request).await?)?.into())
@@ -157,16 +159,7 @@ impl node_server::Node for Calls {
     }
 
     async fn delete(&self, request: Request<proto::DeleteRequest>) -> Reply<proto::Receipt> {
-        let proto::DeleteRequest { kind, key, after } = request.into_inner();
-        let (kind, wall_ms) = (requests::kind(self.team(), &kind)?, self.shared.clock.wall_ms());
-        let (_, _, saved) = self.start(|node, now| node.delete(now, wall_ms, kind, &key, after))?;
-        match saved.await? {
-            Notice::Saved(_, mut receipts) if receipts.len() == 1 => {
-                Ok(replies::receipt(self.team(), receipts.remove(0)).into())
-            }
-            Notice::Refused(_, refusal) => Err(replies::refusal(refusal)),
-            other => Err(replies::mismatch(other)),
-        }
+        Ok(self.writer.delete(request.into_inner()).await?.into())
     }
 
     async fn wait_replicated(&self, request: Request<proto::Receipt>) -> Reply<proto::Replication> {

@@ -1,39 +1,86 @@
-//! Keeps a call about a task from running after one that was made later.
+//! Keeps a call about a task or a key from running after one that was made later.
 //!
 //! The node reads its connections in any order, as after a pause. A release that had timed out would then undo a later
-//! claim, whose caller believes that it holds the task. So an overtaken call goes back to its client, which sends it
-//! again only if it still waits. The two calls then overlap, and may run in either order.
+//! claim, and a write a later write. So an overtaken call goes back to its client, which sends it again only if it still
+//! waits. The two calls then overlap, and may run in either order.
 
+use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::Mutex;
 
-/// Tasks share this many entries, which at worst has a call sent again for nothing.
-const ENTRIES: usize = 4096;
+/// At least this many subjects are remembered. A call that is older than those is at worst sent again for nothing.
+const SUBJECTS: usize = 50_000;
+
+/// A task, or a type and a key.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Subject(u64);
+
+impl Subject {
+    pub fn of(name: impl Hash) -> Self {
+        let mut hasher = DefaultHasher::new();
+        name.hash(&mut hasher);
+        Self(hasher.finish())
+    }
+}
+
+#[derive(Default)]
+pub struct Order(Mutex<Latest>);
 
 /// When the latest call that has begun was made, in microseconds of the host's clock.
-pub struct Order(Vec<AtomicU64>);
+#[derive(Default)]
+struct Latest {
+    recent: HashMap<Subject, u64>,
+    older: HashMap<Subject, u64>,
+    /// For every subject.
+    all: u64,
+}
 
 impl Order {
-    pub fn new() -> Self {
-        Self((0..ENTRIES).map(|_| AtomicU64::new(0)).collect())
-    }
-
     /// Notes a call that is to begin now. If it has been overtaken, returns the time to send it again with.
-    pub fn begin(&self, task: &str, called_us: Option<u64>) -> Result<(), u64> {
-        let (mut hasher, now) = (DefaultHasher::new(), now_us());
-        task.hash(&mut hasher);
+    pub fn begin(&self, subjects: &[Subject], called_us: Option<u64>) -> Result<(), u64> {
+        let (mut latest, now) = (self.latest(), now_us());
         let called = called_us.map_or(now, |called| called.min(now));
-        let latest = self.0[hasher.finish() as usize % ENTRIES].fetch_max(called, Relaxed);
-        if latest <= called { Ok(()) } else { Err(now) }
+        if latest.recent.len() >= SUBJECTS {
+            latest.all = latest.older.values().copied().fold(latest.all, u64::max);
+            latest.older = std::mem::take(&mut latest.recent);
+        }
+        let Latest { recent, older, all } = &mut *latest;
+        let mut newest = 0;
+        for subject in subjects {
+            let time = recent.entry(*subject).or_insert_with(|| older.get(subject).copied().unwrap_or(0));
+            *time = called.max(*time).max(*all);
+            newest = newest.max(*time);
+        }
+        if newest <= called { Ok(()) } else { Err(now) }
     }
 
-    /// Notes a call about every task.
+    /// Notes a call about every subject.
     pub fn begin_for_all(&self) {
-        let now = now_us();
-        self.0.iter().for_each(|latest| latest.store(now, Relaxed));
+        self.latest().all = now_us();
+    }
+
+    fn latest(&self) -> std::sync::MutexGuard<'_, Latest> {
+        self.0.lock().expect("nothing panics while it holds the lock")
     }
 }
 
 fn now_us() -> u64 {
     rille_client::clock::now().as_micros() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_call_overtakes_those_of_its_subjects_however_many_follow() {
+        let (order, [first, other]) = (Order::default(), ["first", "other"].map(Subject::of));
+        assert!(order.begin(&[first], Some(2)).is_ok() && order.begin(&[other], Some(1)).is_ok());
+        for round in 0..4 {
+            assert!(order.begin(&[other, first], Some(1)).is_err());
+            let others: Vec<_> = (0..SUBJECTS).map(|number| Subject::of((round, number))).collect();
+            assert!(order.begin(&others, Some(3)).is_ok());
+        }
+        assert!(order.latest().older.len() <= SUBJECTS + 2);
+    }
 }

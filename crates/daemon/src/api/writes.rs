@@ -1,17 +1,18 @@
-//! Writes, single and streamed, with a bound on what may wait for the disk.
+//! Writes and deletions, single and streamed, with a bound on what may wait for the disk.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rille_client::proto::{self, WriteReply, WriteRequest, WriteStreamReply};
 use rille_core::{Batch, Notice, Write};
-use rille_types::{BootId, Urgency};
+use rille_types::{BootId, Policy, Urgency};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_stream::Stream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Result, Status};
 
 use super::inbox::Inbox;
+use super::order::{Order, Subject};
 use super::replies::Form;
 use super::{packing, replies, requests};
 use crate::shared::Shared;
@@ -32,6 +33,7 @@ const UNANSWERED_RECORDS: usize = 16_384;
 pub struct Writer {
     shared: Arc<Shared>,
     room: Arc<Semaphore>,
+    order: Arc<Order>,
 }
 
 /// A write that the node has accepted.
@@ -45,14 +47,44 @@ type Submitted = Result<Accepted>;
 
 impl Writer {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, room: Arc::new(Semaphore::new(UNSAVED_BYTES)) }
+        Self { shared, room: Arc::new(Semaphore::new(UNSAVED_BYTES)), order: Arc::default() }
     }
 
     /// Returns once the records are saved.
     pub async fn write(&self, mut inbox: Inbox) -> Result<WriteReply> {
         let missing = || Status::invalid_argument("the call has no request");
-        let (request, _admission) = inbox.next_decoded().await?.ok_or_else(missing)?;
+        let (request, _admission): (WriteRequest, _) = inbox.next_decoded().await?.ok_or_else(missing)?;
+        heed_cancellation(request.sent_us).await;
         self.saved(self.submit(self.shared.boot_id()?, request).await).await
+    }
+
+    /// Returns once the deletion is saved.
+    pub async fn delete(&self, request: proto::DeleteRequest) -> Result<proto::Receipt> {
+        let proto::DeleteRequest { kind, key, after, sent_us } = request;
+        let kind = requests::kind(self.shared.team(), &kind)?;
+        heed_cancellation(sent_us).await;
+        let answer = self.shared.give_input(|boot, now| {
+            self.begin(&[Subject::of((kind, &key))], sent_us, None)?;
+            let call = boot.node.delete(now, self.shared.clock.wall_ms(), kind, &key, after);
+            Result::<_>::Ok(boot.answer_to(call.map_err(replies::refusal)?, None))
+        })??;
+        match answer.await.map_err(|_| self.shared.why_ended())? {
+            Notice::Saved(_, mut receipts) if receipts.len() == 1 => {
+                Ok(replies::receipt(self.shared.team(), receipts.remove(0)))
+            }
+            Notice::Refused(_, refusal) => Err(replies::refusal(refusal)),
+            other => Err(replies::mismatch(other)),
+        }
+    }
+
+    /// Sends a call back if a later one has overtaken it, and its client can take that.
+    fn begin(&self, keys: &[Subject], sent_us: Option<u64>, called_us: Option<u64>) -> Result<()> {
+        match self.order.begin(keys, sent_us.or(called_us)) {
+            Err(_) if sent_us.is_some() => Err(Status::already_exists(
+                "a later write of one of these keys has come first; send it again",
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// One reply for each request, in order. Requests are taken while earlier ones wait, so they share commits.
@@ -99,8 +131,11 @@ impl Writer {
                 "a batch has {count} records, and may have {MAX_BATCH_RECORDS}"
             )));
         }
-        let (form, called_us) = (Form::asked_by(&request), request.called_us);
+        let (form, called_us, sent_us) = (Form::asked_by(&request), request.called_us, request.sent_us);
         let records = requests::writes(self.shared.team(), request)?;
+        let has_value = |record: &&Write| self.shared.team().types[record.kind.index()].policy != Policy::All;
+        let keys: Vec<_> =
+            records.iter().filter(has_value).map(|record| Subject::of((record.kind, &record.key))).collect();
         let mut batch = Batch::new(self.shared.team(), records);
         if batch.to_compress().next().is_some() {
             self.shared.with_same_boot(boot, |boot, now| boot.node.find_bases(now, &mut batch))?;
@@ -109,6 +144,7 @@ impl Writer {
         let room = take(&self.room, self.bulk_bytes(batch.records()).min(UNSAVED_BYTES)).await;
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
+            self.begin(&keys, sent_us, called_us)?;
             batch.age = called_us.map_or(Duration::ZERO, |called| {
                 rille_client::clock::now().saturating_sub(Duration::from_micros(called))
             });
@@ -135,6 +171,13 @@ impl Writer {
             Notice::Refused(_, refusal) => Err(replies::refusal(refusal)),
             other => Err(replies::mismatch(other)),
         }
+    }
+}
+
+/// For clients that cannot be asked whether they still wait: a call whose cancellation has come along with it ends here.
+async fn heed_cancellation(sent_us: Option<u64>) {
+    if sent_us.is_none() {
+        tokio::task::yield_now().await;
     }
 }
 
