@@ -184,3 +184,23 @@ async fn a_replay_that_meets_damage_gives_the_rest_before_it_ends() {
     let printed = text(&node, &["sub", "diagnostics", "--no-follow"], 0);
     assert!(printed.contains("gap") && printed.lines().count() > 90, "{printed}");
 }
+
+#[tokio::test]
+async fn a_token_keeps_its_place_in_a_type_that_one_start_lacks() {
+    let (_team, mut node) = team::alone();
+    node.client().write("map.fine", "k", "tile").await.unwrap();
+    let file = node.path.join("team.toml");
+    let whole = std::fs::read_to_string(&file).unwrap();
+    let (mut token, mut events) = (Default::default(), 0);
+    for kind in ["map.fine", "map.other", "map.fine"] {
+        node.kill();
+        std::fs::write(&file, whole.replace("map.fine", kind)).unwrap();
+        node.start();
+        let mut replay = node.client().replay([kind], Start::Token(token)).await.unwrap();
+        while replay.next().await.unwrap().is_some() {
+            events += 1;
+        }
+        token = replay.token().clone();
+    }
+    assert_eq!(events, 1);
+}

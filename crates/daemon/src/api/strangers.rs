@@ -32,15 +32,19 @@ pub fn take_marks(shared: &Shared, token: &mut proto::Token) -> Vec<proto::Mark>
     token.marks.extract_if(.., |mark| may_join(shared, &mark.origin)).collect()
 }
 
-/// Takes their floors and marks out of a request. The subscriber must get the marks back, or records would repeat.
+/// Takes their floors and marks out of a request, and the marks of types that the team file lacks just now. The subscriber
+/// must get the marks back, or records would repeat.
 pub fn take_from(shared: &Shared, request: &mut proto::SubscribeRequest) -> Vec<proto::Mark> {
     request.floors.retain(|floor| !may_join(shared, &floor.origin));
     match &mut request.start {
         Some(Start::Token(token)) => {
             // A place in a `latest` stream counts only on the disk that gave it out, which knew the stream's origin.
             let counts = |def: &TypeDef| def.policy != Policy::Latest || def.limits.is_some();
+            let is_left_out = |mark: &mut proto::Mark| shared.team().type_id(&mark.kind).is_none();
+            let left_out: Vec<_> = token.marks.extract_if(.., is_left_out).collect();
             let mut marks = take_marks(shared, token);
             marks.retain(|mark| shared.team().types.iter().any(|def| def.name == mark.kind && counts(def)));
+            marks.extend(left_out);
             marks
         }
         _ => Vec::new(),
