@@ -10,8 +10,8 @@ of each stream that it named.
 
 **Fix.** A token from a cursor has only the subscribed types. An acknowledgement keeps each stored mark that is known to lie further on.
 
-**Cost.** A cursor can no longer be wound back by acknowledging an old token: delete it first. Across boots of a time-sensitive stream the
-last acknowledgement still wins, since nothing on the disk orders those.
+**Cost.** A cursor can no longer be wound back by acknowledging an old token: delete it first. The first rule left
+[further ways back](bug-cursor-goes-back-after-teammates-wipe.md).
 
 **Tests.** `two_subscriptions_of_one_cursor_do_not_undo_each_others_acknowledgements` and `a_late_acknowledgement_does_not_move_a_cursor_back`
 in `crates/core/tests/calls/subscribers.rs`.

@@ -295,7 +295,10 @@ impl Node {
         check_cursor_name(name)?;
         match token {
             Some(token) => {
-                self.check_token(token).map(|()| cursors::save(&mut self.store, name, &[], token))?
+                self.check_token(token)?;
+                let newest = self.urgent.board.newest.values().map(|(id, _)| *id);
+                cursors::drop_outlived(&mut self.store, name, token, newest);
+                cursors::save(&mut self.store, name, &[], token);
             }
             None => cursors::delete(&mut self.store, name),
         }

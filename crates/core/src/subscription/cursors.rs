@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rille_types::{BootId, NodeId, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::{RunCursor, repeats, stamps};
+use super::{RunCursor, keys, repeats, stamps};
 use crate::store::{Section, Store};
 use crate::{Mark, RecordId, Token};
 
@@ -51,48 +51,64 @@ pub fn save(store: &mut Store, name: &str, kinds: &[TypeId], token: &Token) {
 
 /// The marks of `new`, and those of `old` that say more.
 fn merge(store: &Store, old: &Token, new: &Token) -> Token {
-    let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for place in new.places().filter(|place| !stamps::is_stamp(place.boot)) {
-        streams.entry((place.kind, place.origin)).or_default().push(place);
-    }
+    let (mut old, mut new) = (old.clone(), new.clone());
     let kinds: BTreeSet<_> = new.0.keys().map(|(kind, ..)| *kind).collect();
+    for kind in kinds.into_iter().filter(|kind| store.schema.is_bulk_latest(*kind)) {
+        let disks = [&old, &new].map(|token| stamps::disk_of(store, token, kind));
+        // Places of two disks do not mix, and only those of this one count.
+        if disks[0] != disks[1] {
+            let is_old_valid = disks[0] == (store.me, store.incarnation());
+            (if is_old_valid { &mut new } else { &mut old }).0.retain(|(of, ..), _| *of != kind);
+        }
+    }
+    let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (place, mark) in new.places().zip(new.0.values()).filter(|(place, _)| !stamps::is_stamp(place.boot)) {
+        streams.entry((place.kind, place.origin)).or_default().push((place, mark.version));
+    }
     let mut merged = new.clone();
     for (place, (key, mark)) in old.places().zip(&old.0) {
-        let disk = |token| stamps::disk_of(store, token, place.kind);
-        let stays = match streams.get(&(place.kind, place.origin)) {
-            _ if !kinds.contains(&place.kind) => true,
-            _ if store.schema.is_bulk_latest(place.kind) && disk(old) != disk(new) => false,
+        let stays = match (streams.get(&(place.kind, place.origin)), new.0.get(key)) {
             _ if stamps::is_stamp(place.boot) => {
                 !new.places().any(|new| new.kind == place.kind && stamps::is_stamp(new.boot))
             }
-            None => true,
-            Some(_) if store.schema.is_urgent(place.kind) => {
-                new.0.get(key).is_some_and(|new| (new.seq, new.version) < (mark.seq, mark.version))
-            }
-            Some(places) => is_ahead(store, place, places),
+            (None, _) => true,
+            (Some(others), same) if store.schema.is_urgent(place.kind) => match same {
+                Some(new) => (new.seq, new.version) < (mark.seq, mark.version),
+                None if keys::is_mark(&store.schema, key, mark) => true,
+                // Versions order the boots of a stream.
+                None => others.iter().all(|(_, version)| *version < mark.version),
+            },
+            (Some(others), _) => !others.iter().any(|(other, _)| implies(store, *other, place)),
         };
         if stays {
             merged.0.insert(*key, *mark);
         }
     }
+    keys::trim(&store.schema, &mut merged, &new);
     merged
 }
 
-/// Whether a place is known to lie beyond one of the `others` of its stream, and none of them is known to imply it.
-fn is_ahead(store: &Store, place: RecordId, others: &[RecordId]) -> bool {
-    let order = |place: RecordId| {
-        let (start, next) = repeats::split(place);
-        (start.seq, next)
-    };
-    let locate = |place: RecordId| store.locate(repeats::split(place).0);
-    let Some(here) = locate(place) else { return false };
-    match others.iter().find(|other| other.boot == place.boot) {
-        Some(other) => order(*other) < order(place),
-        None => {
-            let known = || others.iter().filter_map(|other| locate(*other));
-            known().any(|other| store.precedes(other, here))
-                && !known().any(|other| store.precedes(here, other))
-        }
+/// Whether a subscriber that has passed one place of a stream is known to have passed another.
+fn implies(store: &Store, place: RecordId, other: RecordId) -> bool {
+    let ((place, next), (other, other_next)) = (repeats::split(place), repeats::split(other));
+    if place.boot == other.boot {
+        return (other.seq, other_next) <= (place.seq, next);
+    }
+    store.locate(other).zip(store.locate(place)).is_some_and(|(other, place)| store.precedes(other, place))
+}
+
+/// Takes out of a cursor the marks of earlier boots of a time-sensitive stream, if `token` has one of the `newest` record's
+/// boot. Their versions do not show that they are earlier if the origin has lost its disk.
+pub fn drop_outlived(store: &mut Store, name: &str, token: &Token, newest: impl Iterator<Item = RecordId>) {
+    let Some(mut stored) = store.load::<StoredCursor>(Section::Cursors, name.as_bytes()) else { return };
+    let count = stored.marks.len();
+    for id in newest.filter(|id| token.0.contains_key(&(id.kind, id.origin, id.boot))) {
+        let stream = (store.type_numbers[id.kind.index()], id.origin);
+        let stays = |boot| boot == id.boot || stamps::is_stamp(boot);
+        stored.marks.retain(|&(number, origin, boot, ..)| (number, origin) != stream || stays(boot));
+    }
+    if stored.marks.len() < count {
+        store.save(Section::Cursors, name.as_bytes(), &stored);
     }
 }
 

@@ -32,13 +32,32 @@ fn lifetime(schema: &Schema, kind: TypeId) -> Duration {
     schema[kind].limits.map_or(Duration::ZERO, |limits| limits.expiry * 2)
 }
 
+/// Whether a token's mark is one of these.
+pub fn is_mark(schema: &Schema, &(kind, _, boot): &(TypeId, NodeId, BootId), mark: &Mark) -> bool {
+    schema.is_urgent(kind)
+        && schema[kind].policy == Policy::Latest
+        && mark.seq == 0
+        && !stamps::is_stamp(boot)
+}
+
+/// Drops the oldest of these marks from a cursor that has too many, unless `kept` has them.
+pub fn trim(schema: &Schema, cursor: &mut Token, kept: &Token) {
+    let mut streams = BTreeMap::<_, Vec<_>>::new();
+    for (&key @ (kind, origin, _), mark) in cursor.0.iter().filter(|(key, mark)| is_mark(schema, key, mark)) {
+        streams.entry((kind, origin)).or_default().push((mark.version, key));
+    }
+    for mut marks in streams.into_values() {
+        marks.sort_unstable();
+        for (_, key) in marks.iter().rev().skip(MOST_KEYS).filter(|(_, key)| !kept.0.contains_key(key)) {
+            cursor.0.remove(key);
+        }
+    }
+}
+
 impl KeyMarks {
-    /// Takes these marks out of a token that has only time-sensitive types.
+    /// Takes these marks out of a token.
     pub fn take_from(now: Time, schema: &Schema, token: &mut Token) -> Self {
-        let is_of_key = |&(kind, _, boot): &(TypeId, NodeId, BootId), mark: &mut Mark| {
-            schema[kind].policy == Policy::Latest && mark.seq == 0 && !stamps::is_stamp(boot)
-        };
-        let presented = Token(token.0.extract_if(.., is_of_key).collect());
+        let presented = Token(token.0.extract_if(.., |key, mark| is_mark(schema, key, mark)).collect());
         let mut kept: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
         for &(kind, origin, boot) in presented.0.keys() {
             kept.entry((kind, origin)).or_default().insert(boot, now + lifetime(schema, kind));

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use rille_core::{Event, Floor, Keys, Read, Receipt, Start, Subscribe, Token};
+use rille_core::{Event, Floor, Keys, Mark, Read, Receipt, Start, Subscribe, Token};
 use rille_log::SimDisk;
-use rille_types::{NodeId, Policy, TypeId};
+use rille_types::{BootId, NodeId, Policy, TypeId};
 
 use crate::team::*;
 
@@ -339,4 +339,59 @@ fn a_token_that_is_many_boots_ahead_of_a_backup_repeats_no_local_record_and_miss
         team.restart(0);
     }
     assert_eq!(team.events(0, NONE, Start::Token(token)), records(["new", "new"]));
+}
+
+#[test]
+fn a_late_acknowledgement_moves_no_cursor_back_in_the_stream_of_a_teammate() {
+    let urgent = [Policy::All, Policy::Latest].map(Some);
+    for (policy, is_wiped) in [None].into_iter().chain(urgent).flat_map(|each| [(each, false), (each, true)])
+    {
+        let mut team = Script::new(3, None);
+        let kind = policy.map_or(ALL, |policy| team.add_urgent_type(policy, Duration::from_secs(60)));
+        let mut tokens = vec![Token::default()];
+        for round in 0..4 {
+            match round {
+                2 if is_wiped => team.replace_disk(1, SimDisk::new(9)),
+                2 => team.restart(1),
+                _ => {}
+            }
+            team.run(2);
+            team.write(1, kind, &round.to_string(), b"x");
+            team.run(2);
+            tokens.push(read_on(&mut team, kind, Start::Token(tokens[round].clone())).1);
+        }
+        for token in tokens.iter().chain(tokens.iter().rev()) {
+            team.nodes[0].set_cursor(team.now, "planner", Some(token)).unwrap();
+        }
+        assert_eq!(read_on(&mut team, kind, Start::Cursor("planner".into())).0, 0, "{policy:?}, {is_wiped}");
+    }
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_disk_fault_moves_no_cursor_back() {
+    let mut team = Script::new(2, None);
+    team.write(1, LATEST, "key", b"x");
+    team.run(3);
+    let (_, before) = read_on(&mut team, LATEST, Start::Token(Token::default()));
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(5);
+    let (_, after) = read_on(&mut team, LATEST, Start::Token(before.clone()));
+    for token in [after, before] {
+        team.nodes[0].set_cursor(team.now, "planner", Some(&token)).unwrap();
+    }
+    assert_eq!(read_on(&mut team, LATEST, Start::Cursor("planner".into())).0, 0);
+}
+
+#[test]
+fn a_cursor_keeps_a_bounded_number_of_marks_of_time_sensitive_keys() {
+    let mut team = Script::new(2, None);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(1));
+    for first in (1..3000).step_by(100) {
+        let mark = |key| ((kind, NodeId(1), BootId::from_u64(key)), Mark { seq: 0, version: key });
+        let token = Token((first..first + 100).map(mark).collect());
+        team.nodes[0].set_cursor(team.now, "planner", Some(&token)).unwrap();
+    }
+    let (_, token) = team.subscribe(0, kind, Start::Cursor("planner".into()));
+    let versions: Vec<_> = token.0.values().map(|mark| mark.version).filter(|version| *version > 0).collect();
+    assert_eq!((versions.len(), versions.iter().min()), (1024, Some(&1977)));
 }
