@@ -7,7 +7,7 @@
 **Cause.** The client skipped the buffered value as below its floor, and the node had ended the stream before the newer one came.
 
 **Fix.** Both clients note what a replay has skipped, and go on from their token at its end until those keys have been given. Only keys
-that were skipped in every round so far can prolong it, so a busy writer cannot keep it going with new ones.
+that were skipped in every round so far can prolong it, so a busy writer cannot keep it going with new ones. It [could with those](bug-replay-never-ends.md), and the rounds are now two.
 
 **Cost.** One more call for each round.
 

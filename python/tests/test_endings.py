@@ -152,3 +152,13 @@ def test_a_write_that_has_been_overtaken_is_sent_again(alone: Node, monkeypatch:
     receipt = alone.client.write(TILES, "a", b"second")
     assert alone.client.delete(TILES, "a").version > receipt.version
     assert not list(times)
+
+
+def test_a_replay_ends_with_every_key_while_its_client_rewrites_them(alone: Node) -> None:
+    alone.client.write_batch((TILES, key, b"old") for key in "abc")
+    keys: list[str] = []
+    for event in alone.client.subscribe(TILES, follow=False):
+        assert isinstance(event, rille.Record) and len(keys) < 10
+        keys.append(event.key)
+        alone.client.write_batch((TILES, key, b"new") for key in "abc")
+    assert set(keys) == set("abc")

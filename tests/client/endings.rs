@@ -204,3 +204,20 @@ async fn a_token_keeps_its_place_in_a_type_that_one_start_lacks() {
     }
     assert_eq!(events, 1);
 }
+
+#[tokio::test]
+async fn a_replay_ends_with_every_key_while_its_client_rewrites_them() {
+    let (_team, node) = team::alone();
+    let client = node.client();
+    let rewrite = || client.write_batch(["a", "b", "c"].map(|key| NewRecord::new("map.coarse", key, "tile")));
+    rewrite().await.unwrap();
+    let (mut replay, mut keys) =
+        (client.replay(["map.coarse"], Start::beginning()).await.unwrap(), Vec::new());
+    while let Some(Event::Record(tile)) = replay.next().await.unwrap() {
+        keys.push(tile.key);
+        assert!(keys.len() < 10, "{keys:?}");
+        rewrite().await.unwrap();
+    }
+    keys.dedup();
+    assert_eq!(keys, ["a", "b", "c"]);
+}

@@ -88,10 +88,10 @@ pub struct Subscription {
     received: std::vec::IntoIter<proto::Event>,
     /// `None` from the node's going away until it is back.
     stream: Option<Streaming<proto::Events>>,
-    /// The values that a replay has skipped because the client has seen newer ones, which it must ask for before it ends.
+    /// The values that a replay has skipped because the client has seen newer ones. It asks for them in a second pass, and
+    /// reads those that it has to skip again one by one.
     skipped: BTreeSet<Slot>,
-    /// Those that it is asking for. Only they can prolong it again, so that a busy writer cannot keep it going.
-    asked_again: Option<BTreeSet<Slot>>,
+    is_second_pass: bool,
 }
 
 impl Subscription {
@@ -105,7 +105,7 @@ impl Subscription {
             received: Vec::new().into_iter(),
             stream: None,
             skipped: BTreeSet::new(),
-            asked_again: None,
+            is_second_pass: false,
         }
     }
 
@@ -122,14 +122,31 @@ impl Subscription {
             match receive(&mut self.stream).await? {
                 Some(message) => self.received = message.events.into_iter(),
                 None if self.until_caught_up && self.stream.is_some() => {
-                    if self.skipped.is_empty() {
-                        return Ok(None);
+                    if self.is_second_pass || self.skipped.is_empty() {
+                        return self.read_skipped().await;
                     }
-                    (self.asked_again, self.stream) = (Some(std::mem::take(&mut self.skipped)), None);
+                    (self.is_second_pass, self.stream) = (true, None);
                 }
                 None => self.stream = None,
             }
         }
+    }
+
+    /// The current value of the next key that is still skipped. The token does not pass it.
+    async fn read_skipped(&mut self) -> Result<Option<Event>> {
+        while let Some((kind, key, origin)) = self.skipped.first() {
+            let values = match self.client.get_each_origin(kind, key).await {
+                // A subscription skips what is below a floor.
+                Err(Error::CatchingUp(_)) => Vec::new(),
+                values => values?.records,
+            };
+            let value = values.into_iter().find(|value| value.id.origin == *origin);
+            self.skipped.pop_first();
+            if let Some(value) = value {
+                return Ok(Some(Event::Record(value)));
+            }
+        }
+        Ok(None)
     }
 
     /// The next event if it has already arrived. Use it to work in batches, storing the token once for each.
@@ -156,7 +173,7 @@ impl Subscription {
                         let slot = (id.kind.clone(), key.clone(), id.origin.clone());
                         if is_current {
                             self.skipped.remove(&slot);
-                        } else if self.asked_again.as_ref().is_none_or(|asked| asked.contains(&slot)) {
+                        } else if !self.is_second_pass {
                             self.skipped.insert(slot);
                         }
                     }

@@ -10,7 +10,7 @@ from google.protobuf.message import Message
 
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
-from ._errors import Invalid
+from ._errors import CatchingUp, Invalid
 from ._progress import KEYS_IN_REQUEST, Floors, Token
 from ._records import Gap, Record, bulk_record_from, deletion_from, id_from, record_from
 from ._tasks import Task, tasks_from
@@ -29,6 +29,7 @@ class ResumingStream(ABC, Generic[Item]):
         self._connection = connection.separate()
         self._finite = finite
         self._stream: Stream | None = None
+        self._has_ended = False
 
     @abstractmethod
     def _request(self) -> Message:
@@ -52,7 +53,10 @@ class ResumingStream(ABC, Generic[Item]):
         while not self._connection.closed:
             if (item := self.next_received()) is not None:
                 return item
-            if not await self._receive(deadline):
+            if self._has_ended or not await self._receive(deadline):
+                self._has_ended = True
+                if (item := await self._straggler(deadline)) is not None:
+                    return item
                 await self.close()
         return None
 
@@ -87,6 +91,10 @@ class ResumingStream(ABC, Generic[Item]):
     def _asks_again(self) -> bool:
         """Whether a finite stream that the node has ended must go on from where it is."""
         return False
+
+    async def _straggler(self, deadline: Deadline) -> Item | None:
+        """The next of the items that are owed after the end."""
+        return None
 
     async def _read(self, deadline: Deadline) -> bytes | None:
         stream = self._stream = self._stream or self._connection.transport.stream(
@@ -134,10 +142,9 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         # Covers exactly the events that have left `_received`. None until the node has said where they start.
         self._token: Token | None = None
         # The type, key and origin of each value that a replay has skipped because the client has seen a newer
-        # one. It must ask for those before it ends.
+        # one. It asks for them in a second pass, and reads those that it has to skip again one by one.
         self._skipped: set[tuple[str, str, str]] = set()
-        # Those that it is asking for. Only they can prolong it again, so a busy writer cannot keep it going.
-        self._asked_again: set[tuple[str, str, str]] | None = None
+        self._is_second_pass = False
 
     def token(self) -> bytes:
         """The place just after the last event that was handed over.
@@ -171,13 +178,30 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                 self._skipped.discard(slot)
                 if not record.is_expired():
                     return record
-            elif self._finite and (self._asked_again is None or slot in self._asked_again):
+            elif self._finite and not self._is_second_pass:
                 self._skipped.add(slot)
         return None
 
     def _asks_again(self) -> bool:
-        self._asked_again, self._skipped = self._skipped, set()
-        return bool(self._asked_again)
+        was_first, self._is_second_pass = not self._is_second_pass, True
+        return was_first and bool(self._skipped)
+
+    async def _straggler(self, deadline: Deadline) -> Record | None:
+        """The current value of the next key that is still skipped. The token does not pass it."""
+        while self._skipped and not self._connection.closed:
+            kind, key, origin = slot = next(iter(self._skipped))
+            floors = self._floors.of_key(kind, key)
+            request = proto.GetRequest(kind=kind, key=key, each_origin=True, floors=floors)
+            try:
+                values = await self._connection.call("Get", request, proto.Values, timeout=deadline.left())
+            except CatchingUp:  # A subscription skips what is below a floor.
+                values = proto.Values()
+            self._skipped.remove(slot)
+            for record in map(record_from, values.records):
+                if record.id.origin == origin and not record.is_expired():
+                    self._floors.lift(*slot, record.version)
+                    return record
+        return None
 
     def _request(self) -> Message:
         request = self._subscribe
