@@ -107,6 +107,12 @@ async fn a_directory_above_that_is_moved_back_is_noticed() {
 }
 
 #[tokio::test]
+async fn a_start_that_a_reader_of_the_log_keeps_out_hides_no_move() {
+    let restore = format!("rm -r a; mv aside a; flock --shared a/log sh -c \"! '{RILLE}' node a\"");
+    assert_noticed(&[("mv a aside; cp -a aside a", &restore)], false).await;
+}
+
+#[tokio::test]
 async fn marking_a_directory_as_restored_makes_nothing_that_the_node_must_own() {
     let team = Team::pair();
     team.start("a").await.stop().await;

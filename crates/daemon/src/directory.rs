@@ -224,9 +224,12 @@ pub(crate) fn notice_move(dir: &NodeDir) -> io::Result<()> {
     if !dir.log().is_dir() || FileTimes::of(dir.path())?.are_from_a_write() {
         return Ok(());
     }
+    let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::ResourceBusy;
     match FsDisk::open(dir.log()) {
-        // The log of a running node is its newest.
-        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(()),
+        // The log of a running node is its newest. Readers, unlike a node, share their lock.
+        Err(error) if is_busy(&error) && FsDisk::open_read_only(dir.log()).is_err_and(|it| is_busy(&it)) => {
+            Ok(())
+        }
         disk => void_witnesses(&disk?),
     }
 }
