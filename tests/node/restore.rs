@@ -113,6 +113,13 @@ async fn a_start_that_a_reader_of_the_log_keeps_out_hides_no_move() {
 }
 
 #[tokio::test]
+async fn an_image_from_before_a_first_start_is_a_lost_disk_once_it_is_marked() {
+    let team = Team::pair();
+    shell(&team, &format!("rm -r a/log; touch a/first-start; '{RILLE}' restored a; test ! -e a/first-start"));
+    assert!(is_behind(&team.start("a").await).await);
+}
+
+#[tokio::test]
 async fn marking_a_directory_as_restored_makes_nothing_that_the_node_must_own() {
     let team = Team::pair();
     team.start("a").await.stop().await;

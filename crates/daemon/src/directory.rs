@@ -114,12 +114,13 @@ pub fn create_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) ->
 pub fn mark_restored(dir: &NodeDir) -> Result<()> {
     let (Deployment { team, .. }, me) = Identity::read_keyless(dir)?;
     let _lock = lock(dir)?;
-    if !dir.log().exists() {
-        // The node knows that it is behind, and must own the directory that it makes.
-        return Ok(());
+    // Without a log the node knows that it is behind, and must own the directory that it makes.
+    if dir.log().exists() {
+        Node::mark_restored(&team, me, Arc::new(open_disk(dir)?))
+            .with_context(|| format!("cannot mark {}", dir.log().display()))?;
     }
-    Node::mark_restored(&team, me, Arc::new(open_disk(dir)?))
-        .with_context(|| format!("cannot mark {}", dir.log().display()))
+    // The backup may be from before a newcomer's first start.
+    remove_file(&dir.first_start_file())
 }
 
 /// Makes the directory of a node that has been added to the team of the node in `teammate`. It has no log, so one that
