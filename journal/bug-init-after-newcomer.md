@@ -12,7 +12,7 @@ The error for an unknown `to` says so. A log whose founders are the true ones fo
 teammate's record, is given the true list. No vote or acknowledgement can rest on the wrong one.
 
 **Cost.** With no such file at hand `init` still cannot tell a newcomer's table from a founder's. That now costs time only,
-unless the table stands among the founders' or two such nodes have met.
+unless the table stands among the founders' or a majority of such nodes has met.
 
 **Tests.** `running_it_again_knows_the_nodes_that_were_added` and
 `a_node_that_took_a_newcomer_for_a_founder_keeps_its_writes_once_it_knows_better`.

@@ -205,11 +205,11 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
     let identity: Identity = table::decode(bytes);
     let origins =
         || table::tagged(log, table::RUN).map(|(_, value)| table::decode::<StoredRun>(value).origin);
-    // A team file with a table for a newcomer, and no list of newcomers beside it, makes a founder of that node. No
-    // teammate has taken such a log for one of its team, so nothing rests on its list.
+    // A team file with a table for a newcomer, and no list of newcomers beside it, makes a founder of that node. Only
+    // teammates with the same mistake have taken such a log for one of their team, and no vote rests on a minority's list.
     let took_newcomers_for_founders = identity.nodes.starts_with(team.founders())
         && team.nodes.starts_with(&identity.nodes)
-        && origins().all(|origin| origin == me);
+        && origins().chain([me]).collect::<NodeSet>().len() <= identity.nodes.len() / 2;
     if identity.nodes != team.founders() && !took_newcomers_for_founders {
         return Err(OpenError::Mismatch(format!(
             "the log belongs to the team {:?}, but the team file lists {:?}. Majorities rest on that list: \

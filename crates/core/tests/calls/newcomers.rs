@@ -161,6 +161,25 @@ fn a_grown_team_gives_up_what_nobody_holds() {
 }
 
 #[test]
+fn two_nodes_that_took_a_newcomer_for_a_founder_keep_their_writes_although_they_have_met() {
+    let mut team = met();
+    grow(&mut team);
+    team.team.newcomers = 0;
+    for node in [0, 1] {
+        team.replace_disk(node, SimDisk::new(9));
+        team.write(node, ALL, "", b"saved");
+    }
+    team.run(5);
+    assert_eq!(team.history(0, ALL), records(["saved", "saved"]));
+    team.team.newcomers = 1;
+    team.restart(0);
+    team.restart(1);
+    team.in_range.fill(true);
+    team.run(15);
+    assert_eq!(team.history(3, ALL), records(["saved", "saved"]));
+}
+
+#[test]
 fn a_node_that_took_a_newcomer_for_a_founder_keeps_its_writes_once_it_knows_better() {
     let mut team = met();
     grow(&mut team);
