@@ -5,6 +5,7 @@ use std::fs;
 use std::process::Command;
 
 use rille_client::Error;
+use rille_log::FileTimes;
 
 use crate::harness::*;
 
@@ -117,6 +118,22 @@ async fn an_image_from_before_a_first_start_is_a_lost_disk_once_it_is_marked() {
     let team = Team::pair();
     shell(&team, &format!("rm -r a/log; touch a/first-start; '{RILLE}' restored a; test ! -e a/first-start"));
     assert!(is_behind(&team.start("a").await).await);
+}
+
+#[tokio::test]
+async fn new_times_above_a_running_node_pass_for_no_restore() {
+    let team = Team::pair();
+    shell(&team, "mkdir -p robot/app; mv a robot/app; ln -s robot/app/a a");
+    let (a, b) = (team.start("a").await, team.start("b").await);
+    eventually("catching up", async || a.client.get("map.coarse", "key").await).await;
+    a.client.write("map.coarse", "key", "saved after it").await.unwrap();
+    drop(b);
+    shell(&team, "touch -d 2020-01-01 robot/app; touch robot/notes");
+    let changed = FileTimes::of(&team.path().join("robot/app")).unwrap().changed.to_le_bytes();
+    let is_listed = || fs::read(team.dir("a").above_file()).unwrap().as_chunks().0.contains(&changed);
+    eventually("a look", async || is_listed().then_some(()).ok_or(())).await;
+    drop(a);
+    assert!(!is_behind(&team.start("a").await).await);
 }
 
 #[tokio::test]

@@ -7,6 +7,8 @@ use rille_core::{CallId, Node, Notice, SubscriptionId};
 use rille_types::BootId;
 use tokio::sync::{OwnedSemaphorePermit, broadcast, oneshot, watch};
 
+use crate::above::Above;
+
 /// A watcher that falls further behind is given the whole list again.
 const TASK_CHANGES_KEPT: usize = 256;
 
@@ -14,6 +16,7 @@ const TASK_CHANGES_KEPT: usize = 256;
 pub struct Boot {
     pub id: BootId,
     pub node: Node,
+    pub above: Option<Above>,
     callers: HashMap<CallId, Caller>,
     subscribers: HashMap<SubscriptionId, watch::Sender<()>>,
     task_changes: broadcast::Sender<TaskView>,
@@ -28,7 +31,7 @@ struct Caller {
 impl Boot {
     pub fn new(id: BootId, node: Node) -> Self {
         let task_changes = broadcast::Sender::new(TASK_CHANGES_KEPT);
-        Self { id, node, callers: HashMap::new(), subscribers: HashMap::new(), task_changes }
+        Self { id, node, above: None, callers: HashMap::new(), subscribers: HashMap::new(), task_changes }
     }
 
     /// Where the notice that answers `call` will come.

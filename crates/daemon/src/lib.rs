@@ -4,6 +4,7 @@
 //! commits, and the *API* serves applications; they take turns at the node through `Shared`. A second thread
 //! runs one commit at a time, so an fsync never delays a frame. Large payloads are compressed and inflated on passing threads.
 
+mod above;
 mod api;
 mod boot;
 mod clock;
@@ -137,6 +138,13 @@ async fn serve_team(
     }
     let report = episodes::report(shared.clone(), Alarm::new(clock)?);
     tasks.spawn(async { drop(report.await) });
+    let looking = shared.clone();
+    tasks.spawn(async move {
+        loop {
+            tokio::time::sleep(above::INTERVAL).await;
+            looking.look_above();
+        }
+    });
     let driver = Driver::new(shared.clone(), link)?;
     let server = api::Server::start(listeners, shared.clone());
     for socket in sockets {

@@ -7,6 +7,7 @@ use rille_core::{Config, Node, Status};
 use rille_types::{BootId, NodeDir, Team, Time};
 use tokio::sync::Notify;
 
+use crate::above::Above;
 use crate::boot::Boot;
 use crate::clock::Clock;
 use crate::directory::{Identity, open_disk};
@@ -95,10 +96,21 @@ impl Shared {
         let Identity { team, me, key, .. } = &self.identity;
         let boot = BootId::from_u64(bits);
         let config = Config { team: team.clone(), key: key.clone(), me: *me, boot };
-        let disk = open_disk(&self.dir)?.overlooking(self.rest.harmless.clone());
+        let disk = open_disk(&self.dir)?
+            .overlooking(self.rest.harmless.clone())
+            .overlooking_above(Above::seen(&self.dir));
         let node = Node::open(config, Arc::new(disk), self.clock.now())
             .with_context(|| format!("cannot open {}", self.dir.log().display()))?;
-        Ok(Boot::new(boot, node))
+        let mut boot = Boot::new(boot, node);
+        boot.above = Above::open(&self.dir).ok();
+        Ok(boot)
+    }
+
+    /// Lists the harmless changes above the node's directory. If that fails, they only pass for a restore.
+    pub fn look_above(&self) {
+        if let Ok(Boot { above: Some(above), .. }) = &mut *lock(&self.boot) {
+            above.look().ok();
+        }
     }
 
     /// Fails every open call. Until the next boot, calls are told `reason`.

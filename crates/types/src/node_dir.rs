@@ -39,6 +39,11 @@ impl NodeDir {
         self.0.join("first-start")
     }
 
+    /// The changes to the directories above that the node has seen while it ran.
+    pub fn above_file(&self) -> PathBuf {
+        self.0.join("above")
+    }
+
     /// What the log's files were like when the node last stopped cleanly.
     pub fn stopped_file(&self) -> PathBuf {
         self.0.join("stopped")

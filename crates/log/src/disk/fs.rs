@@ -18,6 +18,7 @@ pub struct FsDisk {
     directory: FsFile,
     writable: bool,
     harmless: Vec<HarmlessChange>,
+    harmless_above: Vec<u64>,
 }
 
 /// A new change time that is known to stand for nothing but a file's owner, mode or links.
@@ -77,13 +78,18 @@ impl FsDisk {
         Self { harmless, ..self }
     }
 
+    /// Has these change times of the directories above count as no sign of a move.
+    pub fn overlooking_above(self, harmless_above: Vec<u64>) -> Self {
+        Self { harmless_above, ..self }
+    }
+
     fn lock(path: &Path, writable: bool) -> io::Result<Self> {
         let directory = FsFile::open(path, File::options().read(true)).map_err(|error| name(path, error))?;
         if !directory.file.metadata()?.is_dir() {
             return Err(name(path, io::ErrorKind::NotADirectory.into()));
         }
         match if writable { directory.file.try_lock() } else { directory.file.try_lock_shared() } {
-            Ok(()) => Ok(Self { directory, writable, harmless: Vec::new() }),
+            Ok(()) => Ok(Self { directory, writable, harmless: Vec::new(), harmless_above: Vec::new() }),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!("{} is in use by another process; stop that one first", path.display()),
@@ -109,6 +115,16 @@ impl FileTimes {
             modified: time(found.mtime(), found.mtime_nsec()),
             changed: time(found.ctime(), found.ctime_nsec()),
         })
+    }
+
+    /// Those of the directories above a real one, on its file system, from the nearest on.
+    pub fn above(path: &Path) -> io::Result<Vec<Self>> {
+        let (path, device) = (path.canonicalize()?, fs::metadata(path)?.dev());
+        let above = path.ancestors().skip(1);
+        above
+            .take_while(|path| fs::metadata(path).is_ok_and(|found| found.dev() == device))
+            .map(Self::of)
+            .collect()
     }
 }
 
@@ -163,12 +179,11 @@ impl Disk for FsDisk {
     }
 
     fn times_above(&self) -> io::Result<Vec<FileTimes>> {
-        let (path, device) = (self.directory.path.canonicalize()?, self.directory.identity.0);
-        let above = path.ancestors().skip(1);
-        above
-            .take_while(|path| fs::metadata(path).is_ok_and(|found| found.dev() == device))
-            .map(FileTimes::of)
-            .collect()
+        let overlook = |times: FileTimes| match self.harmless_above.contains(&times.changed) {
+            true => FileTimes { changed: times.modified, ..times },
+            false => times,
+        };
+        Ok(FileTimes::above(&self.directory.path)?.into_iter().map(overlook).collect())
     }
 
     fn set_modified(&self, file: &str, seconds: u32) -> io::Result<()> {
