@@ -86,6 +86,22 @@ async fn copies_that_rsync_puts_back_are_noticed() {
 }
 
 #[tokio::test]
+async fn only_the_bytes_that_differ_are_noticed_after_a_clean_stop() {
+    let team = Team::pair();
+    let node = team.start("a").await;
+    node.client.write("map.coarse", "key", "old").await.unwrap();
+    shell(&team, COPY);
+    node.client.write("map.coarse", "key", "new").await.unwrap();
+    node.stop().await;
+    // As `rsync --checksum --inplace` does.
+    shell(
+        &team,
+        "sleep 0.1; cd backup; for file in *; do cmp -s $file ../a/log/$file || cat $file > ../a/log/$file; done",
+    );
+    assert!(is_behind(&team.start("a").await).await);
+}
+
+#[tokio::test]
 async fn an_original_that_was_set_aside_and_is_moved_back_is_noticed() {
     let ways = [
         ("mv a/log aside", "rm -r a/log; mv aside a/log"),

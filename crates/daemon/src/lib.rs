@@ -115,7 +115,9 @@ async fn serve_team(
     stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<Exit, Failure> {
     let rest = Rest::end(dir);
-    if !rest.has_stayed() {
+    if rest.was_rewritten {
+        rille_log::void_witnesses(&directory::open_disk(dir)?)?;
+    } else if !rest.has_stayed() {
         directory::notice_move(dir)?;
     }
     directory::prepare_first_start(dir, &identity)?;

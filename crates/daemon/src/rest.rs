@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 
-use rille_log::{FileTimes, HarmlessChange};
+use rille_log::{FileTimes, HarmlessChange, SYNCED};
 use rille_types::NodeDir;
 
 /// The node's directory, as seen from `log/`.
@@ -18,6 +18,8 @@ const NODE_DIR: &str = "..";
 #[derive(Default)]
 pub struct Rest {
     pub harmless: Vec<HarmlessChange>,
+    /// Whether something has written over the proof of the last commit since, although no boot has begun.
+    pub was_rewritten: bool,
 }
 
 impl Rest {
@@ -31,16 +33,28 @@ impl Rest {
 
     /// Looks at a directory before anything is written to it.
     pub fn end(dir: &NodeDir) -> Self {
-        let compare = || {
-            let (list, found) = (fs::read_to_string(dir.stopped_file()).ok()?, survey(dir).ok()?);
-            let change = |((file, facts, to), line): ((String, String, u64), &str)| {
-                let (from, _) = line.split_once(' ').filter(|(_, listed)| *listed == facts)?;
-                Some(HarmlessChange { file, from: from.parse().ok()?, to })
-            };
-            let is_whole = found.len() == list.lines().count();
-            found.into_iter().zip(list.lines()).map(change).collect::<Option<_>>().filter(|_| is_whole)
+        let (Ok(list), Ok(found)) = (fs::read_to_string(dir.stopped_file()), survey(dir)) else {
+            return Self::default();
         };
-        Self { harmless: compare().unwrap_or_default() }
+        // Each boot makes a file of its own, so the list is of the last one if it has the same names.
+        let is_listed =
+            |((file, ..), line): (&(String, String, u64), &str)| line.contains(&format!(" {file:?} "));
+        if !list.ends_with('\n')
+            || found.len() != list.lines().count()
+            || !found.iter().zip(list.lines()).all(is_listed)
+        {
+            return Self::default();
+        }
+        // A power cut can only take a time back.
+        let modified = |facts: &str| facts.rsplit(' ').next()?.parse::<u64>().ok();
+        let was_rewritten = (found.iter().zip(list.lines()))
+            .any(|((file, facts, _), line)| file == SYNCED && modified(facts) > modified(line));
+        let change = |((file, facts, to), line): ((String, String, u64), &str)| {
+            let (from, _) = line.split_once(' ').filter(|(_, listed)| *listed == facts)?;
+            Some(HarmlessChange { file, from: from.parse().ok()?, to })
+        };
+        let harmless = found.into_iter().zip(list.lines()).map(change).collect::<Option<_>>();
+        Self { harmless: harmless.unwrap_or_default(), was_rewritten }
     }
 
     /// Whether the node's directory is known to be where it was.

@@ -24,6 +24,7 @@ const MAGIC: &[u8; 8] = b"RILLELOG";
 pub const CHECKPOINTS: [&str; 2] = ["checkpoint-a", "checkpoint-b"];
 pub const NEW_CHECKPOINTS: [&str; 2] = ["checkpoint-a-new", "checkpoint-b-new"];
 pub const RESERVE: &str = "reserve";
+/// The file with the second proof of the last commit.
 pub const SYNCED: &str = "synced";
 
 /// Positions in a file.
