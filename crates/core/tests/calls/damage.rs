@@ -220,3 +220,34 @@ fn a_subscription_that_finds_damage_as_it_starts_now_begins_at_the_hole() {
     let payloads: Vec<_> = events.map(|event| event.record.unwrap().payload).collect();
     assert_eq!(payloads, [&b"damaged"[..], b"after"]);
 }
+
+#[test]
+fn the_rest_of_a_damaged_none_record_is_a_gap_even_if_it_looks_like_the_start_of_a_short_one() {
+    for (length, is_damaged_first) in
+        (3900..4400).step_by(10).flat_map(|length| [(length, false), (length, true)])
+    {
+        let mut team = Script::new(2, None);
+        // Each of these bytes, with the next, announces a record of under 256.
+        team.write(0, NONE, "key", &[&b"damaged"[..], &[0xf0, 0x03].repeat(length / 2)].concat());
+        let mut backup = team.disks[0].snapshot();
+        if is_damaged_first {
+            team.damage_first(0, b"damaged");
+            team.history(0, NONE);
+            team.run(1);
+        }
+        team.restart(0);
+        team.write(0, NONE, "other", b"next");
+        if !is_damaged_first {
+            backup = team.disks[0].snapshot();
+            team.damage_first(0, b"damaged");
+        }
+        let (subscription, mut token) = team.subscribe(0, NONE, Start::Token(Token::default()));
+        let mut events = team.drain(0, subscription);
+        team.run(1);
+        events.extend(team.drain(0, subscription));
+        events.iter().for_each(|event| token.advance(event));
+        assert_eq!(events.last().and_then(|event| event.record.as_ref()).unwrap().key, "other");
+        team.replace_disk(0, backup);
+        assert_eq!(team.events(0, NONE, Start::Token(token)).len(), 0, "{length}, {is_damaged_first}");
+    }
+}
