@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_core::{Keys, Read, Refusal};
+use rille_core::{Keys, Read, Refusal, Start, Token};
 use rille_log::Disk;
 use rille_types::TypeId;
 
@@ -88,5 +88,24 @@ fn a_start_waits_for_the_own_values_that_it_must_enter_or_fails() {
         team.nodes[0] = opened.unwrap_or_else(|_| team.open(0));
         team.run(2);
         assert_eq!(team.get(0, LATEST, "key").unwrap().len(), 200_000);
+    }
+}
+
+#[test]
+fn a_subscription_that_meets_read_errors_says_that_it_owes_more_and_gives_it_later() {
+    for (kind, origin) in [(ALL, 0), (ALL, 1), (LATEST, 0), (LATEST, 1), (NONE, 0)] {
+        let mut team = Script::new(2, None);
+        (0..100).for_each(|number: u8| drop(team.write(origin, kind, &number.to_string(), &[number; 1000])));
+        team.run(5);
+        fail_reads(&team, 0..u64::MAX);
+        let (subscription, _) = team.subscribe(0, kind, Start::Token(Token::default()));
+        for _ in 0..3 {
+            assert!(team.drain(0, subscription).is_empty() && team.nodes[0].is_stalled(subscription));
+            team.run(1);
+        }
+        team.disks[0].mend_reads();
+        team.run(2);
+        assert_eq!(team.drain(0, subscription).iter().filter(|event| event.record.is_some()).count(), 100);
+        assert!(!team.nodes[0].is_stalled(subscription));
     }
 }
