@@ -63,9 +63,14 @@ impl Clock {
         host.saturating_add_signed(error) / 1000
     }
 
-    /// What the host's `CLOCK_BOOTTIME` reads at `time`, in microseconds. Clients and timers go by that.
-    pub fn on_host(&self, time: Time) -> u64 {
+    /// What the host's `CLOCK_BOOTTIME` reads at `time`, in microseconds. Timers go by that.
+    fn on_host(&self, time: Time) -> u64 {
         Reading::now().boot_time_at(self.without_drift(time))
+    }
+
+    /// The same for an expiry, which clients must not see late even if that clock is slowed.
+    pub fn expiry_on_host(&self, time: Time) -> u64 {
+        Reading::now().least_boot_time_at(self.without_drift(time))
     }
 
     fn without_drift(&self, time: Time) -> u64 {

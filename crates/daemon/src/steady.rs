@@ -5,10 +5,13 @@
 //! in suspend. So this adds to it the time spent suspended, by which `CLOCK_BOOTTIME` leads `CLOCK_MONOTONIC`.
 
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
 static HOST: Steady = Steady::new();
+/// The kernel slews `CLOCK_BOOTTIME` by at most a tenth and a thousandth, which is less than one part in this many.
+const SLEW_DIVISOR: u32 = 9;
 
 /// One instant, in microseconds.
 #[derive(Clone, Copy)]
@@ -29,6 +32,17 @@ impl Reading {
     /// What `CLOCK_BOOTTIME` reads at `steady`, unless it is slewed meanwhile.
     pub fn boot_time_at(self, steady: u64) -> u64 {
         self.boot_time.saturating_add(steady).saturating_sub(self.steady)
+    }
+
+    /// The least that it reads at `steady`, however it is slewed meanwhile.
+    pub fn least_boot_time_at(self, steady: u64) -> u64 {
+        self.boot_time_at(steady) - steady.saturating_sub(self.steady) / u64::from(SLEW_DIVISOR)
+    }
+
+    /// The most time that can have passed since it read `boot_time`.
+    pub fn most_time_since(self, boot_time: u64) -> Duration {
+        let counted = Duration::from_micros(self.boot_time.saturating_sub(boot_time));
+        counted + counted / (SLEW_DIVISOR - 1)
     }
 }
 
@@ -77,5 +91,15 @@ mod tests {
         let now = read(&Steady::new(), [13_000, 1000, 0, 0]);
         assert_eq!(now.boot_time_at(now.steady + 2_000_000), now.boot_time + 2_000_000);
         assert_eq!(now.boot_time_at(now.steady - 5), now.boot_time - 5);
+    }
+
+    #[test]
+    fn the_slowest_slew_neither_puts_off_a_deadline_nor_shortens_an_age() {
+        let clock = Steady::new();
+        let (before, after) = (read(&clock, [1000, 0, 0, 0]), read(&clock, [11_000, -1010, 0, 0]));
+        assert!(
+            (after.boot_time - 200_000..=after.boot_time).contains(&before.least_boot_time_at(after.steady))
+        );
+        assert!((10_000..10_200).contains(&after.most_time_since(before.boot_time).as_millis()));
     }
 }

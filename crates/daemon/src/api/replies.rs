@@ -103,7 +103,7 @@ fn receipt_group(team: &Team, receipts: &mut [Receipt], with_keys: bool) -> prot
 
 fn record(shared: &Shared, Record { id, key, version, payload, expires }: Record) -> proto::Record {
     let team = shared.team();
-    let expires_us = expires.map(|time| shared.clock.on_host(time));
+    let expires_us = expires.map(|time| shared.clock.expiry_on_host(time));
     proto::Record {
         id: Some(record_id(team, id)),
         key,

@@ -16,6 +16,7 @@ use super::order::{Order, Subject};
 use super::replies::Form;
 use super::{packing, replies, requests};
 use crate::shared::Shared;
+use crate::steady::Reading;
 
 /// Bulk bytes that may be accepted and not yet saved; a larger write goes alone. This bounds memory, and the
 /// size of the commit that a pose may have to wait for.
@@ -145,9 +146,7 @@ impl Writer {
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
             self.begin(&keys, sent_us, called_us)?;
-            batch.age = called_us.map_or(Duration::ZERO, |called| {
-                rille_client::clock::now().saturating_sub(Duration::from_micros(called))
-            });
+            batch.age = called_us.map_or(Duration::ZERO, |called| Reading::now().most_time_since(called));
             let call =
                 boot.node.write_batch(now, self.shared.clock.wall_ms(), batch).map_err(replies::refusal)?;
             Ok(Accepted { answer: boot.answer_to(call, room), form })
