@@ -162,3 +162,14 @@ def test_a_replay_ends_with_every_key_while_its_client_rewrites_them(alone: Node
         keys.append(event.key)
         alone.client.write_batch((TILES, key, b"new") for key in "abc")
     assert set(keys) == set("abc")
+
+
+def test_a_scan_that_a_lost_value_stops_goes_on_once_its_floor_is_forgotten(alone: Node) -> None:
+    last = alone.client.write_batch((TILES, key, b"x") for key in "abc")[-1]
+    lost = proto.Floor(kind=TILES, key="b", origin="rover-1", version=last.version + 1)
+    alone.client.restore_floors(b"RF1" + proto.Floors(floors=[lost]).SerializeToString())
+    scan = alone.client.scan(TILES)
+    with pytest.raises(rille.CatchingUp, match=r'"b".*write the key again or forget its floor'):
+        next(scan)
+    alone.client.forget_floors(TILES, "b")
+    assert [record.key for record in scan] == list("abc")

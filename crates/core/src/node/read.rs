@@ -123,7 +123,8 @@ impl Node {
                 .is_some_and(|keyed| keyed.values.iter().any(meets) || keyed.tombstone.iter().any(reaches))
             {
                 return Err(Refusal::CatchingUp(format!(
-                    "this client has seen a newer {name:?} value of key {:?} than this node has",
+                    "this client has seen a newer {name:?} value of key {:?} than this node has. If that was lost with a \
+                     disk, write the key again or forget its floor",
                     floor.key
                 )));
             }
