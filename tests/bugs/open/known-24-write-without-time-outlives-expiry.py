@@ -1,0 +1,30 @@
+"""No record is delivered after its expiry (B5), even if its writer gives no `called_us`.
+
+A client made from the `.proto` writes a record that lives for 10 s while its node is paused for 12 s. Expected: the node does not show it.
+`--control` gives the time of the call, as the manual asks.
+"""
+
+import signal
+import time
+
+import grpc
+from rille import rille_pb2 as proto
+
+import values_lab as lab
+
+ORDER = '[[type]]\nname = "order"\npolicy = "latest"\nurgency = "time-sensitive"\nexpiry = "10s"\n'
+a, b = lab.Team("ab", lab.TYPES + ORDER).start()
+channel = grpc.insecure_channel(f"unix://{a.dir}/rille.sock", [("grpc.default_authority", "localhost")])
+channel.unary_unary("/rille.v1.Node/GetStatus")(b"")
+a.process.send_signal(signal.SIGSTOP)
+time.sleep(0.5)
+called_us = time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000 if lab.CONTROL else None
+request = proto.WriteRequest(
+    records=[proto.NewRecord(kind="order", key="drive", payload=b"go")], called_us=called_us
+)
+write = channel.unary_unary("/rille.v1.Node/Write").future(request.SerializeToString())
+time.sleep(12)
+a.process.send_signal(signal.SIGCONT)
+write.result()
+shown = lab.until(lambda: a.value("order", "drive"), 2)
+lab.verdict(not shown, f"12 s after the call the node shows {shown}")
