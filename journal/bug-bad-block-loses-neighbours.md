@@ -18,3 +18,6 @@ cost its last buffer in the same way.
 A failed read is repeated block by block, and only a block that keeps failing is given up. See
 [the read errors at a start](bug-read-errors-at-start-lose-log.md). The tests are `blocks_that_stay_unreadable_cost_only_their_frames`,
 `reads_that_fail_for_a_while_discard_nothing` and `a_segment_that_was_cut_short_keeps_what_is_left`.
+
+The tester's script replays the type to find the damage, and that replay now [fails with `CatchingUp`](bug-replay-ends-at-damage.md).
+`tests/bugs/fixed/bad-block-loses-neighbours.py` allows that, and is otherwise the same. The block costs 5 records, none with `--once`, and 65 in 0.4.0.

@@ -29,3 +29,7 @@ disk, where it kept a part. Marks that 0.4.0 left are treated as before.
 ## Test
 
 `a_crash_and_a_flip_leave_a_batch_whole_or_absent` in `crates/core/tests/calls/damage/flips.rs`.
+
+The tester's script delays each `pwrite64` by 0.4 s. A commit now makes one more, for `synced`, so the script's one pose is too old by the
+second commit, the rest of the batch goes in one piece, and the set-up fails. With 0.2 s the teammate got 0 of 6,000 records in three runs,
+and 2,053 in two runs of 0.4.0.

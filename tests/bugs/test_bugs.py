@@ -23,6 +23,7 @@ LONG = 360
 TRIES = 3
 # Further ways to play a script, which must hold.
 VARIANTS = [
+    "bad-block-loses-neighbours --once",
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-publisher-exit-loses-waiting --latest",
     "bridge-rejoin-repeats-to-healthy-subscriber --latched",
