@@ -26,8 +26,8 @@ pub struct PostCursor {
     marks: Token,
     presented: Token,
     keys: KeyMarks,
-    /// For each stream, the highest version that this subscription has given of each boot.
-    given: BTreeMap<(TypeId, NodeId, BootId), u64>,
+    /// For each stream, the highest version that this subscription has given of each boot, and the last expiry.
+    given: BTreeMap<(TypeId, NodeId, BootId), (u64, Option<Time>)>,
     /// For each origin, the last boot that has written since the subscription began.
     running: BTreeMap<NodeId, BootId>,
 }
@@ -123,18 +123,23 @@ impl PostCursor {
         {
             self.running.insert(id.origin, id.boot);
         }
-        let is_later =
-            self.running.get(&id.origin) == Some(&id.boot) && store.schema[id.kind].policy != Policy::Latest;
-        is_claimed && !is_later || others(&self.given, id).any(|(_, version)| *version >= record.version)
+        let is_latest = store.schema[id.kind].policy == Policy::Latest;
+        let is_later = self.running.get(&id.origin) == Some(&id.boot) && !is_latest;
+        // A later boot outdates only the keys that it writes, and the board sees to those. But it may have forgotten the
+        // higher versions of an earlier one.
+        let outranks = |&(version, expires): &(u64, _)| {
+            version >= record.version && !(is_latest && expires > record.expires)
+        };
+        is_claimed && !is_later || others(&self.given, id).any(|(_, given)| outranks(given))
     }
 
     /// Keeps two boots of the stream, which is all that [`is_past`](Self::is_past) needs.
     fn note_given(&mut self, record: &Record) {
         let id = record.id;
         let given = self.given.entry((id.kind, id.origin, id.boot)).or_default();
-        *given = record.version.max(*given);
+        *given = (record.version.max(given.0), record.expires.max(given.1));
         if others(&self.given, id).count() > 1
-            && let Some((boot, _)) = others(&self.given, id).min_by_key(|(_, version)| **version)
+            && let Some((boot, _)) = others(&self.given, id).min_by_key(|(_, (version, _))| *version)
         {
             self.given.remove(&(id.kind, id.origin, boot));
         }

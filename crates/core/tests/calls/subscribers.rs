@@ -395,3 +395,29 @@ fn a_cursor_keeps_a_bounded_number_of_marks_of_time_sensitive_keys() {
     let versions: Vec<_> = token.0.values().map(|mark| mark.version).filter(|version| *version > 0).collect();
     assert_eq!((versions.len(), versions.iter().min()), (1024, Some(&1977)));
 }
+
+#[test]
+fn a_living_value_of_an_earlier_boot_reaches_subscribers_after_another_key_of_a_later_one() {
+    let mut team = Script::new(3, None);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(120));
+    let (subscription, _) = team.subscribe(1, kind, Start::Token(Token::default()));
+    team.group(&[0, 2]);
+    team.run(2);
+    // An acknowledgement names no boot, so that of the later one must not seem to cover this value.
+    for _ in 0..20 {
+        team.write(0, kind, "hazard", b"pit");
+        team.run(1);
+    }
+    team.group(&[0, 1]);
+    team.restart(0);
+    team.run(2);
+    team.write(0, kind, "battery", b"low");
+    team.run(2);
+    team.group(&[]);
+    team.run(5);
+    team.group(&[1, 2]);
+    team.run(5);
+    assert_eq!(team.get(1, kind, "hazard").unwrap(), b"pit");
+    assert_eq!(team.drain(1, subscription).len(), 2);
+    assert_eq!(team.history(1, kind), records(["low", "pit"]));
+}
