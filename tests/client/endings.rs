@@ -106,7 +106,11 @@ fn a_timeout_holds_on_a_frozen_node() {
     let (_team, node) = team::alone();
     text(&node, &["status"], 0);
     node.pause();
-    assert_eq!(status_of(node.command(&["claim", "pit", "--timeout", "100ms"]).spawn().unwrap()), Some(4));
+    let mut claim =
+        node.command(&["claim", "pit", "--timeout", "100ms"]).stdout(Stdio::piped()).spawn().unwrap();
+    let output = claim.stdout.take().unwrap();
+    assert_eq!(status_of(claim), Some(4));
+    assert!(io::read_to_string(output).unwrap().contains("may not have begun"));
 }
 
 #[test]

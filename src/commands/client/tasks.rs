@@ -61,8 +61,15 @@ struct Pending<'a> {
 
 impl Printable for Pending<'_> {
     fn text(&self) -> String {
-        let reason = self.reason.as_deref().unwrap_or("no majority has answered yet");
-        safe(format_args!("pending: {reason}. The request stands; repeat the command to learn how it went"))
+        match &self.reason {
+            Some(reason) => safe(format_args!(
+                "pending: {reason}. The request stands; repeat the command to learn how it went"
+            )),
+            None => {
+                "pending: no answer has come, and the node may not have begun the request. Repeat the command"
+                    .into()
+            }
+        }
     }
 
     fn json(&self) -> Value {
