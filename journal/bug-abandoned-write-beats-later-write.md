@@ -16,6 +16,9 @@ The fourth try goes without a time, or a busy writer of one key could hold a lar
 lets a cancellation that it has already read end the call. That covers a pause, but not a cancellation that is still on its way. The batches of a
 `write_stream` have no time either: nobody can give one up but by ending the stream.
 
+`acknowledge` and `delete_cursor` had the same mistake, by reading: one that was given up could undo a later one of the other. They carry the time too
+(`a_change_of_a_cursor_that_was_given_up_does_not_undo_a_later_one`).
+
 Stamping the overtaken write below the later one would have needed no new field, but there may be no version left between two.
 
 **Cost.** A field in both requests, a hash for each `latest` and `none` record, and up to 4 MB. Writes of one key that overlap may be sent up to four times.

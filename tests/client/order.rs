@@ -1,8 +1,8 @@
-//! One node's calls on a task or a key run in the order in which they were made, however they reach it.
+//! One node's calls on a task, a key or a cursor run in the order in which they were made, however they reach it.
 
 use std::time::Duration;
 
-use rille_client::{Client, Outcome};
+use rille_client::{Client, Outcome, Start};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::time::timeout;
 
@@ -64,5 +64,28 @@ async fn a_write_or_a_deletion_that_is_read_after_a_later_write_runs_only_if_its
         }
         let value = node.client().get("map.coarse", key).await.unwrap().record;
         assert_eq!(value.is_some_and(|value| value.payload == "new"), !waits, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn a_change_of_a_cursor_that_was_given_up_does_not_undo_a_later_one() {
+    let (team, node) = team::alone();
+    let client = node.client();
+    client.write("finding", "k", "v").await.unwrap();
+    let end = client.subscribe(["finding"], Start::Now).await.unwrap().token().clone();
+    for (cursor, deletes_first) in [("a", false), ("b", true)] {
+        let change = async |client: &Client, deletes| match deletes {
+            true => client.delete_cursor(cursor).await,
+            false => client.acknowledge(cursor, &end).await,
+        };
+        let detour = team.path().join(cursor);
+        let listener = UnixListener::bind(&detour).unwrap();
+        let early = Client::new(detour);
+        let mut call = Box::pin(change(&early, deletes_first));
+        assert!(timeout(Duration::from_millis(200), &mut call).await.is_err());
+        change(&client, !deletes_first).await.unwrap();
+        pass_on(listener, &node).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(client.status().await.unwrap().cursors.contains(&cursor.into()), deletes_first);
     }
 }

@@ -45,7 +45,9 @@ async fn a_request_of_very_many_items_is_refused_before_it_is_decoded() {
         node.write(records).await.unwrap_err(),
         node.write(keys).await.unwrap_err(),
         node.get(floors).await.unwrap_err(),
-        node.acknowledge(proto::AcknowledgeRequest { cursor: "c".into(), token }).await.unwrap_err(),
+        node.acknowledge(proto::AcknowledgeRequest { cursor: "c".into(), token, sent_us: None })
+            .await
+            .unwrap_err(),
     ];
     assert_eq!(refusals.map(|refusal| refusal.code()), [Code::OutOfRange; 4]);
     assert!(a.peak_bytes() < before + (100 << 20), "{} bytes", a.peak_bytes());

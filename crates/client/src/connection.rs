@@ -12,11 +12,11 @@ use hyper_util::rt::TokioIo;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep};
-use tonic::Streaming;
 use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Streaming};
 
 use crate::proto::node_client::NodeClient;
-use crate::{Error, FRAME_BYTES, MAX_MESSAGE_BYTES, Result, Socket};
+use crate::{Error, FRAME_BYTES, MAX_MESSAGE_BYTES, Result, Socket, clock};
 
 /// The pause between tries. A try costs one failed `connect`, and urgent records are due a second after a boot.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -27,6 +27,8 @@ const WAS_CONNECTED: Duration = Duration::from_secs(1);
 const ADDRESS_BYTES: usize = 107;
 /// A large write stops less often for the node to read. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
+/// After this many tries a call goes without its time, or a busy writer of one of its keys could hold it up for ever.
+const TIMED_TRIES: usize = 3;
 
 /// Whether a call may be sent again when the node might already have acted on it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,6 +89,28 @@ impl Connection {
     /// window, so each stream gets its own, and cannot hold up other calls.
     pub fn separate(&self) -> Self {
         Self::new(&self.socket, self.patience)
+    }
+
+    /// Makes a call that carries the time of its sending, and again if a later one has overtaken it.
+    pub async fn call_in_order<T, F>(
+        &self,
+        repeat: Repeat,
+        call: impl Fn(NodeClient<Channel>, Option<u64>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = tonic::Result<tonic::Response<T>>>,
+    {
+        let call = &call;
+        let tries = |node: NodeClient<Channel>| async move {
+            for _ in 0..TIMED_TRIES {
+                match call(node.clone(), Some(clock::now().as_micros() as u64)).await {
+                    Err(status) if status.code() == Code::AlreadyExists => {}
+                    outcome => return outcome,
+                }
+            }
+            call(node, None).await
+        };
+        self.call(repeat, tries).await
     }
 
     /// Makes a call, trying again while the node is down and patience lasts.

@@ -56,19 +56,20 @@ impl Client {
 
     /// Moves a named cursor to `token`, and returns once that is fsynced.
     pub async fn acknowledge(&self, cursor: &str, token: &Token) -> Result<()> {
-        let request = &AcknowledgeRequest { cursor: cursor.into(), token: Some(token.into()) };
-        self.connection
-            .call(Repeat::Safe, |mut node| async move { node.acknowledge(request.clone()).await })
-            .await?;
+        let acknowledge = self.connection.call_in_order(Repeat::Safe, |mut node, sent_us| async move {
+            node.acknowledge(AcknowledgeRequest { cursor: cursor.into(), token: Some(token.into()), sent_us })
+                .await
+        });
+        acknowledge.await?;
         Ok(())
     }
 
     /// Forgets a named cursor, so that it no longer keeps records from being pruned.
     pub async fn delete_cursor(&self, cursor: &str) -> Result<()> {
-        let request = &DeleteCursorRequest { cursor: cursor.into() };
-        self.connection
-            .call(Repeat::Safe, |mut node| async move { node.delete_cursor(request.clone()).await })
-            .await?;
+        let delete = self.connection.call_in_order(Repeat::Safe, |mut node, sent_us| async move {
+            node.delete_cursor(DeleteCursorRequest { cursor: cursor.into(), sent_us }).await
+        });
+        delete.await?;
         Ok(())
     }
 }

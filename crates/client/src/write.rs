@@ -7,11 +7,9 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::transport::Channel;
-use tonic::{Code, Streaming};
+use tonic::Streaming;
 
 use crate::connection::{Failure, Repeat, check_size};
-use crate::proto::node_client::NodeClient;
 use crate::proto::{self, DeleteRequest, ReceiptGroup, RecordGroup, WriteRequest, WriteStreamReply};
 use crate::{Client, Error, NewRecord, Policy, Receipt, RecordId, Result, clock};
 
@@ -19,8 +17,6 @@ use crate::{Client, Error, NewRecord, Policy, Receipt, RecordId, Result, clock};
 const QUEUED_BATCHES: usize = 8;
 /// A larger payload gets a group to itself, which costs less than copying it.
 const JOINED_BYTES: usize = 4 << 10;
-/// After this many tries a write goes without its time, or a busy writer of one of its keys could hold it up for ever.
-const TIMED_TRIES: usize = 3;
 
 /// The records of a request, without their payloads. Their receipts take over their types and keys.
 type Sent = Vec<NewRecord>;
@@ -55,7 +51,7 @@ impl Client {
     ) -> Result<Vec<Receipt>> {
         let (request, sent) = self.write_request(records, made)?;
         let request = &request;
-        let write = self.call_in_order(|mut node, sent_us| async move {
+        let write = self.connection.call_in_order(Repeat::Never, |mut node, sent_us| async move {
             node.write(WriteRequest { sent_us, ..request.clone() }).await
         });
         self.take_receipts(write.await?.groups, sent)
@@ -64,7 +60,7 @@ impl Client {
     /// Deletes a key of a `latest` type that is not time-sensitive, whoever wrote it. Returns once that is fsynced.
     pub async fn delete(&self, kind: &str, key: &str) -> Result<Receipt> {
         let after = self.floors().highest(kind, key);
-        let delete = self.call_in_order(|mut node, sent_us| async move {
+        let delete = self.connection.call_in_order(Repeat::Never, |mut node, sent_us| async move {
             node.delete(DeleteRequest { kind: kind.into(), key: key.into(), after, sent_us }).await
         });
         let proto::Receipt { id, key, version, .. } = delete.await?;
@@ -110,24 +106,6 @@ impl Client {
             .connection
             .call(Repeat::Safe, |mut node| async move { node.wait_received(request.clone()).await });
         Ok(if wait.await?.expired { Replication::Expired } else { Replication::Replicated })
-    }
-
-    /// Makes a call that carries the time of its sending, and again if a later one has overtaken it.
-    async fn call_in_order<T, F>(&self, call: impl Fn(NodeClient<Channel>, Option<u64>) -> F) -> Result<T>
-    where
-        F: Future<Output = tonic::Result<tonic::Response<T>>>,
-    {
-        let call = &call;
-        let tries = |node: NodeClient<Channel>| async move {
-            for _ in 0..TIMED_TRIES {
-                match call(node.clone(), Some(clock::now().as_micros() as u64)).await {
-                    Err(status) if status.code() == Code::AlreadyExists => {}
-                    outcome => return outcome,
-                }
-            }
-            call(node, None).await
-        };
-        self.connection.call(Repeat::Never, tries).await
     }
 
     fn write_request(

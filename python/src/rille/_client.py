@@ -21,7 +21,7 @@ from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_f
 from ._transport import AsyncioTransport, Transport
 from ._writes import Payload, Write, now_us
 
-# After this many tries a write goes without its time, or a busy writer of one of its keys could hold it up.
+# After this many tries a call goes without its time, or a busy writer of one of its keys could hold it up.
 _TIMED_TRIES = 3
 
 S = TypeVar("S", AsyncSubscription, AsyncClaimWatch)
@@ -50,12 +50,12 @@ class AsyncClient:
     async def write_batch(self, records: Iterable[tuple[str, str, Payload]]) -> list[Receipt]:
         """Saves records (type, key, payload) together. The node accepts all of them or none."""
         write = Write(records, self._floors)
-        return write.receipts(await self._call_in_order("Write", write.request, proto.WriteReply))
+        return write.receipts(await self._call_in_order("Write", write.request, proto.WriteReply, once=True))
 
     async def delete(self, kind: str, key: str) -> Receipt:
         """Deletes a key of a `latest` type that is not time-sensitive, whoever wrote it."""
         request = partial(proto.DeleteRequest, kind=kind, key=key, after=self._floors.highest(kind, key))
-        reply = await self._call_in_order("Delete", lambda sent_us: request(sent_us=sent_us), proto.Receipt)
+        reply = await self._call_in_order("Delete", request, proto.Receipt, once=True)
         self._floors.note_deletion(kind, key, reply.id.origin, reply.version)
         return Receipt(id_from(reply.id), key, reply.version)
 
@@ -113,12 +113,13 @@ class AsyncClient:
 
     async def acknowledge(self, cursor: str, token: bytes) -> None:
         """Moves a named cursor to a subscription's token, and returns once that is fsynced."""
-        request = proto.AcknowledgeRequest(cursor=cursor, token=token_from_bytes(token))
-        await self._connection.call("Acknowledge", request, proto.Empty)
+        request = partial(proto.AcknowledgeRequest, cursor=cursor, token=token_from_bytes(token))
+        await self._call_in_order("Acknowledge", request, proto.Empty, once=False)
 
     async def delete_cursor(self, cursor: str) -> None:
         """Forgets a named cursor, so that it no longer keeps records from being pruned."""
-        await self._connection.call("DeleteCursor", proto.DeleteCursorRequest(cursor=cursor), proto.Empty)
+        request = partial(proto.DeleteCursorRequest, cursor=cursor)
+        await self._call_in_order("DeleteCursor", request, proto.Empty, once=False)
 
     async def claim(self, task: str, *, timeout: float | None = None) -> Outcome:
         """Takes a task, once a majority agrees. A timeout does not withdraw the claim: ask again."""
@@ -245,13 +246,13 @@ class AsyncClient:
                 self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)
 
     async def _call_in_order(
-        self, method: str, request: Callable[[int | None], Message | bytes], reply: type[M]
+        self, method: str, request: Callable[..., Message | bytes], reply: type[M], *, once: bool
     ) -> M:
         """Makes a call that carries the time of its sending, and again if a later one has overtaken it."""
         for _ in range(_TIMED_TRIES):
             with suppress(Overtaken):
-                return await self._connection.call(method, request(now_us()), reply, once=True)
-        return await self._connection.call(method, request(None), reply, once=True)
+                return await self._connection.call(method, request(sent_us=now_us()), reply, once=once)
+        return await self._connection.call(method, request(sent_us=None), reply, once=once)
 
     async def _ask(
         self,

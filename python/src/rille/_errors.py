@@ -40,7 +40,7 @@ class OutcomeUnknown(Error):
 
 
 class Overtaken(Error):
-    """A later write has come first. The client sends this one again, so applications never see it."""
+    """A later call has come first. The client sends this one again, so applications never see it."""
 
 
 # As the `.proto` lists them.

@@ -12,7 +12,7 @@ use tonic::{Request, Response, Result, Streaming};
 
 use super::connections::Parcel;
 use super::inbox::Inbox;
-use super::order::{Order, Subject};
+use super::order::{Order, Subject, heed_cancellation};
 use super::outbox::Outbox;
 use super::streams::Subscriber;
 use super::turns::Turns;
@@ -30,7 +30,8 @@ pub struct Calls {
     /// For reads of bulk types. They have their own, so that stuck subscribers do not hold them up.
     turns: Turns,
     outbox: Outbox,
-    order: Order,
+    task_order: Order,
+    cursor_order: Order,
 }
 
 /// Lets the node forget a wait for replication when its caller leaves.
@@ -54,7 +55,8 @@ impl Calls {
             subscriber,
             turns: Turns::new(shared.clone()),
             outbox: Outbox::new(),
-            order: Order::default(),
+            task_order: Order::default(),
+            cursor_order: Order::default(),
             shared,
         }
     }
@@ -106,7 +108,9 @@ impl Calls {
         Ok(self.outbox.reply(replies::values(&self.shared, values), share))
     }
 
-    async fn set_cursor(&self, name: &str, token: Option<&Token>) -> Reply<Empty> {
+    async fn set_cursor(&self, name: &str, token: Option<&Token>, sent_us: Option<u64>) -> Reply<Empty> {
+        heed_cancellation(sent_us).await;
+        self.cursor_order.admit(&[Subject::of(name)], sent_us, None)?;
         let (_, _, saved) = self.start(|node, now| node.set_cursor(now, name, token))?;
         saved.await?;
         Ok(Empty {}.into())
@@ -129,7 +133,7 @@ impl Calls {
         // For clients that give no time: a call whose cancellation has come along with it ends here.
         tokio::task::yield_now().await;
         if let Some(Err(now_us)) =
-            request.task().map(|task| self.order.begin(&[Subject::of(task)], called_us))
+            request.task().map(|task| self.task_order.begin(&[Subject::of(task)], called_us))
         {
             return Ok(proto::Outcome { overtaken_us: Some(now_us), ..Default::default() }.into());
         }
@@ -187,20 +191,24 @@ impl node_server::Node for Calls {
 
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let mut request = request.into_inner();
+        if let Some(proto::subscribe_request::Start::Cursor(name)) = &request.start {
+            self.cursor_order.admit(&[Subject::of(name)], None, None)?;
+        }
         let (until_caught_up, other_marks) =
             (request.until_caught_up, strangers::take_from(&self.shared, &mut request));
         self.subscriber.subscribe(requests::subscribe(self.team(), request)?, until_caught_up, other_marks)
     }
 
     async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<Empty> {
-        let proto::AcknowledgeRequest { cursor, token } = request.into_inner();
+        let proto::AcknowledgeRequest { cursor, token, sent_us } = request.into_inner();
         let mut token = token.unwrap_or_default();
         strangers::take_marks(&self.shared, &mut token);
-        self.set_cursor(&cursor, Some(&requests::token(self.team(), token)?)).await
+        self.set_cursor(&cursor, Some(&requests::token(self.team(), token)?), sent_us).await
     }
 
     async fn delete_cursor(&self, request: Request<proto::DeleteCursorRequest>) -> Reply<Empty> {
-        self.set_cursor(&request.into_inner().cursor, None).await
+        let proto::DeleteCursorRequest { cursor, sent_us } = request.into_inner();
+        self.set_cursor(&cursor, None, sent_us).await
     }
 
     async fn claim(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
@@ -219,7 +227,7 @@ impl node_server::Node for Calls {
     }
 
     async fn my_tasks(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
-        self.order.begin_for_all();
+        self.task_order.begin_for_all();
         let state = TaskState::Held(self.shared.identity.me);
         match self.ask_majority(claims::Request::Mine).await? {
             Outcome::Mine(held) => {

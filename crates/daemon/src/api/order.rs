@@ -1,4 +1,4 @@
-//! Keeps a call about a task or a key from running after one that was made later.
+//! Keeps a call about a task, a key or a cursor from running after one that was made later.
 //!
 //! The node reads its connections in any order, as after a pause. A release that had timed out would then undo a later
 //! claim, and a write a later write. So an overtaken call goes back to its client, which sends it again only if it still
@@ -8,10 +8,12 @@ use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Mutex;
 
+use tonic::Status;
+
 /// At least this many subjects are remembered. A call that is older than those is at worst sent again for nothing.
 const SUBJECTS: usize = 50_000;
 
-/// A task, or a type and a key.
+/// A task, a cursor, or a type and a key.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Subject(u64);
 
@@ -54,6 +56,21 @@ impl Order {
         if newest <= called { Ok(()) } else { Err(now) }
     }
 
+    /// The same for a call that is refused if it has been overtaken. Only one with `sent_us` has a client that can take that.
+    pub fn admit(
+        &self,
+        subjects: &[Subject],
+        sent_us: Option<u64>,
+        called_us: Option<u64>,
+    ) -> Result<(), Status> {
+        match self.begin(subjects, sent_us.or(called_us)) {
+            Err(_) if sent_us.is_some() => Err(Status::already_exists(
+                "a later call on the same key or cursor has come first; send this one again",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Notes a call about every subject.
     pub fn begin_for_all(&self) {
         self.latest().all = now_us();
@@ -61,6 +78,13 @@ impl Order {
 
     fn latest(&self) -> std::sync::MutexGuard<'_, Latest> {
         self.0.lock().expect("nothing panics while it holds the lock")
+    }
+}
+
+/// For clients that cannot be asked whether they still wait: a call whose cancellation has come along with it ends here.
+pub async fn heed_cancellation(sent_us: Option<u64>) {
+    if sent_us.is_none() {
+        tokio::task::yield_now().await;
     }
 }
 

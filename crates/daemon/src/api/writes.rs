@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Result, Status};
 
 use super::inbox::Inbox;
-use super::order::{Order, Subject};
+use super::order::{Order, Subject, heed_cancellation};
 use super::replies::Form;
 use super::{packing, replies, requests};
 use crate::shared::Shared;
@@ -65,7 +65,7 @@ impl Writer {
         let kind = requests::kind(self.shared.team(), &kind)?;
         heed_cancellation(sent_us).await;
         let answer = self.shared.give_input(|boot, now| {
-            self.begin(&[Subject::of((kind, &key))], sent_us, None)?;
+            self.order.admit(&[Subject::of((kind, &key))], sent_us, None)?;
             let call = boot.node.delete(now, self.shared.clock.wall_ms(), kind, &key, after);
             Result::<_>::Ok(boot.answer_to(call.map_err(replies::refusal)?, None))
         })??;
@@ -75,16 +75,6 @@ impl Writer {
             }
             Notice::Refused(_, refusal) => Err(replies::refusal(refusal)),
             other => Err(replies::mismatch(other)),
-        }
-    }
-
-    /// Sends a call back if a later one has overtaken it, and its client can take that.
-    fn begin(&self, keys: &[Subject], sent_us: Option<u64>, called_us: Option<u64>) -> Result<()> {
-        match self.order.begin(keys, sent_us.or(called_us)) {
-            Err(_) if sent_us.is_some() => Err(Status::already_exists(
-                "a later write of one of these keys has come first; send it again",
-            )),
-            _ => Ok(()),
         }
     }
 
@@ -145,7 +135,7 @@ impl Writer {
         let room = take(&self.room, self.bulk_bytes(batch.records()).min(UNSAVED_BYTES)).await;
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
-            self.begin(&keys, sent_us, called_us)?;
+            self.order.admit(&keys, sent_us, called_us)?;
             batch.age = called_us.map_or(Duration::ZERO, |called| Reading::now().most_time_since(called));
             let call =
                 boot.node.write_batch(now, self.shared.clock.wall_ms(), batch).map_err(replies::refusal)?;
@@ -170,13 +160,6 @@ impl Writer {
             Notice::Refused(_, refusal) => Err(replies::refusal(refusal)),
             other => Err(replies::mismatch(other)),
         }
-    }
-}
-
-/// For clients that cannot be asked whether they still wait: a call whose cancellation has come along with it ends here.
-async fn heed_cancellation(sent_us: Option<u64>) {
-    if sent_us.is_none() {
-        tokio::task::yield_now().await;
     }
 }
 
