@@ -15,6 +15,17 @@ pub struct Config {
     pub founders: usize,
     /// The disk faults to survive, unless the roster allows fewer.
     pub disk_faults: usize,
+    /// What the host knows of the disk that this boot starts from.
+    pub disk: DiskState,
+}
+
+/// What opening a disk has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DiskState {
+    /// Nothing. It may still be an old one.
+    Used,
+    /// It has been emptied, damaged or restored since the last boot.
+    Behind,
 }
 
 /// What an application asks for.
@@ -140,6 +151,8 @@ pub enum Obstacle {
     NoMajority,
     /// They are too few for this boot to recover.
     NoRecovery,
+    /// More disks are known to be lost than the team survives, so this boot waits for these voters too.
+    LostDisks(NodeSet),
     /// It waits for these voters, as it does for a moment in every call and after every boot.
     Silence(NodeSet),
 }

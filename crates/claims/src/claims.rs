@@ -9,6 +9,7 @@ use crate::calls::Calls;
 use crate::intents::Intents;
 use crate::job::{Goal, Job};
 use crate::peers::Peers;
+use crate::recovery::Past;
 use crate::retirements::Retirements;
 use crate::roster::Roster;
 use crate::succession::Succession;
@@ -33,6 +34,7 @@ pub struct Claims {
     /// This boot has recovered and found no successor chosen. So no earlier boot has voted under a later roster, and
     /// there is nothing to recover on entering one.
     pub(crate) recovered_while_open: bool,
+    pub(crate) past: Past,
     /// The host hears frames in this node's name.
     hears_copy: bool,
     pub(crate) roster: Roster,
@@ -65,6 +67,7 @@ impl Claims {
         }
         claims.peers.enter(&claims.roster);
         claims.retired = claims.retirements.decide(&claims.roster);
+        claims.examine_disk();
         claims.peers.learn_boot(claims.config.me, claims.config.boot);
         claims
     }
@@ -75,6 +78,7 @@ impl Claims {
             woken: true,
             recovered: false,
             recovered_while_open: false,
+            past: Past::default(),
             hears_copy: false,
             roster: Roster::first(&config),
             succession: Succession::default(),
@@ -151,6 +155,7 @@ impl Claims {
         // A team of one passes its barriers alone, so no message will wake it.
         self.woken |= acks_needed == 0 && self.barriers.is_due();
         self.speak(self.recovered != was_recovered);
+        self.end_recovery();
         self.outputs.extend(self.calls.answers.drain(..));
         self.show_changes();
     }
@@ -217,28 +222,6 @@ impl Claims {
 
     pub(crate) fn may_vote(&self) -> bool {
         self.roster.voters.contains(self.config.me) && !self.has_copy()
-    }
-
-    fn advance_recovery(&mut self) {
-        if !self.may_vote() {
-            self.recovered = false;
-        } else if !self.recovered && self.has_enough_replies() {
-            self.recovered = true;
-            self.tasks.resume_voting(|ballot| self.peers.abandoned(ballot));
-            self.calls.stir_all();
-        }
-        self.recovered_while_open |= self.recovered && self.successor().is_none();
-    }
-
-    fn has_enough_replies(&self) -> bool {
-        let (repliers, recovered) = self.peers.repliers();
-        #[cfg(test)]
-        match self.mistake {
-            Some(Mistake::TrustDisk) if self.peers.own_boots() > 1 => return true,
-            Some(Mistake::BareMajority) => return repliers.len() + 1 >= self.roster.majority(),
-            _ => {}
-        }
-        repliers.len() >= self.roster.replies_needed(&self.config, (repliers - recovered).len())
     }
 
     fn advance_retirements(&mut self) {

@@ -89,7 +89,11 @@ impl Claims {
         let message = speaks.then(|| Message {
             link: self.next_link(snapshot),
             own_boots: self.peers.own_boots(),
-            recovery: Recovery { is_done: self.recovered, disk_faults: Some(self.config.disk_faults as u8) },
+            recovery: Recovery {
+                is_done: self.recovered,
+                disk_faults: Some(self.config.disk_faults as u8),
+                has_lost_disk: self.past.is_lost(),
+            },
             barrier: self.barriers.raise(!self.calls.changes.is_empty()),
             items,
         });

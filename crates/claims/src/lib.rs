@@ -4,7 +4,7 @@
 //!
 //! - **A node says each thing once.** Whoever has heard a node's messages without a gap knows all its votes and all
 //!   the boots that it knows, so neither a vote nor a recovery reply repeats them (`peers`).
-//! - **No disk is trusted.** A boot votes only after enough teammates have acknowledged it (`roster`), and its votes
+//! - **No disk is trusted.** A boot votes only after enough teammates have acknowledged it (`recovery`), and its votes
 //!   count only while it knows every boot of its node that the counter knows.
 //! - **Reading needs no ballot.** One round trip to a majority brings a node up to date on every task (`barrier`).
 //!
@@ -21,6 +21,7 @@ mod exchange;
 mod intents;
 mod job;
 mod peers;
+mod recovery;
 mod register;
 mod retirements;
 mod roster;
@@ -32,6 +33,8 @@ mod tasks;
 mod tests;
 mod wire;
 
-pub use api::{Config, Obstacle, Outcome, Output, Pending, Request, Revocation, TaskState, TaskView};
+pub use api::{
+    Config, DiskState, Obstacle, Outcome, Output, Pending, Request, Revocation, TaskState, TaskView,
+};
 pub use claims::Claims;
 pub use roster::{Change, Newcomer, Roster};

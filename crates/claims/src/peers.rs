@@ -30,6 +30,9 @@ pub struct Head {
     /// As in its team file, if it has spoken since this boot began.
     #[serde(skip)]
     pub disk_faults: Option<u8>,
+    /// Whether it has said, since this boot began, that its disk has lost some of its past.
+    #[serde(skip)]
+    pub has_lost_disk: bool,
 }
 
 /// The teammates that have voted for something, and the boots in which they did.
@@ -175,12 +178,13 @@ impl Peers {
         }
 
         let Message { own_boots, recovery, barrier, .. } = *message;
-        let Recovery { is_done: recovered, disk_faults } = recovery;
+        let Recovery { is_done: recovered, disk_faults, has_lost_disk } = recovery;
         let roster = match message.link {
             Link::Snapshot(_) => message.roster().map_or(0, |roster| roster.number),
             Link::Next(_) | Link::After(_) => peer.head.map_or(0, |head| head.roster),
         };
-        peer.head = Some(Head { position, own_boots, recovered, barrier, roster, disk_faults });
+        peer.head =
+            Some(Head { position, own_boots, recovered, barrier, roster, disk_faults, has_lost_disk });
         peer.knows_me |= knows_me;
         if let Link::Snapshot(_) = message.link {
             peer.knows_me = knows_me;
@@ -252,6 +256,14 @@ impl Peers {
         let repliers: NodeSet = self.heads().map(|(node, _)| node).filter(replied).collect();
         let recovered = self.heads().filter(|(_, head)| head.recovered).map(|(node, _)| node).collect();
         (repliers, repliers & recovered)
+    }
+
+    /// The repliers that know that they have lost a disk, and have not recovered from that.
+    pub fn lost_repliers(&self) -> NodeSet {
+        let (repliers, recovered) = self.repliers();
+        let lost: NodeSet =
+            self.heads().filter(|(_, head)| head.has_lost_disk).map(|(node, _)| node).collect();
+        lost & (repliers - recovered)
     }
 
     pub fn say(&mut self, snapshot: bool, items: &mut Vec<Item>) {

@@ -26,6 +26,8 @@ pub enum Key {
     Roster,
     /// One page of the boots of a node that this node knows of.
     Boots(NodeId, u32),
+    /// What is known of this disk, unless it looks intact.
+    Past,
 }
 
 impl Key {
@@ -60,6 +62,7 @@ impl Claims {
                 self.peers.restore_head(node, Head { roster, ..head });
             }
             Key::Retirement(node) => self.retirements.restore(node, decode(value)?),
+            Key::Past => self.past = decode(value)?,
             Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,
         }
         Some(())

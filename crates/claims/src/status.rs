@@ -58,14 +58,16 @@ impl Claims {
 
     /// What keeps this node from voting or from answering its calls. It takes no longer as tasks and calls grow.
     pub fn obstacle(&self) -> Option<Obstacle> {
-        let (repliers, recovered) = self.peers.repliers();
-        let replies_needed = self.roster.replies_needed(&self.config, (repliers - recovered).len());
+        let ((repliers, _), replies_needed) = (self.peers.repliers(), self.replies_for_unnoticed_faults());
         Some(match () {
             () if self.retired.contains(self.config.me) => return None,
             () if self.has_copy() => Obstacle::Copy,
             () if !self.roster.declares(self.config.me) => Obstacle::NotAdded,
             () if self.teammates().len() + 1 < self.roster.majority() => Obstacle::NoMajority,
             () if !self.recovered && self.teammates().len() < replies_needed => Obstacle::NoRecovery,
+            () if !self.recovered && (replies_needed..self.replies_needed()).contains(&repliers.len()) => {
+                Obstacle::LostDisks(self.roster.voters - NodeSet::of(self.config.me) - repliers)
+            }
             () if !self.recovered => Obstacle::Silence(self.teammates() - repliers),
             () => {
                 let job = self.calls.jobs.values().find_map(|queue| queue.front());
@@ -118,7 +120,7 @@ impl Claims {
         let (repliers, recovered) = self.peers.repliers();
         let recovering = (repliers - recovered).len();
         if !self.recovered {
-            let (replies, needed) = (repliers.len(), self.roster.replies_needed(&self.config, recovering));
+            let (replies, needed) = (repliers.len(), self.replies_needed());
             reason += &format!(
                 "; this node cannot vote until {needed} teammates answer its restart, and {replies} have"
             );

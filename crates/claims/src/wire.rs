@@ -41,17 +41,23 @@ pub struct Recovery {
     pub is_done: bool,
     /// The `disk_faults` of its team file. Versions up to 0.4.0 did not say, and met only nodes that had the same.
     pub disk_faults: Option<u8>,
+    /// The sender knows that its disk has lost some of its past.
+    pub has_lost_disk: bool,
 }
 
 impl From<u8> for Recovery {
     fn from(byte: u8) -> Self {
-        Self { is_done: byte & 1 == 1, disk_faults: (byte >> 1).checked_sub(1) }
+        Self {
+            is_done: byte & 1 == 1,
+            disk_faults: (byte >> 1 & 63).checked_sub(1),
+            has_lost_disk: byte >> 7 == 1,
+        }
     }
 }
 
 impl From<Recovery> for u8 {
-    fn from(Recovery { is_done, disk_faults }: Recovery) -> Self {
-        disk_faults.map_or(0, |faults| faults + 1) << 1 | u8::from(is_done)
+    fn from(Recovery { is_done, disk_faults, has_lost_disk }: Recovery) -> Self {
+        u8::from(has_lost_disk) << 7 | disk_faults.map_or(0, |faults| faults + 1) << 1 | u8::from(is_done)
     }
 }
 

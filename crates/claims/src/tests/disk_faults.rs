@@ -5,7 +5,7 @@ use rille_types::{NodeId, NodeSet};
 use super::scripts::{A, B, C, D, call, call_within, claim, group};
 use super::team_changes::{add, assert_impossible, survive};
 use super::world::{Disk, World};
-use crate::{Outcome, Request};
+use crate::{Claims, DiskState, Obstacle, Outcome, Request};
 
 /// The last voter is granted a task. As many `disks` as the team shows that it survives are then put in, and their nodes
 /// meet only each other, and then also a node that was away.
@@ -84,4 +84,43 @@ fn team_files_may_differ_above_the_number_that_a_change_has_set() {
     world.boot(D);
     assert_eq!(call(world, D, claim()), Outcome::Granted { fence: 1 });
     assert!(world.claims(D).recovered() && world.claims(D).at_odds().is_empty());
+}
+
+/// The first majority grants a task to its last node. All its others lose their disks, notice that, and restart once more.
+fn lose_all_but_the_holder(size: usize, faults: usize) -> (World, NodeId) {
+    let mut world = World::settled(size, faults, None);
+    let (holder, lost) = (NodeId(size as u8 / 2), NodeSet::all(size / 2));
+    let granted = call_within(&mut world, lost | group([holder]), holder, claim());
+    assert_eq!(granted, Some(Outcome::Granted { fence: 1 }));
+    for node in lost.iter() {
+        world.swap_disk(node, Disk::default().showing(DiskState::Behind));
+        world.boot(node);
+        world.boot(node);
+    }
+    lost.iter().for_each(|node| world.lose_past(node, world.team()));
+    (world, holder)
+}
+
+#[test]
+fn lost_disks_that_are_noticed_give_no_second_grant_however_many_they_are() {
+    for (size, faults) in [(3, 0), (4, 1), (5, 1), (8, 2), (8, 0)] {
+        let (mut world, holder) = lose_all_but_the_holder(size, faults);
+        let (rest, last) = (world.team() - group([holder]), NodeId(size as u8 - 1));
+        assert_eq!(call_within(&mut world, rest, last, claim()), None, "{size} nodes");
+        assert_eq!(world.claims(A).obstacle(), Some(Obstacle::LostDisks(group([holder]))));
+        world.settle_all(false);
+        assert_eq!(world.answers[last.index()], Some(Outcome::Refused { holder }));
+        // Having recovered, they need no more teammates than before.
+        rest.iter().for_each(|node| world.boot(node));
+        assert_eq!(call_within(&mut world, rest, A, claim()), Some(Outcome::Refused { holder }));
+    }
+}
+
+#[test]
+fn an_operator_can_have_a_team_go_on_that_has_lost_too_many_disks() {
+    let (mut world, dead) = lose_all_but_the_holder(3, 0);
+    assert_eq!(call_within(&mut world, group([A, C]), C, Request::Retire(dead)), None);
+    assert!(world.tell(A, Claims::overlook_lost_disks));
+    world.settle(group([A, C]));
+    assert_eq!(world.answers[C.index()], Some(Outcome::Done));
 }

@@ -5,7 +5,7 @@ use rand_pcg::Pcg64;
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::world::{Disk, World};
-use crate::{Claims, Config, Obstacle, Outcome, Output, Request, Revocation, TaskState, TaskView};
+use crate::{Claims, Config, DiskState, Obstacle, Outcome, Output, Request, Revocation, TaskState, TaskView};
 
 pub const A: NodeId = NodeId(0);
 pub const B: NodeId = NodeId(1);
@@ -342,7 +342,8 @@ fn messages_and_saved_state_of_earlier_versions_are_read() {
         (vec![1, 3, 0], [&[1][..], &boot, &[4, 1, 1, 0]].concat()),
         (vec![1, 4, 2], vec![1, 0b11]),
     ];
-    let config = Config { me: B, boot: BootId::from_u64(8), founders: 3, disk_faults: 1 };
+    let config =
+        Config { me: B, boot: BootId::from_u64(8), founders: 3, disk_faults: 1, disk: DiskState::Used };
     let mut claims = Claims::new(config, saved.iter().map(|(key, value)| (&key[..], &value[..])), Time::ZERO);
     assert_eq!((claims.tasks()[0].state, claims.retired()), (TaskState::Held(A), group([C])));
     // Node 0's next message: it has completed the task.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::oracle::{Oracle, Verdict};
-use crate::{Claims, Config, Outcome, Output, Request, Roster};
+use crate::{Claims, Config, DiskState, Outcome, Output, Request, Roster};
 
 /// Ways to get recovery or a change of the team wrong, which the checks must catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,6 +38,14 @@ pub struct Disk {
     pub saved: BTreeMap<Vec<u8>, Vec<u8>>,
     /// How much of each stream the node has taken or written.
     cursors: BTreeMap<StreamId, usize>,
+    /// What the next boot finds out about it, if anything.
+    sign: Option<DiskState>,
+}
+
+impl Disk {
+    pub fn showing(self, sign: DiskState) -> Self {
+        Self { sign: Some(sign), ..self }
+    }
 }
 
 #[derive(Clone, Default, Hash)]
@@ -87,6 +95,7 @@ impl World {
                 boot: BootId::from_u64(0),
                 founders: size,
                 disk_faults,
+                disk: DiskState::Used,
             }),
             least_faults: disk_faults,
             mistake,
@@ -129,6 +138,13 @@ impl World {
         self.machine(node).claims.is_some()
     }
 
+    /// An operator's word to a running node.
+    pub fn tell(&mut self, node: NodeId, word: fn(&mut Claims) -> bool) -> bool {
+        let answer = word(self.machine_mut(node).claims.as_mut().expect("the node is up"));
+        self.run(node);
+        answer
+    }
+
     /// The number of broadcasts so far, and their bytes.
     pub fn air(&self) -> (usize, usize) {
         let messages = self.streams.values().flatten();
@@ -150,7 +166,8 @@ impl World {
         let machine = self.machine_mut(node);
         machine.boots += 1;
         machine.clock = Time::ZERO;
-        let config = Config { me: node, boot: boot_id((node, machine.boots)), founders, disk_faults };
+        let disk = machine.disk.sign.take().unwrap_or(DiskState::Used);
+        let config = Config { me: node, boot: boot_id((node, machine.boots)), founders, disk_faults, disk };
         let saved = machine.disk.saved.iter().map(|(key, value)| (&key[..], &value[..]));
         let mut claims = Claims::new(config, saved, machine.clock);
         claims.mistake = mistake;

@@ -6,7 +6,7 @@ mod watch;
 use std::time::Duration;
 
 use rille_claims::{
-    Claims, Config, Newcomer, Outcome, Output, Pending, Request, Roster, TaskState, TaskView,
+    Claims, Config, DiskState, Newcomer, Outcome, Output, Pending, Request, Roster, TaskState, TaskView,
 };
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
@@ -15,7 +15,7 @@ use self::watch::Watch;
 use super::Node;
 use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
-use crate::store::{Section, Store};
+use crate::store::{Section, Stage, Store};
 use crate::subscription::{Floors, RunCursor, cursors};
 use crate::tempo::Class;
 use crate::{CallId, Deferred, Notice, Refusal, Token};
@@ -37,6 +37,10 @@ impl ClaimsHost {
             boot: store.boot,
             founders: team.founders().len(),
             disk_faults: team.disk_faults,
+            disk: match store.first_stage() {
+                Some(Stage::Behind) => DiskState::Behind,
+                _ => DiskState::Used,
+            },
         };
         if store.opened_damaged() {
             // Some of the state may be missing, though the cursor has passed the messages that made it.

@@ -42,11 +42,14 @@ impl Node {
         Ok(rille_log::mark_restored(&*disk)?)
     }
 
-    /// Sends `latest` writes and answers reads, without waiting any longer for a teammate that is not behind. Returns
-    /// whether the node was waiting for one.
+    /// Sends `latest` writes, answers reads and votes, without waiting any longer for teammates that are not behind.
+    /// Returns whether the node was waiting for one.
     pub fn resume(&mut self, now: Time) -> bool {
-        let was_waiting = self.store.release_hold() | self.bulk.level.stop_catching_up(&mut self.store);
+        let was_waiting = self.store.release_hold()
+            | self.bulk.level.stop_catching_up(&mut self.store)
+            | self.claims.machine.overlook_lost_disks();
         self.follow_store(now);
+        self.step_claims(now);
         was_waiting
     }
 

@@ -163,6 +163,11 @@ impl Store {
         }
     }
 
+    /// What opening has shown of the disk, until the boot's hold begins.
+    pub fn first_stage(&self) -> Option<Stage> {
+        self.first_stage
+    }
+
     pub fn hold_stage(&self) -> Option<Stage> {
         self.hold.as_ref().map(|hold| hold.stage)
     }

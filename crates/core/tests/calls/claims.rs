@@ -112,3 +112,19 @@ fn a_newcomer_gets_the_claims_from_snapshots_and_all_that_was_written_since_it_w
     );
     assert!(team.nodes[3].status(team.now).voting);
 }
+
+#[test]
+fn an_emptied_node_waits_for_the_holder_although_the_team_is_set_to_survive_no_fault() {
+    let mut team = Script::new(3, None);
+    team.team.disk_faults = 0;
+    (0..3).for_each(|node| team.restart(node));
+    team.run(3);
+    team.group(&[0, 2]);
+    assert_eq!(answer(&mut team, 2, Request::Claim("site".into())), Some(Outcome::Granted { fence: 1 }));
+    team.group(&[0, 1]);
+    team.replace_disk(0, SimDisk::new(9));
+    assert_eq!(answer(&mut team, 1, Request::Claim("site".into())), None);
+    assert!(problems(&team, 0).contains(r#"more of ["n2"] have answered"#));
+    assert!(team.nodes[0].resume(team.now));
+    assert_eq!(answer(&mut team, 1, Request::Claim("other".into())), Some(Outcome::Granted { fence: 1 }));
+}

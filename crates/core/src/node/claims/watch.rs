@@ -83,6 +83,12 @@ impl Node {
             Some(Obstacle::NoRecovery) => "Claims cannot be granted: too few nodes are left for this one to vote again \
                                            after its restart. Lower `disk_faults` in every team file."
                 .into(),
+            Some(Obstacle::LostDisks(nodes)) => format!(
+                "More disks have been lost at once than `disk_faults` allows, so this node votes on claims only when more \
+                 of {:?} have answered it. If they are gone for good, run `rille resume`: their tasks may then be granted \
+                 again.",
+                names(nodes)
+            ),
             Some(Obstacle::Silence(_)) | None => {
                 let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
                 let names = names(missing);

@@ -1,0 +1,95 @@
+//! When a boot may vote, given what its disk is known to have been through.
+//!
+//! `disk_faults` bounds the faults that nobody notices. Those that nodes know of are counted, however many they are.
+
+use serde::{Deserialize, Serialize};
+
+use crate::saved::Key;
+#[cfg(test)]
+use crate::tests::Mistake;
+use crate::{Claims, DiskState, Obstacle};
+
+/// What is known of a disk until its node has recovered. It outlasts restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Past {
+    /// The disk looks intact.
+    #[default]
+    Whole,
+    /// It lacks some of what its node has said.
+    Lost,
+}
+
+impl Past {
+    pub fn is_lost(self) -> bool {
+        self == Self::Lost
+    }
+}
+
+impl Claims {
+    /// Takes in what the host has found out about the disk, before the boot says anything.
+    pub(crate) fn examine_disk(&mut self) {
+        if self.config.disk == DiskState::Behind {
+            self.set_past(Past::Lost);
+        }
+    }
+
+    /// Has a node that has lost its disk count on `disk_faults` alone. Returns whether it was waiting for more teammates.
+    pub fn overlook_lost_disks(&mut self) -> bool {
+        let was_waiting = matches!(self.obstacle(), Some(Obstacle::LostDisks(_)));
+        if was_waiting {
+            self.set_past(Past::Whole);
+            self.woken = true;
+        }
+        was_waiting
+    }
+
+    fn set_past(&mut self, past: Past) {
+        self.past = past;
+        self.outputs.push_back(if past == Past::Whole { Key::Past.remove() } else { Key::Past.save(&past) });
+    }
+
+    /// Forgets the disk's past once the boot has recovered. What it has learned must have been saved first.
+    pub(crate) fn end_recovery(&mut self) {
+        if self.recovered_while_open && self.past != Past::Whole {
+            self.set_past(Past::Whole);
+        }
+    }
+
+    pub(crate) fn advance_recovery(&mut self) {
+        if !self.may_vote() {
+            self.recovered = false;
+        } else if !self.recovered && self.has_enough_replies() {
+            self.recovered = true;
+            self.tasks.resume_voting(|ballot| self.peers.abandoned(ballot));
+            self.calls.stir_all();
+        }
+        self.recovered_while_open |= self.recovered && self.successor().is_none();
+    }
+
+    fn has_enough_replies(&self) -> bool {
+        let (repliers, _) = self.peers.repliers();
+        #[cfg(test)]
+        match self.mistake {
+            Some(Mistake::TrustDisk) if self.peers.own_boots() > 1 => return true,
+            Some(Mistake::BareMajority) => return repliers.len() + 1 >= self.roster.majority(),
+            _ => {}
+        }
+        repliers.len() >= self.replies_needed()
+    }
+
+    /// How many teammates must answer this boot, going by those that have.
+    pub(crate) fn replies_needed(&self) -> usize {
+        self.replies_for_unnoticed_faults().max(self.replies_for_lost_disks())
+    }
+
+    pub(crate) fn replies_for_unnoticed_faults(&self) -> usize {
+        let (repliers, recovered) = self.peers.repliers();
+        self.roster.replies_needed(&self.config, (repliers - recovered).len())
+    }
+
+    /// A node that has lost its disk needs teammates that have not, enough to meet every majority. Or it needs them all.
+    fn replies_for_lost_disks(&self) -> usize {
+        let (voters, lost) = (self.roster.voters.len(), self.peers.lost_repliers().len() + 1);
+        if self.past.is_lost() { (voters - self.roster.majority() + lost).min(voters - 1) } else { 0 }
+    }
+}
