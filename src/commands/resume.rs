@@ -9,7 +9,7 @@ use super::client::{Output, Printable, Target};
 /// Have a node with an empty or old disk go on, without waiting for a teammate whose disk is sound
 ///
 /// It then sends its `latest` writes and answers reads. Those reads may be out of date, and older values that only absent
-/// teammates have may beat those writes.
+/// teammates have may beat those writes. Where status asks for this command, it also lets the node vote or claim.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

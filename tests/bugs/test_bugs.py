@@ -32,6 +32,7 @@ VARIANTS = [
     "bridge-keeps-superseded-beside-viewer --left",
     "bridge-stale-after-own-pause --long",
     "export-mcap-out-of-order --clock",
+    "known-10-double-grant-to-copies --disks",
 ]
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")

@@ -26,6 +26,8 @@ pub enum DiskState {
     Used,
     /// It has been emptied, damaged or restored since the last boot.
     Behind,
+    /// It has been set up for a node that has never run, and this is its first boot.
+    New,
 }
 
 /// What an application asks for.
@@ -145,6 +147,8 @@ pub struct Pending {
 pub enum Obstacle {
     /// Another robot runs a copy of this node.
     Copy,
+    /// This node's first log has been used before, perhaps by a robot that is still running.
+    UsedBefore,
     /// The team has yet to add this node, as far as it knows.
     NotAdded,
     /// The voters that are not retired are no majority.

@@ -93,6 +93,9 @@ impl Claims {
             return;
         }
         self.propose_roster();
+        if self.may_be_copy() {
+            return self.run_jobs(ROSTER);
+        }
         self.start_inventories();
         for task in take(&mut self.calls.stirred) {
             self.run_jobs(&task);

@@ -18,7 +18,11 @@ impl Claims {
             self.enter(roster.clone());
         }
         let was_current = self.peers.current(from).is_some();
+        let own_boots = self.peers.own_boots();
         let linked = self.peers.follow(from, boot, &message);
+        if self.peers.own_boots() > own_boots {
+            self.note_foreign_boot();
+        }
         if linked && !was_current {
             self.calls.stir_all(); // Votes that were in doubt may count again.
         }

@@ -1,6 +1,9 @@
 //! When a boot may vote, given what its disk is known to have been through.
 //!
 //! `disk_faults` bounds the faults that nobody notices. Those that nodes know of are counted, however many they are.
+//!
+//! A first log says that its node has no past. If the team knows of one all the same, the directory has been handed out
+//! twice, and the robot with the other copy may be working on this node's tasks.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +12,7 @@ use crate::saved::Key;
 use crate::tests::Mistake;
 use crate::{Claims, DiskState, Obstacle};
 
-/// What is known of a disk until its node has recovered. It outlasts restarts.
+/// What is known of a disk. It outlasts restarts, and ends when its node has recovered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Past {
     /// The disk looks intact.
@@ -17,20 +20,48 @@ pub enum Past {
     Whole,
     /// It lacks some of what its node has said.
     Lost,
+    /// It is the first log of its node, as far as it has heard.
+    First,
+    /// It was made as that, and another log has run in its name. Only an operator ends this.
+    SecondFirst,
 }
 
 impl Past {
     pub fn is_lost(self) -> bool {
-        self == Self::Lost
+        matches!(self, Self::Lost | Self::SecondFirst)
     }
 }
 
 impl Claims {
     /// Takes in what the host has found out about the disk, before the boot says anything.
     pub(crate) fn examine_disk(&mut self) {
-        if self.config.disk == DiskState::Behind {
-            self.set_past(Past::Lost);
+        match (self.config.disk, self.past) {
+            (_, Past::SecondFirst) | (DiskState::Used, _) => {}
+            (DiskState::Behind, _) => self.set_past(Past::Lost),
+            (DiskState::New, _) => self.set_past(Past::First),
         }
+    }
+
+    /// Notes that a boot of this node has been heard of which did not run on this disk.
+    pub(crate) fn note_foreign_boot(&mut self) {
+        if self.past == Past::First {
+            self.set_past(Past::SecondFirst);
+        }
+    }
+
+    /// Whether calls about tasks wait, because another robot may be taking this node's for its own.
+    pub fn may_be_copy(&self) -> bool {
+        self.past == Past::SecondFirst
+    }
+
+    /// Takes an operator's word that no other robot runs this node. Returns whether calls were waiting for that.
+    pub fn rule_out_copy(&mut self) -> bool {
+        let was_waiting = self.may_be_copy();
+        if was_waiting {
+            self.set_past(Past::Lost);
+            self.calls.stir_all();
+        }
+        was_waiting
     }
 
     /// Has a node that has lost its disk count on `disk_faults` alone. Returns whether it was waiting for more teammates.
@@ -38,19 +69,18 @@ impl Claims {
         let was_waiting = matches!(self.obstacle(), Some(Obstacle::LostDisks(_)));
         if was_waiting {
             self.set_past(Past::Whole);
-            self.woken = true;
         }
         was_waiting
     }
 
     fn set_past(&mut self, past: Past) {
-        self.past = past;
+        (self.past, self.woken) = (past, true);
         self.outputs.push_back(if past == Past::Whole { Key::Past.remove() } else { Key::Past.save(&past) });
     }
 
     /// Forgets the disk's past once the boot has recovered. What it has learned must have been saved first.
     pub(crate) fn end_recovery(&mut self) {
-        if self.recovered_while_open && self.past != Past::Whole {
+        if self.recovered_while_open && !matches!(self.past, Past::Whole | Past::SecondFirst) {
             self.set_past(Past::Whole);
         }
     }

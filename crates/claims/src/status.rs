@@ -62,6 +62,7 @@ impl Claims {
         Some(match () {
             () if self.retired.contains(self.config.me) => return None,
             () if self.has_copy() => Obstacle::Copy,
+            () if self.may_be_copy() => Obstacle::UsedBefore,
             () if !self.roster.declares(self.config.me) => Obstacle::NotAdded,
             () if self.teammates().len() + 1 < self.roster.majority() => Obstacle::NoMajority,
             () if !self.recovered && self.teammates().len() < replies_needed => Obstacle::NoRecovery,
@@ -92,6 +93,12 @@ impl Claims {
     fn explain_closure(&self) -> Option<Wait> {
         if self.has_copy() {
             return Some(("another robot runs a copy of this node".into(), NodeSet::EMPTY));
+        }
+        if self.may_be_copy() {
+            return Some((
+                "this node's first log has been used before, perhaps by another robot".into(),
+                NodeSet::EMPTY,
+            ));
         }
         if !self.roster.declares(self.config.me) {
             return Some(("this node has not heard that the team has added it".into(), self.teammates()));

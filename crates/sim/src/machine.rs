@@ -185,6 +185,10 @@ impl Machine {
             busy = true;
         }
         let has_committed = busy;
+        // No two machines run one node, and the operator says so when the node asks.
+        if process.node.may_be_copy() {
+            process.node.resume(local);
+        }
         let (me, team, may_be_full) = (self.me, &*self.team, self.storage.may_be_full(now));
         let recorder = &mut self.recorder;
         let mut cx =

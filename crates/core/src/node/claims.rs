@@ -39,6 +39,7 @@ impl ClaimsHost {
             disk_faults: team.disk_faults,
             disk: match store.first_stage() {
                 Some(Stage::Behind) => DiskState::Behind,
+                Some(Stage::NewLog) => DiskState::New,
                 _ => DiskState::Used,
             },
         };
@@ -148,6 +149,11 @@ impl Node {
     pub fn may_lack_nodes(&self) -> bool {
         let machine = &self.claims.machine;
         !machine.has_caught_up() || machine.places() > self.schema.team.nodes.len()
+    }
+
+    /// Whether calls about tasks wait for [`resume`](Self::resume), because this node's first log has been used before.
+    pub fn may_be_copy(&self) -> bool {
+        self.claims.machine.may_be_copy()
     }
 
     /// The voters, as far as this node knows.

@@ -43,11 +43,13 @@ impl Node {
     }
 
     /// Sends `latest` writes, answers reads and votes, without waiting any longer for teammates that are not behind.
-    /// Returns whether the node was waiting for one.
+    /// A node that [may be a copy](Self::may_be_copy) only takes up its tasks. Returns whether the node was waiting.
     pub fn resume(&mut self, now: Time) -> bool {
-        let was_waiting = self.store.release_hold()
-            | self.bulk.level.stop_catching_up(&mut self.store)
-            | self.claims.machine.overlook_lost_disks();
+        // Ruling out a copy must not cut catching up short.
+        let was_waiting = self.claims.machine.rule_out_copy()
+            || self.store.release_hold()
+                | self.bulk.level.stop_catching_up(&mut self.store)
+                | self.claims.machine.overlook_lost_disks();
         self.follow_store(now);
         self.step_claims(now);
         was_waiting

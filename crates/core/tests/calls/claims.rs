@@ -1,7 +1,9 @@
 //! What keeps claims from being granted, and that status says so.
 
+use std::sync::Arc;
+
 use rille_claims::{Change, Newcomer, Outcome, Request};
-use rille_core::Notice;
+use rille_core::{Node, Notice};
 use rille_log::SimDisk;
 use rille_types::NodeId;
 
@@ -127,4 +129,28 @@ fn an_emptied_node_waits_for_the_holder_although_the_team_is_set_to_survive_no_f
     assert!(problems(&team, 0).contains(r#"more of ["n2"] have answered"#));
     assert!(team.nodes[0].resume(team.now));
     assert_eq!(answer(&mut team, 1, Request::Claim("other".into())), Some(Outcome::Granted { fence: 1 }));
+}
+
+#[test]
+fn a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_the_operators_word() {
+    let mut team = Script::new(4, None);
+    let claim = || Request::Claim("site".into());
+    assert_eq!(answer(&mut team, 3, claim()), Some(Outcome::Granted { fence: 1 }));
+    let copy = SimDisk::new(9);
+    Node::format(&team.team, NodeId(3), Arc::new(copy.clone())).unwrap();
+    // The second robot is tried out alone first.
+    team.in_range[3] = false;
+    team.replace_disk(3, copy);
+    team.run(1);
+    team.in_range[3] = true;
+    for request in [claim(), Request::Mine, Request::Release("site".into())] {
+        team.restart(3);
+        assert_eq!(answer(&mut team, 3, request), None);
+        assert!(problems(&team, 3).contains("handed out twice") && team.nodes[3].status(team.now).voting);
+    }
+    team.restart(3);
+    assert!(team.nodes[3].resume(team.now));
+    team.run(1);
+    team.restart(3);
+    assert_eq!(answer(&mut team, 3, claim()), Some(Outcome::Granted { fence: 1 }));
 }

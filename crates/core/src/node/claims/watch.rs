@@ -70,6 +70,10 @@ impl Node {
             Some(Obstacle::Copy) => "Another robot runs this node too, from a copy of its directory, so this one neither \
                                      votes nor claims. Stop the other and give it a name of its own, then restart this node."
                 .into(),
+            Some(Obstacle::UsedBefore) => "This node's directory was handed out twice: its log is as `rille` made it for a \
+                                           first start, and the team has met this node before. So its calls about tasks wait. \
+                                           If no other robot runs this node, run `rille resume`."
+                .into(),
             Some(Obstacle::NotAdded) => "Claims wait until this node hears that the team has added it.".into(),
             Some(Obstacle::NoMajority) => format!(
                 "Claims cannot be granted: so many of the {voters} voters have been retired at once that the rest are \
