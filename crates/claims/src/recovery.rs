@@ -5,6 +5,7 @@
 //! A first log says that its node has no past. If the team knows of one all the same, the directory has been handed out
 //! twice, and the robot with the other copy may be working on this node's tasks.
 
+use rille_types::NodeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::saved::Key;
@@ -12,7 +13,7 @@ use crate::saved::Key;
 use crate::tests::Mistake;
 use crate::{Claims, DiskState, Obstacle};
 
-/// What is known of a disk. It outlasts restarts, and ends when its node has recovered.
+/// What is known of a disk. It outlasts restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Past {
     /// The disk looks intact.
@@ -24,6 +25,8 @@ pub enum Past {
     First,
     /// It was made as that, and another log has run in its name. Only an operator ends this.
     SecondFirst,
+    /// Version 0.3.0 has left it with retired nodes among the voters.
+    Upgraded,
 }
 
 impl Past {
@@ -36,6 +39,9 @@ impl Claims {
     /// Takes in what the host has found out about the disk, before the boot says anything.
     pub(crate) fn examine_disk(&mut self) {
         match (self.config.disk, self.past) {
+            (DiskState::Used, Past::Whole) if self.peers.has_loose_boots() && !self.retired.is_empty() => {
+                self.set_past(Past::Upgraded)
+            }
             (_, Past::SecondFirst) | (DiskState::Used, _) => {}
             (DiskState::Behind, _) => self.set_past(Past::Lost),
             (DiskState::New, _) => self.set_past(Past::First),
@@ -78,9 +84,14 @@ impl Claims {
         self.outputs.push_back(if past == Past::Whole { Key::Past.remove() } else { Key::Past.save(&past) });
     }
 
-    /// Forgets the disk's past once the boot has recovered. What it has learned must have been saved first.
+    /// Forgets the disk's past once it has ceased to matter. What the boot has learned must have been saved first.
     pub(crate) fn end_recovery(&mut self) {
-        if self.recovered_while_open && !matches!(self.past, Past::Whole | Past::SecondFirst) {
+        let has_ended = match self.past {
+            Past::Whole | Past::SecondFirst => false,
+            Past::Lost | Past::First => self.recovered_while_open,
+            Past::Upgraded => self.roster.number > 0,
+        };
+        if has_ended {
             self.set_past(Past::Whole);
         }
     }
@@ -114,7 +125,14 @@ impl Claims {
 
     pub(crate) fn replies_for_unnoticed_faults(&self) -> usize {
         let (repliers, recovered) = self.peers.repliers();
-        self.roster.replies_needed(&self.config, (repliers - recovered).len())
+        let needed = |suspects: NodeSet| self.roster.replies_needed(&self.config, suspects.len());
+        if self.past != Past::Upgraded || self.roster.number > 0 {
+            return needed(repliers - recovered);
+        }
+        // An upgrade restarts every node. If those that are left are too few for that, they recover as if each had
+        // restarted alone, unless a disk is known to be lost. They then shrink the roster.
+        let left = self.roster.voters - self.retired - NodeSet::of(self.config.me);
+        needed(repliers - recovered).min(left.len().max(needed(self.peers.lost_repliers())))
     }
 
     /// A node that has lost its disk needs teammates that have not, enough to meet every majority. Or it needs them all.

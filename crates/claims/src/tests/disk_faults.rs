@@ -1,10 +1,12 @@
 //! The number of disk faults that a team shows is one that it survives.
 
-use rille_types::{NodeId, NodeSet};
+use rille_types::{BootId, NodeId, NodeSet};
 
 use super::scripts::{A, B, C, D, call, call_within, claim, group};
 use super::team_changes::{add, assert_impossible, survive};
 use super::world::{Disk, World};
+use crate::saved::Key;
+use crate::wire::encode;
 use crate::{Claims, DiskState, Obstacle, Outcome, Request};
 
 /// The last voter is granted a task. As many `disks` as the team shows that it survives are then put in, and their nodes
@@ -123,4 +125,42 @@ fn an_operator_can_have_a_team_go_on_that_has_lost_too_many_disks() {
     assert!(world.tell(A, Claims::overlook_lost_disks));
     world.settle(group([A, C]));
     assert_eq!(world.answers[C.index()], Some(Outcome::Done));
+}
+
+/// A team whose last node is dead, and whose others are switched off with disks as 0.3.0 leaves them after retiring it.
+fn before_upgrade(size: usize) -> (World, NodeSet) {
+    let mut world = World::settled(size, 2, None);
+    assert_eq!(call(&mut world, B, claim()), Outcome::Granted { fence: 1 });
+    let (dead, living) = (NodeId(size as u8 - 1), NodeSet::all(size - 1));
+    world.crash(dead);
+    for node in living.iter() {
+        let mut disk = world.machine(node).disk.clone();
+        disk.saved.insert(encode(&Key::Retirement(dead)), encode(&living));
+        disk.saved.insert(encode(&Key::Boot(dead, BootId::from_u64(1))), encode(&()));
+        world.swap_disk(node, disk);
+    }
+    (world, living)
+}
+
+#[test]
+fn a_team_that_retired_a_node_under_version_0_3_goes_on_after_the_upgrade() {
+    for size in [4, 5] {
+        let (mut world, living) = before_upgrade(size);
+        // Each sleeps once before they meet.
+        living.iter().chain(living.iter()).for_each(|node| world.boot(node));
+        assert_eq!(call_within(&mut world, living - group([C]), A, claim()), None);
+        world.settle(living);
+        assert_eq!(world.answers[A.index()], Some(Outcome::Refused { holder: B }));
+        assert_eq!(world.roster.voters, living);
+    }
+}
+
+#[test]
+fn such_a_team_does_not_go_on_if_two_disks_are_known_to_be_old() {
+    let (mut world, living) = before_upgrade(5);
+    for node in [A, B] {
+        world.swap_disk(node, world.machine(node).disk.clone().showing(DiskState::Behind));
+    }
+    world.boot_all(living);
+    assert_eq!(call_within(&mut world, living, C, claim()), None);
 }

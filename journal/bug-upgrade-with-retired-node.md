@@ -1,0 +1,22 @@
+# Claims stopped after upgrading a team that had retired a node
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** Four of five had worked under 0.3.0, also through restarts. After all four were upgraded, no node voted again.
+
+**Cause.** 0.3.0 did not shrink the voters. The versions do not hear each other, so all four recovered at once, which takes five of five.
+Shrinking takes a recovered majority.
+
+**Fix.** A disk that 0.3.0 has left with a retirement in effect says so until the next roster. If the voters that are left are too
+few for the usual rule, such a node recovers when all of them have replied, by the rule for a node that restarts alone. Each replier
+that knows of a lost disk still counts against that.
+
+I first looked for a rule without any cost: a vote that a disk has forgotten came after the retirement which it remembers. But the
+votes of a retired node that is running do count, in 0.3.0 too, so a majority may have had it.
+
+**Cost.** For that one recovery, the team survives one unnoticed fault and not two. A double grant takes two backups of 0.3.0 that
+are put back without `rille restored`, and a grant that only they and the retired node voted for. A team that 0.4.0 has already
+stalled this way lowers `disk_faults` in its files until the roster has shrunk, as its status says.
+
+**Tests.** `a_team_that_retired_a_node_under_version_0_3_goes_on_after_the_upgrade` and
+`such_a_team_does_not_go_on_if_two_disks_are_known_to_be_old`.
