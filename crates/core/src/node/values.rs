@@ -10,7 +10,7 @@ use super::{Node, OpenError};
 use crate::Floor;
 use crate::store::record::Content;
 use crate::store::tombstone::plain_key;
-use crate::store::{self, Stage};
+use crate::store::{self, Current, Stage};
 use crate::subscription::Subscription;
 use crate::wire::RunName;
 
@@ -60,7 +60,7 @@ impl Node {
         for &no in runs {
             let kind = self.store[no].name.kind;
             if self.schema.is_tabled(kind) {
-                self.store.apply(no).iter().for_each(|value| self.write_copy(now, kind, value));
+                self.store.apply(no).into_iter().for_each(|value| self.write_copies(now, kind, &[value]));
             }
         }
         if runs.iter().any(|no| self.store.held_from(*no) < u64::MAX) {
@@ -71,14 +71,17 @@ impl Node {
     /// Writes some of the held values again in the new epoch, if the hold has come that far.
     pub(super) fn copy_held_values(&mut self, now: Time) {
         let mut bytes = 0;
-        for (value, version) in self.store.values_to_copy() {
+        for batch in self.store.values_to_copy() {
+            let size: u64 = batch.iter().map(|(value, _)| value.end - value.start).sum();
             // A copy frees its original, so it may take the last of the room.
-            if bytes < COPY_BYTES
-                && self.room_above(0) > value.end - value.start
-                && let Some(content) = self.store.fetch(value)
-            {
-                self.write_copy(now, self.store[value.run].name.kind, &Content { version, ..content });
-                bytes += value.end - value.start;
+            if bytes >= COPY_BYTES || self.room_above(0) <= size {
+                continue;
+            }
+            let copy =
+                |&(value, version): &(Current, u64)| Some(Content { version, ..self.store.fetch(value)? });
+            if let Some(copies) = batch.iter().map(copy).collect::<Option<Vec<_>>>() {
+                self.write_copies(now, self.store[batch[0].0.run].name.kind, &copies);
+                bytes += size;
             }
         }
     }

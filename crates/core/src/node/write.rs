@@ -375,12 +375,14 @@ impl Node {
         }
     }
 
-    /// Writes a record that has its version already.
-    pub(super) fn write_copy(&mut self, now: Time, kind: TypeId, content: &Content) {
-        self.store.begin_write(kind, &content.key, content.version);
+    /// Writes a batch of records that have their versions already.
+    pub(super) fn write_copies(&mut self, now: Time, kind: TypeId, records: &[Content]) {
         let mut write = Accepted::new(None, now);
-        let id = write.add(&mut self.store, kind, content, None);
-        write.receipts.push(Receipt { id, key: content.key.clone(), version: content.version });
+        for content in records {
+            self.store.begin_write(kind, &content.key, content.version);
+            let id = write.add(&mut self.store, kind, content, None);
+            write.receipts.push(Receipt { id, key: content.key.clone(), version: content.version });
+        }
         self.writer.queue.push_back(write);
         self.commits.within(now, Duration::ZERO);
     }

@@ -276,21 +276,28 @@ impl Store {
         true
     }
 
-    /// The held values that are ready to be written again, each with its new version. Ends the hold once none is left.
-    pub fn values_to_copy(&mut self) -> Vec<(Current, u64)> {
+    /// The held values that are ready to be written again, each with its new version. One that has followed a held
+    /// deletion comes in a batch with that. Ends the hold once none is left.
+    pub fn values_to_copy(&mut self) -> Vec<Vec<(Current, u64)>> {
         let Some(Stage::Copying(start)) = self.hold_stage() else { return Vec::new() };
+        let is_due = |value: &Current| {
+            value.version < start && value.start >= self.held_from(value.run) && self.is_intact(*value)
+        };
         let (mut ready, mut is_done) = (Vec::new(), !self.versions.has_pending_below(start));
         for kind in self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)) {
             is_done &= !self.has_unentered_held(kind);
             for (key, value) in self.values_of(kind, self.me) {
-                let is_held = value.version < start && value.start >= self.held_from(value.run);
-                // A copy of a tombstone could delete the later write.
+                // Alone, a copy of a tombstone would delete the later write.
                 let is_replaced =
                     || deleted_key(key).is_some_and(|key| self.current(kind, key, self.me).is_some());
-                if is_held && self.is_intact(value) && !is_replaced() {
+                if is_due(&value) && !is_replaced() {
                     is_done = false;
                     if !self.versions.is_pending(kind, key) {
-                        ready.push((value, moved_to_epoch(value.version, start)));
+                        let version = moved_to_epoch(value.version, start);
+                        let tombstone = self.current(kind, &tombstone_key(key), self.me).filter(is_due);
+                        let deletion =
+                            tombstone.map(|it| (it, moved_to_epoch(it.version, start).min(version)));
+                        ready.push(deletion.into_iter().chain([(value, version)]).collect::<Vec<_>>());
                     }
                 }
             }
@@ -299,7 +306,7 @@ impl Store {
             self.shelve_left_out_writes(start);
             self.set_stage(Stage::Ending);
         }
-        ready.sort_unstable_by_key(|(_, version)| *version);
+        ready.sort_unstable_by_key(|batch| batch.last().map(|(_, version)| *version));
         ready
     }
 

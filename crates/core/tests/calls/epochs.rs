@@ -146,6 +146,25 @@ fn marking_a_node_as_restored_keeps_the_writes_of_its_hold() {
 }
 
 #[test]
+fn a_held_deletion_removes_teammates_values_although_its_node_has_written_the_key_again() {
+    let (mut team, backup) = met(2);
+    strike(&mut team, Fault::Emptied, &backup);
+    team.run(7);
+    put(&mut team, 1, 0, "stale");
+    team.run(2);
+    team.in_range[0] = false;
+    strike(&mut team, Fault::Emptied, &backup);
+    team.nodes[0].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+    put(&mut team, 0, 0, "fresh");
+    assert_ends_with(&mut team, "fresh");
+    for node in &mut team.nodes {
+        let values =
+            node.read(team.now, &Read { each_origin: true, ..read_key(LATEST, Vec::new()) }).unwrap();
+        assert_eq!(values.records.len(), 1, "{values:?}");
+    }
+}
+
+#[test]
 fn a_write_that_format_1_took_while_catching_up_beats_the_lost_past() {
     for is_entered in [false, true] {
         let (mut team, backup) = met(2);
