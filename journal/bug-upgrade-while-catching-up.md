@@ -10,7 +10,7 @@ mechanism lifted the write.
 
 **Fix.** The upgrade puts into the hold the disk's own writes that came after it knew of its loss, by 0.3.0's entry `D`.
 
-**Cost.** A write that a teammate had acknowledged under 0.3.0 is left as it is, because lifting it could beat a reply to it.
-So one that was acknowledged, and not yet raised at the moment of the upgrade, can still lose with a wrong clock.
+**Cost.** A write that a teammate had acknowledged under 0.3.0 is not held, because a new epoch could beat a reply to it.
+[It is raised later](bug-upgrade-after-catching-up-loses-later-write.md) if need be.
 
 **Test.** `a_write_that_format_1_took_while_catching_up_beats_the_lost_past`.

@@ -103,7 +103,6 @@ impl Store {
                 if matches!(self.hold_stage(), Some(Stage::Copying(_))) {
                     self.set_stage(Stage::Behind);
                 }
-                self.begin_fresh_writes();
                 self.fall_behind();
             }
             Some(stage) if self.hold.is_none() => self.begin_hold(stage),

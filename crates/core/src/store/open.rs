@@ -95,6 +95,9 @@ impl Store {
             () => Stage::Start,
         });
         store.upgrade(stored_format.unwrap_or(table::FORMAT));
+        if blank || damaged || restored {
+            store.begin_fresh_writes();
+        }
         store.load_values();
         store.load_pins();
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));

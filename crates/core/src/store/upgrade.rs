@@ -40,15 +40,16 @@ impl Store {
         }
         let met = self.runs().fold(NodeSet::EMPTY, |met, (_, run)| met | NodeSet::of(run.name.origin));
         self.versions.learn(Standing { epoch: 0, met });
-        if let Some(version) = table::load(&self.log, &[FIRST_LOSS]).filter(|_| self.is_behind()) {
-            self.hold_writes_above(version);
+        if let Some(version) = table::load(&self.log, &[FIRST_LOSS]) {
+            self.protect_writes_above(version);
         }
         RETIRED_TAGS.into_iter().for_each(|tag| table::delete_tagged(&mut self.log, tag));
     }
 
-    /// Format 1 has no holds: a write made while catching up rose once the lost past came back. So those that no teammate
-    /// has acknowledged are held now.
-    fn hold_writes_above(&mut self, version: u64) {
+    /// In format 1, a write made after a fault rose once the lost past came back. So such writes are fresh ones now. While
+    /// the node is still catching up, those that no teammate has acknowledged are held too.
+    fn protect_writes_above(&mut self, version: u64) {
+        self.begin_fresh_writes();
         let heads = self
             .schema
             .ids()
@@ -57,17 +58,22 @@ impl Store {
         for head in heads.collect::<Vec<_>>() {
             let values = self.values_of(self[head].name.kind, self.me).map(|(_, value)| value);
             let is_due = |value: &Current| {
-                value.version > version
-                    && value.end > self.acked_by_any(value.run)
-                    && self.precedes((value.run, value.end), (head, u64::MAX))
+                value.version > version && self.precedes((value.run, value.end), (head, u64::MAX))
             };
-            let mut starts: Vec<_> = values.filter(is_due).map(|value| (value.run, value.start)).collect();
+            let mut writes: Vec<_> =
+                values.filter(is_due).map(|value| (value.run, value.start, value.end)).collect();
             // The last writes may have yet to be entered.
             let has_more = self[head].applied < self[head].top() && !self.opened_damaged();
-            starts.extend(has_more.then_some((head, self[head].applied)));
-            for (no, start) in starts {
-                // A run that teammates have made longer has the lost past at its end.
-                if self.log.get(&table::key(table::HEARD_END, &no.to_be_bytes())).is_none() {
+            writes.extend(has_more.then_some((head, self[head].applied, u64::MAX)));
+            // A run that teammates have made longer has the lost past at its end.
+            writes
+                .retain(|(no, ..)| self.log.get(&table::key(table::HEARD_END, &no.to_be_bytes())).is_none());
+            let starts = writes.iter().map(|&(no, start, _)| (no, start));
+            if let Some((no, start)) = starts.reduce(|a, b| if self.precedes(a, b) { a } else { b }) {
+                self.note_fresh_write(no, start);
+            }
+            for (no, start, end) in writes {
+                if self.is_behind() && end > self.acked_by_any(no) {
                     self.hold_earlier_writes(no, start, Stage::Behind);
                 }
             }

@@ -164,6 +164,27 @@ fn a_held_deletion_removes_teammates_values_although_its_node_has_written_the_ke
     }
 }
 
+/// Restarts node 0 as from an emptied disk of format 1, which has no hold and notes the highest version from before the loss.
+fn turn_into_format_1(team: &mut Script) {
+    let disk = team.disks[0].snapshot();
+    let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
+    let identity = [&[1], &log.get(b"I").unwrap()[1..]].concat();
+    log.put(b"I", &identity);
+    log.put(b"D", &[0]);
+    [&b"h"[..], b"b", b"e", b"f", &[b'f', LATEST.0]].into_iter().for_each(|key| log.delete(key));
+    let outcome = log.begin_commit(0).run();
+    log.finish_commit(outcome).unwrap();
+    team.replace_disk(0, disk);
+}
+
+#[test]
+fn a_write_that_format_1_has_replicated_after_a_fault_beats_the_lost_past() {
+    let mut team = write_in_a_used_epoch(Fault::Emptied);
+    team.run(40);
+    turn_into_format_1(&mut team);
+    assert_ends_with(&mut team, "new");
+}
+
 #[test]
 fn a_write_that_format_1_took_while_catching_up_beats_the_lost_past() {
     for is_entered in [false, true] {
@@ -174,16 +195,7 @@ fn a_write_that_format_1_took_while_catching_up_beats_the_lost_past() {
         strike(&mut team, Fault::Emptied, &backup);
         put(&mut team, 0, 0, "new");
         team.run(if is_entered { 10 } else { 0 });
-        // That format has no hold, and notes the highest version from before the loss.
-        let disk = team.disks[0].snapshot();
-        let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
-        let identity = [&[1], &log.get(b"I").unwrap()[1..]].concat();
-        log.put(b"I", &identity);
-        log.put(b"D", &[0]);
-        [b"h", b"b", b"e"].into_iter().for_each(|key| log.delete(key));
-        let outcome = log.begin_commit(0).run();
-        log.finish_commit(outcome).unwrap();
-        team.replace_disk(0, disk);
+        turn_into_format_1(&mut team);
         assert_ends_with(&mut team, "new");
     }
 }

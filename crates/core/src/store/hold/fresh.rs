@@ -13,7 +13,7 @@ use crate::wire::{Ancestry, RunName};
 
 impl Store {
     /// Notes a fault that this disk has noticed. What it has from before may have been replaced since.
-    pub(super) fn begin_fresh_writes(&mut self) {
+    pub(in crate::store) fn begin_fresh_writes(&mut self) {
         table::delete_tagged(&mut self.log, table::FRESH);
         self.log.put(&[table::FRESH], &[]);
     }
