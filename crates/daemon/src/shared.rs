@@ -180,7 +180,10 @@ impl Shared {
     }
 
     pub fn status(&self) -> Result<Status, Down> {
-        let status = self.with_boot(|boot, now| boot.node.status(now))?;
+        let status = self.with_boot(|boot, now| {
+            boot.node.measure_missing();
+            boot.node.status(now)
+        })?;
         Ok(Status { problems: self.with_link_problems(status.problems), ..status })
     }
 

@@ -15,6 +15,13 @@ const SLOW_CAPACITY: f64 = 0.6;
 const SILENCE: Duration = Duration::from_secs(5);
 
 impl Node {
+    /// Has [`status`](Self::status) count the rest of each record that a silent teammate has begun to send. Blocks on the disk.
+    pub fn measure_missing(&mut self) {
+        for node in (self.store.teammates() - self.links.heard).iter() {
+            self.store.measure_last_records(node);
+        }
+    }
+
     /// A snapshot of links, debts and problems.
     pub fn status(&self, now: Time) -> Status {
         let owed = self.bulk.owed(&self.store);

@@ -30,6 +30,7 @@ mod intake;
 mod invariants;
 mod left_out;
 mod living;
+mod missing;
 mod open;
 mod pages;
 pub mod payload;
@@ -129,6 +130,7 @@ pub struct Store {
     hold: Option<Hold>,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,
+    last_records: missing::LastRecords,
     wounds: Wounds,
     chains: chains::Chains,
     pins: pins::Pins,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rille_log::{Log, RunNo};
-use rille_types::{BootId, NodeId, NodeSet, Policy};
+use rille_types::{BootId, NodeId, NodeSet};
 
 use super::{Store, table};
 
@@ -56,13 +56,6 @@ impl Store {
         let team = &self.schema.team;
         let later = team.everyone() - NodeSet::all(team.founders().len().max(self.me.index() + 1));
         !self.pledges.is_outgrown && others.covers(later)
-    }
-
-    /// The bytes of a node's `all` records that are known to exist and are not here.
-    pub fn missing_of(&self, origin: NodeId) -> u64 {
-        let is_record = |kind| kind != self.schema.claims && self.schema[kind].policy == Policy::All;
-        let runs = self.bulk_runs().filter(|(_, run)| run.name.origin == origin && is_record(run.name.kind));
-        runs.map(|(_, run)| run.done.gaps(&(0..run.end)).map(|gap| gap.end - gap.start).sum::<u64>()).sum()
     }
 
     /// The boot in which this disk began to inquire. As far as it knows, no other disk has run since.

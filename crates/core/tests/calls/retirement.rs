@@ -278,3 +278,24 @@ fn a_retired_node_that_sends_in_vain_keeps_no_teammate_from_sending() {
         assert_eq!(team.history(node, ALL).first(), Some(&Some(vec![0xa5; 3000])), "round {round}");
     }
 }
+
+#[test]
+fn a_record_that_has_begun_to_arrive_counts_as_missing_after_a_sleep() {
+    let mut team = Script::new(2, None);
+    let missing = |team: &mut Script| {
+        team.nodes[0].measure_missing();
+        team.nodes[0].status(team.now).peers[0].missing
+    };
+    team.run(2);
+    team.write(1, ALL, "", &[1; 1_000_000]);
+    step_until(&mut team, |team| team.nodes[0].counters().bulk_useful > 300_000);
+    for is_whole in [false, true] {
+        team.in_range[1] = false;
+        team.run(5);
+        team.restart(0);
+        assert_eq!(missing(&mut team) > 500_000, !is_whole);
+        assert_eq!(missing(&mut team) == 0, is_whole);
+        team.in_range[1] = true;
+        team.run(5);
+    }
+}
