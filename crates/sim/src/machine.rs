@@ -214,7 +214,9 @@ impl Machine {
             }
             busy = true;
         }
-        if has_committed && let Some(newcomers) = process.node.outgrown_by() {
+        if (has_committed || process.commit.is_none())
+            && let Some(newcomers) = process.node.outgrown_by()
+        {
             let nodes =
                 self.team.founders().iter().chain(newcomers.iter().map(|node| &node.name)).cloned().collect();
             self.team = Arc::new(Team { nodes, newcomers: newcomers.len(), ..(*self.team).clone() });

@@ -134,21 +134,26 @@ impl Node {
             }
         }
         self.store.retired = self.retired();
-        self.store.set_outgrown(self.claims.machine.places() > self.schema.team.nodes.len());
+        self.store.set_outgrown(self.knows_of_growth());
     }
 
-    /// The roster's newcomers, if they are more than the team that this node was opened with has.
+    /// The team's newcomers, if they are more than the team that this node was opened with has.
     ///
     /// The driver should then finish the commits, and open the node again with all of them. Until it does, the node
     /// ignores the new ones.
     pub fn outgrown_by(&self) -> Option<&[Newcomer]> {
-        (self.roster().size > self.schema.team.nodes.len()).then_some(&self.roster().newcomers)
+        let chosen =
+            (self.roster().size > self.schema.team.nodes.len()).then_some(&self.roster().newcomers[..]);
+        chosen.or(self.introductions.heard.as_deref())
+    }
+
+    fn knows_of_growth(&self) -> bool {
+        self.claims.machine.places() > self.schema.team.nodes.len() || self.introductions.heard.is_some()
     }
 
     /// Whether the team may have added nodes that this boot does not know.
     pub fn may_lack_nodes(&self) -> bool {
-        let machine = &self.claims.machine;
-        !machine.has_caught_up() || machine.places() > self.schema.team.nodes.len()
+        !self.claims.machine.has_caught_up() || self.knows_of_growth()
     }
 
     /// Whether calls about tasks wait for [`resume`](Self::resume), because this node's first log has been used before.

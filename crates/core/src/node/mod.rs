@@ -3,6 +3,7 @@
 mod admission;
 mod claims;
 mod commit;
+mod introductions;
 mod invariants;
 mod pace;
 mod pieces;
@@ -103,6 +104,7 @@ pub struct Node {
     urgent: Urgent,
     bulk: Bulk,
     claims: ClaimsHost,
+    introductions: introductions::Introductions,
     admission: Admission,
     writer: Writer,
     pace: Pace,
@@ -146,6 +148,7 @@ impl Node {
             urgent: Urgent::new(&store, tempo.clone(), now),
             bulk: Bulk::new(&store, tempo.clone(), &audiences),
             claims: ClaimsHost::new(&mut store, now),
+            introductions: Default::default(),
             admission: Admission::new(&schema.types, now),
             writer: Writer::new(&store),
             pace: Pace::new(&store, now),

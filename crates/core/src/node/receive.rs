@@ -30,10 +30,7 @@ impl Node {
     /// `arrived` is never before the true arrival, nor after `now`. It may be before the `now` of earlier calls.
     pub fn handle_queued_frame(&mut self, now: Time, arrived: Time, frame: &[u8]) -> Option<Sender> {
         let mut body = std::mem::take(&mut self.scratch);
-        let envelope = self
-            .sealer
-            .open(frame, &mut body)
-            .filter(|envelope| envelope.sender.index() < self.schema.team.nodes.len());
+        let envelope = self.sealer.open(frame, &mut body);
         let sender = match envelope.and_then(|envelope| Some((envelope, wire::parse(&body)?))) {
             Some((envelope, (_, items))) if envelope.sender == self.store.me => {
                 if envelope.boot != self.store.boot {
@@ -42,6 +39,10 @@ impl Node {
                         self.hear_copy(now);
                     }
                 }
+                None
+            }
+            Some((envelope, (_, items))) if envelope.sender.index() >= self.schema.team.nodes.len() => {
+                self.hear_unlisted(now, &items);
                 None
             }
             Some((envelope, (preamble, items))) => {
@@ -108,7 +109,7 @@ impl Node {
         for item in items {
             match item {
                 Item::Feedback(Feedback::More) => self.make_way(now),
-                Item::Feedback(_) | Item::Schedule(_) => {}
+                Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) => {}
                 Item::Full { mission_critical: true } => full = Some(Class::MissionCritical),
                 Item::Full { .. } => full = Some(Class::Key),
                 _ => self.take_item(now, envelope, item),

@@ -176,7 +176,9 @@ impl Node {
 
     fn own_problems(&self, now: Time) -> impl Iterator<Item = String> {
         let (counters, radio) = (&self.counters, self.schema.team.radio);
+        let unlisted = self.unlisted_problem(now);
         let silent = now - self.links.born > SILENCE
+            && unlisted.is_none()
             && self.store.teammates().iter().all(|node| self.links.last_heard(node).is_none());
         let capacity = self.scheduler.capacity();
         let problems = [
@@ -188,6 +190,7 @@ impl Node {
                     radio.rate_bps / 1000
                 )
             }),
+            unlisted,
             (silent && counters.frames_rejected > 0).then(|| {
                 format!("{} frames have come, but none was made with this node's key and wire format. Compare the key files, and `rille --version`.", counters.frames_rejected)
             }),

@@ -40,6 +40,7 @@ impl Node {
         // An announcement is as pressing as a retransmission, but needs no answer.
         let is_announcement = grant.reason == Reason::LastCall && draft.bytes.urgent == 0 && !grant.insists;
         let asks = grant.asks && !is_announcement && self.urgent.ask(now, grant.audience, &mut draft);
+        self.introduce(now, grant.audience, &mut draft);
 
         // All the rest is limited, or the links' return would bring a storm that makes warnings late.
         let essential = draft.bytes.total() as usize;

@@ -9,7 +9,10 @@ use rille_types::{BootId, NodeId, NodeSet, Radio, TypeId};
 
 use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_offset, take_range};
 use super::said::Said;
-use super::{Boots, Echo, Feedback, GivenUp, Label, Mix, Part, Probe, Schedule, Summary, ValueItem, probe};
+use super::{
+    Boots, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, Probe, Schedule, Summary, ValueItem,
+    probe,
+};
 use crate::codec::{Put, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,6 +113,7 @@ pub enum Item<'a> {
     Full {
         mission_critical: bool,
     },
+    Introduction(Introduction<'a>),
     /// Asks neighbours to say when the sender has all that they hold now.
     AskLevel {
         round: u8,
@@ -217,6 +221,7 @@ impl<'a> Item<'a> {
                 put_range(out, 0, range);
             }
             Self::Full { mission_critical } => out.push(tagged(tag::FULL, &[*mission_critical])),
+            Self::Introduction(line) => line.encode(out),
             Self::Value(item) => item.encode(out),
             Self::Probe { probe, seconds } => probe.encode(*seconds, out),
             Self::AskLevel { round } => out.extend([tagged(tag::LEVEL, &[false, true]), *round]),
@@ -322,6 +327,7 @@ impl<'a> Item<'a> {
                 behind: flags[0],
                 kinds: input.sized()?,
             },
+            tag::FULL if flags[1] => Self::Introduction(Introduction::decode(input, flags[0])?),
             tag::FULL.. => Self::Full { mission_critical: flags[0] },
         })
     }

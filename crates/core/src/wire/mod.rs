@@ -3,6 +3,7 @@
 mod boots;
 mod fields;
 mod given_up;
+mod introduction;
 mod item;
 mod label;
 mod preamble;
@@ -16,6 +17,7 @@ mod values;
 
 pub use boots::Boots;
 pub use given_up::GivenUp;
+pub use introduction::Introduction;
 pub use item::{Item, Terms};
 pub use label::{Ancestry, Label, Meaning, RunName};
 pub use preamble::{Congestion, Preamble};

@@ -197,3 +197,36 @@ fn a_node_that_took_a_newcomer_for_a_founder_keeps_its_writes_once_it_knows_bett
     assert_eq!(team.history(3, ALL), records(["saved"]));
     assert!(team.nodes[0].status(team.now).voting);
 }
+
+#[test]
+fn a_node_that_has_slept_through_the_change_learns_of_it_from_the_newcomer() {
+    for is_broadcast in [true, false] {
+        let team = Script::new(5, None);
+        let mut team = if is_broadcast { team } else { team.without_broadcast() };
+        team.run(7);
+        team.in_range[4] = false;
+        let address = (!is_broadcast).then(|| "10.0.0.9:7455".parse().unwrap());
+        let add = vec![Newcomer { name: "n5".into(), address }];
+        team.nodes[0]
+            .claim(team.now, Request::Change(Change { add: add.clone(), disk_faults: None }))
+            .unwrap();
+        team.run(3);
+        team.add_node(SimDisk::new(8));
+        // Until the claims have told the newcomer that it is one, it tells nobody.
+        team.group(&[4, 5]);
+        team.run(10);
+        assert_eq!(team.nodes[4].outgrown_by(), None);
+        assert!(team.nodes[4].status(team.now).problems.concat().contains("is not in this node's team"));
+
+        (0..4).for_each(|node| team.restart(node));
+        team.group(&[0, 1, 2, 3, 5]);
+        team.run(5);
+        team.write(5, ALL, "", b"basalt");
+        team.group(&[4, 5]);
+        team.run(5);
+        assert_eq!(team.nodes[4].outgrown_by(), Some(&add[..]), "broadcast: {is_broadcast}");
+        team.restart(4);
+        team.run(5);
+        assert_eq!(team.history(4, ALL), records(["basalt"]));
+    }
+}
