@@ -72,7 +72,7 @@ impl Bulk {
         for key in open.into_iter().take(MOST_OWN) {
             match self.queries.known.get(&key) {
                 Some(query) if query.signed.covers(teammates) => cx.store.end_query(key.0),
-                Some(_) => {}
+                Some(query) => cx.store.note_denials(key.0, query.signed),
                 None => self.take_query(cx, key, NodeSet::EMPTY),
             }
         }

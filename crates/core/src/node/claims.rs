@@ -135,6 +135,7 @@ impl Node {
         }
         self.store.retired = self.retired();
         self.store.set_outgrown(self.knows_of_growth());
+        self.store.set_team_known(!self.may_lack_nodes());
     }
 
     /// The team's newcomers, if they are more than the team that this node was opened with has.

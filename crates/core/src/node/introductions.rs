@@ -89,6 +89,7 @@ impl Node {
             if all.as_ref().map(Vec::len) > introductions.heard.as_ref().map(Vec::len) {
                 introductions.heard = all;
                 self.store.set_outgrown(true);
+                self.store.set_team_known(false);
             }
         }
     }

@@ -130,6 +130,7 @@ pub struct Store {
     hold: Option<Hold>,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,
+    spare_witness: seek::SpareWitness,
     last_records: missing::LastRecords,
     wounds: Wounds,
     chains: chains::Chains,

@@ -59,6 +59,7 @@ impl Store {
             digests: Digests::new(schema.types.len(), size),
             hold: Hold::load(&log),
             first_stage: None,
+            spare_witness: Default::default(),
             last_records: Default::default(),
             wounds: Wounds::default(),
             chains: Default::default(),

@@ -4,8 +4,10 @@
 //! lengthens one: only teammates do that. The node [queries](crate::bulk) them, until one knows the place or all have
 //! said that they do not. That answer is saved, because the token will be presented again.
 
+use std::collections::BTreeSet;
+
 use rille_log::RunNo;
-use rille_types::{BootId, TypeId};
+use rille_types::{BootId, NodeSet, Policy, TypeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -30,6 +32,14 @@ struct StoredQuery {
     seq: u64,
     /// The boot in which the query began, until it is answered.
     asked_in: Option<BootId>,
+}
+
+/// What it takes to go on without one teammate's answer.
+#[derive(Default)]
+pub struct SpareWitness {
+    is_team_known: bool,
+    /// The boots for which subscribers do not need the last answer.
+    needless: BTreeSet<RunName>,
 }
 
 impl Store {
@@ -97,6 +107,33 @@ impl Store {
         self.sought.contains_key(&name)
     }
 
+    /// Whether a token's mark for a boot that is not known here may still imply that other boots were read.
+    pub fn may_imply_more(&self, name: RunName) -> bool {
+        self.is_sought(name) && !self.spare_witness.needless.contains(&name)
+    }
+
+    /// On how many disks a boot must be known before its mark may imply others: more than may be lost at once. An `all` type
+    /// has one more, so that one silent teammate holds up no subscriber.
+    pub fn witnesses(&self, kind: TypeId) -> usize {
+        self.schema.team.disk_faults.max(2) + 1 + usize::from(self.schema[kind].policy == Policy::All)
+    }
+
+    /// Says whether this boot has learned of every node that the team had when it began.
+    pub fn set_team_known(&mut self, is_known: bool) {
+        self.spare_witness.is_team_known = is_known;
+    }
+
+    /// Takes the word of the teammates that do not know a place. If only one is missing, too few disks had its boot.
+    pub fn note_denials(&mut self, place: RecordId, signed: NodeSet) {
+        let has_spare = self.schema[place.kind].policy == Policy::All
+            && self.spare_witness.is_team_known
+            && self.retired.is_empty()
+            && self.schema.team.founders().len() >= self.witnesses(place.kind);
+        if has_spare && (self.teammates() - signed).len() == 1 {
+            self.spare_witness.needless.insert(place.into());
+        }
+    }
+
     /// The open queries: each a place, and the boot in which this disk began to ask for it.
     pub fn queries(&self) -> impl Iterator<Item = (RecordId, BootId)> {
         self.sought.values().copied()
@@ -106,6 +143,7 @@ impl Store {
     pub fn end_query(&mut self, place: RecordId) {
         let key = self.query_key(place.into());
         self.sought.remove(&place.into());
+        self.spare_witness.needless.remove(&place.into());
         match self.locate(place) {
             Some(_) => self.log.delete(&key),
             None => {

@@ -2,7 +2,7 @@
 //!
 //! A mark implies that all before it on its chain was read, so earlier marks can go. But a node that came back with an
 //! old disk would deliver those boots again, if no teammate could tell it the chain. So a mark goes only once the chain
-//! from a later mark back to it is *widely known*: on more disks than may be lost at once, or on all.
+//! from a later mark back to it is *widely known*: on [enough](Store::witnesses) disks, or on all.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -90,7 +90,7 @@ impl Marks {
 
 /// The position before which the boots of a run are widely known. `newer_boots` follow the run on the chain.
 pub fn widely_known(store: &Store, no: RunNo, newer_boots: usize) -> u64 {
-    let (team, run) = (&store.schema.team, &store[no]);
+    let run = &store[no];
     if !store.schema.is_bulk(run.name.kind) {
         let oldest_kept = (run.span_count() + newer_boots).checked_sub(LOCAL_MARKS);
         return oldest_kept.map_or(0, |index| match index < run.span_count() {
@@ -101,5 +101,5 @@ pub fn widely_known(store: &Store, no: RunNo, newer_boots: usize) -> u64 {
     // Whoever has acknowledged a byte knows the boots before it. This node is one more holder.
     let mut acked: Vec<_> = store.teammates().iter().map(|node| run.acked[node.index()]).collect();
     acked.sort_unstable_by_key(|acked| Reverse(*acked));
-    acked.into_iter().take(team.disk_faults.max(2)).min().unwrap_or(u64::MAX)
+    acked.into_iter().take(store.witnesses(run.name.kind) - 1).min().unwrap_or(u64::MAX)
 }

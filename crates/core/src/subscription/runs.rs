@@ -151,7 +151,7 @@ impl RunCursor {
         let pending: Vec<_> =
             marks.into_iter().filter(|mark| is_rootless || store.locate(*mark).is_none()).collect();
         let mut names = pending.iter().map(|mark| RunName::from(*mark));
-        let sought = names.find(|name| store.is_sought(*name) && store.find(name).is_none());
+        let sought = names.find(|name| store.may_imply_more(*name) && store.find(name).is_none());
         if is_rootless || sought.is_some() {
             self.unsure.insert(stream, sought);
         } else if self.unsure.remove(&stream).is_some() {
@@ -189,7 +189,7 @@ impl RunCursor {
     /// Goes on in the streams whose marks teammates are no longer being asked about. Returns whether there were any.
     pub fn follow_queries(&mut self, store: &Store) -> bool {
         let answered =
-            self.unsure.iter().filter(|(_, sought)| sought.is_some_and(|name| !store.is_sought(name)));
+            self.unsure.iter().filter(|(_, sought)| sought.is_some_and(|name| !store.may_imply_more(name)));
         let streams: Vec<_> = answered.map(|(stream, _)| *stream).collect();
         streams.iter().for_each(|stream| self.place_marks(store, *stream));
         !streams.is_empty()

@@ -240,3 +240,44 @@ fn local_records_move_no_version_of_a_shared_type() {
     team.write(0, NONE, "imu", b"last");
     assert_eq!(team.get(0, NONE, "imu"), Some(b"last".into()));
 }
+
+#[test]
+fn one_dead_teammate_holds_up_no_token_whose_boot_was_lost() {
+    let mut team = Script::new(4, None);
+    team.write(0, ALL, "", b"shared");
+    team.run(3);
+    team.in_range[0] = false;
+    team.restart(0);
+    team.write(0, ALL, "", b"lost");
+    let (subscription, mut token) = team.subscribe(0, ALL, Start::Token(Token::default()));
+    team.drain(0, subscription).iter().for_each(|event| token.advance(event));
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, ALL, "", b"next");
+    team.restart(0);
+    let (subscription, _) = team.subscribe(0, ALL, Start::Token(token));
+    for (group, expected) in [(&[0, 1][..], &[][..]), (&[0, 1, 2], &[Some(b'n')])] {
+        team.group(group);
+        team.run(20);
+        assert_eq!(first_bytes(&team.drain(0, subscription)), expected);
+    }
+}
+
+#[test]
+fn a_token_repeats_nothing_when_two_disks_are_lost_and_the_third_that_knew_is_away() {
+    let mut team = Script::new(4, None);
+    team.write(0, ALL, "", b"first");
+    team.run(3);
+    team.group(&[0, 1, 2]);
+    let (subscription, mut token) = team.subscribe(1, ALL, Start::Token(Token::default()));
+    for _ in 0..3 {
+        team.restart(0);
+        team.write(0, ALL, "", b"second");
+        team.run(3);
+        team.drain(1, subscription).iter().for_each(|event| token.advance(event));
+    }
+    team.group(&[0, 1, 3]);
+    (0..2).for_each(|node| team.replace_disk(node, SimDisk::new(9)));
+    let (subscription, _) = team.subscribe(3, ALL, Start::Token(token));
+    team.run(30);
+    assert_eq!(team.drain(3, subscription), []);
+}

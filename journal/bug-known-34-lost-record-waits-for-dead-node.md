@@ -1,0 +1,29 @@
+# A lost boot held up a stream for as long as one teammate was dead
+
+Fixed for tokens and one silent teammate. What is left has no fix but `rille retire`.
+
+**Found by** the project's own records, and shown on real processes by a model tester of claims.
+
+**How it showed.** A node read a record of its own that never left it, and lost its disk. From that token its subscriber got none
+of the node's later records, because one of four nodes was dead and not retired.
+
+**Cause.** A mark may imply earlier ones that the token has dropped. Marks were dropped once three disks knew the boot, and two may be lost,
+so only the word of every teammate showed that an unknown mark implies nothing.
+
+**Fix.** For `all` types a mark is dropped only once one more disk knows the boot. The word of all teammates but one is then enough, and
+the subscriber goes on. The query stays open, for waits and in case the boot turns up.
+
+I first wanted to let the boots since a noticed fault go on at once. That repeats records if an image of that disk is put back later.
+
+**What is left.** A hole in a stream has two histories: the silent node is dead, or it sleeps with the only copy of a replicated
+record. Every other node sees the same. A gap is right in the first and loses data in the second, so the stream waits, and status names
+the node. A token still waits for two silent nodes, for a silent
+newcomer, in a team of three or one that has retired a node, and for `latest` types, whose boots need not all have marks. Its two histories:
+the boot never left its node, or the silent node alone still knows that it follows boots which the subscriber has read.
+`tests/bugs/open/known-34-token-waits-in-team-of-three.py` shows it.
+
+**Cost.** Tokens keep their marks until four disks know the boot. A token that 0.4.0 made when only three did can repeat records if two of
+those are lost and the third is silent.
+
+**Tests.** `one_dead_teammate_holds_up_no_token_whose_boot_was_lost` and
+`a_token_repeats_nothing_when_two_disks_are_lost_and_the_third_that_knew_is_away`.
