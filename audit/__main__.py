@@ -35,7 +35,7 @@ def parse() -> argparse.Namespace:
     )
     run.add_argument("--laps", type=int, default=1, choices=range(1, 4), help="how often each fault comes")
     run.add_argument(
-        "--nodes", type=int, default=team.MIN_NODES, choices=range(team.MIN_NODES, 30), metavar="N"
+        "--nodes", type=int, default=team.MIN_NODES, choices=range(team.MIN_NODES, 29), metavar="N"
     )
     run.add_argument("--seed", type=int, default=1, help="draws the faults")
     run.add_argument("--dir", type=Path, help="keep the files here; otherwise only a failed run keeps them")

@@ -84,7 +84,8 @@ class Conductor:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self._random = random.Random(settings.seed)
-        self._radio = radio.Radio(settings.nodes + settings.laps, settings.rate)
+        self._places = settings.nodes + settings.laps + 1
+        self._radio = radio.Radio(self._places, settings.rate)
         self._links = asyncio.Lock()
         members, directory = [""] * settings.nodes, settings.directory / "team"
         transport = team.emulated(self._radio.port, settings.broadcast)
@@ -105,10 +106,12 @@ class Conductor:
         lesser = itertools.cycle(self._random.sample(_LESSER_FAULTS, len(_LESSER_FAULTS)))
         try:
             await self._settle()
+            await self._add_a_rover_behind_a_cut()
+            await self._settle()
             await asyncio.gather(*(self._kill(rover, "blackout", "back-up") for rover in self._living))
             await asyncio.sleep(4)
             await self._play_event("in-place-restore")
-            for event in [*rounds, "two disks"]:
+            for event in [*rounds, "two disks", "remade"]:
                 await self._settle()
                 self._are_clocks_right = False
                 faults = [self._play_event(event), *map(self._play_fault, itertools.islice(lesser, 2))]
@@ -163,6 +166,14 @@ class Conductor:
             await asyncio.gather(
                 self._kill(victim, "kill", faults[0]), self._kill(other, "kill both", faults[1])
             )
+        elif event == "remade":
+            # Only a newcomer has the victim's last records, and the new directory has never heard of it.
+            newcomer = self._rovers[-1]
+            async with self._split("cut", [victim, newcomer]):
+                await self._wait(2, 3)
+            async with self._split("cut", [newcomer]):
+                await self._kill(victim, "kill", event)
+                await self._wait(2, 4)
         else:
             # Out of range, the disk has writes of its own to lose, and the node must do without teammates.
             async with self._split(self._random.choice(["cut", "one way"]), [victim]):
@@ -232,7 +243,7 @@ class Conductor:
     @contextlib.asynccontextmanager
     async def _split(self, fault: str, side: list[_Rover]) -> AsyncIterator[None]:
         """One way, the side hears nobody else. A newcomer's links are cut before it has started."""
-        others = set(range(self._settings.nodes + self._settings.laps)) - {rover.index for rover in side}
+        others = set(range(self._places)) - {rover.index for rover in side}
         links = list(itertools.product(others, [rover.index for rover in side]))
         if fault != "one way":
             links += [(listener, sender) for sender, listener in links]
@@ -257,6 +268,12 @@ class Conductor:
         await rover.machine.start("join")
         rover.start_application()
         self._living.append(rover)
+
+    async def _add_a_rover_behind_a_cut(self) -> None:
+        """The last founder misses the newcomer's first start, before any clock or disk has failed."""
+        async with asyncio.timeout(PATIENCE), self._split("cut", self._rovers[-1:]):
+            await self._add_a_rover(self._rovers[0])
+            await asyncio.sleep(5)
 
     async def _lose_a_rover(self, doomed: _Rover, host: _Rover) -> None:
         """Its teammates keep what it is owed until it is retired. Then it turns out to be alive."""

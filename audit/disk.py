@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 _RESTORES = ("copied-restore", "in-place-restore", "moved-restore", "announced-restore", "silent-restore")
-FAULTS = ("wipe", "set-aside", "damage", *_RESTORES)
+FAULTS = ("wipe", "remade", "set-aside", "damage", *_RESTORES)
 _BLOCK_BYTES = 4096
 
 
@@ -32,6 +32,11 @@ class Disk:
 
     def wipe(self) -> None:
         shutil.rmtree(self.log)
+
+    def remake(self) -> None:
+        """Leaves the directory as `rille init` makes it for a blank disk."""
+        self.wipe()
+        (self.log.parent / "newcomers.toml").unlink(missing_ok=True)
 
     def set_aside(self) -> None:
         """The log itself becomes the backup, and the node is left without one."""

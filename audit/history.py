@@ -132,8 +132,10 @@ class History:
         ]
         for newcomer, call in self.additions.items():
             knowing = [status for status in self.all["status"] if newcomer in status["owed"]]
-            knew = {status["node"]: status["t"] for status in reversed(knowing)}
-            spans += [(node, call["t"], knew.get(node, math.inf)) for node in self.members(call["t"])]
+            remade = [(each["node"], each["t"]) for each in self.all["disk"] if each["action"] == "remade"]
+            for node, since in [*((node, call["t"]) for node in self.members(call["t"])), *remade]:
+                knew = (status["t"] for status in knowing if status["node"] == node and status["t"] > since)
+                spans.append((node, since, min(knew, default=math.inf)))
         return spans
 
     def may_have_reopened(self, node: str, since: float, until: float) -> bool:

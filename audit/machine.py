@@ -69,6 +69,8 @@ class Machine:
                 disk.move_back()
             case "wipe":
                 disk.wipe()
+            case "remade":
+                disk.remake()
             case "damage":
                 disk.damage()
             case "copied-restore":

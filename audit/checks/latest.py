@@ -213,7 +213,8 @@ def _ranks(history: History) -> Iterator[Finding]:
 
 def _later_wins(history: History) -> Iterator[Finding]:
     """Until a clock steps, a disk fails or a floor is forged, the later write wins, seen or not."""
-    upsets = history.all["clock"] + history.all["disk"] + history.all["forgery"]
+    faults = [event for event in history.all["disk"] if event["action"] != "join"]
+    upsets = history.all["clock"] + faults + history.all["forgery"]
     until = min((event["t"] for event in upsets), default=math.inf)
     earlier: defaultdict[Key, list[Write]] = defaultdict(list)
     for write in history.writes.values():

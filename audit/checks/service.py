@@ -123,6 +123,11 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "DiskFull", _UNKNOWN}
         case "read" if history.may_be_behind(call["node"], answered(call)):
             return {None, "CatchingUp"}
+        case "wait" if call.get("peer") in history.additions and any(
+            each["node"] == call["node"] and each["action"] == "remade" and each["t"] < answered(call)
+            for each in history.all["disk"]
+        ):
+            return {None, "CatchingUp"}
         case "revoke" if call["fence"] is None:
             return {None, _UNKNOWN}
         case "task" if call["request"] != "claim":

@@ -241,6 +241,17 @@ def test_the_later_of_two_unseen_writes_wins_while_clocks_are_right(
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize(("action", "broken"), [("join", {"P4"}), ("wipe", set())])
+def test_a_newcomers_start_is_no_excuse_for_a_later_write_that_loses(
+    story: Story, action: str, broken: set[str]
+) -> None:
+    story.note("c", "disk", action=action)
+    story.write("a", LATEST, version=50)
+    story.now += 2
+    story.write("b", LATEST, version=40)
+    assert story.broken() == broken
+
+
 @pytest.mark.parametrize(
     ("is_restored", "order", "broken"), [(True, "01", set()), (True, "10", {"P3"}), (False, "01", {"P3"})]
 )
