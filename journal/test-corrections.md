@@ -71,3 +71,9 @@ Another model, which wrote none of the product, read every change to a test, a c
 Other changes only add tests. Of this reviewer's own changes to the audit, the core's author read 9faac6c, which lets a named cursor go
 back with its disk. It excuses only a record that fills a gap across a lost disk, and adds a check of order. Two have had no review:
 55cdebb takes a log without segments for an empty disk and not a crash, and e84b898 corrects clock offsets.
+
+## The audit's waits for a named node that loses its disk
+
+A round in which a recipient's directory is made anew showed three waits that ended in `expired` "without a cause". The recipient had
+had the records, the origin's cursor had passed them, and the new disk got a gap. The `.proto` gives that as a cause, and 0.4.0 answered "received"
+there. The audit now allows it for a bulk `all` record, if the named node has lost a disk since the write and the origin may have pruned it.

@@ -176,12 +176,20 @@ def _expired_waits(history: History) -> Iterator[Finding]:
         is_overtaken = (
             team.is_value(write.kind) and are_met_until(history) < t and history.lost_disk(write.origin)
         )
+        # Once the origin may have pruned it, the named node's next disk has a gap in its place.
+        peer = call.get("peer", "")
+        is_gap_there = (
+            _is_bulk_all(write)
+            and history.lost_disk(peer, write.called, t)
+            and history.cursor_passed(write.origin, write, t)
+        )
         if not (
             has_expired
             or is_overtaken
+            or is_gap_there
             or history.lost_disk(write.origin, write.called, t)
             or _given_up(history, write, t)
-            or history.is_retired(call.get("peer", ""), t)
+            or history.is_retired(peer, t)
         ):
             yield Finding("P2", f"the wait for {write} ended in expired at {t:.3f}, without a cause")
 

@@ -247,6 +247,21 @@ def test_a_wait_does_not_expire_with_a_neighbour_at_hand(story: Story, cut: list
     assert story.broken(deadline=True) == (set() if "c" in cut else {"wait"})
 
 
+@pytest.mark.parametrize("is_wiped", [True, False])
+@pytest.mark.parametrize("is_read", [True, False])
+def test_a_wait_for_a_named_node_expires_only_if_its_new_disk_cannot_get_the_record(
+    story: Story, is_wiped: bool, is_read: bool
+) -> None:
+    record = story.write("a", ALL)
+    story.deliver("a", record, to="cursor")
+    if is_read:
+        story.acknowledge("a")
+    if is_wiped:
+        story.wipe("b")
+    story.call("a", "wait", {"replicated": False}, name=record["name"], peer="b")
+    assert story.broken() == (set() if is_wiped and is_read else {"P2"})
+
+
 @pytest.mark.parametrize("kind", [POSE, WARNING])
 def test_only_a_latest_record_is_on_time_through_its_successor(story: Story, kind: str) -> None:
     first, second = story.write("a", kind), story.write("a", kind)
