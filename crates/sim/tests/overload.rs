@@ -141,3 +141,14 @@ fn a_large_record_is_accepted_alone_and_not_from_every_node_at_once() {
     assert_eq!(written(&floods("all", "d", large, 20)), 4 * 12_000);
     assert!(written(&floods("all", "abcdefgh", large, 20)) <= 2 * 4 * 12_000);
 }
+
+#[test]
+fn brief_outages_do_not_get_a_steady_flow_refused() {
+    let mut scenario =
+        rille_scenario::Scenario::parse(include_str!("regressions/everything-7006351.toml")).unwrap();
+    scenario.duration = std::time::Duration::from_secs(60);
+    for seed in 1..=4 {
+        scenario.seed = seed;
+        play(&scenario);
+    }
+}

@@ -45,7 +45,7 @@ impl Losses {
     pub fn new(team: &Team, tempo: &Tempo) -> Self {
         // A radio repeats a frame that has one addressee.
         let (share, frames) = if team.radio.broadcast { (0.1, SHARE_FRAMES) } else { (0.002, FIRST_FRAMES) };
-        let radio = Tally { share, frames, shorter: 0.0, longer: 0.0, caution: 1.0 };
+        let radio = Tally { share, stray_share: share, frames, shorter: 0.0, longer: 0.0, caution: 1.0 };
         let speed = PRIOR_ROUND
             .div_duration_f64(tempo.beacon_round)
             .min(PRIOR_FRAME.div_duration_f64(tempo.full_frame));
@@ -63,6 +63,11 @@ impl Losses {
     /// The share of `node`'s frames that are lost.
     pub fn share(&self, node: NodeId) -> f64 {
         self.links[node.index()].share
+    }
+
+    /// The same apart from outages, which one retransmission mends however long they were.
+    pub fn stray_share(&self, node: NodeId) -> f64 {
+        self.links[node.index()].stray_share
     }
 
     /// The chance that one more try fails, after one has, on any link.
@@ -86,6 +91,8 @@ impl Losses {
 #[derive(Clone, Copy)]
 struct Tally {
     share: f64,
+    /// The same if each burst that may be an outage counts as one loss.
+    stray_share: f64,
     /// How many frames the share covers.
     frames: f64,
     /// The recent bursts that were shorter than the longest, and those that were longer than one frame. If each loss
@@ -101,7 +108,9 @@ impl Tally {
         self.caution -= self.caution / prior_frames;
         let kept = 1.0 - 1.0 / self.frames;
         self.frames = (self.frames + 1.0 + f64::from(missed)).min(SHARE_FRAMES);
-        self.share = (1.0 - (1.0 - self.share) * kept.powi(missed.into())) * kept;
+        let add = |share: f64, missed: u8| (1.0 - (1.0 - share) * kept.powi(missed.into())) * kept;
+        self.share = add(self.share, missed);
+        self.stray_share = add(self.stray_share, if missed > LONGEST_BURST { 1 } else { missed });
         let kept = 1.0 - 1.0 / BURST_FRAMES;
         self.shorter = self.shorter * kept + f64::from((1..LONGEST_BURST).contains(&missed));
         self.longer = self.longer * kept + f64::from((2..=LONGEST_BURST).contains(&missed));
@@ -119,7 +128,8 @@ mod tests {
 
     use super::*;
 
-    const FRESH: Tally = Tally { share: 0.1, frames: SHARE_FRAMES, shorter: 0.0, longer: 0.0, caution: 0.0 };
+    const FRESH: Tally =
+        Tally { share: 0.1, stray_share: 0.1, frames: SHARE_FRAMES, shorter: 0.0, longer: 0.0, caution: 0.0 };
 
     #[test]
     fn the_chance_that_a_burst_goes_on_is_measured_between_outages_and_then_forgotten() {

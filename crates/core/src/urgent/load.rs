@@ -127,7 +127,7 @@ impl Load {
         if listeners.is_empty() {
             return;
         }
-        let losses = || listeners.iter().map(|node| links.losses.share(node).min(WORST_LOSS));
+        let losses = || listeners.iter().map(|node| links.losses.stray_share(node).min(WORST_LOSS));
         (self.copies, self.tries) = if self.broadcast {
             let one_more = |tries| 1.0 - losses().map(|loss| 1.0 - loss.powi(tries)).product::<f64>();
             (1.0, (0..).map(one_more).take_while(|chance| *chance > 0.01).sum())
