@@ -21,6 +21,8 @@ use crate::wire::Coding;
 /// A listener knows a part's age only within bounds. It gives the part up no sooner than when this share of its life
 /// may still be left.
 const EXPIRY_MARGIN_DIVISOR: u32 = 4;
+/// A version that a relay has begun is given up when none of it has been sent for this long.
+const RELAY_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Feed {
     pub kind: TypeId,
@@ -48,12 +50,22 @@ pub struct Feed {
     pub acks: Vec<Ack>,
     /// For each node, when a part was last sent within its hearing.
     pub sent: Vec<Time>,
+    /// For each [line](Held::line) and node, the version that was last relayed within its hearing.
+    relayed: BTreeMap<(u64, NodeId), Relay>,
     /// The first parts of whole `all` records that have not been posted.
     pub waiting: BTreeSet<u64>,
     /// The first parts of relayed values that may be shown only on their origin's word.
     pub unshown: Vec<u64>,
     /// Records whose turn has come, but which are expected again with higher versions.
     pub deferred: Vec<Record>,
+}
+
+/// A version, by its first part, and when the first and the last of its parts were relayed.
+#[derive(Clone, Copy)]
+pub struct Relay {
+    pub first: u64,
+    pub began: Time,
+    last: Time,
 }
 
 #[derive(Clone, Default)]
@@ -98,6 +110,11 @@ impl Held {
         !self.superseded && self.expires > now
     }
 
+    /// The first part of its record.
+    pub fn first(&self) -> u64 {
+        self.seq - self.index
+    }
+
     pub fn born_at(&self) -> Time {
         Time(self.born.max(0) as u64)
     }
@@ -128,6 +145,7 @@ impl Feed {
             updated: Time::ZERO,
             acks: vec![Ack::default(); team_size],
             sent: vec![Time::ZERO; team_size],
+            relayed: BTreeMap::new(),
             waiting: BTreeSet::new(),
             unshown: Vec::new(),
             deferred: Vec::new(),
@@ -223,6 +241,29 @@ impl Feed {
         }
     }
 
+    /// Notes that a node other than its origin has sent a part.
+    pub fn note_relayed(&mut self, seq: u64, listeners: NodeSet, now: Time) {
+        if self.is_latest
+            && let Some((line, first)) = self.get_mut(seq).map(|part| (part.line, part.first()))
+        {
+            for node in listeners.iter() {
+                let before = self.relayed.get(&(line, node)).filter(|before| before.first == first);
+                let began = before.map_or(now, |before| before.began);
+                self.relayed.insert((line, node), Relay { first, began, last: now });
+            }
+        }
+    }
+
+    /// The version of a part's key that was last relayed to `node`.
+    pub fn last_relayed(&self, part: &Held, node: NodeId) -> Option<Relay> {
+        self.relayed.get(&(part.line, node)).copied()
+    }
+
+    /// Whether a part is of a version of several that is being relayed, and so is wanted even if it is superseded.
+    pub fn is_begun(&self, part: &Held) -> bool {
+        is_begun(&self.relayed, part)
+    }
+
     /// The indices of the record that starts with part `first`, if all of it is here.
     pub fn record_at(&self, first: u64) -> Option<Range<usize>> {
         let start = self.position(first);
@@ -312,8 +353,10 @@ impl Feed {
         if now >= noted_at + self.recent_time {
             self.were_oldest = ([last, self.parts.front().map_or(self.top(), |part| part.seq)], now);
         }
+        self.relayed.retain(|_, relay| now < relay.last + RELAY_PATIENCE);
         self.parts.retain(|part| {
-            now < part.expires + part.doubt && (!part.superseded || now < part.arrived + DEADLINE)
+            now < part.expires + part.doubt
+                && (!part.superseded || now < part.arrived + DEADLINE || is_begun(&self.relayed, part))
         });
         self.deferred.retain(|record| record.expires > Some(now));
         let oldest = self.parts.front().map_or(u64::MAX, |part| part.seq);
@@ -329,7 +372,9 @@ impl Feed {
         let first = part.seq - part.index;
         // A young version of another key is left open, so that the listener goes on showing that it lacks that key.
         let is_open = |other: &&Held| match other.superseded {
-            true => self.is_latest && other.line != part.line && other.is_young(now),
+            true => {
+                self.is_latest && other.line != part.line && (other.is_young(now) || self.is_begun(other))
+            }
             false => !self.is_past_hope(now, other),
         };
         let mut open = self.parts.range(..self.position(first)).filter(is_open).map(|other| other.seq);
@@ -367,6 +412,11 @@ impl Feed {
     pub fn is_denied(&self, part: &Held, node: NodeId) -> bool {
         part.sent[node.index()] < self.acks[node.index()].covers
     }
+}
+
+fn is_begun(relayed: &BTreeMap<(u64, NodeId), Relay>, part: &Held) -> bool {
+    let mut versions = relayed.range((part.line, NodeId(0))..=(part.line, NodeId(u8::MAX)));
+    part.count > 1 && versions.any(|(_, relay)| relay.first == part.first())
 }
 
 impl Ack {

@@ -119,6 +119,9 @@ impl Urgent {
                 self.repeat_count += u64::from(matches!(reason, Reason::Repeat | Reason::Guess));
                 let feed = &mut self.feeds[feed];
                 feed.note_sent(feed.parts[part].seq, reach, now);
+                if feed.origin != self.me {
+                    feed.note_relayed(feed.parts[part].seq, reach, now);
+                }
                 tracing::trace!(
                     ?reason,
                     kind = feed.kind.0,

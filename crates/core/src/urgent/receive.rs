@@ -49,7 +49,11 @@ impl Urgent {
             feed.tighten(&held);
         }
         self.questions.has_news |= part.relayed.is_none();
-        feed.note_sent(part.seq, links.earshot(envelope.sender), now);
+        let listeners = links.earshot(envelope.sender);
+        feed.note_sent(part.seq, listeners, now);
+        if part.relayed.is_some() {
+            feed.note_relayed(part.seq, listeners, now);
+        }
         // Older versions of a key are of no use once this one is whole, and not before.
         if !feed.is_latest || feed.record_at(part.first()).is_some() {
             feed.bury(0..part.dead_before);

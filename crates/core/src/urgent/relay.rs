@@ -128,15 +128,37 @@ impl Urgent {
         }
     }
 
-    /// For a node beyond the origin's range.
+    /// For a node beyond the origin's range. A version that has been begun is finished before the next of its key, or a
+    /// busy key of several parts would never get through. The keys that have waited longest go first.
     fn pick_far(&self, now: Time, links: &Links, index: usize, node: NodeId, pick: &mut impl FnMut(Pick)) {
         let feed = &self.feeds[index];
-        let wanted = feed.lacking(node).filter(|(_, part)| part.is_live(now)).chain(feed.closing(now, node));
-        for (part, held) in wanted.take(WINDOW).filter(|(_, held)| feed.is_denied(held, node)) {
-            let is_new_version = feed.is_latest && held.sent[node.index()] == Time::ZERO;
-            let at = if is_new_version { feed.sent[node.index()] + RELAYED_VERSION_GAP } else { now };
-            if at <= now && self.rank(links, feed, held.seq, node) < MOST_RELAYS {
-                pick(Pick::new(Reason::Spare, index, part, at));
+        let is_begun =
+            |part: &Held| feed.last_relayed(part, node).is_some_and(|relay| relay.first == part.first());
+        let is_unfinished = |part: &Held| part.count > 1 && part.expires > now && is_begun(part);
+        // Only a whole version shows which key it is of.
+        let is_whole = |part: &Held| !feed.is_latest || feed.record_at(part.first()).is_some();
+        let wanted = feed
+            .lacking(node)
+            .filter(|(_, part)| (part.is_live(now) || is_unfinished(part)) && is_whole(part));
+        let (mut unfinished, mut picks) = (Vec::new(), Vec::new());
+        for (part, held) in
+            wanted.chain(feed.closing(now, node)).take(if feed.is_latest { usize::MAX } else { WINDOW })
+        {
+            if is_unfinished(held) {
+                unfinished.push(held.line);
+            }
+            let last = feed.last_relayed(held, node).map_or(Time::ZERO, |relay| relay.began);
+            let is_new_version = feed.is_latest && held.sent[node.index()] == Time::ZERO && !is_begun(held);
+            let must_wait =
+                is_new_version && (now < last + RELAYED_VERSION_GAP || unfinished.contains(&held.line));
+            if !must_wait && feed.is_denied(held, node) {
+                picks.push((if is_unfinished(held) { Time::ZERO } else { last }, part));
+            }
+        }
+        picks.sort_unstable();
+        for (waits_since, part) in picks.into_iter().take(WINDOW) {
+            if self.rank(links, feed, feed.parts[part].first(), node) < MOST_RELAYS {
+                pick(Pick { waits_since, ..Pick::new(Reason::Spare, index, part, now) });
             }
         }
     }

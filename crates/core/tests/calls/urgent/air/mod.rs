@@ -7,6 +7,7 @@ mod level;
 mod memory;
 mod nonces;
 mod recordings;
+mod relays;
 mod reports;
 mod restarts;
 mod total;
