@@ -34,6 +34,8 @@ impl Urgent {
         }
         let index = self.open_feed(kind, origin, boot);
         let Some(held) = self.hold(now, index, session, envelope, part) else { return false };
+        let is_in_reach = |node: &_| self.is_in_reach(links, envelope.sender, *node);
+        let listeners = links.earshot(envelope.sender).iter().filter(is_in_reach).collect();
         let feed = &mut self.feeds[index];
         // Only a late frame or a loose anchor makes it look expired. If it were taken, no better copy would come.
         let is_doubtful = held.expires <= now && !feed.is_past_hope(now, &held);
@@ -49,7 +51,6 @@ impl Urgent {
             feed.tighten(&held);
         }
         self.questions.has_news |= part.relayed.is_none();
-        let listeners = links.earshot(envelope.sender);
         feed.note_sent(part.seq, listeners, now);
         if part.relayed.is_some() {
             feed.note_relayed(part.seq, listeners, now);

@@ -62,7 +62,7 @@ impl Urgent {
                     continue;
                 }
                 // A node that has just come into range may not have heard the origin yet.
-                if !session.hears.contains(feed.origin)
+                if !self.is_in_reach(links, feed.origin, node)
                     && now >= session.since + self.tempo.fast_beacon.max(self.tempo.greeting_gap)
                 {
                     self.pick_far(now, links, index, node, pick);
@@ -70,6 +70,15 @@ impl Urgent {
                     self.pick_help(now, links, index, node, pick);
                 }
             }
+        }
+    }
+
+    /// Whether the parts that `sender` sends can be expected to reach a neighbour of this node's. Without broadcast it
+    /// sends none to a node that it does not hear.
+    pub(super) fn is_in_reach(&self, links: &Links, sender: NodeId, listener: NodeId) -> bool {
+        match self.schema.team.radio.broadcast {
+            true => links.session(listener).hears.contains(sender),
+            false => links.heard.contains(sender) && links.are_linked(sender, listener),
         }
     }
 

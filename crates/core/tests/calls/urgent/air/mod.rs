@@ -6,6 +6,7 @@ mod freezes;
 mod level;
 mod memory;
 mod nonces;
+mod one_way;
 mod recordings;
 mod relays;
 mod reports;

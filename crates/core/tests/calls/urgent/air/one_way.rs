@@ -1,0 +1,20 @@
+//! A one-way link is no reason not to relay.
+
+use super::*;
+
+#[test]
+fn a_listener_that_its_origin_does_not_hear_is_relayed_to_without_broadcast() {
+    for size in [3, 4] {
+        for policy in [Policy::All, Policy::Latest] {
+            let (mut team, kind) = team(size, false, policy, 2);
+            let links = |from, to, frame: &[u8]| chain(from, to, frame) || (from, to) == (0, size - 1);
+            play(&mut team, 10_000, links);
+            for tick in 0..40 {
+                team.call_write(0, kind, &[("", &noise(tick, 300))]).unwrap();
+                play(&mut team, 100, links);
+            }
+            let count = team.history(size - 1, kind).len();
+            assert!(count >= if policy == Policy::All { 10 } else { 1 }, "{size}, {policy:?}: {count}");
+        }
+    }
+}
