@@ -8,6 +8,7 @@ use super::{Node, Transmit};
 use crate::bulk::Offers;
 use crate::scheduler::{Demand, Grant, Reason, Scheduler, Traffic, Tuning};
 use crate::tempo::ms;
+use crate::urgent::Filled;
 use crate::wire::LAST_STAMP;
 
 /// How far stamps may run ahead of the clock to stay unique.
@@ -24,6 +25,8 @@ const GATHER_TIME: Duration = ms(1000);
 const SPARSE_PACE: Duration = ms(220);
 /// The least gap between frames of bulk that are not full.
 const SCRAP_GAP: Duration = ms(125);
+/// A bid earns the slots for its backlog within six rounds. Relayed parts cannot wait so long, and bid for this many frames.
+const SPARE_FRAMES: u64 = 64;
 
 /// What waits for the outlets, beside what `urgent` and `bulk` keep.
 pub struct Outbox {
@@ -42,10 +45,19 @@ struct Waiting {
     has_more_reports: bool,
     /// The room that the next frame keeps for a part which other items crowded out of the last.
     crowded_out: usize,
+    /// The same for a relayed part or an old value. It asks for a frame as bulk does, and only a long one keeps it room.
+    spare_room: usize,
     /// Whether summaries crowded all bulk out of the last frame that was to take it.
     is_bulks_turn: bool,
     /// Until then there is too little bulk for a frame of its own, unless more comes.
     quiet_until: Time,
+}
+
+impl Waiting {
+    /// For how many frames of bulk that counts which the last frame has left behind.
+    fn overflow_frames(&self) -> u64 {
+        if self.spare_room > 0 { SPARE_FRAMES } else { self.has_more_reports.into() }
+    }
 }
 
 impl Outbox {
@@ -56,6 +68,7 @@ impl Outbox {
             has_more_urgent: false,
             has_more_reports: false,
             crowded_out: 0,
+            spare_room: 0,
             is_bulks_turn: false,
             quiet_until: Time::ZERO,
         };
@@ -72,8 +85,10 @@ impl Outbox {
         self.wrote_at = now;
     }
 
-    pub fn crowded_out(&self, outlet: usize) -> usize {
-        self.outlets[outlet].crowded_out
+    /// The room that the next frame keeps for a part.
+    pub fn reserved_room(&self, outlet: usize, is_long: bool) -> usize {
+        let Waiting { crowded_out, spare_room, .. } = self.outlets[outlet];
+        if crowded_out == 0 && is_long { spare_room } else { crowded_out }
     }
 
     pub fn is_bulks_turn(&self, outlet: usize) -> bool {
@@ -88,9 +103,10 @@ impl Outbox {
     }
 
     /// Notes what a frame has left behind.
-    pub fn note_frame(&mut self, outlet: usize, urgent: (bool, usize), has_more_reports: Option<bool>) {
+    pub fn note_frame(&mut self, outlet: usize, urgent: &Filled, has_more_reports: Option<bool>) {
         let waiting = &mut self.outlets[outlet];
-        (waiting.has_more_urgent, waiting.crowded_out) = urgent;
+        (waiting.has_more_urgent, waiting.crowded_out) = (urgent.has_more, urgent.crowded_out);
+        waiting.spare_room = urgent.spare_room;
         if let Some(has_more_reports) = has_more_reports {
             (waiting.has_claims, waiting.has_more_reports) = (false, has_more_reports);
         }
@@ -160,7 +176,7 @@ impl Node {
             let (summary, claims_summary) = self.bulk.due(index);
             let summary = summary.max(self.scheduler.after(index, self.tempo.fast_beacon));
             report = if waiting.has_claims { Time::ZERO } else { summary.min(claims_summary) };
-            bulk = if waiting.has_more_reports { Time::ZERO } else { waiting.quiet_until };
+            bulk = if waiting.overflow_frames() > 0 { Time::ZERO } else { waiting.quiet_until };
         }
         let left = if waiting.has_more_urgent {
             urgent.fresh.min(urgent.soon).min(urgent.repeat).min(urgent.hasty)
@@ -190,12 +206,12 @@ impl Node {
         let (bulk, cx) = self.bulk(now);
         let offers = bulk.offers(&cx, listeners, false);
         let frame = self.tempo.frame_bytes as u64;
-        let reports = if waiting.has_more_reports { frame } else { 0 };
-        let size = if offers.size() > 0 { offers.size() + offers.unsurveyed } else { 0 } + reports;
+        let overflow = frame * waiting.overflow_frames();
+        let size = if offers.size() > 0 { offers.size() + offers.unsurveyed } else { 0 } + overflow;
 
         let (last_bulk, writes_end) =
             (self.scheduler.last_bulk(grant.outlet), self.outbox.wrote_at + WRITE_GAP);
-        let is_plenty = reports > 0 || size >= frame * if now < writes_end { GATHER_FRAMES } else { 1 };
+        let is_plenty = overflow > 0 || size >= frame * if now < writes_end { GATHER_FRAMES } else { 1 };
         let gathered_at = (last_bulk + GATHER_TIME).min(writes_end);
         let due = match size {
             0 => now + self.tempo.fast_beacon,

@@ -8,6 +8,7 @@ use super::{Node, Transmit};
 use crate::bulk::Offers;
 use crate::scheduler::{Grant, Reason, Reports, Sent, Traffic};
 use crate::tempo::Class;
+use crate::urgent::Filled;
 use crate::wire::{Draft, Envelope, Item, TICK_MICROS};
 
 /// The most that a frame without bulk carries of claim messages and summaries, and any of the type table
@@ -15,6 +16,8 @@ use crate::wire::{Draft, Envelope, Item, TICK_MICROS};
 const REPORT_BYTES: usize = 150;
 /// The room that a frame has for feedback, however short its slot is.
 const FEEDBACK_BYTES: usize = 32;
+/// A slot that lacks no more than this of a full frame, as after a late wake-up, takes any part that waits.
+const SLACK_BYTES: usize = 32;
 
 impl Node {
     /// Makes the frame of a grant. `offers`: the bulk that is to fill it.
@@ -29,9 +32,9 @@ impl Node {
         if self.store.is_full(Class::Key) {
             draft.push(&Item::Full { mission_critical: self.store.is_full(Class::MissionCritical) });
         }
-        draft.reserve(self.outbox.crowded_out(grant.outlet));
+        draft.reserve(self.outbox.reserved_room(grant.outlet, offers.is_some() || self.is_whole_home(grant)));
         self.scheduler.fill(now, &self.links, grant, &mut draft);
-        let (has_more_urgent, crowded_out) = self.fill_pressing(now, grant, &mut draft);
+        let filled = self.fill_pressing(now, grant, &mut draft);
         // A first meeting needs the air for its greetings.
         let needs_way = grant.needs_way || grant.to.is_none() && self.links.is_holding_up(now);
         if needs_way && self.urgent.ask_for_way(now, &mut draft) {
@@ -55,7 +58,7 @@ impl Node {
         });
         self.links.fill_types(grant.audience, draft.room(), &mut draft);
         let has_more_reports = (!grant.is_doubtful).then(|| self.fill_bulk(now, grant, offers, &mut draft));
-        self.outbox.note_frame(grant.outlet, (has_more_urgent, crowded_out), has_more_reports);
+        self.outbox.note_frame(grant.outlet, &filled, has_more_reports);
 
         let bytes = draft.bytes;
         let frame = self.seal(now, draft);
@@ -66,7 +69,7 @@ impl Node {
             stamp: self.stamp,
             optional_bytes,
             is_bulk,
-            has_overflow: has_more_urgent,
+            has_overflow: filled.has_more,
             asks,
         };
         self.scheduler.sent(now, &self.links, grant, traffic, &sent);
@@ -77,8 +80,13 @@ impl Node {
         Transmit { to: grant.to, frame, bytes }
     }
 
-    /// Adds greetings and time-sensitive parts. Returns whether parts that are due did not fit, and the room that one lacked.
-    fn fill_pressing(&mut self, now: Time, grant: &Grant, draft: &mut Draft) -> (bool, usize) {
+    /// Whether a grant is for a home slot as long as a frame. The slowest radios have no other slots.
+    fn is_whole_home(&self, grant: &Grant) -> bool {
+        grant.is_home && grant.is_guarded && grant.bytes + SLACK_BYTES >= self.tempo.frame_bytes
+    }
+
+    /// Adds greetings and time-sensitive parts.
+    fn fill_pressing(&mut self, now: Time, grant: &Grant, draft: &mut Draft) -> Filled {
         // A frame with one addressee holds one echo at most, which is cheap enough to send each time.
         let echo_gap = if grant.to.is_some() { Duration::ZERO } else { self.greeting_gap(now) };
         self.links.fill(now, grant.audience, echo_gap, self.urgent.is_racing(now), draft, |node, boot| {
@@ -91,13 +99,15 @@ impl Node {
             let is_pressing = grant.is_home || grant.reason != Reason::Bulk;
             let needed =
                 if is_pressing { self.urgent.due(now, &self.links, grant.audience).bytes } else { 0 };
-            draft.limit_room(room.max(needed + FEEDBACK_BYTES));
+            let spare =
+                self.outbox.reserved_room(grant.outlet, true) * usize::from(self.is_whole_home(grant));
+            draft.limit_room(room.max(needed.max(spare) + FEEDBACK_BYTES));
         }
         let filled = self.urgent.fill(now, &self.links, grant.audience, grant.insists, draft);
         if filled.needs_way {
             self.make_way(now);
         }
-        (filled.has_more, filled.crowded_out)
+        filled
     }
 
     /// Adds summaries, and `offers` or else claim messages. Returns whether summaries that are due did not fit.

@@ -398,7 +398,9 @@ impl Feed {
             let indices = self.position(island.start)..self.position(island.end);
             let (index, part) =
                 indices.map(|index| (index, &self.parts[index])).find(|(_, part)| part.is_live(now))?;
-            (self.dead_around(now, index).1 <= ack.hole(place).start).then_some((index, part))
+            // A hole in its own record is not dead.
+            (part.first() >= island.start && self.dead_around(now, index).1 <= ack.hole(place).start)
+                .then_some((index, part))
         })
     }
 

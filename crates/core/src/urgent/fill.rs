@@ -20,6 +20,8 @@ pub struct Filled {
     pub has_more: bool,
     /// The room that one of them takes, if it was other items that kept it out.
     pub crowded_out: usize,
+    /// The room that a part takes which P6 does not cover, if there was air for it but no room.
+    pub spare_room: usize,
     /// Whether the frame tells bulk to make way.
     pub needs_way: bool,
 }
@@ -78,7 +80,7 @@ impl Urgent {
         let confirmation_bytes = self.confirmation_bytes(now, links, audience);
         let needs_way = self.budget.may_pause(now) && picks.iter().any(|pick| pick.needs_way);
         let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
-        let (mut crowded_out, mut has_late) = (0, false);
+        let (mut crowded_out, mut has_late, mut spare_room, mut passed_over) = (0, false, 0, None);
         for Pick { reason, feed, part, worth_at, asks, guessers, .. } in picks {
             let pressed = worth_at <= now;
             if let Some(holdings) = holdings.take_if(|_| reason == Reason::Spare && !sent.is_empty()) {
@@ -87,7 +89,12 @@ impl Urgent {
             if matches!(reason, Reason::Help | Reason::Spare) && self.budget.open_at(reason) > now {
                 continue;
             }
-            let size = self.feeds[feed].parts[part].bytes.len();
+            let (size, record) =
+                (self.feeds[feed].parts[part].bytes.len(), (feed, self.feeds[feed].parts[part].first()));
+            // A short last part would commit a relay to a version that may be replaced before the rest has room.
+            if reason == Reason::Spare && passed_over == Some(record) {
+                continue;
+            }
             let is_long = draft.bytes.urgent as usize + size > self.tempo.frame_bytes / 4 && !sent.is_empty();
             if guessers > 0 && is_long && self.budget.guess_at() > now {
                 continue;
@@ -104,8 +111,13 @@ impl Urgent {
                     // Late parts that others have kept out must not call for frame after frame of those.
                     let is_left = reason == Reason::Fresh
                         || pressed && reason != Reason::Guess && (reason != Reason::Late || has_late);
+                    let needed = size + Part::OVERHEAD * 3 / 4;
                     if (is_left || pressed) && crowded_out == 0 && draft.bytes.urgent < size as u64 {
-                        crowded_out = size + Part::OVERHEAD * 3 / 4;
+                        crowded_out = needed;
+                    }
+                    passed_over = Some(record);
+                    if reason == Reason::Spare && spare_room == 0 {
+                        spare_room = needed;
                     }
                     left = left.max(is_left.then_some(reason));
                     continue;
@@ -151,6 +163,6 @@ impl Urgent {
         self.fill_bases(links, audience, draft);
         self.lateness.fill(audience, draft);
         self.reports.fill_relayed(now, links, audience, draft);
-        Filled { has_more: left.is_some(), crowded_out, needs_way }
+        Filled { has_more: left.is_some(), crowded_out, spare_room, needs_way }
     }
 }

@@ -50,6 +50,7 @@ pub use self::coder::{Coder, Coders};
 use self::confirm::Confirmations;
 use self::feed::Feed;
 use self::feedback::Questions;
+pub use self::fill::Filled;
 use self::lateness::Lateness;
 use self::level::Level;
 use self::load::Load;

@@ -1,4 +1,5 @@
-//! Says when a node passes on another origin's part. Such parts only ride in frames that leave anyway.
+//! Says when a node passes on another origin's part. Such parts ride in frames that leave anyway, and those that
+//! find no room there get frames as bulk does.
 //!
 //! - A neighbour of the origin is *helped* once it has said that it lacks a record, and may not speak again in time
 //!   (P6). The helpers' tries cross other links than the origin's, and so fail independently.

@@ -11,6 +11,7 @@ mod recordings;
 mod relays;
 mod reports;
 mod restarts;
+mod room;
 mod total;
 mod type_tables;
 mod versions;
