@@ -77,6 +77,7 @@ fn setup() -> Setup {
         deadline_is_possible: true,
         overloads: Vec::new(),
         is_calm: true,
+        is_quiet: false,
         clocks_are_right: true,
         may_prune: false,
         named_cursors: rille_types::NodeSet::EMPTY,

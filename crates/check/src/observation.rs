@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use crate::TypeBytes;
 use rille_claims::{Outcome, Request};
-use rille_scenario::{Access, FaultKind, Scenario, Trouble};
+use rille_scenario::{Access, FaultKind, Load, Scenario, Trouble};
 use rille_types::{BootId, NodeId, NodeSet, Team, Time, TypeId};
 
 /// On a calm radio, no more than this share of frames is lost, held up or damaged, even within a burst.
 const CALM_LOSS: f64 = 0.15;
+/// On a quiet one, the records take no more than this share of the air, even if every node sends each.
+const QUIET_AIR: f64 = 0.25;
 
 /// What is known before a run.
 #[derive(Clone, Debug)]
@@ -32,6 +34,8 @@ pub struct Setup {
     pub overloads: Vec<(TypeId, Range<Time>)>,
     /// Whether the radio and the disks leave no excuse for a slow answer between awake neighbours.
     pub is_calm: bool,
+    /// Whether nothing changes or is lost, and the load is so light that relays have no excuse either.
+    pub is_quiet: bool,
     /// Whether every node's wall clock tells the true time, all through the run.
     pub clocks_are_right: bool,
     /// The nodes whose application subscribes with a named cursor, which holds back pruning.
@@ -53,6 +57,7 @@ impl Setup {
             deadline_is_possible: scenario.check_deadline,
             overloads: scenario.overloads(),
             is_calm: is_calm(scenario),
+            is_quiet: is_quiet(scenario),
             clocks_are_right: clocks_are_right(scenario),
             named_cursors: scenario.node_ids().filter(|node| scenario.nodes[node.index()].cursor).collect(),
             applications_may_lag: false,
@@ -77,6 +82,19 @@ fn is_calm(scenario: &Scenario) -> bool {
         && (radio.latency + radio.jitter + radio.send_jitter).is_zero()
         && in_burst + radio.mischief.delay + scenario.frame_damage <= CALM_LOSS
         && !fills_a_disk(scenario)
+}
+
+fn is_quiet(scenario: &Scenario) -> bool {
+    let air = |load: &Load| {
+        let records = load.every.map_or(f64::INFINITY, |every| load.nodes.len() as f64 / every.as_secs_f64());
+        records * scenario.airtime(*load.bytes.end() as f64) * scenario.copies() * scenario.nodes.len() as f64
+    };
+    is_calm(scenario)
+        && scenario.failure(scenario.worst_loss()) == 0.0
+        && (scenario.outages, scenario.topology.len(), scenario.faults.len()) == (None, 1, 0)
+        && scenario.nodes.iter().all(|node| node.sleep.is_none())
+        && scenario.loads.iter().all(|load| load.backlog == 0)
+        && scenario.loads.iter().map(air).sum::<f64>() <= QUIET_AIR
 }
 
 fn fills_a_disk(scenario: &Scenario) -> bool {

@@ -188,6 +188,15 @@ fn judge(
             tally.delays(relayed).add_never(1);
         }
         if relayed {
+            let is_owed = facts.setup.is_quiet
+                && facts.expiry(kind) >= Some(RELAY_WINDOW)
+                && watch.called >= Time::ZERO + RELAY_WINDOW;
+            if is_owed && arrival > watch.called + RELAY_WINDOW {
+                violations.add(Promise::Service, watch.called + RELAY_WINDOW, node, || {
+                    let record = facts.describe_call(origin, kind, watch.called);
+                    format!("did not get {record} within {RELAY_WINDOW:?}, though idle relays joined them")
+                });
+            }
             continue;
         }
         tally.received += u64::from(watch.received.contains(node));

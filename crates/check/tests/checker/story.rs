@@ -52,6 +52,7 @@ pub fn setup() -> Setup {
         deadline_is_possible: true,
         overloads: Vec::new(),
         is_calm: true,
+        is_quiet: false,
         clocks_are_right: false,
         may_prune: false,
         named_cursors: NodeSet::EMPTY,
