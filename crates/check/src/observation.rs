@@ -82,6 +82,10 @@ fn is_calm(scenario: &Scenario) -> bool {
         && (radio.latency + radio.jitter + radio.send_jitter).is_zero()
         && in_burst + radio.mischief.delay + scenario.frame_damage <= CALM_LOSS
         && !fills_a_disk(scenario)
+        && !scenario
+            .faults
+            .iter()
+            .any(|fault| matches!(fault.kind, FaultKind::Trouble(Trouble::ReadErrors(_))))
 }
 
 fn is_quiet(scenario: &Scenario) -> bool {

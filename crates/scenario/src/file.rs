@@ -266,6 +266,7 @@ pub enum FaultWord {
     ClockStep,
     SlowSync,
     FailedSync,
+    ReadErrors,
     FullDisk,
     Damage,
     Stall,
@@ -282,4 +283,5 @@ pub enum FaultWord {
     Mirror,
     Compare,
     Budget,
+    Drained,
 }

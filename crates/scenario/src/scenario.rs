@@ -277,6 +277,8 @@ pub enum Trouble {
     SlowSync(Duration),
     /// Its next fsync fails.
     FailedSync,
+    /// Reads of its disk fail for this long.
+    ReadErrors(Duration),
     /// Other files leave its disk this many free bytes.
     FullDisk(u64),
     /// A block of its disk goes bad.
@@ -293,6 +295,8 @@ pub enum Trouble {
     DiskFaults(usize),
     /// It starts again with this disk budget.
     Budget(u64),
+    /// From now on it must be within its budget, and have room for every write.
+    Drained,
     /// It must hold the same bulk `latest` values as its neighbours.
     Compare,
     /// Its clients do this, as soon as it is running.

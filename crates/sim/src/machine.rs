@@ -166,6 +166,7 @@ impl Machine {
 
     /// Polls the node until it has nothing more to do now. Returns whether it did anything.
     fn drive(&mut self, now: Time) -> bool {
+        self.update_excuse(now);
         let sync = self.storage.sync_time();
         let Some(process) = &mut self.process else { return true };
         let (local, wall_ms) = (self.clock.monotonic(now), self.clock.wall_ms(now));
@@ -189,10 +190,24 @@ impl Machine {
         if process.node.may_be_copy() {
             process.node.resume(local);
         }
+        if has_committed && let Some((used, budget)) = self.storage.take_excess() {
+            self.recorder.fail(now, self.me, format!("takes {used} bytes of a budget of {budget}"));
+        }
+        let may_put_off_reads =
+            self.storage.may_fail_reads(now) || self.storage.is_cramped(self.team.disk_budget);
         let (me, team, may_be_full) = (self.me, &*self.team, self.storage.may_be_full(now));
         let recorder = &mut self.recorder;
-        let mut cx =
-            Context { node: &mut process.node, me, team, now, local, wall_ms, may_be_full, recorder };
+        let mut cx = Context {
+            node: &mut process.node,
+            me,
+            team,
+            now,
+            local,
+            wall_ms,
+            may_be_full,
+            may_put_off_reads,
+            recorder,
+        };
         let mut application_due = self.application.poll_at();
         loop {
             if application_due <= now {
@@ -265,6 +280,7 @@ impl Machine {
             local: self.clock.monotonic(now),
             wall_ms: self.clock.wall_ms(now),
             may_be_full: self.storage.may_be_full(now),
+            may_put_off_reads: false,
             recorder: &mut self.recorder,
         });
         let (counted, coded) = (Counters::default(), vec![TypeBytes::default(); node.type_bytes().len()]);
@@ -392,6 +408,8 @@ impl Machine {
             Trouble::ClockStep(by_ms) => self.clock.step_wall(now, by_ms),
             Trouble::SlowSync(sync) => self.storage.slow_down(sync),
             Trouble::FailedSync => self.storage.fail_next_sync(),
+            Trouble::ReadErrors(length) => self.storage.fail_reads(length),
+            Trouble::Drained => self.storage.demand_room(self.team.disk_budget),
             Trouble::FullDisk(free) => self.storage.fill(free),
             Trouble::Damage => {
                 self.storage.damage();
@@ -400,6 +418,7 @@ impl Machine {
             }
             Trouble::Stall => self.application.stalls += 1,
             Trouble::Budget(bytes) => {
+                self.storage.allow(bytes);
                 self.team = Arc::new(Team { disk_budget: Some(bytes), ..(*self.team).clone() });
                 if self.process.is_some() {
                     self.power_off(now);
@@ -419,6 +438,7 @@ impl Machine {
     pub fn end_trouble(&mut self, trouble: Trouble, now: Time) {
         match trouble {
             Trouble::SlowSync(sync) => self.storage.speed_up(sync),
+            Trouble::ReadErrors(_) => self.storage.mend_reads(now),
             Trouble::FullDisk(_) => self.storage.make_room(now),
             Trouble::Stall => self.application.stalls -= 1,
             _ => {}
@@ -435,9 +455,9 @@ impl Machine {
         }
     }
 
-    /// Nothing can reach an application in time while it does not read, so to the checker it is then paused.
+    /// Nothing can reach an application in time while it or its disk does not read, so to the checker it is then paused.
     fn update_excuse(&mut self, now: Time) {
-        let excused = self.paused || self.application.stalls > 0;
+        let excused = self.paused || self.application.stalls > 0 || self.storage.may_fail_reads(now);
         if self.powered && std::mem::replace(&mut self.excused, excused) != excused {
             self.tell(if excused { NodeChange::Pause } else { NodeChange::Resume }, now);
         }

@@ -51,6 +51,7 @@ pub enum Path {
     GapInUrgentStream,
     GapInBulkStream,
     ReadWhileCatchingUp,
+    ReadPutOffByDisk,
     ReadNotInStep,
     WaitReplicated,
     WaitExpired,

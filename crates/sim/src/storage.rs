@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
-use rille_log::{Archive, Commit, Disk, SimDisk};
+use rille_log::{Archive, Commit, Disk, RETRY_PAUSE, SimDisk};
 use rille_scenario::Scenario;
 use rille_types::{NodeId, Time};
 
 /// A node looks at the free space only now and then, so it may take this long to notice that there is room again.
 const NOTICE_ROOM_WITHIN: Duration = Duration::from_secs(5);
+/// A few blocks that fail for 10 s count as damaged, so a spell that is longer than this takes whole files.
+const LONGEST_FAILURE_OF_BLOCKS: Duration = Duration::from_secs(8);
 
 pub struct Storage {
     disk: SimDisk,
@@ -20,7 +22,11 @@ pub struct Storage {
     snapshots: BTreeMap<usize, (Time, SimDisk)>,
     /// The usual time of an fsync, then those of the slow spells that are going on.
     sync_times: Vec<Duration>,
+    /// Whether a budget gives cause to refuse writes.
     has_budget: bool,
+    /// What its files may take. A budget that is lowered counts only once the node has had time to drain.
+    most_bytes: u64,
+    reads_fail_until: Time,
     full_spells: u32,
     seems_full_until: Time,
     /// Whether an fsync is set to fail, and no failure has been put down to that yet.
@@ -38,6 +44,8 @@ impl Storage {
             snapshots: BTreeMap::new(),
             sync_times: vec![scenario.sync],
             has_budget: scenario.team.disk_budget.is_some(),
+            most_bytes: scenario.team.disk_budget.unwrap_or(u64::MAX),
+            reads_fail_until: Time::ZERO,
             full_spells: 0,
             seems_full_until: Time::ZERO,
             sync_will_fail: false,
@@ -109,6 +117,51 @@ impl Storage {
         self.sync_will_fail = true;
     }
 
+    /// Makes reads fail: of all its files, or of some stretches of them. A start that waits for them uses up `length`.
+    pub fn fail_reads(&mut self, length: Duration) {
+        self.reads_fail_until = Time::NEVER;
+        let is_patchy = length < LONGEST_FAILURE_OF_BLOCKS && self.rng.random_bool(0.7);
+        let share = if self.rng.random() { 1.0 } else { 0.5 };
+        for name in self.disk.list().unwrap_or_default() {
+            let size = self.disk.open(&name).and_then(|file| file.size()).unwrap_or(0);
+            let start = if is_patchy { self.rng.random_range(0..=size) } else { 0 };
+            let end = if is_patchy && self.rng.random() { start + 1 } else { u64::MAX };
+            if self.rng.random_bool(share) {
+                self.disk.fail_reads(&name, start..end, length).expect("the file was listed");
+            }
+        }
+        self.disk.fail_opens(if self.rng.random_bool(0.2) { self.rng.random_range(1..=20) } else { 0 });
+    }
+
+    pub fn mend_reads(&mut self, now: Time) {
+        self.reads_fail_until = now + 3 * RETRY_PAUSE;
+        self.disk.mend_reads();
+    }
+
+    /// Whether its budget has been lowered to about what its files take, or less.
+    pub fn is_cramped(&self, budget: Option<u64>) -> bool {
+        budget.is_some_and(|budget| budget < self.most_bytes && self.disk.used() > budget / 4 * 3)
+    }
+
+    /// Whether reads fail, or have so lately that the node has yet to try them again.
+    pub fn may_fail_reads(&self, now: Time) -> bool {
+        now < self.reads_fail_until
+    }
+
+    pub fn allow(&mut self, budget: u64) {
+        self.most_bytes = self.most_bytes.max(budget);
+    }
+
+    pub fn demand_room(&mut self, budget: Option<u64>) {
+        (self.has_budget, self.most_bytes) = (false, budget.unwrap_or(u64::MAX));
+    }
+
+    /// What its files take and what they may, the first time that they take more.
+    pub fn take_excess(&mut self) -> Option<(u64, u64)> {
+        let used = (self.most_bytes < u64::MAX).then(|| self.disk.used())?;
+        (used > self.most_bytes).then(|| (used, std::mem::replace(&mut self.most_bytes, u64::MAX)))
+    }
+
     pub fn skip_syncs(&mut self) {
         self.disk.set_lying_sync(true);
     }
@@ -139,6 +192,8 @@ impl Storage {
 
     /// Whether the scenario is to blame for the disk error that has just happened.
     pub fn explains_failure(&mut self) -> bool {
-        self.full_spells > 0 || std::mem::take(&mut self.sync_will_fail)
+        self.full_spells > 0
+            || self.reads_fail_until == Time::NEVER
+            || std::mem::take(&mut self.sync_will_fail)
     }
 }

@@ -37,6 +37,11 @@ fn the_first_three_hundred_contact_cases_give_no_wrong_answer() {
     assert_clean(Focus::Contacts, &Vec::from_iter(1..=300), true);
 }
 
+#[test]
+fn the_first_forty_cases_of_little_room_and_failing_reads_give_no_wrong_answer() {
+    assert_clean(Focus::Room, &Vec::from_iter(1..=40), true);
+}
+
 fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: bool) {
     assert_none_fails(seeds, |&seed| {
         let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;

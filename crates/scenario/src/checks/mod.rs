@@ -321,7 +321,10 @@ impl FaultTable {
         use FaultWord::*;
         let goes_back = matches!(self.kind, Rollback | Restore | CopyBack);
         let lasts = goes_back
-            || matches!(self.kind, Kill | Pause | Cut | Wipe | NewLog | SlowSync | FullDisk | Stall);
+            || matches!(
+                self.kind,
+                Kill | Pause | Cut | Wipe | NewLog | SlowSync | ReadErrors | FullDisk | Stall
+            );
         let keys = [
             ("for", self.length.is_some(), lasts),
             ("to", self.to.is_some(), goes_back),
@@ -380,6 +383,10 @@ impl FaultTable {
             ClockStep => FaultKind::Trouble(Trouble::ClockStep(self.by.unwrap_or_default().micros / 1000)),
             SlowSync => FaultKind::Trouble(Trouble::SlowSync(length("sync", self.sync.unwrap_or_default())?)),
             FailedSync => FaultKind::Trouble(Trouble::FailedSync),
+            ReadErrors => {
+                FaultKind::Trouble(Trouble::ReadErrors(length("for", self.length.unwrap_or_default())?))
+            }
+            Drained => FaultKind::Trouble(Trouble::Drained),
             FullDisk => FaultKind::Trouble(Trouble::FullDisk(self.free.unwrap_or_default())),
             Damage => FaultKind::Trouble(Trouble::Damage),
             Stall => FaultKind::Trouble(Trouble::Stall),

@@ -45,6 +45,8 @@ pub struct Context<'a> {
     pub wall_ms: u64,
     /// Whether the scenario gives the node cause to say that its disk is full.
     pub may_be_full: bool,
+    /// The same for putting off a read, although its disk has lost nothing.
+    pub may_put_off_reads: bool,
     pub recorder: &'a mut Recorder,
 }
 
@@ -469,6 +471,7 @@ impl Application {
                     records,
                 });
             }
+            Err(Refusal::CatchingUp(_)) if cx.may_put_off_reads => cx.recorder.count(Path::ReadPutOffByDisk),
             Err(Refusal::CatchingUp(_)) => {
                 cx.recorder.count(Path::ReadWhileCatchingUp);
                 let for_floors = cx.node.read(cx.local, &Read { floors: Vec::new(), ..read }).is_ok();

@@ -9,7 +9,7 @@ use super::draw::{Draw, Theme, list, name, time};
 pub(super) const QUIET: f64 = 120.0;
 /// The most seconds of air that one type's backlogs take.
 const BACKLOG: f64 = 15.0;
-const LEAST_BUDGET: f64 = (4 << 20) as f64;
+pub(super) const LEAST_BUDGET: f64 = (4 << 20) as f64;
 
 impl Draw {
     pub fn contacts(&mut self) {
@@ -22,10 +22,7 @@ impl Draw {
             ("finding", "all", "mission-critical"),
             ("image", "all", "key"),
         ] {
-            self.table("[[type]]");
-            self.set("name", format_args!("\"{kind}\""));
-            self.set("policy", format_args!("\"{policy}\""));
-            self.set("urgency", format_args!("\"{urgency}\""));
+            self.kind(kind, policy, urgency);
             if newcomer.is_none() && kind != "map" {
                 self.recipients();
             }
@@ -52,12 +49,20 @@ impl Draw {
         }
     }
 
+    /// Starts the table of a type.
+    pub fn kind(&mut self, kind: &str, policy: &str, urgency: &str) {
+        self.table("[[type]]");
+        self.set("name", format_args!("\"{kind}\""));
+        self.set("policy", format_args!("\"{policy}\""));
+        self.set("urgency", format_args!("\"{urgency}\""));
+    }
+
     /// A time before the quiet.
-    fn moment(&mut self) -> f64 {
+    pub fn moment(&mut self) -> f64 {
         self.uniform(0.0..=self.duration - QUIET)
     }
 
-    fn meetings(&mut self, end_together: bool) {
+    pub fn meetings(&mut self, end_together: bool) {
         let mut at = 0.0;
         while at < self.duration - QUIET {
             let groups = self.rng.random_range(2..=self.size + 1);
@@ -76,7 +81,7 @@ impl Draw {
     }
 
     /// Starts a load of some writers, from `from` until `until`.
-    fn window(&mut self, kind: &str, writers: usize, (from, until): (f64, f64), every: f64) {
+    pub fn window(&mut self, kind: &str, writers: usize, (from, until): (f64, f64), every: f64) {
         let writers = self.some_nodes(writers);
         self.table("[[load]]");
         self.set("type", format_args!("\"{kind}\""));
@@ -88,7 +93,7 @@ impl Draw {
     }
 
     /// A few keys that everybody writes now and then. Those of the map are tiles, which travel as deltas.
-    fn rewrites(&mut self, kind: &str, policy: &str) {
+    pub fn rewrites(&mut self, kind: &str, policy: &str) {
         let (writers, every) =
             (self.rng.random_range(1..=self.size), self.any_scale(1.0..=(self.duration - QUIET) / 4.0));
         self.window(kind, writers, (0.0, self.duration - QUIET), every);
@@ -104,7 +109,7 @@ impl Draw {
     }
 
     /// Bursts that take seconds to cross, behind which a key's next version waits.
-    fn backlogs(&mut self, kind: &str, policy: &str) {
+    pub fn backlogs(&mut self, kind: &str, policy: &str) {
         let air_bytes = BACKLOG / self.airtime(1e5) * 1e5 / self.copies();
         let (bytes, records) = match (self.theme, policy) {
             (Theme::Budget, "all") => (6e6, self.any_scale(12.0..=100.0)),
@@ -123,7 +128,7 @@ impl Draw {
         self.bulk_bytes += bytes;
     }
 
-    fn absences(&mut self, newcomer: Option<usize>) {
+    pub fn absences(&mut self, newcomer: Option<usize>) {
         if let Some(node) = newcomer {
             let at = self.moment();
             self.lasting_fault(at, node, "join", 0.0);
@@ -139,8 +144,8 @@ impl Draw {
         }
     }
 
-    /// Some nodes get other budgets. At the end everybody writes a little of each class, for which there must be room.
-    fn budgets(&mut self) {
+    /// Some nodes get other budgets.
+    pub fn change_budgets(&mut self) {
         for _ in 0..self.rng.random_range(0..=4) {
             let (at, node) = (self.moment(), self.rng.random_range(0..self.size));
             let (larger, back) = (self.any_scale(LEAST_BUDGET..=4.0 * LEAST_BUDGET), self.moment());
@@ -149,6 +154,11 @@ impl Draw {
                 self.set("disk_budget", bytes.round());
             }
         }
+    }
+
+    /// At the end everybody writes a little of each class, for which there must be room.
+    fn budgets(&mut self) {
+        self.change_budgets();
         for kind in ["finding", "image"] {
             self.window(kind, self.size, (self.duration - 10.0, self.duration), 3.0);
             self.set("bytes", 100);

@@ -16,7 +16,7 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
     let mut draw = Draw::new(focus, seed);
     match focus {
         Focus::Everything | Focus::Disks => draw.anything(),
-        Focus::Contacts => draw.calm_team(),
+        Focus::Contacts | Focus::Room => draw.calm_team(),
     }
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
@@ -140,7 +140,8 @@ impl Draw {
 
     /// Its radio leaves no excuse for a slow answer, and its nodes sleep only before the quiet time.
     fn calm_team(&mut self) {
-        self.theme = if self.chance(0.15) { Theme::Budget } else { Theme::Mixed };
+        self.theme =
+            if self.focus == Focus::Room || self.chance(0.15) { Theme::Budget } else { Theme::Mixed };
         (self.size, self.disk_faults) = (self.one_of([2, 3, 4, 4, 5, 5]), 1);
         self.duration = self.any_scale(15.0..=150.0).round() + QUIET;
         self.rate_bps = if self.theme == Theme::Budget { 20e6 } else { self.one_of([100e3, 250e3, 1e6]) };
@@ -160,7 +161,7 @@ impl Draw {
                 self.set("clock", "{ offset = \"60s\" }");
             }
         }
-        self.contacts();
+        if self.focus == Focus::Room { self.room() } else { self.contacts() }
     }
 
     /// The values that the tables so far give to `key`.
@@ -239,7 +240,7 @@ impl Draw {
             self.disk_faults
         );
         if self.theme == Theme::Budget {
-            let most = if self.focus == Focus::Contacts { 4 } else { 6 };
+            let most = if matches!(self.focus, Focus::Contacts | Focus::Room) { 4 } else { 6 };
             head += &format!("disk_budget = \"{} MiB\"\n", self.rng.random_range(4..=most));
         }
         head

@@ -228,5 +228,5 @@ impl Draw {
 
 fn lasts(kind: &str) -> bool {
     let of_disks = ["wipe", "new-log", "rollback", "restore", "copy-back", "slow-sync", "full-disk"];
-    of_disks.contains(&kind) || ["kill", "pause", "cut", "stall"].contains(&kind)
+    of_disks.contains(&kind) || ["kill", "pause", "cut", "stall", "read-errors"].contains(&kind)
 }

@@ -11,6 +11,8 @@ pub enum Focus {
     Disks,
     /// Small teams that meet briefly behind backlogs, sleep, rewrite and delete a few keys, and may stay apart.
     Contacts,
+    /// Small teams whose budgets change and fill up, and whose disks fail for a while and lose nothing.
+    Room,
 }
 
 impl Focus {
@@ -18,7 +20,7 @@ impl Focus {
     pub(super) fn pick<T>(self, everything: T, small: T) -> T {
         match self {
             Self::Everything => everything,
-            Self::Disks | Self::Contacts => small,
+            Self::Disks | Self::Contacts | Self::Room => small,
         }
     }
 

@@ -7,6 +7,7 @@ mod draw;
 mod faults;
 mod focus;
 mod report;
+mod room;
 mod traffic;
 
 use std::error::Error;
