@@ -6,7 +6,7 @@
 use rille_log::RunNo;
 use rille_types::Policy;
 
-use super::Store;
+use super::{Run, Store};
 use crate::tempo::Class;
 
 /// The runs that can each have a full window in the room for moving in step.
@@ -70,6 +70,26 @@ impl Store {
     /// Whether a reader here is so far behind in a run's type that more of it would stay too.
     fn is_kept_unread(&self, no: RunNo) -> bool {
         self.obstacles.unread.get(&self[no].name.kind).is_some_and(|bytes| *bytes > self.largest_record() / 2)
+    }
+
+    /// Whether this node lacks the room for a transit up to `end` even after pruning, as when its budget has been lowered.
+    pub fn is_too_full_for(&self, no: RunNo, end: u64) -> bool {
+        let passing = |(other, run): (RunNo, &Run)| match self.schema[run.name.kind].policy {
+            Policy::All if other == no => self.held_bytes(no, 0..end),
+            Policy::All => self.held_bytes(other, 0..self.acked_by_all(other)),
+            _ => 0,
+        };
+        let after_pruning = || self.log.room() + self.bulk_runs().map(passing).sum::<u64>();
+        self[no].prefix() < end
+            && (self.log.room() == 0 || after_pruning() < self.least_room() + self.largest_record())
+    }
+
+    /// Whether a transit up to `end` has stopped here for that reason, and neither compaction nor another program will help.
+    pub fn blocks_transit(&self, no: RunNo, end: u64) -> bool {
+        self.limit(no).is_some_and(|limit| limit <= self[no].prefix())
+            && self.is_too_full_for(no, end)
+            && !self.log.wants_upkeep()
+            && !self.log.is_disk_the_limit()
     }
 
     /// Whether a transit up to `end` would leave its room taken on this node.

@@ -1,6 +1,6 @@
 //! What must go on flowing among nodes whose budgets are full.
 
-use rille_core::{Keys, Start};
+use rille_core::{Keys, Node, Start};
 use rille_log::SimDisk;
 use rille_types::{TypeDef, TypeId, Urgency};
 
@@ -162,5 +162,27 @@ fn a_type_that_is_left_out_is_pruned_if_it_was_delivered_and_named_otherwise() {
         team.team.types.push(def);
         team.restart(0);
         assert_eq!(team.history(0, FINDING).len(), if is_delivered { 1 } else { 18 });
+    }
+}
+
+#[test]
+fn a_node_whose_budget_was_lowered_below_what_it_owes_drains_first() {
+    // The transit of the other's findings is agreed before the budget is lowered, or proposed after.
+    for is_agreed_before in [false, true] {
+        let mut team = with_findings(2);
+        team.in_range.fill(false);
+        [900_000, 20_000].into_iter().for_each(|size| _ = fill_up(&mut team, 0, FINDING, size));
+        team.team.disk_budget = Some(16 << 20);
+        team.restart(1);
+        (0..50).for_each(|_| drop(team.write(1, ALL, "", &[1; 100_000])));
+        team.in_range.fill(is_agreed_before);
+        (0..100).for_each(|_| team.step());
+        team.team.disk_budget = BUDGET;
+        team.restart(1);
+        team.in_range.fill(true);
+        team.run(90);
+        let owed = |node: &Node| node.status(team.now).peers[0].owed_key;
+        assert_eq!(owed(&team.nodes[1]), 0, "agreed before: {is_agreed_before}");
+        team.write(0, FINDING, "", &[1; 900_000]);
     }
 }
