@@ -102,7 +102,7 @@ impl Store {
         {
             return Ok(());
         }
-        let start = self.boundary_before(no, end - 1);
+        let start = self.boundary_before(no, end - 1).ok_or(NoBase::NotYet)?;
         match self.read_base(no, start) {
             Ok((stored, _)) => self.resolve(Place { run: no, start, end }, stored).map(drop),
             Err(NoBase::NotYet) => Err(NoBase::NotYet),

@@ -28,7 +28,11 @@ impl Store {
         for no in self.record_runs(origin).filter(|no| self[*no].children.is_empty()).collect::<Vec<_>>() {
             let durable = self[no].durable();
             if self.last_records.0.get(&no).is_none_or(|(seen, _)| *seen != durable) && !self.is_carried(no) {
-                let start = self.boundary_before(no, durable);
+                let Some(start) = self.boundary_before(no, durable) else {
+                    // Until the disk shows otherwise, the record counts as incomplete.
+                    self.last_records.0.insert(no, (u64::MAX, durable + 1));
+                    continue;
+                };
                 let end = match (start < durable).then(|| Reader::default().skim(self, no, start)) {
                     Some(Step::Wait { needed }) => needed,
                     _ => durable,

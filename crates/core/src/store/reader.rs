@@ -30,16 +30,20 @@ pub struct Reader {
 }
 
 impl Store {
-    /// Where a reader stands that has read all of a run that is here. The last record may be incomplete.
+    /// Where a reader stands that has read all of a run that is here. The last record may be incomplete. While the disk
+    /// fails to show where that starts, the reader stands behind it, and is told of a gap.
     pub fn last_boundary(&mut self, no: RunNo) -> u64 {
-        match self.schema.is_tabled(self[no].name.kind) {
+        let (kind, durable) = (self[no].name.kind, self[no].durable());
+        match self.schema.is_tabled(kind) {
+            true if self.has_unread_values(kind) => durable,
             true => self[no].applied,
-            false => self.boundary_before(no, self[no].durable()),
+            false => self.boundary_before(no, durable).unwrap_or(durable),
         }
     }
 
     /// The start of the record that the durable `offset` lies inside. Otherwise, or if that start is gone, `offset`.
-    pub fn boundary_before(&mut self, no: RunNo, offset: u64) -> u64 {
+    /// `None` while the disk fails to read what that takes.
+    pub fn boundary_before(&mut self, no: RunNo, offset: u64) -> Option<u64> {
         let (mut reader, mut place) = (Reader::default(), offset.saturating_sub(NEAR_BYTES));
         let mut boundary = (place == 0).then_some(0);
         while place < offset
@@ -48,7 +52,8 @@ impl Store {
         {
             (place, boundary) = (end, Some(end));
         }
-        boundary.or_else(|| self.start_of_large(no, offset)).unwrap_or(offset)
+        let start = boundary.or_else(|| self.start_of_large(no, offset)).unwrap_or(offset);
+        (place == offset || !self.has_failed_reads(no)).then_some(start)
     }
 
     /// The start of a large record that `offset` lies inside. Only its head's checksum can show it.

@@ -108,7 +108,7 @@ impl Store {
         if offset > self[no].durable() || !self.holds(no, &(offset.saturating_sub(1)..offset)) {
             return offset;
         }
-        let start = self.boundary_before(no, offset);
+        let start = self.boundary_before(no, offset).unwrap_or(offset);
         match (start < offset).then(|| Reader::default().skim(self, no, start)) {
             Some(Step::Record { end, .. } | Step::Gap { end } | Step::Wait { needed: end }) => {
                 end.max(offset)

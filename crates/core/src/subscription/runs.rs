@@ -217,8 +217,10 @@ impl RunCursor {
                 if is_held { Step::Wait { needed: offset + 1 } } else { self.reader.next(store, no, offset) };
             if !is_latest && !is_held && self.must_look_back(store, no, offset, &step) {
                 step = Step::Wait { needed: offset };
-                if store[no].durable() >= offset {
-                    offset = store.boundary_before(no, offset);
+                if store[no].durable() >= offset
+                    && let Some(start) = store.boundary_before(no, offset)
+                {
+                    offset = start;
                     step = self.reader.next(store, no, offset);
                 }
             }

@@ -109,3 +109,19 @@ fn a_subscription_that_meets_read_errors_says_that_it_owes_more_and_gives_it_lat
         assert!(!team.nodes[0].is_stalled(subscription));
     }
 }
+
+#[test]
+fn a_subscription_from_now_that_starts_while_reads_fail_gets_nothing_older() {
+    for kind in [ALL, NONE] {
+        let mut team = Script::new(2, None);
+        team.run(2);
+        fail_reads(&team, 0..u64::MAX);
+        team.write(0, kind, "key", b"before");
+        let (subscription, _) = team.subscribe(0, kind, Start::Now);
+        team.disks[0].mend_reads();
+        team.write(0, kind, "key", b"after");
+        team.run(1);
+        let payloads = team.drain(0, subscription).into_iter().map(|event| event.record.unwrap().payload);
+        assert_eq!(payloads.collect::<Vec<_>>(), ["after"]);
+    }
+}
