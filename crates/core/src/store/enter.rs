@@ -43,7 +43,7 @@ impl Store {
                     end
                 }
                 Step::Wait { .. } => {
-                    is_read = true;
+                    is_read = !self.has_unread_values(self[no].name.kind);
                     self.waiting_for_room.remove(&no);
                     break;
                 }

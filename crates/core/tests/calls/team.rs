@@ -153,6 +153,14 @@ impl Script {
         disk.flip_bits(&name, position as u64, 1).unwrap();
     }
 
+    /// Makes reads of these bytes fail in each of a node's segments, until they are mended.
+    pub fn fail_reads(&self, node: usize, bytes: std::ops::Range<u64>) {
+        let disk = &self.disks[node];
+        for segment in disk.list().unwrap().iter().filter(|name| name.ends_with(".log")) {
+            disk.fail_reads(segment, bytes.clone(), Duration::MAX).unwrap();
+        }
+    }
+
     /// Leaves only these nodes in range.
     pub fn group(&mut self, nodes: &[usize]) {
         self.in_range = (0..self.nodes.len()).map(|node| nodes.contains(&node)).collect();

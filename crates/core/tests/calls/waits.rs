@@ -232,3 +232,17 @@ fn a_wait_that_needs_a_probe_ends_whatever_the_length_of_its_key_and_after_a_res
         assert_eq!(team.notices[0], [Notice::Replicated(call)], "{length} bytes");
     }
 }
+
+#[test]
+fn a_delta_that_a_teammate_fails_to_read_is_not_replicated_before_it_has_found_the_base() {
+    let (mut team, tile) = dropped_base();
+    let receipt = team.write(0, LATEST, "tile", &tile);
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.fail_reads(1, 0..u64::MAX);
+    team.group(&[0, 1]);
+    team.run(5);
+    assert!(!team.notices[0].iter().any(|notice| matches!(notice, Notice::Replicated(of) if *of == call)));
+    team.disks[1].mend_reads();
+    run_until_answer(&mut team, 0, call);
+    assert!(team.get(1, LATEST, "tile") == Some(tile));
+}

@@ -8,13 +8,6 @@ use rille_types::TypeId;
 
 use crate::team::*;
 
-fn fail_reads(team: &Script, bytes: std::ops::Range<u64>) {
-    let disk = &team.disks[0];
-    for segment in disk.list().unwrap().iter().filter(|name| name.ends_with(".log")) {
-        disk.fail_reads(segment, bytes.clone(), Duration::MAX).unwrap();
-    }
-}
-
 fn is_put_off(team: &mut Script, kind: TypeId) -> bool {
     let read = Read { kind, keys: Keys::One("key".into()), each_origin: false, floors: Vec::new() };
     matches!(team.nodes[0].read(team.now, &read), Err(Refusal::CatchingUp(_)))
@@ -26,7 +19,7 @@ fn a_minute_of_read_errors_costs_no_record() {
     team.in_range[1] = false;
     (0..100).for_each(|number| drop(team.write(0, ALL, "", &[number; 1000])));
     team.write(0, NONE, "key", b"local");
-    fail_reads(&team, 0..u64::MAX);
+    team.fail_reads(0, 0..u64::MAX);
     team.in_range[1] = true;
     team.run(60);
     assert!(is_put_off(&mut team, NONE));
@@ -44,7 +37,7 @@ fn a_block_that_stays_unreadable_becomes_a_gap_of_its_own_size() {
     let mut team = Script::new(2, None);
     team.in_range[1] = false;
     (0..100).for_each(|number| drop(team.write(0, ALL, "", &[number; 1000])));
-    fail_reads(&team, 40_960..45_056);
+    team.fail_reads(0, 40_960..45_056);
     team.in_range[1] = true;
     team.run(40);
     let history = team.history(1, ALL);
@@ -57,7 +50,7 @@ fn a_saved_value_that_could_not_be_read_back_is_never_passed_over() {
         let mut team = Script::new(2, None);
         team.run(2);
         team.write(0, kind, "key", b"old");
-        fail_reads(&team, 0..u64::MAX);
+        team.fail_reads(0, 0..u64::MAX);
         team.write(0, kind, "key", b"new");
         team.disks[0].mend_reads();
         assert!(is_put_off(&mut team, kind));
@@ -75,7 +68,7 @@ fn a_start_waits_for_the_own_values_that_it_must_enter_or_fails() {
         team.write(0, LATEST, "key", b"old");
         team.run(6);
         // The value fills its segment, and cannot be read until a checkpoint has covered that.
-        fail_reads(&team, 4096..u64::MAX);
+        team.fail_reads(0, 4096..u64::MAX);
         team.write(0, LATEST, "key", &[7; 200_000]);
         team.run(1);
         let first = team.disks[0].list().unwrap().into_iter().find(|name| name.ends_with(".log")).unwrap();
@@ -97,7 +90,7 @@ fn a_subscription_that_meets_read_errors_says_that_it_owes_more_and_gives_it_lat
         let mut team = Script::new(2, None);
         (0..100).for_each(|number: u8| drop(team.write(origin, kind, &number.to_string(), &[number; 1000])));
         team.run(5);
-        fail_reads(&team, 0..u64::MAX);
+        team.fail_reads(0, 0..u64::MAX);
         let (subscription, _) = team.subscribe(0, kind, Start::Token(Token::default()));
         for _ in 0..3 {
             assert!(team.drain(0, subscription).is_empty() && team.nodes[0].is_stalled(subscription));
@@ -115,7 +108,7 @@ fn a_subscription_from_now_that_starts_while_reads_fail_gets_nothing_older() {
     for kind in [ALL, NONE] {
         let mut team = Script::new(2, None);
         team.run(2);
-        fail_reads(&team, 0..u64::MAX);
+        team.fail_reads(0, 0..u64::MAX);
         team.write(0, kind, "key", b"before");
         let (subscription, _) = team.subscribe(0, kind, Start::Now);
         team.disks[0].mend_reads();
