@@ -23,9 +23,9 @@ A fixed wait of 10 s, as the review proposed, would cover only handlers that are
 
 ## Cost
 
-One table entry. After a restart, a node that writes into its last room may refuse writes twice for half a second, and a full one for 10 s.
+One table entry. After a restart, a node that writes quickly into its last room [may refuse writes](bug-spared-readers-refuse-small-writes.md) twice for half a second, and a full one for 10 s.
 A client that stays away for longer still gets a gap: the node cannot tell it from one that has ended. A named cursor has no such limit.
 
 ## Tests
 
-The last two of `crates/core/tests/calls/budget/pruning.rs`.
+Those of restarts in `crates/core/tests/calls/budget/pruning.rs`.

@@ -38,7 +38,7 @@ use crate::scheduler::{Scheduler, Tuning};
 use crate::schema::Schema;
 use crate::store::{self, AbsentReaders, Event, Store};
 use crate::subscription::{Subscription, cursors};
-use crate::tempo::{Class, Tempo};
+use crate::tempo::Tempo;
 use crate::urgent::Urgent;
 use crate::wire::Sealer;
 use crate::{CallId, Counters, FrameBytes, Notice, SubscriptionId};
@@ -310,8 +310,8 @@ impl Node {
             self.store.drop_deleted();
             self.store.trace_runs();
         }
-        // Open subscriptions that lag are spared only until writes are being refused.
-        let has_room = std::mem::take(&mut self.writer.refused_bytes) == 0 && self.store.has_room(Class::Key);
+        // Open subscriptions that lag are spared only until writes are about to be refused.
+        let has_room = std::mem::take(&mut self.writer.refused_bytes) == 0 && self.store.has_room_to_spare();
         self.absent_readers.take_if(|absent| !absent.wait(now, has_room));
         self.note_subscribed();
         if tight {

@@ -64,6 +64,11 @@ impl Store {
         self.log.room() > self.room_kept_from(class)
     }
 
+    /// Whether small key records will still fit when pruning next looks.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.log.room() > self.room_kept_from(Class::Key) + self.log.least_reserve() / 8
+    }
+
     /// Whether no records of a class may be received, not even in transit.
     pub fn is_full(&self, class: Class) -> bool {
         self.log.room() <= if class == Class::Claims { 0 } else { self.least_room() }

@@ -1,0 +1,25 @@
+# A node refused small writes with most of its budget prunable
+
+## Who found it
+
+The swarm (`--focus room`, seeds 33, 66, 131 and 152). The [wait for subscribers after a restart](bug-restart-prunes-under-open-subscription.md) had caused it.
+
+## How it showed
+
+Two minutes after the last restart, with nothing owed, a write of 100 bytes was refused.
+
+## Cause
+
+Readers that lag or may come back were spared until the room had run out, so a refusal always came before the pruning.
+
+## Fix
+
+They are spared until an eighth of the log's reserve is left above that: 48 KiB of a budget of 4 MiB, and 1.5 MiB at most.
+
+## Cost
+
+Such a reader is overtaken that much sooner. Writes that take more than that within a second are still refused for a moment.
+
+## Test
+
+`waiting_for_a_subscription_to_come_back_refuses_no_small_write` in `crates/core/tests/calls/budget/pruning.rs`.
