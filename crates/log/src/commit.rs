@@ -31,7 +31,7 @@ impl Log {
 
     /// No commit can follow a seal until there is a new file.
     fn may_seal(&self) -> bool {
-        !self.limits.lacks_files || self.store.tail.end > LONGEST_TAIL
+        (!self.limits.lacks_files || self.store.tail.end > LONGEST_TAIL) && !self.needs_room_of_tail()
     }
 
     /// Takes all that is staged, with a bounded step of upkeep. One commit runs at a time.
@@ -60,6 +60,7 @@ impl Log {
             Some(InFlight { segment: segment.number, position, bytes: bytes.clone() });
         self.usage.in_flight = bytes.len() as u64;
         let reserve = self.reserve_after(self.usage.in_flight);
+        let ahead = self.ahead_after(self.usage.in_flight + reserve);
         let rewritten = !writer.is_sealing() && writer.checkpoint.copy_table(&self.table, piece_bytes, seals);
         self.seal_soon |= rewritten;
         let seal = next_salt.map(|salt| self.seal(salt, rewritten, &mut writer));
@@ -69,7 +70,7 @@ impl Log {
         let unwritten = self.store.files.unwritten.iter().filter(|_| seals || writer.is_sealing());
         let indexes = unwritten.map(|(name, file)| (*name, file.clone())).collect();
         let removed = compaction.removed;
-        let plan = Plan { segment, position, bytes, seal, finishes_seal, indexes, removed, reserve };
+        let plan = Plan { segment, position, bytes, seal, finishes_seal, indexes, removed, reserve, ahead };
         Commit(Box::new((writer, plan)))
     }
 

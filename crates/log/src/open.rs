@@ -265,11 +265,10 @@ impl Log {
     /// Frames of a torn commit must be gone for good before others are written in their place.
     fn cut_tail(&self) -> io::Result<TailFile> {
         let Tail { name, end, .. } = self.store.tail;
-        let file = self.disk.open(&name.file())?;
-        file.truncate(end.into())?;
-        file.write_at(end.into(), &proof_of_sync(name.salt, end)).ok();
-        file.sync()?;
-        Ok(TailFile { file, size: end.into() })
+        let tail = TailFile::cut(self.disk.open(&name.file())?, end.into(), self.disk.free_space()?)?;
+        tail.file.write_at(end.into(), &proof_of_sync(name.salt, end)).ok();
+        tail.file.sync()?;
+        Ok(tail)
     }
 
     /// Removes what a crash kept a commit from removing.

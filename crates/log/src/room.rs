@@ -2,7 +2,7 @@
 
 use crate::Log;
 use crate::format::{BLOCK, in_blocks};
-use crate::write::{CHECKPOINT_COPIES, Writer};
+use crate::write::{CHECKPOINT_COPIES, ROOM_FOR_SEAL, TailFile, Writer};
 
 /// Opening reads one segment, so this bounds the time to start.
 const LARGEST_SEGMENT: u64 = 8 << 20;
@@ -64,7 +64,9 @@ pub struct Usage {
     /// All files but the reserve, with the indexes that a seal has yet to write.
     files: u64,
     reserve: u64,
+    /// The disk's free space, and the room that the tail has beyond its length.
     free: u64,
+    ahead: u64,
     /// Whether the free space was looked at while the running commit had an older figure.
     pub free_is_stale: bool,
     /// The part of the budget that compaction and checkpoints need, and that callers are not offered.
@@ -148,10 +150,10 @@ impl Log {
     /// Looks at the disk's free space again.
     pub fn refresh_room(&mut self) {
         self.count_files();
-        self.usage.free = self.disk.free_space().unwrap_or(self.usage.free);
+        self.usage.free = self.disk.free_space().map_or(self.usage.free, |free| free + self.usage.ahead);
         self.limits.follow(&self.usage);
         match &mut self.writer {
-            Some(writer) => writer.free = self.usage.free,
+            Some(writer) => writer.free = self.usage.free - self.usage.ahead,
             None => self.usage.free_is_stale = true,
         }
     }
@@ -189,13 +191,26 @@ impl Log {
         self.room_in_budget().saturating_sub(commit_bytes).min(4 * step) / step * step
     }
 
+    /// The same for the room that the tail keeps ahead, which is half as much at most.
+    pub(crate) fn ahead_after(&self, bytes: u64) -> u64 {
+        self.room_in_budget().saturating_sub(bytes).min(self.limits.reserve) / 2
+    }
+
+    /// Whether the tail has room that a new one might not get. A log that must reclaim some is sealed all the same.
+    pub(crate) fn needs_room_of_tail(&self) -> bool {
+        let Usage { free, ahead, .. } = self.usage;
+        ahead > 0 && free - ahead < ROOM_FOR_SEAL && self.room() > self.least_reserve() / 4
+    }
+
     pub(crate) fn usage_with(&self, writer: &Writer) -> Usage {
         let Limits { budget, segment, .. } = self.limits;
         let most = if budget == u64::MAX { LARGEST_SEGMENT } else { budget / 4 };
+        let ahead = writer.tail.as_ref().map_or(0, TailFile::room);
         Usage {
             files: self.store.catalog.footprint() + writer.footprint(),
             reserve: writer.reserve.size(),
-            free: writer.free,
+            free: writer.free + ahead,
+            ahead,
             free_is_stale: false,
             headroom: segment + segment / 2 + 4 * BLOCK + writer.checkpoint.headroom(),
             checkpoint_headroom: writer.checkpoint.headroom(),

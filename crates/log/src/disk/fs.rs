@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -46,6 +47,12 @@ impl FsFile {
         let file = options.open(path)?;
         let found = file.metadata()?;
         Ok(Self { file, path: path.to_owned(), identity: (found.dev(), found.ino()) })
+    }
+
+    /// Sets its times as a write does. One that is changed alone is a [sign of a restore](crate::Witness).
+    fn touch(&self) -> io::Result<()> {
+        let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
+        Ok(rustix::fs::futimens(&self.file, &Timestamps { last_access: now, last_modification: now })?)
     }
 
     /// Linux goes on writing and syncing a file that has lost its name, though nobody could find it after a restart.
@@ -236,6 +243,21 @@ impl DiskFile for FsFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size)?)
+    }
+
+    fn set_aside(&self, range: Range<u64>) -> io::Result<()> {
+        let outcome = rustix::fs::fallocate(
+            &self.file,
+            FallocateFlags::KEEP_SIZE,
+            range.start,
+            range.end - range.start,
+        );
+        self.touch()?;
+        Ok(outcome?)
+    }
+
+    fn capacity(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.blocks() * 512)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -4,6 +4,7 @@ mod fs;
 mod sim;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,6 +75,14 @@ pub trait DiskFile: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Grows the file to `size`, taking the room from the disk without writing to it.
     fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Takes room for `range` from the disk, and leaves the length as it is. Cutting the file gives it back.
+    fn set_aside(&self, _range: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+    /// The length that the file can reach in the room that it has.
+    fn capacity(&self) -> io::Result<u64> {
+        Ok(0)
+    }
     /// Makes the contents durable. After an error, reads may go on showing bytes that never will be.
     /// It is an error too if the file no longer has the name that it was opened by.
     fn sync(&self) -> io::Result<()>;

@@ -5,6 +5,7 @@ mod proof;
 mod reserve;
 mod rewrite;
 mod seal;
+mod tail;
 
 use std::io;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ pub use checkpoint::{CHECKPOINT_COPIES, CHECKPOINT_SALT, Checkpoint, CheckpointC
 pub use proof::{Proofs, proven_end, start_proof_file};
 pub use reserve::Reserve;
 pub use seal::Seal;
+pub use tail::{ROOM_FOR_SEAL, TailFile};
 
 use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SegmentName};
 use crate::witness::Stamp;
@@ -21,13 +23,6 @@ use crate::{Disk, DiskFile};
 /// Commits below this size are written over zeros, because an fsync that must also record a new file size
 /// writes two or three times the blocks. Larger ones are appended, which saves writing their room twice.
 const SMALL_COMMIT: usize = 16 << 10;
-
-/// The file of the tail segment.
-pub struct TailFile {
-    pub file: Arc<dyn DiskFile>,
-    /// Its length, zeros included.
-    pub size: u64,
-}
 
 pub struct Writer {
     pub disk: Arc<dyn Disk>,
@@ -64,6 +59,8 @@ pub struct Plan {
     pub removed: Vec<SegmentName>,
     /// The size that the reserve should have.
     pub reserve: u64,
+    /// The room that the tail should have beyond its length.
+    pub ahead: u64,
 }
 
 /// The writes and the fsync of one commit. It may run on any thread, while the log goes on being used.
@@ -137,6 +134,9 @@ impl Writer {
         if self.reserve.grow_to(&*self.disk, plan.reserve, self.free) {
             self.refresh_free();
         }
+        if self.tail.as_mut().is_some_and(|tail| tail.set_aside(plan.ahead, self.free)) {
+            self.refresh_free();
+        }
         Ok(indexed)
     }
 
@@ -205,25 +205,10 @@ impl Writer {
     }
 }
 
-impl TailFile {
-    /// Goes block by block: one large write makes Linux cache large folios, each of which it then counts as
-    /// written whole at every commit. Stops early on a full disk.
-    fn lay_zeros(&mut self, bytes: u64) {
-        let goal = format::in_blocks(self.size + bytes);
-        while self.size < goal {
-            let zeros = &[0; BLOCK as usize][(self.size % BLOCK) as usize..];
-            if self.file.write_at(self.size, zeros).is_err() {
-                break;
-            }
-            self.size += zeros.len() as u64;
-        }
-    }
-}
-
 fn create_segment(disk: &dyn Disk, name: SegmentName) -> io::Result<TailFile> {
     let file = write_file(disk, &name.file(), &format::header())?;
     disk.sync_names()?;
-    Ok(TailFile { file, size: FIRST_FRAME.into() })
+    Ok(TailFile::new(file, FIRST_FRAME.into()))
 }
 
 /// Makes a file with durable contents, or none.

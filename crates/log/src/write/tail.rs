@@ -1,0 +1,67 @@
+//! The file of the tail segment, and the room that it keeps ahead of the commits.
+//!
+//! Room that the [reserve](super::Reserve) gives back is of no use where root has taken the blocks that ext4 keeps for it.
+//! Room that the tail already has is.
+
+use std::io;
+use std::sync::Arc;
+
+use crate::DiskFile;
+use crate::format::{self, BLOCK};
+
+/// A disk with less free space than this may not take a new segment.
+pub const ROOM_FOR_SEAL: u64 = 256 << 10;
+
+pub struct TailFile {
+    pub file: Arc<dyn DiskFile>,
+    /// Its length, zeros included.
+    pub size: u64,
+    /// The length that it has room for.
+    capacity: u64,
+}
+
+impl TailFile {
+    pub fn new(file: Arc<dyn DiskFile>, size: u64) -> Self {
+        Self { file, size, capacity: 0 }
+    }
+
+    /// Removes all behind `end`. Cutting the file would give up its room, so on a full disk that is overwritten instead.
+    pub fn cut(file: Arc<dyn DiskFile>, end: u64, free: u64) -> io::Result<Self> {
+        let (size, capacity) = (file.size()?, file.capacity()?);
+        let erase = || file.write_at(end, &vec![0; (size - end) as usize]);
+        if free < ROOM_FOR_SEAL && (end..capacity).contains(&size) && erase().is_ok() {
+            return Ok(Self { file, size, capacity });
+        }
+        file.truncate(end)?;
+        Ok(Self::new(file, end))
+    }
+
+    /// The room that it has beyond its length.
+    pub fn room(&self) -> u64 {
+        self.capacity.saturating_sub(format::in_blocks(self.size))
+    }
+
+    /// Tops that up to `bytes` once a quarter is used, if the disk has them to spare. Returns whether it did.
+    pub fn set_aside(&mut self, bytes: u64, free: u64) -> bool {
+        let goal = format::in_blocks(self.size + bytes);
+        let is_due = self.room() < bytes / 4 * 3 && free > bytes + ROOM_FOR_SEAL;
+        let has_grown = is_due && self.file.set_aside(self.size..goal).is_ok();
+        if has_grown {
+            self.capacity = goal;
+        }
+        has_grown
+    }
+
+    /// Goes block by block: one large write makes Linux cache large folios, each of which it then counts as
+    /// written whole at every commit. Stops early on a full disk.
+    pub fn lay_zeros(&mut self, bytes: u64) {
+        let goal = format::in_blocks(self.size + bytes);
+        while self.size < goal {
+            let zeros = &[0; BLOCK as usize][(self.size % BLOCK) as usize..];
+            if self.file.write_at(self.size, zeros).is_err() {
+                break;
+            }
+            self.size += zeros.len() as u64;
+        }
+    }
+}
