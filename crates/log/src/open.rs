@@ -43,6 +43,7 @@ impl Log {
         // After damage, the proof that is there may be all that shows it.
         start_proof_file(&*disk, log.last_commit_end(tail_exists).filter(|_| !log.opened_damaged)).ok();
         let tail = tail_exists.then(|| log.cut_tail()).transpose()?;
+        log.seal_soon |= tail.as_ref().is_some_and(|tail| tail.file.copies_on_write());
         let (reserve, zeros_ahead, free) =
             (Reserve::open(&*disk), log.limits.zeros_ahead(), disk.free_space()?);
         log.take_back(Writer {

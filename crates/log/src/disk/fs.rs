@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Timespec, Timestamps};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, IFlags, Timespec, Timestamps};
 
 use super::{Disk, DiskFile, FileTimes};
 
@@ -163,7 +163,13 @@ impl Disk for FsDisk {
         let create = |path: &Path| {
             FsFile::open(path, File::options().read(true).write(true).create(true).truncate(true))
         };
-        Ok(Arc::new(self.change(file, create)?))
+        let file = self.change(file, create)?;
+        // Btrfs would take a new block for each commit, and a full disk has none.
+        let set_flag = |flags| rustix::fs::ioctl_setflags(&file.file, flags | IFlags::NOCOW);
+        if file.copies_on_write() && rustix::fs::ioctl_getflags(&file.file).and_then(set_flag).is_ok() {
+            file.touch()?;
+        }
+        Ok(Arc::new(file))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -258,6 +264,12 @@ impl DiskFile for FsFile {
 
     fn capacity(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.blocks() * 512)
+    }
+
+    fn copies_on_write(&self) -> bool {
+        const BTRFS_SUPER_MAGIC: u32 = 0x9123_683e;
+        rustix::fs::fstatfs(&self.file).is_ok_and(|found| found.f_type as u32 == BTRFS_SUPER_MAGIC)
+            && rustix::fs::ioctl_getflags(&self.file).is_ok_and(|flags| !flags.contains(IFlags::NOCOW))
     }
 
     fn sync(&self) -> io::Result<()> {

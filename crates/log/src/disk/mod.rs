@@ -83,6 +83,10 @@ pub trait DiskFile: Send + Sync {
     fn capacity(&self) -> io::Result<u64> {
         Ok(0)
     }
+    /// Whether overwriting a block takes a new one, which a file that the log has made never does.
+    fn copies_on_write(&self) -> bool {
+        false
+    }
     /// Makes the contents durable. After an error, reads may go on showing bytes that never will be.
     /// It is an error too if the file no longer has the name that it was opened by.
     fn sync(&self) -> io::Result<()>;
