@@ -18,6 +18,7 @@ mod heap;
 mod link;
 mod metrics;
 mod rest;
+mod room;
 mod shared;
 mod steady;
 
@@ -115,16 +116,21 @@ async fn serve_team(
     stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<Exit, Failure> {
     let rest = Rest::end(dir);
-    if rest.was_rewritten {
-        rille_log::void_witnesses(&directory::open_disk(dir)?)?;
-    } else if !rest.has_stayed() {
-        directory::notice_move(dir)?;
-    }
-    directory::prepare_first_start(dir, &identity)?;
+    room::with_reserve(dir, || {
+        if rest.was_rewritten {
+            rille_log::void_witnesses(&directory::open_disk(dir)?)?;
+        } else if !rest.has_stayed() {
+            directory::notice_move(dir)?;
+        }
+        directory::prepare_first_start(dir, &identity)?;
+        Ok(())
+    })?;
     // Bound before the log is opened, so that an early client waits its turn and is not turned away.
     let sockets: Vec<_> = [dir.socket()].into_iter().chain(options.socket.clone()).collect();
-    let (listeners, _socket_files): (Vec<_>, Vec<_>) =
-        sockets.iter().map(|path| api::listen(path)).collect::<anyhow::Result<_>>()?;
+    let (listeners, _socket_files): (Vec<_>, Vec<_>) = sockets
+        .iter()
+        .map(|path| room::with_reserve(dir, || api::listen(path)))
+        .collect::<anyhow::Result<_>>()?;
 
     let clock = Clock::start(options.skew);
     let link = Link::new(&identity, clock);

@@ -13,6 +13,7 @@ use crate::clock::Clock;
 use crate::directory::{Identity, open_disk};
 use crate::files::Connections;
 use crate::rest::Rest;
+use crate::room::with_reserve;
 
 /// Why there is no boot just now.
 #[derive(Clone, Debug)]
@@ -96,11 +97,13 @@ impl Shared {
         let Identity { team, me, key, .. } = &self.identity;
         let boot = BootId::from_u64(bits);
         let config = Config { team: team.clone(), key: key.clone(), me: *me, boot };
-        let disk = open_disk(&self.dir)?
-            .overlooking(self.rest.harmless.clone())
-            .overlooking_above(Above::seen(&self.dir));
-        let node = Node::open(config, Arc::new(disk), self.clock.now())
-            .with_context(|| format!("cannot open {}", self.dir.log().display()))?;
+        let node = with_reserve(&self.dir, || {
+            let disk = open_disk(&self.dir)?
+                .overlooking(self.rest.harmless.clone())
+                .overlooking_above(Above::seen(&self.dir));
+            Node::open(config.clone(), Arc::new(disk), self.clock.now())
+                .with_context(|| format!("cannot open {}", self.dir.log().display()))
+        })?;
         let mut boot = Boot::new(boot, node);
         boot.above = Above::open(&self.dir).ok();
         Ok(boot)

@@ -30,6 +30,7 @@ mod open;
 mod retry;
 mod room;
 mod runs;
+mod spare;
 mod staged;
 mod store;
 mod table;
@@ -47,9 +48,10 @@ pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, HarmlessChange, SimDi
 pub use format::SYNCED;
 use format::{Entry, SegmentNo};
 use rangemap::RangeSet;
+pub use spare::release_room;
 use store::{Chunk, Suspect};
 pub use witness::{Witness, mark_restored, void_witnesses};
-pub use write::{Commit, Committed};
+pub use write::{Commit, Committed, is_lack_of_room};
 
 /// The caller's number for a sparse sequence of bytes. Numbers are small and dense.
 pub type RunNo = u32;

@@ -19,7 +19,7 @@ use crate::table::Table;
 use crate::write::{
     Checkpoint, CheckpointCopy, Proofs, Reserve, TailFile, Writer, proven_end, start_proof_file,
 };
-use crate::{Disk, Log, OpenError, witness};
+use crate::{Disk, Log, OpenError, spare, witness};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Access {
@@ -38,6 +38,7 @@ impl Log {
         log.drop_lost();
         witness::void_witnesses_if_handled(&*disk, &files)?;
         log.remove_leftovers(&files);
+        spare::keep_files(&*disk, &files);
         checkpoint.mend(&*disk);
         log.seal_soon |= log.store.tail.name.number > 0 && checkpoint.needs_everything();
         // After damage, the proof that is there may be all that shows it.

@@ -14,12 +14,14 @@ use tokio::net::UnixListener;
 const OWNER_AND_GROUP: u32 = 0o660;
 const BACKLOG: i32 = 1024;
 
-/// Removes the socket's file when dropped.
+/// Removes the socket's file when dropped, unless the disk has no other inode for the next start's.
 pub struct SocketFile(PathBuf);
 
 impl Drop for SocketFile {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.0);
+        if !rustix::fs::statvfs(&self.0).is_ok_and(|disk| disk.f_files > 0 && disk.f_favail == 0) {
+            let _ = fs::remove_file(&self.0);
+        }
     }
 }
 

@@ -35,7 +35,7 @@ pub trait Disk: Send + Sync {
     fn set_modified(&self, name: &str, seconds: u32) -> io::Result<()>;
     /// The bytes by which files can still grow.
     fn free_space(&self) -> io::Result<u64>;
-    /// How many more files can be made.
+    /// How many more files can be made, or `u64::MAX` if the file system sets no limit.
     fn free_files(&self) -> io::Result<u64>;
     /// Bits that no writer of payloads can guess. They come from here so that a simulation can seed them.
     fn random(&self) -> u64;

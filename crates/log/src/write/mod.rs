@@ -12,13 +12,13 @@ use std::sync::Arc;
 
 pub use checkpoint::{CHECKPOINT_COPIES, CHECKPOINT_SALT, Checkpoint, CheckpointCopy, Snapshot};
 pub use proof::{Proofs, proven_end, start_proof_file};
-pub use reserve::Reserve;
+pub use reserve::{Reserve, is_lack_of_room};
 pub use seal::Seal;
 pub use tail::{ROOM_FOR_SEAL, TailFile};
 
 use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SegmentName};
 use crate::witness::Stamp;
-use crate::{Disk, DiskFile};
+use crate::{Disk, DiskFile, spare};
 
 /// Commits below this size are written over zeros, because an fsync that must also record a new file size
 /// writes two or three times the blocks. Larger ones are appended, which saves writing their room twice.
@@ -110,7 +110,7 @@ impl Writer {
             self.disk.remove(&name.index_file()).ok();
         }
         for name in std::mem::take(&mut self.old_witnesses) {
-            self.disk.remove(&name).ok();
+            spare::recycle(&*self.disk, &name).ok();
         }
         if let Some(seal) = plan.seal.take() {
             self.close_tail(plan);

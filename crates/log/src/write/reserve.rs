@@ -9,6 +9,7 @@ use crate::{Disk, DiskFile};
 /// The least that is given back at a time. The rest stays out of reach of whoever is filling the disk.
 const STEP: u64 = 32 << 10;
 
+/// Whether an error says that the disk is out of blocks or inodes.
 pub fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

@@ -68,7 +68,7 @@ struct State {
     /// How often the files have been copied, which stands for all their times.
     copies: u64,
     capacity: Option<u64>,
-    most_files: usize,
+    most_files: Option<usize>,
     faults: Faults,
     random: Pcg64Mcg,
     device_bytes: u64,
@@ -155,7 +155,7 @@ impl SimDisk {
             boot: 0,
             copies: 0,
             capacity,
-            most_files: usize::MAX,
+            most_files: None,
             faults: Faults::default(),
             random,
             device_bytes: 0,
@@ -209,7 +209,7 @@ impl SimDisk {
 
     /// Limits the number of files.
     pub fn set_most_files(&self, count: usize) {
-        lock(&self.state).most_files = count;
+        lock(&self.state).most_files = Some(count);
     }
 
     /// The total size of the files, in whole blocks.
@@ -328,7 +328,7 @@ impl Disk for SimDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = lock(&self.state);
         state.operate()?;
-        if state.names.len() >= state.most_files && !state.names.contains_key(name) {
+        if state.most_files.is_some_and(|most| state.names.len() >= most) && !state.names.contains_key(name) {
             return Err(ErrorKind::StorageFull.into());
         }
         state.archive_old_files();
@@ -386,7 +386,7 @@ impl Disk for SimDisk {
 
     fn free_files(&self) -> io::Result<u64> {
         let state = lock(&self.state);
-        Ok(state.most_files.saturating_sub(state.names.len()) as u64)
+        Ok(state.most_files.map_or(u64::MAX, |most| most.saturating_sub(state.names.len()) as u64))
     }
 
     fn random(&self) -> u64 {
