@@ -15,7 +15,8 @@ That start had no room for the key, and only own keys that wait for room made re
 
 ## Fix
 
-Reads of a type fail while values wait for room that were on the disk at the start.
+Reads of a type fail while values wait for room that were on the disk at the start. They are entered by the commit that frees the room;
+waiting for the next tick refused a read without cause in seed 43.
 
 ## Cost
 

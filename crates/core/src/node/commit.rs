@@ -103,7 +103,9 @@ impl Node {
             self.commits.running.take().expect("a running commit");
         self.commits.rested_at = now + rest_after(now - started);
         self.store.note_living(now, &ranges);
-        let grown = self.store.settle(ranges);
+        let mut grown = self.store.settle(ranges);
+        // The commit may have freed the room that their values wait for.
+        grown.extend(self.store.enterable().filter(|no| !grown.contains(no)).collect::<Vec<_>>());
         self.urgent.settle(now, urgent);
         for write in writes {
             self.finish_write(now, write);
