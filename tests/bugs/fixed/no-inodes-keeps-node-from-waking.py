@@ -9,7 +9,6 @@ Expected: it starts, and takes a pose. `--control` fills the blocks in place of 
 import itertools
 import os
 import shutil
-import subprocess
 import sys
 
 if not os.environ.get("IN_NAMESPACE"):

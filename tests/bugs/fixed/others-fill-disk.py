@@ -13,8 +13,9 @@ import sys
 import field_lab as helper
 
 helper.own_mounts()
-import lab
 import rille
+
+import lab
 
 POSES, NOBODY = 500, 65534
 kind = next((word[2:] for word in sys.argv if word in ("--xfs", "--btrfs")), "ext4")
@@ -62,4 +63,6 @@ except rille.Error as error:
 left = (node.dir / "log/reserve").stat().st_size
 node.kill()
 subprocess.run(["umount", "-l", disk, program])
-lab.verdict(not failure, f"{saved} of {3 * POSES} poses were saved, and the reserve has {left} bytes. {failure}")
+lab.verdict(
+    not failure, f"{saved} of {3 * POSES} poses were saved, and the reserve has {left} bytes. {failure}"
+)
