@@ -152,3 +152,26 @@ fn brief_outages_do_not_get_a_steady_flow_refused() {
         play(&scenario);
     }
 }
+
+#[test]
+fn under_one_in_200_is_late_of_floods_without_broadcast() {
+    let flood = |from| {
+        let (all, until) = (r#"["a", "b", "c", "d", "e", "f", "g", "h"]"#, from + 3);
+        format!(
+            r#"{{ type = "warning", nodes = {all}, every = "20ms", bytes = 500, from = "{from}s", until = "{until}s" }},"#
+        )
+    };
+    let floods = [5, 11, 17, 23, 29, 35].map(flood).concat();
+    let (mut late, mut count) = (0, 0);
+    for seed in 1..=5 {
+        let body = format!(
+            r#"seed = {seed}
+            duration = "42s"
+            radio = {{ rate_bps = 2_000_000, loss = 0.05, frame_overhead_us = 200, broadcast = false, unicast_retries = 0 }}
+            load = [{floods}]"#
+        );
+        let urgent = start(&scenario("abcdefgh", &body)).finish().report.urgent;
+        (late, count) = (late + urgent.late, count + urgent.count);
+    }
+    assert!(count > 5000 && late * 200 < count, "{late} of {count}");
+}

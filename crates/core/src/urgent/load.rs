@@ -43,6 +43,8 @@ const UNANNOUNCED_SHARE: f64 = MOST_SHARE / 8.0;
 const ANNOUNCEMENT_BYTES: usize = 62;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
+/// Records below this share of a frame go in one together, if they are many.
+const SHARED_FRAME: f64 = 0.25;
 /// A version that takes this many times the air of the one before it counts as a new key's.
 const GROWTH_FACTOR: u32 = 4;
 /// A link that loses more is too poor for P6, and costs no more than this one.
@@ -101,10 +103,13 @@ impl Load {
         }
     }
 
-    /// The air that one copy of a record of this [size](super::sizes) takes in full frames.
+    /// The air that one copy of a record of this [size](super::sizes) takes in full frames. Without broadcast, one that
+    /// is too large to share a frame also costs the headers of its own, and an answer.
     pub fn air(&self, size: usize) -> Duration {
-        let bytes = (size + RECORD_HEADER_BYTES) as f64;
-        self.tempo.full_frame.mul_f64(bytes / self.tempo.frame_bytes as f64 / self.capacity)
+        let frames = (size + RECORD_HEADER_BYTES) as f64 / self.tempo.frame_bytes as f64;
+        let bare_frames = if self.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
+        (self.tempo.full_frame.mul_f64(frames) + self.tempo.airtime(ANNOUNCEMENT_BYTES) * bare_frames)
+            .div_f64(self.capacity)
     }
 
     /// Notes the share of its size in which a record has left. Optional versions are priced by it. Deltas do not count
@@ -240,7 +245,9 @@ impl Load {
             }
             // A busy key is sent at a fixed rate, so its next version is no burst unless it is far larger.
             let is_burst = slot.is_none_or(|slot| whole > slot.paid * GROWTH_FACTOR);
-            bill.is_unannounced |= is_burst && need + oversize > self.unannounced_allowance(cx, *kind);
+            // Without broadcast each record is many frames, so only a flow's first is taken beyond the allowance.
+            let excess = if self.broadcast { oversize } else { oversize.max(need.min(share(air))) };
+            bill.is_unannounced |= is_burst && need + excess > self.unannounced_allowance(cx, *kind);
             charge.needed.add(now, air);
             if is_beyond {
                 charge.borrowed.add(now, air);
