@@ -149,6 +149,7 @@ impl Store {
             (run.settled, run.done) = (done.clone(), done);
             run.end = run.top().max(stored.applied).max(run.last_span().start);
             self.load_given_up(no);
+            self.load_before_damage(no, is_damaged(kind));
             // Otherwise a next boot could start below what teammates have said, which would then count for its bytes.
             self[no].end = self[no].end.max(self.furthest_said(no)).max(self.end_before_damage(no));
             // A crash may have come between the two commits that write a page.

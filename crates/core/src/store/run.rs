@@ -23,7 +23,7 @@ pub struct Run {
     pub end: u64,
     /// How far this boot has stored it. Damage can lower [`top`](Self::top), but not this.
     pub reached: u64,
-    /// How much of it was durable before damage was found in this boot.
+    /// How much of it was durable before damage was found.
     pub before_damage: u64,
     /// The bytes that this node does not need: held, void or pruned.
     pub done: RangeSet<u64>,

@@ -201,10 +201,28 @@ impl Store {
             if self.get(no).is_none() {
                 continue;
             }
-            self[no].before_damage = self[no].before_damage.max(self[no].durable());
+            self.raise_before_damage(no, self[no].durable());
             self.recount(no);
             self.find_wounds(no);
             self.events.insert(Event::Damaged(no));
+        }
+    }
+
+    fn raise_before_damage(&mut self, no: RunNo, end: u64) {
+        let end = end.max(self[no].before_damage);
+        self[no].before_damage = end;
+        table::save(&mut self.log, &table::key(table::BEFORE_DAMAGE, &no.to_be_bytes()), &end);
+    }
+
+    /// Recalls the damage that earlier boots have found in a run. In a log that was opened damaged, any hole may be damage.
+    pub(super) fn load_before_damage(&mut self, no: RunNo, is_damaged: bool) {
+        let key = table::key(table::BEFORE_DAMAGE, &no.to_be_bytes());
+        let saved = table::load(&self.log, &key);
+        let end = saved.unwrap_or(0).max(if is_damaged { self[no].top() } else { 0 });
+        if end > self[no].prefix() {
+            self.raise_before_damage(no, end);
+        } else if saved.is_some() {
+            self.log.delete(&key);
         }
     }
 

@@ -421,3 +421,27 @@ fn a_living_value_of_an_earlier_boot_reaches_subscribers_after_another_key_of_a_
     assert_eq!(team.drain(1, subscription).len(), 2);
     assert_eq!(team.history(1, kind), records(["low", "pit"]));
 }
+
+#[test]
+fn damage_to_a_teammates_records_still_stalls_a_subscription_after_a_restart() {
+    for is_found_first in [false, true] {
+        let mut team = Script::new(2, None);
+        (0..30).for_each(|number| drop(team.write(1, ALL, "", &[number; 1000])));
+        team.run(3);
+        team.group(&[]);
+        team.damage_first(0, &[10; 100]);
+        if is_found_first {
+            team.history(0, ALL);
+        }
+        for _ in 0..2 {
+            team.run(3);
+            team.restart(0);
+            let (subscription, _) = team.subscribe(0, ALL, Start::Token(Token::default()));
+            assert!(team.drain(0, subscription).len() < 30 && team.nodes[0].is_stalled(subscription));
+        }
+        team.group(&[0, 1]);
+        team.run(5);
+        let (subscription, _) = team.subscribe(0, ALL, Start::Token(Token::default()));
+        assert!(team.drain(0, subscription).len() == 30 && !team.nodes[0].is_stalled(subscription));
+    }
+}
