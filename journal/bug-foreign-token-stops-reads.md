@@ -10,6 +10,10 @@
 **Fix.** A token or a receipt shows a lost past only if it also names a boot that this disk knows, which 48 random bits make proof that it is
 of this team. Otherwise its own subscription or wait still waits for the teammates' word, and they show a lost past if there is one.
 
+At first such a token vouched for itself once it had read one record of this team, at a restart or on another node. A model tester who read the change showed that
+(`foreign-token-stops-reads-on-resume`). The node now notes in a token's stamps that it came with unknown marks and no proof. The note goes once all its marks are known.
+
 **Cost.** A restore that left no sign is no longer noticed by a token whose every boot is newer than the backup. It is noticed at the next meeting.
 
-**Tests.** `a_foreign_token_or_receipt_stops_no_read_and_rewinds_no_other_token` in `crates/core/tests/calls/tokens.rs`.
+**Tests.** `a_foreign_token_or_receipt_stops_no_read_and_rewinds_no_other_token` in `crates/core/tests/calls/tokens.rs`, and
+`a_foreign_token_that_has_read_on_does_not_vouch_for_its_own_marks` in `crates/core/tests/calls/subscribers.rs`.

@@ -236,7 +236,7 @@ impl Node {
                 token
             }
         };
-        let is_vouched = token.places().any(|place| self.store.find(&place.into()).is_some());
+        let is_vouched = stamps::is_vouched(&self.store, &token);
         stamps::renew(&self.store, &mut token, &kinds);
         for (place, _) in subscription::places(&token).filter(|(place, _)| kinds.contains(&place.kind)) {
             self.seek_mark(place, is_vouched);
@@ -244,6 +244,7 @@ impl Node {
         // The token itself may have shown a fault.
         self.follow_store(now);
         stamps::renew(&self.store, &mut token, &kinds);
+        stamps::note_doubt(&self.store, &mut token, is_vouched);
         let mut subscription =
             Subscription::new(now, &self.store, &self.urgent.board, &kinds, &token, floors);
         if starts_now {

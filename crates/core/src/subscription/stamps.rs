@@ -6,6 +6,8 @@
 //! A place in a `latest` stream stands for all the values before it, also those that were skipped for a successor or a
 //! deletion. A disk fault can take that successor, and another node may never have had it. So such places count only
 //! on their own node, in their own incarnation.
+//!
+//! A stamp's version is 1 while the token has marks that may be of another team.
 
 use rille_types::{BootId, NodeId, Policy, TypeId};
 
@@ -25,6 +27,22 @@ pub fn disk_of(store: &Store, token: &Token, kind: TypeId) -> (NodeId, u64) {
     marks
         .find(|((.., boot), _)| is_stamp(*boot))
         .map_or((store.me, 0), |((_, node, _), stamp)| (*node, stamp.seq))
+}
+
+/// Whether a token is known to be of this team: it names a boot that this disk knows, and had done so before it got its others.
+pub fn is_vouched(store: &Store, token: &Token) -> bool {
+    !token.0.iter().any(|(&(.., boot), mark)| is_stamp(boot) && mark.version > 0)
+        && token.places().any(|place| store.find(&place.into()).is_some())
+}
+
+/// Notes if a token that was not vouched for has marks which this disk does not know. It is about to get some of this team.
+pub fn note_doubt(store: &Store, token: &mut Token, is_vouched: bool) {
+    let is_unknown = |place: RecordId| {
+        !is_stamp(place.boot) && store.schema.is_bulk(place.kind) && store.find(&place.into()).is_none()
+    };
+    let is_doubtful = !is_vouched && token.places().any(is_unknown);
+    let stamps = token.0.iter_mut().filter(|((.., boot), _)| is_stamp(*boot));
+    stamps.for_each(|(_, stamp)| stamp.version = is_doubtful.into());
 }
 
 /// Takes out the places that do not count on this disk, and stamps the token for `kinds`.

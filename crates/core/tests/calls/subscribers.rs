@@ -445,3 +445,23 @@ fn damage_to_a_teammates_records_still_stalls_a_subscription_after_a_restart() {
         assert!(team.drain(0, subscription).len() == 30 && !team.nodes[0].is_stalled(subscription));
     }
 }
+
+#[test]
+fn a_foreign_token_that_has_read_on_does_not_vouch_for_its_own_marks() {
+    let mut team = Script::new(2, None);
+    team.write(0, ALL, "", b"finding");
+    team.write(0, LATEST, "key", b"value");
+    team.run(3);
+    let mark = |origin| ((ALL, NodeId(origin), BootId::from_u64(999)), Mark { seq: 10, version: 0 });
+    let (subscription, mut token) = team.subscribe(0, ALL, Start::Token(Token([0, 1].map(mark).into())));
+    team.run(10);
+    let events = team.drain(0, subscription);
+    assert_eq!(events.len(), 1);
+    token.advance(&events[0]);
+    team.group(&[]);
+    team.restart(0);
+    for node in [0, 1, 0] {
+        token = team.subscribe(node, ALL, Start::Token(token)).1;
+        assert_eq!(team.get(node, LATEST, "key").unwrap(), b"value");
+    }
+}
