@@ -11,8 +11,12 @@ mark would have lost values.
 and replace those marks by the usual rule, so cursors and existing clients need no change. A mark goes after twice the type's expiry.
 A list kept by the clients was the other design; it would have needed a change of each client and of cursors.
 
+At first each resume gave all marks a new lease, so a token that was resumed often kept dead keys and crowded out new ones. A model tester who read the change showed that
+(`token-forgets-newest-keys`). Now the lowest version is crowded out, and a mark whose value is not on the node goes once the node has run for twice the expiry.
+
 **Cost.** A token grows by one mark for each such key, up to 1,024 for each type and origin. Beyond that the oldest keys' values may still come
 again. Each event looks through its stream's marks.
 
-**Tests.** `a_token_or_a_cursor_gets_no_living_value_again_and_misses_none` and `a_token_keeps_few_marks_of_time_sensitive_keys`
+**Tests.** `a_token_that_is_resumed_often_keeps_its_newest_keys_and_drops_the_dead`,
+`a_token_or_a_cursor_gets_no_living_value_again_and_misses_none` and `a_token_keeps_few_marks_of_time_sensitive_keys`
 in `crates/core/tests/calls/subscribers.rs`.

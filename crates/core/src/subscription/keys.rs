@@ -4,7 +4,7 @@
 //! key has a mark of its own: its boot is a hash of the key, its sequence is 0, and its version is the last that was given.
 //! It goes once no value up to that one can be alive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rille_types::{BootId, NodeId, Policy, Time, TypeId};
@@ -12,14 +12,15 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 use super::stamps;
 use crate::schema::Schema;
 use crate::store::digest::key_hash;
+use crate::urgent::Board;
 use crate::{Mark, Record, RecordId, Token};
 
 /// The most keys of one type and origin that a token has marks for. The values of others may come again.
 const MOST_KEYS: usize = 1024;
 
 pub struct KeyMarks {
-    /// For each stream, the keys that the token has marks for, and until when each is needed.
-    kept: BTreeMap<(TypeId, NodeId), BTreeMap<BootId, Time>>,
+    /// For each stream, the keys that the token has marks for, until when each is needed, and its version.
+    kept: BTreeMap<(TypeId, NodeId), BTreeMap<BootId, (Time, u64)>>,
     presented: Token,
 }
 
@@ -40,42 +41,47 @@ pub fn is_mark(schema: &Schema, &(kind, _, boot): &(TypeId, NodeId, BootId), mar
         && !stamps::is_stamp(boot)
 }
 
-/// Drops the oldest of these marks from a cursor that has too many, unless `kept` has them.
-pub fn trim(schema: &Schema, cursor: &mut Token, kept: &Token) {
+/// Drops the oldest of these marks from a token that has too many, unless `kept` has them.
+pub fn trim(schema: &Schema, token: &mut Token, kept: &Token) {
     let mut streams = BTreeMap::<_, Vec<_>>::new();
-    for (&key @ (kind, origin, _), mark) in cursor.0.iter().filter(|(key, mark)| is_mark(schema, key, mark)) {
+    for (&key @ (kind, origin, _), mark) in token.0.iter().filter(|(key, mark)| is_mark(schema, key, mark)) {
         streams.entry((kind, origin)).or_default().push((mark.version, key));
     }
     for mut marks in streams.into_values() {
         marks.sort_unstable();
         for (_, key) in marks.iter().rev().skip(MOST_KEYS).filter(|(_, key)| !kept.0.contains_key(key)) {
-            cursor.0.remove(key);
+            token.0.remove(key);
         }
     }
 }
 
 impl KeyMarks {
     /// Takes these marks out of a token.
-    pub fn take_from(now: Time, schema: &Schema, token: &mut Token) -> Self {
+    pub fn take_from(now: Time, schema: &Schema, board: &Board, token: &mut Token) -> Self {
         let presented = Token(token.0.extract_if(.., |key, mark| is_mark(schema, key, mark)).collect());
         let mut kept: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
-        for &(kind, origin, boot) in presented.0.keys() {
-            kept.entry((kind, origin)).or_default().insert(boot, now + lifetime(schema, kind));
+        // A value that is not here has expired, or has yet to come back after a restart.
+        for (&(kind, origin, boot), mark) in &presented.0 {
+            let need = (board.born + lifetime(schema, kind), mark.version);
+            kept.entry((kind, origin)).or_default().insert(boot, need);
+        }
+        let kinds: BTreeSet<_> = kept.keys().map(|(kind, _)| *kind).collect();
+        for value in kinds.into_iter().flat_map(|kind| board.values(now, kind, "")) {
+            let RecordId { kind, origin, boot, .. } = place(value);
+            if let Some((until, _)) = kept.get_mut(&(kind, origin)).and_then(|keys| keys.get_mut(&boot)) {
+                *until = now + lifetime(schema, kind);
+            }
         }
         Self { kept, presented }
     }
 
     /// Adds to a token the marks of one that has passed these values.
-    pub fn pass<'a>(token: &mut Token, values: impl Iterator<Item = &'a Record>) {
-        let mut counts = BTreeMap::<_, usize>::new();
+    pub fn pass<'a>(schema: &Schema, token: &mut Token, values: impl Iterator<Item = &'a Record>) {
         for value in values {
             let RecordId { kind, origin, boot, seq } = place(value);
-            let count = counts.entry((kind, origin)).or_default();
-            *count += 1;
-            token.0.extend(
-                (*count <= MOST_KEYS).then_some(((kind, origin, boot), Mark { seq, version: value.version })),
-            );
+            token.0.insert((kind, origin, boot), Mark { seq, version: value.version });
         }
+        trim(schema, token, &Token::default());
     }
 
     /// Whether the token had passed this value, or a later one of its key and origin.
@@ -89,11 +95,11 @@ impl KeyMarks {
         let place = place(value);
         let keys = self.kept.entry((place.kind, place.origin)).or_default();
         keys.remove(&place.boot);
-        let oldest = keys.iter().min_by_key(|(_, until)| **until).map(|(boot, _)| *boot);
+        let oldest = keys.iter().min_by_key(|(_, (_, version))| *version).map(|(boot, _)| *boot);
         let crowded_out = oldest.filter(|_| keys.len() >= MOST_KEYS);
-        let gone = keys.extract_if(.., |boot, until| *until <= now || crowded_out == Some(*boot));
+        let gone = keys.extract_if(.., |boot, (until, _)| *until <= now || crowded_out == Some(*boot));
         let replaces = gone.map(|(boot, _)| boot).collect();
-        keys.insert(place.boot, now + lifetime(schema, place.kind));
+        keys.insert(place.boot, (now + lifetime(schema, place.kind), value.version));
         (place, replaces)
     }
 }

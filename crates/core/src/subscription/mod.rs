@@ -75,7 +75,7 @@ impl Subscription {
             token.0.insert((id.kind, id.origin, id.boot), Mark { seq: id.seq, version });
         }
         for &kind in kinds.iter().filter(|kind| store.schema[**kind].policy == Policy::Latest) {
-            KeyMarks::pass(&mut token, board.values(now, kind, ""));
+            KeyMarks::pass(&store.schema, &mut token, board.values(now, kind, ""));
         }
         token
     }

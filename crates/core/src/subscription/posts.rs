@@ -45,7 +45,7 @@ impl PostCursor {
     pub fn new(now: Time, store: &Store, board: &Board, kinds: Vec<TypeId>, token: &Token) -> Self {
         let mut marks = token.clone();
         marks.0.retain(|(kind, _, boot), _| kinds.contains(kind) && !stamps::is_stamp(*boot));
-        let keys = KeyMarks::take_from(now, &store.schema, &mut marks);
+        let keys = KeyMarks::take_from(now, &store.schema, board, &mut marks);
         let (presented, given, running) = (marks.clone(), BTreeMap::new(), BTreeMap::new());
         Self { kinds, next: 0, first_new: board.next(), began: now, marks, presented, keys, given, running }
     }

@@ -14,6 +14,8 @@ const POST_BYTES: usize = 270;
 
 #[derive(Default)]
 pub struct Board {
+    /// When this boot began.
+    pub born: Time,
     posts: BTreeMap<u64, Post>,
     next: u64,
     slots: BTreeMap<(TypeId, String, NodeId), Slot>,
@@ -50,6 +52,10 @@ struct Slot {
 }
 
 impl Board {
+    pub fn new(born: Time) -> Self {
+        Self { born, ..Self::default() }
+    }
+
     /// The number of the next post.
     pub fn next(&self) -> u64 {
         self.next

@@ -118,7 +118,7 @@ impl Urgent {
             boot: store.boot,
             born: now,
             feeds: Vec::new(),
-            board: Board::default(),
+            board: Board::new(now),
             versions: Versions::new(size, store.boot),
             confirmations: Confirmations::default(),
             questions: Questions::default(),

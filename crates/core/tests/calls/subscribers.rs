@@ -465,3 +465,27 @@ fn a_foreign_token_that_has_read_on_does_not_vouch_for_its_own_marks() {
         assert_eq!(team.get(node, LATEST, "key").unwrap(), b"value");
     }
 }
+
+#[test]
+fn a_token_that_is_resumed_often_keeps_its_newest_keys_and_drops_the_dead() {
+    for (expiry, first, most) in [(600, 1100, 1025), (1, 0, 10)] {
+        let mut team = Script::new(2, None);
+        let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(expiry));
+        for key in 0..first {
+            team.write(0, kind, &format!("old-{key}"), b"x");
+            (0..10).for_each(|_| team.step());
+        }
+        let (mut token, mut newest) = (team.subscribe(0, kind, Start::Now).1, Vec::new());
+        for key in 0..30 {
+            team.write(0, kind, &format!("new-{key}"), b"x");
+            let (subscription, start) = team.subscribe(0, kind, Start::Token(token));
+            token = start;
+            for event in team.drain(0, subscription) {
+                token.advance(&event);
+                newest.extend(event.record.map(|record| record.key).filter(|key| key.starts_with("new")));
+            }
+            (0..200).for_each(|_| team.step());
+        }
+        assert!(newest.len() == 30 && token.0.len() <= most, "{newest:?}, {}", token.0.len());
+    }
+}
