@@ -2,7 +2,7 @@
 
 ## Who found it
 
-The swarm (`--focus room`, seeds 33, 66, 131 and 152). The [wait for subscribers after a restart](bug-restart-prunes-under-open-subscription.md) had caused it.
+The swarm (`--focus room`, seeds 33, 66, 131 and 152), and a model tester (`restart-refuses-writes-beside-subscriber`). The [wait for subscribers after a restart](bug-restart-prunes-under-open-subscription.md) had caused it.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Readers that lag or may come back were spared until the room had run out, so a r
 
 ## Fix
 
-They are spared until an eighth of the log's reserve is left above that: 48 KiB of a budget of 4 MiB, and 1.5 MiB at most.
+They are spared until a sixteenth of the budget is left above that, and at most 64 MiB. A first margin of 48 KiB in 4 MiB covered only slow writers.
 
 ## Cost
 

@@ -64,9 +64,9 @@ impl Store {
         self.log.room() > self.room_kept_from(class)
     }
 
-    /// Whether small key records will still fit when pruning next looks.
+    /// Whether key records will still fit when pruning has had a few more turns.
     pub fn has_room_to_spare(&self) -> bool {
-        self.log.room() > self.room_kept_from(Class::Key) + self.log.least_reserve() / 8
+        self.log.room() > self.room_kept_from(Class::Key) + self.headroom() / 4
     }
 
     /// Whether no records of a class may be received, not even in transit.
@@ -80,9 +80,13 @@ impl Store {
     /// Without a budget, history is kept until it is in the way.
     pub fn make_room(&mut self, refused: u64) -> bool {
         self.log.want_room(self.room_kept_from(Class::Key) + refused);
+        self.log.room() < self.room_kept_from(Class::Key) + self.headroom().max(refused)
+    }
+
+    /// How long before key records would be refused pruning starts, in bytes.
+    fn headroom(&self) -> u64 {
         let budget = self.schema.team.disk_budget;
-        let headroom = budget.map_or(self.log.least_reserve(), |budget| (budget / 4).min(MOST_HEADROOM));
-        self.log.room() < self.room_kept_from(Class::Key) + headroom.max(refused)
+        budget.map_or(self.log.least_reserve(), |budget| (budget / 4).min(MOST_HEADROOM))
     }
 
     /// The offset from which received bytes of a run are refused for want of room, if there is one.

@@ -57,8 +57,8 @@ fn a_subscription_that_does_not_come_back_gives_way_to_writes() {
 fn waiting_for_a_subscription_to_come_back_refuses_no_small_write() {
     let mut team = restarted_under_a_subscription();
     team.run(10);
-    for _ in 0..3000 {
-        team.write(0, ALL, "", &[1; 300]);
+    for _ in 0..1000 {
+        team.write(0, ALL, "", &[1; 1500]);
         (0..5).for_each(|_| team.step());
     }
 }
