@@ -33,3 +33,6 @@ disk, where it kept a part. Marks that 0.4.0 left are treated as before.
 The tester's script delays each `pwrite64` by 0.4 s. A commit now makes one more, for `synced`, so the script's one pose is too old by the
 second commit, the rest of the batch goes in one piece, and the set-up fails. With 0.2 s the teammate got 0 of 6,000 records in three runs,
 and 2,053 in two runs of 0.4.0.
+
+The tester's script delays each write by 0.4 s, and needs the second piece of the batch to start within 2 s of a pose. With the write of
+[the second proof](bug-last-commits-damaged-unnoticed.md) it no longer does, and the script's set-up fails. With 0.2 s and more poses it ran, and the batch was absent.

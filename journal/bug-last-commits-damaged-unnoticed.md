@@ -37,3 +37,4 @@ One file of one block. Each commit opens it twice, reads 32 bytes and writes 16.
 
 `damage_that_takes_the_last_commits_with_their_proof_is_noticed` and
 `a_flipped_bit_in_the_last_commit_costs_nothing_if_a_power_cut_has_taken_its_proofs` in `crates/log/tests/log/damage.rs`.
+`tests/bugs/open/known-3-damage-after-power-cut.py` shows what is left.

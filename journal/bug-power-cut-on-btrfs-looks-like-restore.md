@@ -22,4 +22,5 @@ One `fsync` at each start.
 
 ## Test
 
-None in the project: it takes a Btrfs image whose power is cut.
+None in the project: it takes a Btrfs image whose power is cut. By hand, a directory was moved onto images of Btrfs, XFS and ext4, and each image
+was copied while mounted after each of eight boots, the first among them. No start on a copy was catching up, and each had the last saved value.
