@@ -35,7 +35,7 @@ pub struct Claims {
     /// there is nothing to recover on entering one.
     pub(crate) recovered_while_open: bool,
     pub(crate) past: Past,
-    /// The host hears frames in this node's name.
+    /// The host has heard a running copy of this node.
     hears_copy: bool,
     pub(crate) roster: Roster,
     pub(crate) succession: Succession,
@@ -127,9 +127,9 @@ impl Claims {
         }
     }
 
-    /// Says whether the host has reason to think that another robot runs a copy of this node.
-    pub fn suspect_copy(&mut self, now: Time, hears_copy: bool) {
-        if std::mem::replace(&mut self.hears_copy, hears_copy) != hears_copy {
+    /// The host has proof that another robot runs a copy of this node. That lasts, since a copy can drive out of range.
+    pub fn hear_copy(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.hears_copy, true) {
             self.wake(now);
         }
     }

@@ -36,7 +36,7 @@ impl Node {
                 if envelope.boot != self.store.boot {
                     self.counters.frames_replayed += 1;
                     if self.links.hear_namesake(now, envelope, &items) {
-                        self.hear_copy(now);
+                        self.claims.machine.hear_copy(now);
                     }
                 }
                 None

@@ -7,14 +7,11 @@ use rille_types::{NodeSet, Time};
 
 use crate::node::Node;
 
-/// Another boot of this node that has been heard this lately is taken to be running.
-const COPY_HEARD_WITHIN: Duration = Duration::from_secs(30);
 /// Ten times what a call or a recovery takes on a mesh that is up, so a longer wait is no ordinary one.
 const LONG_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Watch {
-    copy_heard: Option<Time>,
     /// Since when some voters have been missing and no call has been answered, and which are missing now.
     stall: Option<(Time, NodeSet)>,
 }
@@ -26,16 +23,8 @@ impl Watch {
 }
 
 impl Node {
-    /// A frame has come in this node's name from another boot, which is running.
-    pub(in crate::node) fn hear_copy(&mut self, now: Time) {
-        self.claims.watch.copy_heard = Some(now);
-        self.claims.machine.suspect_copy(now, true);
-    }
-
     pub(in crate::node) fn watch_claims(&mut self, now: Time) {
         self.store.set_in_range(self.links.neighbours);
-        let hears_copy = self.claims.watch.copy_heard.is_some_and(|at| now - at < COPY_HEARD_WITHIN);
-        self.claims.machine.suspect_copy(now, hears_copy);
         let missing = match self.claims.machine.obstacle() {
             Some(Obstacle::Silence(nodes)) => Some(nodes),
             _ => self.group().and_then(|group| self.claims.machine.lacked_by(group)),

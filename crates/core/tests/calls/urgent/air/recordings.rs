@@ -44,6 +44,9 @@ fn two_copies_of_a_node_that_hear_each_other_notice_that_with_or_without_teammat
         team.nodes[2] = other.nodes.remove(0);
         play(&mut team, 10_000, |from, to, _| with_teammate || from != 1 && to != 1);
         assert!([0, 2].iter().all(|node| has_problem(&team, *node, "Another robot runs")), "{with_teammate}");
+        // A copy that has driven off is still running.
+        play(&mut team, 40_000, |_, _, _| false);
+        assert!([0, 2].iter().all(|node| has_problem(&team, *node, "Another robot runs")), "{with_teammate}");
     }
 }
 
