@@ -22,4 +22,4 @@ retired node which never heard of the raise: those three are a majority of the o
 raised again, or shrank and grew, has no record of that: its backups from that time must be discarded.
 
 **Tests.** `crates/claims/src/tests/disk_faults.rs` loses as many disks as the team shows, and demands no second grant. The
-script's set-up is now refused.
+script's set-up is now refused, and `a_change_cannot_raise_the_number` plays its faults after the refusal.
