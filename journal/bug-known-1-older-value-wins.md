@@ -22,8 +22,8 @@ Jumping by the number of absent teammates does not help: both nodes jump alike. 
 what it follows, and wins as before. And an image that is put back without `rille restored` is bit for bit a node that slept:
 a value on it may be older than one that comes back, or may have been written after the restore, with the same versions.
 
-**Cost.** A table entry for each type after a fault. A node that has had a noticed fault, then another, and then silently gets
-an image from between the two, now raises that image's values above the later ones.
+**Cost.** A table entry for each type after a fault. The first version let a stale image
+[overwrite later values](bug-old-card-overwrites-newer-values.md).
 
 **Tests.** `a_write_after_a_second_fault_beats_the_lost_past_without_a_meeting_in_between` and
 `a_write_after_a_fault_does_not_beat_what_a_silent_restore_has_taken_since`.

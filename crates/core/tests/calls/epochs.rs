@@ -464,6 +464,22 @@ fn a_write_after_a_second_fault_beats_the_lost_past_without_a_meeting_in_between
 }
 
 #[test]
+fn a_write_after_a_fault_does_not_beat_that_of_a_later_disk_when_its_own_comes_back_unnoticed() {
+    let (mut team, backup) = met(2);
+    strike(&mut team, Fault::Emptied, &backup);
+    team.run(7);
+    put(&mut team, 0, 0, "older");
+    team.run(7);
+    let first = team.disks[0].snapshot();
+    strike(&mut team, Fault::Emptied, &backup);
+    team.run(7);
+    put(&mut team, 0, 0, "newer");
+    team.run(7);
+    team.replace_disk(0, first);
+    assert_ends_with(&mut team, "newer");
+}
+
+#[test]
 fn a_write_after_a_fault_does_not_beat_what_a_silent_restore_has_taken_since() {
     let (mut team, backup) = met(2);
     strike(&mut team, Fault::Emptied, &backup);

@@ -9,6 +9,7 @@ use rille_types::TypeId;
 
 use crate::store::Store;
 use crate::store::table::{self, Current};
+use crate::store::versions::epoch_of;
 use crate::wire::{Ancestry, RunName};
 
 impl Store {
@@ -34,10 +35,11 @@ impl Store {
     /// Whether an own value is fresh, and `other` is of the past that the fault took.
     ///
     /// One that follows the first fresh write shows that this disk has been restored without knowing, and a copy does
-    /// not say what it follows.
+    /// not say what it follows. One of a later epoch is what a later disk of this node would have written.
     pub(in crate::store) fn is_fresher(&self, value: Current, other: Current) -> bool {
         let Some(first) = self.first_fresh_byte(self[value.run].name.kind) else { return false };
-        self.precedes(first, (value.run, value.end))
+        epoch_of(other.version) == epoch_of(value.version)
+            && self.precedes(first, (value.run, value.end))
             && !self.precedes(first, (other.run, other.end))
             && self[other.run].ancestry != Ancestry::Proxy
     }
