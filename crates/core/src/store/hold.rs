@@ -234,6 +234,9 @@ impl Store {
             Stage::Start | Stage::NewLog | Stage::Newcomer
                 if answer.top > top || stage != Stage::Start && has_met =>
             {
+                if stage != Stage::Start {
+                    self.take_held_writes_for_fresh();
+                }
                 self.set_stage(Stage::Behind);
                 self.note_lost_past();
             }

@@ -451,7 +451,7 @@ fn write_in_a_used_epoch(fault: Fault) -> Script {
 
 #[test]
 fn a_write_after_a_second_fault_beats_the_lost_past_without_a_meeting_in_between() {
-    for fault in [Fault::Emptied, Fault::Announced, Fault::Copied] {
+    for fault in KNOWN_FAULTS {
         for (is_answered, has_reply) in [(false, false), (true, false), (false, true), (true, true)] {
             let mut team = write_in_a_used_epoch(fault);
             team.run(if is_answered { 3 } else { 0 });

@@ -19,6 +19,15 @@ impl Store {
         self.log.put(&[table::FRESH], &[]);
     }
 
+    /// Notes that a first log stands in for a used one. All that it has taken so far is held.
+    pub(super) fn take_held_writes_for_fresh(&mut self) {
+        self.begin_fresh_writes();
+        let held = self.hold.iter().flat_map(|hold| hold.from.clone());
+        for (no, from) in held.filter(|(no, _)| self.get(*no).is_some()).collect::<Vec<_>>() {
+            self.note_fresh_write(no, from);
+        }
+    }
+
     /// Notes that an own run is about to be written from `offset` on.
     pub(in crate::store) fn note_fresh_write(&mut self, no: RunNo, offset: u64) {
         let kind = self[no].name.kind;
