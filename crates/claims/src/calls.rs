@@ -185,9 +185,13 @@ impl Claims {
             for (task, register) in self.tasks.iter() {
                 let mine = register.chosen_value().owner == Owner::Holder(self.config.me);
                 if mine || register.open_ballot().is_some() {
-                    self.calls.push(task.clone(), Job::confirm_after_barrier(register));
                     unconfirmed.insert(task.clone());
                 }
+            }
+            // An earlier call may have been given up, and must not take effect after the answer.
+            unconfirmed.extend(self.calls.jobs.keys().filter(|task| *task != ROSTER).cloned());
+            for task in &unconfirmed {
+                self.calls.push(task.clone(), Job::confirm_after_barrier(&self.tasks.get(task)));
             }
             self.calls.inventories[index].unconfirmed = Some(unconfirmed);
         }

@@ -370,3 +370,17 @@ fn boots_are_saved_in_pages_and_those_of_earlier_versions_move_there() {
     assert_eq!([A, C].map(|node| world.claims(node).peers.own_boots()), [102, 201]);
     assert!(world.team().iter().all(|node| world.machine(node).disk.saved.len() < 16));
 }
+
+#[test]
+fn mine_comes_after_an_earlier_claim_of_a_task_that_seemed_to_be_held() {
+    let world = &mut World::settled(3, 1, None);
+    assert_eq!(call(world, B, claim()), Outcome::Granted { fence: 1 });
+    assert_eq!(call_within(world, group([B, C]), B, release()), Some(Outcome::Done));
+    world.ask(A, claim());
+    world.ask(A, Request::Mine);
+    // The release and the acknowledgements arrive together.
+    world.deliver_each(B, group([A]), usize::MAX);
+    world.deliver_each(A, group([B]), usize::MAX);
+    world.settle(world.team());
+    assert_eq!(world.answers[A.index()], Some(Outcome::Mine(vec![("task-17".into(), 2)])));
+}
