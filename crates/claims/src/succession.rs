@@ -102,13 +102,11 @@ impl Claims {
         asked
     }
 
-    /// Whether a majority has heard a call that only adds nodes. They need not have recovered, since that can take the
+    /// Whether a majority has heard a call that adds nodes. They need not have recovered, since that can take the
     /// newcomers, which start only after the answer.
     fn may_confirm_adding(&self, ChangeCall { change, barrier, .. }: &ChangeCall) -> bool {
         let listeners = self.barriers.listeners(*barrier, &self.peers);
-        !change.add.is_empty()
-            && change.disk_faults.is_none()
-            && listeners.len() + 1 >= self.roster.majority()
+        !change.add.is_empty() && listeners.len() + 1 >= self.roster.majority()
     }
 
     /// The voters that have been heard since `barrier` went up, this node included.

@@ -228,3 +228,14 @@ fn two_nodes_that_retire_each_other_leave_a_team_of_two_that_can_grow() {
         assert_eq!((world.roster.voters, &world.verdict), (group([C, D]), &Ok(())));
     }
 }
+
+#[test]
+fn an_addition_with_a_number_of_disk_faults_can_be_repeated_before_the_newcomer_runs() {
+    let (world, founders) = (&mut World::settled(2, 1, None), group([A, B]));
+    let add = vec![Newcomer { name: "new".into(), address: None }];
+    for _ in 0..2 {
+        let change = Request::Change(Change { add: add.clone(), disk_faults: Some(1) });
+        assert_eq!(call_within(world, founders, A, change), Some(Outcome::Done));
+        founders.iter().for_each(|node| world.boot(node));
+    }
+}
