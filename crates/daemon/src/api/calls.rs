@@ -227,7 +227,7 @@ impl node_server::Node for Calls {
     }
 
     async fn my_tasks(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
-        self.task_order.begin_for_all();
+        self.task_order.begin_for_all().await;
         let state = TaskState::Held(self.shared.identity.me);
         match self.ask_majority(claims::Request::Mine).await? {
             Outcome::Mine(held) => {

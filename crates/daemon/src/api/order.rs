@@ -7,11 +7,14 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use tonic::Status;
 
 /// At least this many subjects are remembered. A call that is older than those is at worst sent again for nothing.
 const SUBJECTS: usize = 50_000;
+/// The longest that a call about every subject waits for one that is to be sent again.
+const LONGEST_WAIT_US: u64 = 2_000_000;
 
 /// A task, a cursor, or a type and a key.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -35,6 +38,8 @@ struct Latest {
     older: HashMap<Subject, u64>,
     /// For every subject.
     all: u64,
+    /// Until when a call that this has overtaken is expected back.
+    awaited_until: u64,
 }
 
 impl Order {
@@ -46,7 +51,10 @@ impl Order {
             latest.all = latest.older.values().copied().fold(latest.all, u64::max);
             latest.older = std::mem::take(&mut latest.recent);
         }
-        let Latest { recent, older, all } = &mut *latest;
+        let Latest { recent, older, all, awaited_until } = &mut *latest;
+        if called < *all {
+            *awaited_until = (now + ((now - called) * 2).min(LONGEST_WAIT_US)).max(*awaited_until);
+        }
         let mut newest = 0;
         for subject in subjects {
             let time = recent.entry(*subject).or_insert_with(|| older.get(subject).copied().unwrap_or(0));
@@ -71,8 +79,16 @@ impl Order {
         }
     }
 
-    /// Notes a call about every subject.
-    pub fn begin_for_all(&self) {
+    /// Notes a call about every subject. It first gives the calls that the last one has overtaken twice the time that they took
+    /// to come, or polling would keep them out for ever.
+    pub async fn begin_for_all(&self) {
+        loop {
+            let left = self.latest().awaited_until.saturating_sub(now_us());
+            if left == 0 {
+                break;
+            }
+            tokio::time::sleep(Duration::from_micros(left)).await;
+        }
         self.latest().all = now_us();
     }
 
@@ -95,6 +111,15 @@ fn now_us() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_call_about_every_subject_waits_for_one_that_the_last_has_overtaken() {
+        let (order, task) = (Order::default(), [Subject::of("task")]);
+        order.begin_for_all().await;
+        let again = order.begin(&task, Some(0)).unwrap_err();
+        let next = tokio::time::timeout(Duration::from_millis(1), order.begin_for_all()).await;
+        assert!(next.is_err() && order.begin(&task, Some(again)).is_ok());
+    }
 
     #[test]
     fn a_later_call_overtakes_those_of_its_subjects_however_many_follow() {
