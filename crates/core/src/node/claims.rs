@@ -3,6 +3,7 @@
 
 mod watch;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_claims::{
@@ -27,6 +28,12 @@ pub struct ClaimsHost {
     /// How far the machine has read. It is saved in the same commit as the machine's state.
     token: Token,
     watch: Watch,
+    /// The calls that have no answer yet, and whether theirs names a node that this boot does not know.
+    open: BTreeMap<u64, (Request, bool)>,
+    /// Whether watchers have been told that this boot does not hear the whole team.
+    is_outgrown: bool,
+    /// The tasks that watchers take for this node's.
+    held: BTreeMap<String, TaskView>,
 }
 
 impl ClaimsHost {
@@ -53,7 +60,16 @@ impl ClaimsHost {
         let (kind, (_, token)) = (store.schema.claims, cursors::load(store, cursors::CLAIMS));
         cursors::save(store, cursors::CLAIMS, &[kind], &token);
         let inbox = RunCursor::new(store, vec![kind], &token).with_local_token();
-        Self { machine, inbox, pieces: Pieces::default(), token, watch: Watch::default() }
+        Self {
+            machine,
+            inbox,
+            pieces: Pieces::default(),
+            token,
+            watch: Watch::default(),
+            open: BTreeMap::new(),
+            is_outgrown: false,
+            held: BTreeMap::new(),
+        }
     }
 
     pub fn poll_at(&self) -> Time {
@@ -73,6 +89,7 @@ impl Node {
             _ => {}
         }
         let call = self.next_call();
+        self.claims.open.insert(call.0, (request.clone(), false));
         self.claims.machine.request(now, call.0, request);
         self.step_claims(now);
         Ok(call)
@@ -80,9 +97,17 @@ impl Node {
 
     /// Every task that this node has heard of.
     pub fn tasks(&self) -> Vec<TaskView> {
-        let mut tasks = self.claims.machine.tasks();
-        tasks.retain(|task| self.knows(named_in(task)));
-        tasks
+        self.claims.machine.tasks().into_iter().filter_map(|task| self.shown(task)).collect()
+    }
+
+    /// A node that this boot does not know has no name to show, and may take this node's tasks away unheard.
+    fn shown(&self, task: TaskView) -> Option<TaskView> {
+        match task.state {
+            TaskState::Held(node) if node == self.store.me && self.claims.is_outgrown => {
+                Some(TaskView { state: TaskState::Unconfirmed, ..task })
+            }
+            _ => self.knows(named_in(&task)).then_some(task),
+        }
     }
 
     /// Gives the machine the messages in `grown`, and does what it then asks.
@@ -123,19 +148,40 @@ impl Node {
                     pieces::cut(message.into()).for_each(|piece| self.store.append(no, &piece));
                     self.commits.within(now, Duration::ZERO);
                 }
-                // The boot is about to end, and the call with it.
-                Output::Answer(_, outcome) if !self.knows(named_by(&outcome)) => {}
-                Output::Changed(task) if !self.knows(named_in(&task)) => {}
+                // The call ends with the boot, once the driver has taken up the growth.
+                Output::Answer(call, outcome) if !self.knows(named_by(&outcome)) => {
+                    self.claims.open.entry(call).and_modify(|(_, is_withheld)| *is_withheld = true);
+                }
                 Output::Answer(call, outcome) => {
+                    self.claims.open.remove(&call);
                     self.claims.watch.note_answer();
                     self.commits.tell_after(now, Notice::Claim(CallId(call), outcome))
                 }
-                Output::Changed(task) => self.commits.tell_after(now, Notice::Task(task)),
+                Output::Changed(task) => self.show_task(now, task),
             }
         }
+        self.doubt_own_tasks(now);
         self.store.retired = self.retired();
         self.store.set_outgrown(self.knows_of_growth());
         self.store.set_team_known(!self.may_lack_nodes());
+    }
+
+    fn show_task(&mut self, now: Time, task: TaskView) {
+        if let Some(task) = self.shown(task) {
+            match task.state == TaskState::Held(self.store.me) {
+                true => self.claims.held.insert(task.task.clone(), task.clone()),
+                false => self.claims.held.remove(&task.task),
+            };
+            self.commits.tell_after(now, Notice::Task(task));
+        }
+    }
+
+    /// Once the team is known to have grown, tells watchers that this node's tasks are unconfirmed.
+    fn doubt_own_tasks(&mut self, now: Time) {
+        if self.outgrown_by().is_some() && !std::mem::replace(&mut self.claims.is_outgrown, true) {
+            let held = std::mem::take(&mut self.claims.held);
+            held.into_values().for_each(|task| self.show_task(now, task));
+        }
     }
 
     /// The team's newcomers, if they are more than the team that this node was opened with has.
@@ -179,6 +225,12 @@ impl Node {
     pub(super) fn pending_claims(&self) -> Vec<Pending> {
         let mut pending = self.claims.machine.pending();
         pending.iter_mut().for_each(|call| call.waiting_for &= self.schema.team.everyone());
+        let withheld = self.claims.open.values().filter(|(_, is_withheld)| *is_withheld);
+        pending.extend(withheld.map(|(request, _)| Pending {
+            request: request.clone(),
+            reason: "the answer names a newcomer, which this node has yet to take up".into(),
+            waiting_for: NodeSet::EMPTY,
+        }));
         pending
     }
 

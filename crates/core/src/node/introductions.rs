@@ -88,10 +88,9 @@ impl Node {
             let all: Option<Vec<_>> = places.map(|place| introductions.lines.get(&place).cloned()).collect();
             if all.as_ref().map(Vec::len) > introductions.heard.as_ref().map(Vec::len) {
                 introductions.heard = all;
-                self.store.set_outgrown(true);
-                self.store.set_team_known(false);
             }
         }
+        self.step_claims(now);
     }
 
     pub(super) fn unlisted_problem(&self, now: Time) -> Option<String> {

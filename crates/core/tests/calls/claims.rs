@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rille_claims::{Change, Newcomer, Outcome, Request};
+use rille_claims::{Change, Newcomer, Outcome, Request, TaskState};
 use rille_core::{Node, Notice};
 use rille_log::SimDisk;
 use rille_types::NodeId;
@@ -153,4 +153,26 @@ fn a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_t
     team.run(1);
     team.restart(3);
     assert_eq!(answer(&mut team, 3, claim()), Some(Outcome::Granted { fence: 1 }));
+}
+
+#[test]
+fn a_node_that_cannot_take_up_a_growth_shows_no_task_as_its_own_and_says_why_a_call_waits() {
+    let mut team = Script::new(4, None);
+    let claim = || Request::Claim("pit".into());
+    assert_eq!(answer(&mut team, 3, claim()), Some(Outcome::Granted { fence: 1 }));
+    team.in_range[3] = false;
+    let add = vec![Newcomer { name: "n4".into(), address: None }];
+    assert_eq!(answer(&mut team, 0, Request::Change(Change { add, disk_faults: None })), Some(Outcome::Done));
+    team.add_node(SimDisk::new(9));
+    (0..3).for_each(|node| team.restart(node));
+    answer(&mut team, 4, Request::Revoke("pit".into(), Default::default())).unwrap();
+    assert_eq!(answer(&mut team, 4, claim()), Some(Outcome::Granted { fence: 2 }));
+    team.in_range[3] = true;
+    team.run(10);
+    let held = TaskState::Held(NodeId(3));
+    assert!(team.nodes[3].tasks().iter().all(|task| task.state != held));
+    let told = team.notices[3].iter().rev().find(|notice| matches!(notice, Notice::Task(_)));
+    assert!(matches!(told, Some(Notice::Task(task)) if task.state != held), "{told:?}");
+    assert_eq!(answer(&mut team, 3, claim()), None);
+    assert_eq!(team.nodes[3].status(team.now).pending_claims.len(), 1);
 }
