@@ -182,6 +182,24 @@ async fn a_node_whose_records_would_become_gaps_is_retired_only_by_force() {
     assert_eq!(objects(&lander, &["status"], 0)[0]["roster"]["number"], 0);
 }
 
+#[tokio::test]
+async fn nor_is_one_that_dies_while_its_record_streams_over_a_clean_link() {
+    let (_team, [lander, _rover, mut away]) = team::running();
+    let receipt = away.client().write("finding", "hello", "").await.unwrap();
+    away.client().wait_received(&receipt, "lander").await.unwrap();
+    let mut payload = vec![0; 10 << 20];
+    rand_pcg::Pcg64::seed_from_u64(1).fill_bytes(&mut payload);
+    away.client().write("finding", "survey", payload).await.unwrap();
+    let useful = || objects(&lander, &["status"], 0)[0]["counters"]["bulk_useful"].as_u64().unwrap();
+    let began = std::time::Instant::now();
+    while useful() < 100_000 {
+        assert!(began.elapsed() < team::LONG);
+    }
+    away.kill();
+    let (_, complaint) = finish(&mut lander.command(&["retire", "rover-2", "--yes", "--timeout", "5s"]), 1);
+    assert!(complaint.contains("would become gaps"), "{complaint}");
+}
+
 #[test]
 fn two_survivors_of_three_vote_after_a_restart_once_disk_faults_is_zero() {
     let (_team, [mut lander, mut rover, mut dead]) = team::running();
