@@ -120,6 +120,7 @@ impl Node {
             round: scheduler.round(),
             latency: scheduler.latency(),
             queue: scheduler.queue(now),
+            lasting_queue: scheduler.lasting_queue(now),
             capacity: scheduler.capacity(),
             is_idle: scheduler.is_idle(now),
             is_bulk_in_the_way: scheduler.is_bulk_in_the_way(now),

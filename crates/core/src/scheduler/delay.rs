@@ -94,6 +94,11 @@ impl Delay {
         }
     }
 
+    /// As much of that as many frames have waited.
+    pub fn lasting_queue(&self, now: Time) -> f64 {
+        self.queue(now).min(self.usual_wait)
+    }
+
     /// Notes that bulk has been nearly stopped for `elapsed`.
     pub fn note_starved(&mut self, elapsed: f64) {
         self.floor += (self.usual_wait - self.floor) * elapsed;

@@ -305,6 +305,11 @@ impl Scheduler {
         Duration::from_secs_f64(self.delay.queue(now))
     }
 
+    /// As much of that as many frames have waited.
+    pub fn lasting_queue(&self, now: Time) -> Duration {
+        Duration::from_secs_f64(self.delay.lasting_queue(now))
+    }
+
     /// The share of the nominal channel that this node's bulk may take.
     pub fn share(&self) -> f64 {
         self.pacer.rate().min(1.0)

@@ -21,6 +21,9 @@ const SPARE_FRAMES: f64 = 0.5;
 const FRAME_BOUNDS: [Duration; 2] = [ms(2), ms(14)];
 /// However long the queue is, summaries and claim messages get room this often.
 const REPORT_PATIENCE: Duration = ms(2000);
+/// Home frames are this many times a lasting queue apart, but the next slot is sought after this many rounds at most.
+const QUEUES_A_HOME: f64 = 1.5;
+const MOST_HOME_ROUNDS: f64 = 2.5;
 /// Where a try fails this often, nothing is held for the home slot.
 const POOR_RISK: f64 = 0.3;
 /// A frame that is cut shorter than this is mostly headers.
@@ -200,9 +203,12 @@ impl Asking<'_> {
         (home, soonest(home, wanted).1)
     }
 
+    /// The first home slot from `from` on. Home frames alone can overfill a channel that has faded, so behind a lasting
+    /// queue some slots are left out.
     fn home_from(&self, from: Time) -> Time {
-        let Scheduler { slots, home_at, .. } = self.scheduler;
-        slots.next_home(from.max(*home_at + slots.round() / 2))
+        let Scheduler { slots, home_at, delay, .. } = self.scheduler;
+        let rounds = delay.lasting_queue(self.now) * QUEUES_A_HOME / slots.round().as_secs_f64();
+        slots.next_home(from.max(*home_at + slots.round().mul_f64(rounds.clamp(0.5, MOST_HOME_ROUNDS))))
     }
 
     /// The next frame outside the home slot.

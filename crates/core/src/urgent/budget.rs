@@ -18,6 +18,8 @@ const GUESS_SHARE: f64 = 0.3;
 const IDLE_GUESS_SHARE: f64 = 0.5;
 const GUESS_BURST: f64 = 0.04;
 const GUESS_QUEUE: Duration = ms(20);
+/// A jam is no passing one if many frames have waited for this share of a round.
+const LASTING_JAM: f64 = 0.3;
 /// About what a frame with one part has beside it.
 const FRAME_BYTES: usize = 60;
 /// Bulk pauses for about this share of the time at most. Where nearly every record is about to be late, as behind a
@@ -36,8 +38,9 @@ pub struct Channel {
     pub round: Duration,
     /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
     pub latency: Duration,
-    /// How long frames wait in the radios.
+    /// How long frames wait in the radios, and as much of that as many frames have waited.
     pub queue: Duration,
+    pub lasting_queue: Duration,
     /// Its real rate, as a share of the declared one.
     pub capacity: f64,
     /// Whether a pause of bulk would let a pressing frame through sooner.
@@ -79,6 +82,7 @@ impl Budget {
                 round: tempo.fast_beacon,
                 latency: tempo.full_frame,
                 queue: Duration::ZERO,
+                lasting_queue: Duration::ZERO,
                 capacity: 1.0,
                 is_bulk_in_the_way: true,
                 is_idle: false,
@@ -117,6 +121,13 @@ impl Budget {
             Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
             Reason::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
         }
+    }
+
+    /// From when a small part may ride in a frame that leaves anyway. In a lasting jam every part is in doubt, and their
+    /// copies would fill each frame and keep the queue long. In a passing one a lossy link needs them.
+    pub fn ride_at(&self, reason: Reason) -> Time {
+        let Channel { lasting_queue, round, .. } = self.channel;
+        if lasting_queue >= round.mul_f64(LASTING_JAM) { self.open_at(reason) } else { Time::ZERO }
     }
 
     /// From when there is air for a part that may not be needed.

@@ -114,7 +114,7 @@ impl Retry<'_> {
         let reason = if is_needed { Reason::Repeat } else { Reason::Guess };
         let open_at =
             need.budget.open_at(reason).max(if is_denied { Time::ZERO } else { need.budget.guess_at() });
-        // What finds room in any frame rides along whatever the budget says.
+        // What finds room in any frame rides along whatever the budget for guesses says.
         let is_cheap = need.fits_any_frame(self.bytes);
         let rides_at = self.rides_at(frames_from, gap, worth_at).min(worth_at);
         let asks = missing.safe > ASK_TRIES || !need.is_neighbour || part.count > 1;
@@ -129,7 +129,7 @@ impl Retry<'_> {
                 reason,
                 need.feed_index,
                 index,
-                if is_cheap { rides_at } else { rides_at.max(open_at) },
+                rides_at.max(if is_cheap { need.budget.ride_at(reason) } else { open_at }),
             )
         }
     }
