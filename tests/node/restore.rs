@@ -120,7 +120,9 @@ async fn an_original_that_is_moved_back_is_noticed_although_it_gets_a_new_team_f
 #[tokio::test]
 async fn a_directory_above_that_is_moved_back_is_noticed() {
     let back_up = "mkdir robot; mv a robot; ln -s robot/a a; mv robot aside; cp -a aside robot";
-    assert_noticed(&[(back_up, "rm -r robot; mv aside robot")], false).await;
+    let restore = "rm -r robot; mv aside robot";
+    let with_new_modes = format!("{restore}; sleep 1.1; chmod -R g-w robot");
+    assert_noticed(&[(back_up, restore), (back_up, &with_new_modes)], false).await;
 }
 
 #[tokio::test]

@@ -28,7 +28,8 @@ impl Rest {
         // Made first, because that changes the directory. A list that a power cut tears is not true.
         let mut list = File::create(dir.stopped_file())?;
         let lines = survey(dir)?.into_iter().map(|(_, facts, changed)| format!("{changed} {facts}\n"));
-        list.write_all(lines.collect::<String>().as_bytes())
+        let above = FileTimes::above(dir.path())?.into_iter().map(|times| format!("{} ", times.modified));
+        list.write_all(above.chain(["\n".into()]).chain(lines).collect::<String>().as_bytes())
     }
 
     /// Looks at a directory before anything is written to it.
@@ -36,6 +37,7 @@ impl Rest {
         let (Ok(list), Ok(found)) = (fs::read_to_string(dir.stopped_file()), survey(dir)) else {
             return Self::default();
         };
+        let (above, list) = list.split_once('\n').unwrap_or_default();
         // Each boot makes a file of its own, so the list is of the last one if it has the same names.
         let is_listed =
             |((file, ..), line): (&(String, String, u64), &str)| line.contains(&format!(" {file:?} "));
@@ -54,13 +56,22 @@ impl Rest {
             Some(HarmlessChange { file, from: from.parse().ok()?, to })
         };
         let harmless = found.into_iter().zip(list.lines()).map(change).collect::<Option<_>>();
-        Self { harmless: harmless.unwrap_or_default(), was_rewritten }
+        Self { harmless: harmless.filter(|_| !may_have_moved(dir, above)).unwrap_or_default(), was_rewritten }
     }
 
     /// Whether the node's directory is known to be where it was.
     pub fn has_stayed(&self) -> bool {
         self.harmless.iter().any(|change| change.file == NODE_DIR)
     }
+}
+
+/// Whether a directory above was handled, and its parent written to since the modification times were `listed`.
+fn may_have_moved(dir: &NodeDir, listed: &str) -> bool {
+    let Ok(above) = FileTimes::above(dir.path()) else { return true };
+    above
+        .windows(2)
+        .zip(listed.split(' ').skip(1))
+        .any(|(times, listed)| !times[0].are_from_a_write() && times[1].modified.to_string() != listed)
 }
 
 /// For each file and directory: its name, all that a harmless change leaves alone, and its change time.
