@@ -222,7 +222,9 @@ impl Claims {
                 }
             }
             (Request::Retire(dead), Outcome::Done) => return Some(dead),
-            (Request::Change(_) | Request::Revoke(..), Outcome::Done) => {}
+            (Request::Change(change), Outcome::Done)
+                if change.disk_faults <= Some(facts.setup.team.disk_faults) => {}
+            (Request::Revoke(..), Outcome::Done) => {}
             (Request::Change(change), Outcome::Impossible(_))
                 if change.disk_faults > Some(self.least_faults(facts)) => {}
             (Request::Revoke(title, terms), Outcome::Revoked { from, fence }) => {

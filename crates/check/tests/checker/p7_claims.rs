@@ -228,6 +228,17 @@ fn a_claim_that_ends_refused_has_held_the_task_only_if_that_was_taken_away_meanw
 }
 
 #[test]
+fn no_change_raises_the_disk_faults_above_the_team_files() {
+    let mut story = Story::new();
+    story.at(1.0).exchange(
+        A,
+        Request::Change(Change { add: Vec::new(), disk_faults: Some(2) }),
+        Outcome::Done,
+    );
+    story.breaks(Promise::P7, "was answered Done");
+}
+
+#[test]
 fn a_change_may_be_refused_only_if_it_raises_the_disk_faults() {
     let refused = |disk_faults| {
         let mut story = Story::new();
