@@ -267,6 +267,13 @@ def play_latches(lander: Robot, rover: Robot) -> None:
     late_subscriber_gets(*publishers)
     assert in_use() == {key: (version, text) for key, (version, text) in before.items() if text in publishers}
 
+    print("the newest message gets the topic's own name when that falls free")
+    newest = rover.publisher("/tf_static", String, LATCHED)
+    newest.write(String("mast"))
+    eventually(lambda: "mast" in stored().values())
+    publishers.popitem()[1].close()
+    eventually(lambda: stored() == {"/tf_static": "mast"})
+
 
 def play_graph(robot: Robot, info: type[IdlStruct]) -> None:
     print(f"the bridge is a node to {DISTROS[robot.domain]}")

@@ -89,8 +89,9 @@ fn a_team_that_cannot_recover_retires_the_dead_but_is_not_done_and_says_why() {
     assert!(reason.contains("is retired") && reason.contains("unless disk_faults is lowered"), "{reason}");
     world.disk_faults = 0;
     living.iter().for_each(|node| world.boot(node));
-    world.ask(B, Request::Retire(C));
     assert_eq!(call_within(world, living, A, claim()), Some(Outcome::Granted { fence: 1 }));
+    assert_eq!(world.claims(B).roster().voters, living);
+    assert_eq!(call_within(world, living, B, Request::Retire(C)), Some(Outcome::Done));
     assert_eq!((&world.answers[B.index()], world.claims(A).obstacle()), (&Some(Outcome::Done), None));
 }
 

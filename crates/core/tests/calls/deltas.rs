@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rille_content::{Content, Source};
-use rille_core::{Batch, Keys, Notice, Start, Token, Write};
+use rille_core::{Batch, Keys, Notice, Refusal, Start, Token, Write};
 use rille_log::SimDisk;
 use rille_types::{Policy, TypeId};
 
@@ -336,7 +336,9 @@ fn a_streams_last_record_is_pruned_if_it_is_too_large_to_be_a_base() {
     team.write(0, ALL, "map", &map);
     team.run(5);
     team.in_range[1] = false;
-    while team.write_all(1, ALL, &[("", &noise(50_000))]).is_ok() {}
+    let refusal =
+        std::iter::repeat_with(|| team.write_all(1, ALL, &[("", &noise(50_000))])).find_map(Result::err);
+    assert!(matches!(refusal, Some(Refusal::DiskFull(_))), "{refusal:?}");
     team.run(5);
     assert!(!team.history(1, ALL).contains(&Some(map)));
 }

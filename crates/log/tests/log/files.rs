@@ -63,6 +63,7 @@ fn a_commit_fails_once_a_backup_was_copied_over_the_files() {
         let directory = tempfile::tempdir().unwrap();
         let open = || Log::open(Arc::new(FsDisk::open(&directory).unwrap()), budget);
         let mut log = open().unwrap();
+        let witness = log.renew_witness(1, None).unwrap();
         log.put(b"key", b"first");
         log.commit(0).unwrap();
         let files = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
@@ -75,7 +76,10 @@ fn a_commit_fails_once_a_backup_was_copied_over_the_files() {
         assert!(log.commit(0).unwrap_err().to_string().contains("overwritten"));
         drop(log);
         match open() {
-            Ok(log) => assert_eq!(log.get(b"key"), Some(&b"first"[..])),
+            Ok(log) => {
+                assert_eq!(log.get(b"key"), Some(&b"first"[..]));
+                assert!(log.opened_damaged() || !log.has_witness(&witness), "{ending:?}");
+            }
             Err(error) => assert!(budget.is_some() && matches!(error, OpenError::Mixed(..))),
         }
     }
