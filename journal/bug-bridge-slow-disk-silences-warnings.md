@@ -13,3 +13,6 @@ A refused batch is tried again one by one.
 **Cost.** A message can count as up to an eighth of its expiry older than it is.
 
 **Test.** `tests/bugs/fixed/bridge-slow-disk-silences-warnings.py`.
+
+A model tester saw by reading that such a batch was written again, one by one, after `OutcomeUnknown`, which could repeat warnings. It is now dropped
+and logged, like a single one. That takes a node that is back within 20 ms; nobody has shown it, and it has no test.

@@ -108,8 +108,8 @@ impl<'a> Outbound<'a> {
                     sleep(RETRY).await;
                     continue;
                 }
-                // One message's fault must not cost the others.
-                Err(_) if batch.len() > 1 => {
+                // One message's fault must not cost the others. Warnings that may have been sent must not come twice.
+                Err(cause) if batch.len() > 1 && !matches!(cause, Error::OutcomeUnknown(_)) => {
                     most = 1;
                     continue;
                 }
