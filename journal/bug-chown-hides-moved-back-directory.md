@@ -11,4 +11,4 @@ The `chown` had also moved the renamed directory's change time away from its par
 
 **Cost.** A `chown -R` of a directory above counts as a restore if something has also written to its parent since the stop.
 
-**Test.** `a_directory_above_that_is_moved_back_is_noticed`.
+**Test.** `new_modes_hide_no_move_of_a_directory_above`.

@@ -120,9 +120,20 @@ async fn an_original_that_is_moved_back_is_noticed_although_it_gets_a_new_team_f
 #[tokio::test]
 async fn a_directory_above_that_is_moved_back_is_noticed() {
     let back_up = "mkdir robot; mv a robot; ln -s robot/a a; mv robot aside; cp -a aside robot";
-    let restore = "rm -r robot; mv aside robot";
-    let with_new_modes = format!("{restore}; sleep 1.1; chmod -R g-w robot");
-    assert_noticed(&[(back_up, restore), (back_up, &with_new_modes)], false).await;
+    assert_noticed(&[(back_up, "rm -r robot; mv aside robot")], false).await;
+}
+
+#[tokio::test]
+async fn new_modes_hide_no_move_of_a_directory_above() {
+    let team = Team::pair();
+    shell(&team, "mkdir robot; mv a robot; ln -s robot/a a");
+    let (a, b) = (team.start("a").await, team.start("b").await);
+    eventually("catching up", async || a.client.get("map.coarse", "key").await).await;
+    a.client.write("map.coarse", "key", "saved after it").await.unwrap();
+    drop(b);
+    a.stop().await;
+    shell(&team, "mv robot aside; mv aside robot; sleep 1.1; chmod -R g-w robot");
+    assert!(is_behind(&team.start("a").await).await);
 }
 
 #[tokio::test]
