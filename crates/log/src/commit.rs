@@ -21,7 +21,13 @@ impl Log {
 
     /// Whether commits would reclaim room or repair files even with nothing staged.
     pub fn wants_upkeep(&self) -> bool {
-        self.writer.as_ref().is_some_and(Writer::is_sealing) || self.wants_seal() || self.wants_compaction()
+        let has_steps = |writer: &Writer| {
+            writer.is_sealing()
+                || self.is_condensing
+                    && writer.checkpoint.is_rewriting()
+                    && !writer.checkpoint.has_new_copies()
+        };
+        self.writer.as_ref().is_some_and(has_steps) || self.wants_seal() || self.wants_compaction()
     }
 
     /// Sealing early leaves damage behind, and writes the checkpoint and the indexes that are due.
@@ -61,7 +67,8 @@ impl Log {
         self.usage.in_flight = bytes.len() as u64;
         let reserve = self.reserve_after(self.usage.in_flight);
         let ahead = self.ahead_after(self.usage.in_flight + reserve);
-        let rewritten = !writer.is_sealing() && writer.checkpoint.copy_table(&self.table, piece_bytes, seals);
+        let rewritten = !writer.is_sealing()
+            && writer.checkpoint.copy_table(&self.table, piece_bytes, seals, self.is_condensing);
         self.seal_soon |= rewritten;
         let seal = next_salt.map(|salt| self.seal(salt, rewritten, &mut writer));
         // One seal must end before the next begins, so it is not spread out if the new tail fills fast.
@@ -145,6 +152,7 @@ impl Log {
         self.usage = self.usage_with(&writer);
         self.limits.follow(&self.usage);
         self.covered = writer.checkpoint.covered();
+        self.is_condensing &= writer.is_sealing() || writer.checkpoint.is_rewriting() || self.seal_soon;
         if !writer.is_sealing() {
             self.failed.note_checkpoint(self.covered < self.store.tail.name.number);
         }

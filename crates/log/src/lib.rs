@@ -107,6 +107,8 @@ pub struct Log {
     /// Opening needs no segment below this number, so those may be compacted.
     covered: SegmentNo,
     seal_soon: bool,
+    /// Whether the checkpoints are being rewritten for the room that this frees.
+    is_condensing: bool,
     opened_damaged: bool,
     /// The keys that opening found put after the last commit that it had to skip.
     put_since_damage: BTreeSet<Vec<u8>>,

@@ -157,6 +157,7 @@ impl Log {
             usage: Usage::default(),
             covered: checkpoint.covered(),
             seal_soon: false,
+            is_condensing: false,
             opened_damaged: false,
             put_since_damage: BTreeSet::new(),
             damaged_runs: BTreeSet::new(),

@@ -176,6 +176,17 @@ impl Log {
         self.seal_soon |= self.room() < bytes
             && u64::from(tail.end) >= self.limits.segment / 4
             && u64::from(tail.end) >= 2 * tail.index.bytes();
+        // A rewrite starts with a seal. The budget keeps room for one, but a disk that others have filled has none.
+        // A checkpoint that has failed is tried again at a slower pace.
+        if let Some(writer) = self.writer.as_ref().filter(|writer| !writer.is_sealing())
+            && self.room() < bytes
+            && self.covered == self.store.tail.name.number
+            && self.usage.free > self.usage.checkpoint_headroom + ROOM_FOR_SEAL
+            && writer.checkpoint.is_wasteful(&self.table)
+        {
+            self.seal_soon |= !writer.checkpoint.is_rewriting();
+            self.is_condensing = true;
+        }
     }
 
     /// The room that compaction may fill before it removes a segment: within the budget, and on the disk.

@@ -19,6 +19,8 @@ struct Value {
 #[derive(Default)]
 pub struct Table {
     values: BTreeMap<Bytes, Value>,
+    /// About what they take in a checkpoint.
+    bytes: usize,
     /// Keys that the next commit writes, once each however often they changed.
     staged: Vec<Bytes>,
     staged_bytes: usize,
@@ -27,13 +29,20 @@ pub struct Table {
     repeated_before: Vec<Bytes>,
 }
 
+fn size(key: &[u8], value: &[u8]) -> usize {
+    key.len() + value.len() + 3
+}
+
 impl Table {
     /// Applies changes from a checkpoint, one to a key, without staging them.
     pub fn restore<'a>(&mut self, changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) {
         let mut new = Vec::new();
         for (key, bytes) in changes {
             let value = bytes.map(|bytes| Value { bytes: Bytes::from_slice(bytes), staged: false });
-            match (self.values.get_mut(key), value) {
+            let old = self.values.get_mut(key);
+            self.bytes += bytes.map_or(0, |bytes| size(key, bytes));
+            self.bytes -= old.as_ref().map_or(0, |old| size(key, &old.bytes));
+            match (old, value) {
                 (Some(old), Some(value)) => *old = value,
                 (None, Some(value)) => new.push((Bytes::from_slice(key), value)),
                 (_, None) => drop(self.values.remove(key)),
@@ -57,6 +66,7 @@ impl Table {
             Some(value) if *value.bytes == *bytes => return,
             Some(value) => {
                 let replaced = std::mem::replace(&mut value.staged, true).then_some(value.bytes.len());
+                self.bytes -= size(key, &value.bytes);
                 value.bytes = Bytes::from_slice(bytes);
                 replaced
             }
@@ -66,11 +76,13 @@ impl Table {
                 None
             }
         };
+        self.bytes += size(key, bytes);
         self.stage(key, replaced, bytes.len());
     }
 
     pub fn delete(&mut self, key: &[u8]) {
         if let Some(value) = self.values.remove(key) {
+            self.bytes -= size(key, &value.bytes);
             self.stage(key, value.staged.then_some(value.bytes.len()), 0);
         }
     }
@@ -113,6 +125,10 @@ impl Table {
                 self.staged.push(Bytes::from_slice(key));
             }
         }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn staged_bytes(&self) -> usize {

@@ -256,8 +256,9 @@ impl Node {
     fn check_room(&mut self, records: &[Write]) -> Result<(), Refusal> {
         // A deletion that frees room may take some of the last, or a disk full of values would stay so.
         let frees_room = |record: &Write| !self.store.values_of_deleted(record.kind, &record.key).is_empty();
-        let kept = |record: &Write| match self.schema.is_urgent(record.kind) || frees_room(record) {
+        let kept = |record: &Write| match self.schema.is_urgent(record.kind) {
             true => self.store.room_kept_from_urgent(),
+            false if frees_room(record) => self.store.room_kept_from_deletion(),
             false => self.store.room_kept_from(Class::of(&self.schema, record.kind)),
         };
         let bytes = most_bytes(records) as u64 + self.table_bytes(records);

@@ -51,6 +51,11 @@ impl Store {
         self.log.least_reserve() / 8
     }
 
+    /// The room that a deletion must leave. It frees some only once upkeep has followed, and poses go on meanwhile.
+    pub fn room_kept_from_deletion(&self) -> u64 {
+        2 * self.room_kept_from_urgent()
+    }
+
     /// The largest payload that a full teammate with a disk like this one can still take.
     ///
     /// Without a budget nobody has agreed to set much room aside, so a small disk keeps half as much.

@@ -1,7 +1,7 @@
 //! The checkpoint: all that the sealed segments add up to, so that opening need not read them.
 //!
 //! Each seal appends what changed, and the file is rewritten once it has doubled, so the cost follows the
-//! changes and not the size of the table. Two copies are kept, because a peer cannot give the table back.
+//! changes and not the size of the table. That happens sooner when room is wanted. Two copies are kept, because a peer cannot give the table back.
 
 use std::io;
 use std::ops::Range;
@@ -103,6 +103,8 @@ pub struct Checkpoint {
     mendable: Option<(&'static str, &'static str)>,
     base: u32,
     end: u32,
+    /// What the runs and segments took at this boot's last rewrite.
+    snapshot_bytes: usize,
     /// Changes to the table since the last snapshot, as encoded entries.
     journal: Vec<u8>,
     condensed_journal: usize,
@@ -122,6 +124,7 @@ impl Checkpoint {
                 .then(|| (newer.name, CHECKPOINTS[usize::from(newer.name == CHECKPOINTS[0])])),
             base,
             end,
+            snapshot_bytes: 0,
             journal: Vec::new(),
             condensed_journal: 0,
             sealed_journal: Vec::new(),
@@ -164,10 +167,20 @@ impl Checkpoint {
             + CHECKPOINT_COPIES * (self.journal.len() + self.sealed_journal.len()) as u64
     }
 
-    /// Gives a rewrite about `bytes` more of the table; a seal starts one if it is due. Returns whether one has it all.
-    pub fn copy_table(&mut self, table: &Table, bytes: usize, seals: bool) -> bool {
+    /// Whether a rewrite would free an eighth of the room.
+    pub fn is_wasteful(&self, table: &Table) -> bool {
+        self.end as usize + self.journal.len() > (table.bytes() + self.snapshot_bytes) * 8 / 7 + SMALL
+    }
+
+    pub fn is_rewriting(&self) -> bool {
+        self.rewrite.is_some()
+    }
+
+    /// Gives a rewrite about `bytes` more of the table. A seal starts one if it is due, or `wanted` for its room. Returns
+    /// whether one has it all.
+    pub fn copy_table(&mut self, table: &Table, bytes: usize, seals: bool, wanted: bool) -> bool {
         let doubled = self.end as usize + self.journal.len() > 2 * self.base as usize + SMALL;
-        if seals && (doubled || self.needs_everything) {
+        if seals && (doubled || wanted || self.needs_everything) {
             self.rewrite.get_or_insert_with(Rewrite::new);
         }
         self.rewrite.as_mut().is_some_and(|rewrite| {
@@ -208,7 +221,7 @@ impl Checkpoint {
     pub fn write(&mut self, disk: &dyn Disk, snapshot: &Snapshot, reserve: &mut Reserve) {
         let journal = std::mem::take(&mut self.sealed_journal);
         match self.try_write(disk, &journal, snapshot, reserve) {
-            Ok(()) if self.has_new_copies() => {}
+            Ok(()) if self.has_new_copies() => self.snapshot_bytes = snapshot.entries.len(),
             Ok(()) => self.covered = Some(snapshot.tail),
             Err(error) => {
                 self.sealed_journal = journal;

@@ -90,3 +90,41 @@ fn a_value_that_was_shown_is_not_denied_after_a_restart_without_room_to_list_it(
     team.restart(0);
     assert_eq!(team.get(0, LATEST, "key").unwrap(), b"shown");
 }
+
+/// Repeats a call that is refused, for up to five seconds.
+fn insist<T>(team: &mut Script, mut call: impl FnMut(&mut Script) -> Result<T, Refusal>) {
+    for _ in 0..5 {
+        if call(team).is_ok() {
+            return;
+        }
+        team.run(1);
+    }
+    call(team).unwrap_or_else(|refusal| panic!("{refusal}"));
+}
+
+#[test]
+fn keys_that_fit_can_be_written_again_and_again() {
+    let mut team = Script::new(2, BUDGET);
+    team.run(2);
+    for start in (0..5 * 1600).step_by(20).map(|count| count % 1600) {
+        insist(&mut team, |team| write_keys(team, 0, LATEST, start..start + 20));
+    }
+}
+
+#[test]
+fn a_budget_that_is_full_of_small_values_takes_their_deletions_and_poses_meanwhile() {
+    let mut team = Script::new(2, BUDGET);
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(1));
+    team.run(2);
+    let count = (0..).step_by(20).find(|start| write_keys(&mut team, 0, LATEST, *start..start + 20).is_err());
+    for key in 0..count.unwrap() {
+        insist(&mut team, |team| {
+            let outcome = team.nodes[0].delete(team.now, 1, LATEST, &format!("{key:0100}"), 0);
+            if outcome.is_err() {
+                team.write(0, pose, "", b"here");
+            }
+            outcome
+        });
+        team.step();
+    }
+}
