@@ -18,6 +18,7 @@ use crate::store::{Catalog, Files, Store, Tail};
 use crate::table::Table;
 use crate::write::{
     Checkpoint, CheckpointCopy, Proofs, Reserve, TailFile, Writer, proven_end, start_proof_file,
+    wait_for_proof_file,
 };
 use crate::{Disk, Log, OpenError, spare, witness};
 
@@ -33,6 +34,7 @@ impl Log {
         // A process that was killed may have left names unsynced.
         disk.sync_names()?;
         let files = disk.list()?;
+        wait_for_proof_file(&*disk)?;
         let (mut log, mut checkpoint, tail_exists) =
             Self::load(&disk, &files, Limits::new(budget), Access::Write)?;
         log.drop_lost();

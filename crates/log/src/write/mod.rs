@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 pub use checkpoint::{CHECKPOINT_COPIES, CHECKPOINT_SALT, Checkpoint, CheckpointCopy, Snapshot};
-pub use proof::{Proofs, proven_end, start_proof_file};
+pub use proof::{Proofs, proven_end, start_proof_file, wait_for_proof_file};
 pub use reserve::{Reserve, is_lack_of_room};
 pub use seal::Seal;
 pub use tail::{ROOM_FOR_SEAL, TailFile};

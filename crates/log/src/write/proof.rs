@@ -7,6 +7,7 @@
 
 use std::io;
 
+use crate::bad_blocks::{BadBlocks, OnError};
 use crate::format::{Frame, SYNCED, Salt, proof_of_sync};
 use crate::{Disk, DiskFile};
 
@@ -57,6 +58,16 @@ pub fn start_proof_file(disk: &dyn Disk, end: Option<(Salt, u32)>) -> io::Result
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         Err(_) => super::write_file(disk, SYNCED, &proof.unwrap_or_default()).and_then(|_| disk.sync_names()),
     }
+}
+
+/// Gives a read error time to pass, since the file may be all that shows damage. One that lasts costs only the proof.
+pub fn wait_for_proof_file(disk: &dyn Disk) -> io::Result<()> {
+    match disk.open(SYNCED) {
+        Ok(file) => drop(BadBlocks::default().read(&*file, 0, &mut [0; 16], OnError::Wait(disk))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        Err(error) => return Err(error),
+    }
+    Ok(())
 }
 
 /// How far the proof's file says that the segment with this salt is synced.

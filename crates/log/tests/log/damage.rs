@@ -332,6 +332,14 @@ fn damage_that_takes_the_last_commits_with_their_proof_is_noticed() {
 }
 
 #[test]
+fn a_passing_read_error_does_not_hide_the_proof_that_shows_damage() {
+    let (disk, _) = tiles(3, None);
+    overwrite(&disk, &files(&disk, ".log")[0], 13_000, &[0; 30_000]);
+    disk.fail_reads("synced", 0..16, std::time::Duration::from_secs(2)).unwrap();
+    assert!(open(&disk, None).opened_damaged());
+}
+
+#[test]
 fn a_flipped_bit_in_the_last_commit_costs_nothing_if_a_power_cut_has_taken_its_proofs() {
     let (base, bytes) = tiles(2, None);
     let tail = files(&base, ".log").remove(0);
