@@ -77,3 +77,10 @@ back with its disk. It excuses only a record that fills a gap across a lost disk
 A round in which a recipient's directory is made anew showed three waits that ended in `expired` "without a cause". The recipient had
 had the records, the origin's cursor had passed them, and the new disk got a gap. The `.proto` gives that as a cause, and 0.4.0 answered "received"
 there. The audit now allows it for a bulk `all` record, if the named node has lost a disk since the write and the origin may have pruned it.
+
+## Neighbours were compared behind a backlog
+
+`--focus contacts` demands equal values of neighbours after 120 quiet seconds. At 100 kbps it can draw more than crosses in that time:
+seed 11002544 had 1.1 MB, and its radio was still full of mission-critical records. So were 1464, 11000745, 11002037 and 11002507. The
+comparison is now left out if bulk has taken a fifth of the radio's rate within the last 30 s. The final meeting still demands every value.
+The five seeds of [the crawl](bug-stale-bid-starves-neighbours.md) sent under 3% of the rate, so they would fail as before.

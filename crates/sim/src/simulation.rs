@@ -313,6 +313,7 @@ impl Simulation {
                     machine.nudge(now);
                 });
             }
+            Change::Trouble(_, Trouble::Compare) if self.air.is_busy(now) => {}
             Change::Trouble(node, Trouble::Compare) => {
                 comparison::with_neighbours(crew, &self.scenario, node, now)
             }
