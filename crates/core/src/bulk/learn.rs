@@ -120,9 +120,9 @@ impl Bulk {
                     self.take_bucket(cx, from, (stream, digest), bucket, contents);
                 }
             }
-            ValueItem::AskBucket { node, kind, bucket } if node == me && self.level.is_asked_by(from) => {
+            ValueItem::AskBucket { node, kind, bucket } if node == me => {
                 if let Some(kind) = ours(kind) {
-                    self.level.matching.describe(cx, from, kind, bucket);
+                    self.level.describe(cx, from, kind, bucket);
                     self.teller.hasten(cx.now, NodeSet::of(from));
                 }
             }

@@ -158,9 +158,12 @@ impl Level {
         }
     }
 
-    /// Whether a node's present boot has asked, so that the values described to it are no older than its question.
-    pub(super) fn is_asked_by(&self, node: NodeId) -> bool {
-        self.questions[node.index()].is_some()
+    /// Describes values to a node, as they were at its question or later.
+    pub(super) fn describe(&mut self, cx: &Context, node: NodeId, kind: TypeId, bucket: u64) {
+        if self.questions[node.index()].is_none() {
+            self.matching.renew();
+        }
+        self.matching.describe(cx, node, kind, bucket);
     }
 
     /// Crosses off what the askers have acknowledged. `has` says how much of a run a node's present boot has fsynced.
@@ -198,7 +201,8 @@ impl Level {
             listeners.iter().for_each(|node| self.asked_at[node.index()] = cx.now);
         }
         let behind = !self.catching_up().is_empty() || cx.store.retired.contains(cx.store.me);
-        for node in listeners.iter() {
+        // A new boot hears this node before it has a session here, and would take its last boot's answer for its own.
+        for node in listeners.iter().filter(|node| !cx.links.is_calling(cx.now, *node)) {
             let Some(question) = self.questions[node.index()].as_mut().filter(|question| question.due) else {
                 continue;
             };
