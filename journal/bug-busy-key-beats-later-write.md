@@ -21,8 +21,10 @@ What was weighed:
 - Waiting before the write is stored would hold up the type's other keys, which are decided in order.
 
 ## Cost
-One shared `latest` key takes 1,000 answered writes a second. A batch of 32,768 writes of one key is answered after 33 s. A node that
+One `latest` key takes 1,000 answered writes a second. A batch of 32,768 writes of one key is answered after 33 s. A node that
 stops meanwhile leaves that call's outcome unknown.
+
+Time-sensitive keys are paced likewise, but [share one clock](bug-burst-of-poses-beats-later-write.md).
 
 ## Test
 `crates/core/tests/calls/pace.rs`, and `tests/bugs/fixed/busy-key-beats-later-write.py`.

@@ -323,7 +323,7 @@ impl Node {
             } else {
                 0
             };
-            if self.schema.is_bulk_latest(kind) {
+            if def.policy == Policy::Latest {
                 let due = self.pace.count(now, kind, plain_key(&key), store.lead(version, wall_ms));
                 write.answer_at = write.answer_at.max(due);
             }

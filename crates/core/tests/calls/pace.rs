@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rille_core::{CallId, Notice, Write};
-use rille_types::Time;
+use rille_types::{Policy, Time};
 
 use crate::team::*;
 
@@ -75,4 +75,18 @@ fn no_write_waits_for_another_key_or_for_a_clock_that_is_far_ahead() {
         let call = team.nodes[0].write(team.now, team.wall_ms, vec![write]).unwrap();
         assert!(answer(&mut team, call) < Duration::from_millis(5));
     }
+}
+
+#[test]
+fn a_later_time_sensitive_write_beats_one_that_has_followed_a_burst() {
+    let mut team = apart();
+    let order = team.add_urgent_type(Policy::Latest, Duration::from_secs(60));
+    (0..3000).for_each(|_| step(&mut team));
+    let call = team.call_write(0, order, &vec![("order", &b"go"[..]); 1500]).unwrap();
+    answer(&mut team, call);
+    (0..3).for_each(|_| step(&mut team));
+    team.write(1, order, "order", b"stop");
+    team.group(&[0, 1]);
+    team.run(10);
+    assert_eq!([0, 1].map(|node| team.get(node, order, "order").unwrap()), [b"stop"; 2]);
 }
