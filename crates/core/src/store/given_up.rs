@@ -58,9 +58,8 @@ impl Store {
     pub fn note_lost(&mut self, no: RunNo, bytes: Range<u64>, is_forfeit: bool) {
         let forfeit = is_forfeit.then_some(bytes.start);
         self.note_successors(no, None);
-        // Where the voids of a `latest` run lie is of no use to readers: most stand for superseded values.
-        let (holes, skipped) = if self.is_ordered(no) { (vec![bytes], 0..0) } else { (Vec::new(), bytes) };
-        self.learn_given_up(no, &GivenUp { holes, vague: 0..0, forfeit, skipped });
+        let skipped = if self.is_ordered(no) { 0..0 } else { bytes.clone() };
+        self.learn_given_up(no, &GivenUp { holes: vec![bytes], vague: 0..0, forfeit, skipped });
     }
 
     /// Notes that this node may acknowledge `bytes` without having had their records, or have others do so.

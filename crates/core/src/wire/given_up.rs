@@ -13,7 +13,7 @@ const TOLD_HOLES: usize = 3;
 /// What the team has given up of a run, as far as one node knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct GivenUp {
-    /// Of an `all` run: bytes that have been given up, in order.
+    /// Bytes that have been given up, in order.
     pub holes: Vec<Range<u64>>,
     /// Where there may be more: a teammate had no room to tell, or this disk does not say why its voids are there.
     pub vague: Range<u64>,

@@ -7,6 +7,7 @@ use rille_log::SimDisk;
 use rille_types::{NodeId, Policy};
 
 use crate::team::*;
+use crate::waits::backlog;
 
 /// Returns once the deletion is saved.
 fn delete(team: &mut Script, node: usize, key: &str) -> Receipt {
@@ -273,4 +274,28 @@ fn only_keys_of_lasting_latest_types_can_be_deleted() {
         Err(Refusal::TooLarge(_))
     ));
     assert_eq!(delete(&mut team, 0, &"k".repeat(255)).key.len(), 255);
+}
+
+#[test]
+fn a_wait_for_a_lost_deletion_is_not_answered_for_a_later_write() {
+    let mut team = Script::new(2, None);
+    team.write(1, LATEST, "key", b"theirs");
+    team.run(5);
+    team.wall_ms += 1000;
+    team.in_range[1] = false;
+    backlog(&mut team, 0);
+    let receipt = delete(&mut team, 0, "key");
+    // A new boot tells how long its runs are.
+    team.restart(0);
+    team.in_range[1] = true;
+    while team.get(1, LATEST, "other-5").is_none() {
+        team.step();
+    }
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, LATEST, "key", b"later");
+    team.run(60);
+    assert!(values(&mut team, 1).contains(&"key=theirs".to_owned()));
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(10);
+    assert_eq!(team.notices[0], [Notice::Expired(call)]);
 }

@@ -264,6 +264,14 @@ impl Node {
                 _ => Verdict::Replicated,
             };
         }
+        // A receipt does not say whether it is a deletion's, for which a later value cannot stand in.
+        let is_lost = store.given_up(written.0).cuts(written.1) == Some(true);
+        if is_lost
+            && own.is_some_and(|value| value.version > *version)
+            && store.tombstone(kind, key).is_none_or(|tombstone| tombstone.version < *version)
+        {
+            return Verdict::Lost;
+        }
         let current = own.or(tombstone);
         let Some(value) = current.filter(|value| !store.has_overtaken(*value, written)) else {
             let may_come = current.is_none() && !store.stream(kind, origin).all(|run| store[run].is_whole());
