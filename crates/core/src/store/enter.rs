@@ -182,6 +182,13 @@ impl Store {
             && self.head(self[place.0].name.kind).is_some_and(|head| self.precedes(place, (head, u64::MAX)))
     }
 
+    /// Whether a stream has records that neither precede a place nor follow it. If not, a copy is of one that does.
+    pub fn has_other_past(&self, place: (RunNo, u64)) -> bool {
+        let RunName { kind, origin, .. } = self[place.0].name;
+        let runs = self.stream(kind, origin).filter(|no| self[*no].ancestry != Ancestry::Proxy);
+        runs.map(|no| (no, self[no].end)).any(|end| !self.precedes(end, place) && !self.precedes(place, end))
+    }
+
     /// Appends a copy of a value to a run of its origin that only this boot writes. Returns that run.
     pub fn copy_to_proxy(&mut self, value: Current) -> Option<RunNo> {
         let content = self.fetch(value)?;

@@ -246,3 +246,30 @@ fn a_delta_that_a_teammate_fails_to_read_is_not_replicated_before_it_has_found_t
     run_until_answer(&mut team, 0, call);
     assert!(team.get(1, LATEST, "tile") == Some(tile));
 }
+
+#[test]
+fn a_wait_is_not_called_overtaken_when_its_successor_returns_as_a_copy() {
+    let mut team = Script::new(3, None);
+    team.run(5);
+    let receipt = team.write(0, LATEST, "key", b"first");
+    team.run(7);
+    let backup = team.disks[0].copy_files();
+    team.write(0, LATEST, "key", b"second");
+    team.run(5);
+    team.group(&[0, 2]);
+    backlog(&mut team, 0);
+    team.write(0, LATEST, "key", b"a successor that stays away");
+    team.run(10);
+    team.group(&[]);
+    team.replace_disk(0, backup);
+    team.run(10);
+    team.group(&[0, 2]);
+    while team.history(0, LATEST).len() < 5 {
+        team.step();
+    }
+    team.group(&[0, 1]);
+    team.run(40);
+    assert_eq!(team.get(0, LATEST, "key").unwrap(), b"second");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    run_until_answer(&mut team, 0, call);
+}
