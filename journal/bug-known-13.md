@@ -25,3 +25,6 @@ lost disk is the same, with the retired node as the drawer.
 
 It is as narrow as it can safely be: a finished inquiry is saved and told on until all are past the hole, so the backup stops
 spreading the record at its first meeting. The record was never replicated, or more than one disk was lost.
+
+## Test
+`tests/bugs/open/known-13-gap-to-some.py` is expected to fail.

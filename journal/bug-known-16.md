@@ -19,3 +19,6 @@ When the wait is answered, every running disk and every frame is the same in the
 note on every teammate of each place that a client has asked about. The restored node would still deliver it to its own subscribers
 before it met one, as in [known 13](bug-known-13.md), so the record would reach some nodes and not others. It would also throw away
 saved data that has come back.
+
+## Test
+`tests/bugs/open/known-16-expired-then-delivered.py` is expected to fail.

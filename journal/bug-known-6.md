@@ -18,3 +18,4 @@ types, just when its backlog grows, and fill its budget sooner. A `latest` delta
 
 ## Test
 `a_record_whose_base_is_lost_is_a_gap_and_is_not_called_replicated` in `crates/core/tests/calls/deltas.rs` holds the limit in place.
+`tests/bugs/open/known-6-deltas-lost-with-base.py` is expected to fail.

@@ -241,3 +241,39 @@ fn a_retired_node_puts_no_emptied_node_in_step_that_has_yet_to_hear_of_the_retir
     team.group(&[0, 1]);
     assert_eq!(first_in_step(&mut team, 0, |_| ()).unwrap(), b"value");
 }
+
+/// Known issue: digests cover only keys and versions, and here no node ever has both values.
+#[test]
+#[should_panic(expected = "the neighbours disagree")]
+fn nodes_agree_on_two_values_of_one_version_though_each_has_skipped_the_other() {
+    let mut team = Script::new(5, None);
+    team.write(0, LATEST, "before", b"the backup");
+    team.run(7);
+    let backup = team.disks[0].snapshot();
+    let mut versions = Vec::new();
+    // In each of node 0's two pasts one node gets the value, and another its successor.
+    for (holder, relay, payload) in [(1, 3, b"a"), (2, 4, b"z")] {
+        team.group(&[]);
+        team.replace_disk(0, backup.snapshot());
+        team.group(&[0, holder]);
+        team.run(10);
+        versions.push(team.write(0, LATEST, "key", payload).version);
+        team.run(5);
+        team.group(&[0, relay]);
+        backlog(&mut team, 0);
+        team.write(0, LATEST, "key", b"a successor that stays away");
+        team.run(10);
+    }
+    assert_eq!(versions[0], versions[1]);
+    for (holder, relay) in [(1, 4), (2, 3)] {
+        team.group(&[]);
+        team.run(10);
+        team.group(&[holder, relay]);
+        while team.history(holder, LATEST).len() < 6 {
+            team.step();
+        }
+    }
+    team.group(&[1, 2]);
+    team.run(60);
+    assert_eq!(team.get(1, LATEST, "key"), team.get(2, LATEST, "key"), "the neighbours disagree");
+}
