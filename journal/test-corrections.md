@@ -84,3 +84,9 @@ there. The audit now allows it for a bulk `all` record, if the named node has lo
 seed 11002544 had 1.1 MB, and its radio was still full of mission-critical records. So were 1464, 11000745, 11002037 and 11002507. The
 comparison is now left out if bulk has taken a fifth of the radio's rate within the last 30 s. The final meeting still demands every value.
 The five seeds of [the crawl](bug-stale-bid-starves-neighbours.md) sent under 3% of the rate, so they would fail as before.
+
+## A wait for a node that has only a gap
+
+Contact seed 12002068 restored a node whose teammate had pruned a record. The wait for that node ended `expired`,
+[as it should](bug-received-by-newcomer-as-gap.md), and the checker took it for the origin's word that the record was lost. It is now told which
+node such a wait named. It allows the answer only for a bulk `all` record, under a budget, and a node that is new or has lost a disk.

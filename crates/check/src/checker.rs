@@ -101,7 +101,9 @@ impl Checker {
                     }
                 }
             }
-            Observation::Expired(id) => {
+            Observation::NotReceived(id, node)
+                if p2_replicated::may_skip_pruned(&self.facts, id.kind, node) => {}
+            Observation::Expired(id) | Observation::NotReceived(id, _) => {
                 if let Some(entry) = self.facts.history.find(id) {
                     p2_replicated::expired(&self.facts, &mut self.violations, at, &entry);
                     let acquaintances = self.deadline.acquaintances(&self.facts, &entry);

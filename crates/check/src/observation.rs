@@ -163,6 +163,8 @@ pub enum Observation {
     Received(RecordId, NodeId),
     /// A wait for replication ended in "expired".
     Expired(RecordId),
+    /// A wait for this node to have the record ended in "expired".
+    NotReceived(RecordId, NodeId),
     /// A node's subscription to every type handed its application a record. Its own records count too.
     Delivered {
         /// The receiver.

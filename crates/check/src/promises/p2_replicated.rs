@@ -1,6 +1,6 @@
 //! P2: a write is replicated only once another node has it, and then survives the loss of any one disk.
 
-use rille_types::{NodeId, NodeSet, Policy, Time};
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::p1_saved;
 use super::p4_latest::Latest;
@@ -79,6 +79,16 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
             )
         });
     }
+}
+
+/// Whether a node may have only a gap where its teammates have pruned records: it is new, or has lost its disk.
+pub fn may_skip_pruned(facts: &Facts, kind: TypeId, node: NodeId) -> bool {
+    let team = &facts.setup.team;
+    let is_newcomer = node.index() + team.newcomers >= team.nodes.len();
+    team.disk_budget.is_some()
+        && facts.def(kind).policy == Policy::All
+        && facts.expiry(kind).is_none()
+        && (is_newcomer || facts.history.life(node) > 0)
 }
 
 /// Whether the replication of `entry` stands for the writes before it. After a disk fault, those may be a gap.

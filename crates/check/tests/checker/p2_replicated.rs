@@ -81,3 +81,11 @@ fn objects_to_the_expiry_of_a_lasting_record_unless_it_was_lost() {
     story.observe(Observation::Expired(record.id));
     assert_eq!(story.breaks(Promise::P2, "neither time-sensitive nor lost").violation_count, 1);
 }
+
+#[test]
+fn objects_to_an_expired_wait_for_a_node_that_cannot_have_skipped_the_record() {
+    let mut story = Story::unsettled();
+    let record = story.at(1.0).write(A, FINDING);
+    story.at(2.0).observe(Observation::NotReceived(record.id, B));
+    story.breaks(Promise::P2, "neither time-sensitive nor lost");
+}

@@ -310,12 +310,14 @@ impl Application {
             Some(receipt) => {
                 cx.recorder.count(path);
                 let observation = observation(recorder::record_id(receipt.id));
-                if let (&Observation::Replicated(id), Some(node)) =
-                    (&observation, named_node(&receipt, self.lasting, cx))
-                {
-                    cx.observe(Observation::Received(id, node));
+                match (&observation, named_node(&receipt, self.lasting, cx)) {
+                    (&Observation::Replicated(id), Some(node)) => {
+                        cx.observe(Observation::Received(id, node));
+                        cx.observe(observation);
+                    }
+                    (&Observation::Expired(id), Some(node)) => cx.observe(Observation::NotReceived(id, node)),
+                    _ => cx.observe(observation),
                 }
-                cx.observe(observation);
             }
             None => cx.fail(format!("ended the wait {call:?}, which is not open")),
         };
