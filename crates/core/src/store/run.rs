@@ -6,6 +6,7 @@ use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{BootId, NodeSet};
 
+use super::stale::Spared;
 use crate::wire::{Ancestry, RunName};
 
 pub struct Run {
@@ -43,7 +44,7 @@ pub struct Run {
     pub sent: u64,
     /// The neighbours that are taking it, and the superseded records that are [spared](super::stale) for them.
     pub(super) listeners: NodeSet,
-    pub(super) spared: Vec<Range<u64>>,
+    pub(super) spared: Vec<Spared>,
     /// Bytes at which a search has found that no record starts.
     pub searched: Range<u64>,
     /// The last record whose head was read without the rest.

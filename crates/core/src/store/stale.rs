@@ -16,10 +16,17 @@ use rille_log::RunNo;
 use rille_types::{NodeSet, Policy};
 
 use super::Store;
+use super::record::Content;
 use super::table::{self, Current};
 
 /// A smaller record takes a few frames, and is not worth sparing.
 const LEAST_SPARED_BYTES: u64 = 8 << 10;
+
+pub(super) struct Spared {
+    range: Range<u64>,
+    key: String,
+    version: u64,
+}
 
 impl Store {
     /// Notes that `loser` has given way to `winner`, another value of its key and origin or a tombstone.
@@ -117,12 +124,12 @@ impl Store {
     /// Notes the neighbours that are taking a run, and voids the spared records that none of them is in any more.
     pub fn follow_listeners(&mut self, no: RunNo, listeners: NodeSet) {
         self[no].listeners = listeners;
-        for range in std::mem::take(&mut self[no].spared) {
-            if self.is_awaited(no, &range) {
-                self[no].spared.push(range);
+        for spared in std::mem::take(&mut self[no].spared) {
+            if self.is_awaited(no, &spared.range) && !self.is_deleted(no, &spared) {
+                self[no].spared.push(spared);
             } else {
-                self.log.delete(&stale_key(no, range.start));
-                self.drop_superseded(no, range);
+                self.log.delete(&stale_key(no, spared.range.start));
+                self.drop_superseded(no, spared.range);
             }
         }
     }
@@ -135,17 +142,26 @@ impl Store {
                 .iter()
                 .any(|node| (range.start + 1..range.end).contains(&run.acked[node.index()]))
             && self.holds(no, range)
-            // A deleted value is of no use.
-            && !self.may_be_skipped(no, range.end)
+    }
+
+    fn is_deleted(&self, no: RunNo, Spared { key, version, .. }: &Spared) -> bool {
+        self.tombstone(self[no].name.kind, key).is_some_and(|tombstone| tombstone.version > *version)
+    }
+
+    /// The record in `range`, if a neighbour is in the middle of it and has a use for it.
+    fn worth_sparing(&mut self, no: RunNo, range: &Range<u64>) -> Option<Spared> {
+        let place = Current { version: 0, run: no, start: range.start, end: range.end };
+        let Content { key, version, .. } = self.is_awaited(no, range).then(|| self.fetch(place))??;
+        Some(Spared { range: range.clone(), key, version }).filter(|spared| !self.is_deleted(no, spared))
     }
 
     pub(super) fn drop_superseded(&mut self, no: RunNo, range: Range<u64>) {
         if self.release(no, range.start) {
             return;
-        } else if self.is_awaited(no, &range) {
+        } else if let Some(spared) = self.worth_sparing(no, &range) {
             // This frees it if the node restarts first.
             table::save(&mut self.log, &stale_key(no, range.start), &range.end);
-            return self[no].spared.push(range);
+            return self[no].spared.push(spared);
         }
         // Damage may have made some of the bytes needed again.
         self.put_void(no, &range);

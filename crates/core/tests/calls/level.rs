@@ -143,6 +143,28 @@ fn a_node_that_is_slower_than_the_writer_gets_versions_of_a_large_busy_key() {
 }
 
 #[test]
+fn a_large_value_that_a_node_has_begun_is_sent_no_further_once_its_key_is_deleted() {
+    for (deleter, is_rewritten) in [(0, false), (0, true), (1, false)] {
+        let mut team = Script::new(3, None);
+        team.team.radio.rate_bps = 1_000_000;
+        (0..3).for_each(|node| team.restart(node));
+        team.group(&[0, 1]);
+        team.write(0, LATEST, "key", &vec![1; 2_000_000]);
+        team.run(30);
+        team.group(&[0, 1, 2]);
+        team.run(3);
+        if is_rewritten {
+            team.write(0, LATEST, "key", b"small");
+            team.run(3);
+        }
+        team.nodes[deleter].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+        team.write(0, LATEST, "next", b"behind it");
+        team.run(5);
+        assert!(team.get(2, LATEST, "next").is_some(), "{deleter} {is_rewritten}");
+    }
+}
+
+#[test]
 fn a_deletion_leaves_a_value_of_its_own_version() {
     for (writer, deleter) in [(0, 1), (1, 0)] {
         let mut team = Script::new(2, None);
