@@ -10,6 +10,7 @@ as held. A claim of it hung, and status had no pending call.
 **Fix.** From the moment that a boot knows of a growth, it shows its own tasks as unconfirmed, as the next boot will. A call whose answer it
 cannot give is listed as pending, with that reason.
 
-**Cost.** Until the node has taken the newcomer up, only a call says whether a task is its own.
+**Cost.** Until the node has taken the newcomer up, only a call says whether a task is its own. The tester's script wants the
+watcher to name another node, which this one cannot do, so it still objects to "unconfirmed".
 
 **Test.** `a_node_that_cannot_take_up_a_growth_shows_no_task_as_its_own_and_says_why_a_call_waits`.

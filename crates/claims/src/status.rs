@@ -19,6 +19,11 @@ impl Claims {
         self.tasks.iter().map(|(task, _)| self.view(task)).collect()
     }
 
+    /// Whether this node has heard of a task, and so has an entry for it.
+    pub fn has_task(&self, task: &str) -> bool {
+        self.tasks.has(task)
+    }
+
     /// The requests without an answer.
     pub fn pending(&self) -> Vec<Pending> {
         let mut waits = Vec::new();

@@ -30,6 +30,10 @@ impl Tasks {
         self.registers.get(task).cloned().unwrap_or_default()
     }
 
+    pub fn has(&self, task: &str) -> bool {
+        self.registers.contains_key(task)
+    }
+
     /// The tasks' registers, without the roster's.
     pub fn iter(&self) -> impl Iterator<Item = (&String, &Register)> {
         self.registers.iter().filter(|(task, _)| *task != ROSTER)

@@ -82,6 +82,12 @@ impl Node {
     pub fn claim(&mut self, now: Time, request: Request) -> Result<CallId, Refusal> {
         match (&request, request.task()) {
             (_, Some(task)) if task.is_empty() => return Err(Refusal::Invalid("a task needs a name".into())),
+            (Request::Claim(task), _)
+                if !self.claims.machine.has_task(task) && self.store.are_tasks_too_many() =>
+            {
+                let why = self.store.why_full();
+                return Err(Refusal::DiskFull(format!("there is no room for one more task name. {why}")));
+            }
             (_, Some(task)) => check_name("a task's name", task)?,
             (&Request::Retire(node), _) if !self.knows(Some(node)) => {
                 return Err(Refusal::Invalid(format!("the team has no node number {}", node.0)));

@@ -3,10 +3,10 @@
 //! A snapshot makes up for any of them, so a node that is short of room keeps only the newest for absent teammates. And
 //! one without room takes them in step with its neighbours, so that each stretch can be pruned before the next comes.
 
-use rille_log::RunNo;
+use rille_log::{Log, RunNo};
 use rille_types::NodeSet;
 
-use super::Store;
+use super::{Run, Section, Store};
 use crate::tempo::Class;
 
 impl Store {
@@ -32,6 +32,27 @@ impl Store {
                     + self.claims_window(),
             ),
         }
+    }
+
+    /// Whether a task with a new name must be refused. Its entry would stay for good, and take the room in which the
+    /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
+    pub fn are_tasks_too_many(&self) -> bool {
+        let Some(budget) = self.schema.team.disk_budget.filter(|_| self.is_full(Class::Claims)) else {
+            return false;
+        };
+        let entries =
+            self.section(Section::Claims).map(|(key, value)| Log::room_for_entry(key.len() + value.len()));
+        let table: u64 = entries.sum();
+        table > budget / 4 && table + self.lasting_bytes() > budget / 10 * 9
+    }
+
+    /// The bytes of records that are owed, and of values.
+    fn lasting_bytes(&self) -> u64 {
+        let lasting = |(no, run): (RunNo, &Run)| {
+            let from = if self.schema.is_tabled(run.name.kind) { 0 } else { self.acked_by_all(no) };
+            self.log.held(no).iter().map(|held| held.end.saturating_sub(held.start.max(from))).sum::<u64>()
+        };
+        self.runs().filter(|(_, run)| run.name.kind != self.schema.claims).map(lasting).sum()
     }
 
     /// Says which nodes are neighbours now.

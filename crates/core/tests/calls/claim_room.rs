@@ -1,7 +1,7 @@
 //! Claim messages never use up the room that claims need.
 
 use rille_claims::{Outcome, Request};
-use rille_core::Notice;
+use rille_core::{Notice, Refusal};
 use rille_log::SimDisk;
 use rille_types::NodeId;
 
@@ -14,6 +14,10 @@ fn task(number: usize) -> String {
 /// Makes calls on node 0, all at once. Returns their answers, unless one is missing after a minute.
 fn ask(team: &mut Script, requests: impl IntoIterator<Item = Request>) -> Option<Vec<Outcome>> {
     let count = requests.into_iter().map(|request| team.nodes[0].claim(team.now, request).unwrap()).count();
+    answers(team, count)
+}
+
+fn answers(team: &mut Script, count: usize) -> Option<Vec<Outcome>> {
     let mut answers = Vec::new();
     for _ in 0..30_000 {
         team.step();
@@ -69,4 +73,30 @@ fn snapshots_that_do_not_fit_together_pass_in_step() {
         ask(&mut team, [Request::Claim("one more".into())]),
         Some(vec![Outcome::Granted { fence: 1 }])
     );
+}
+
+#[test]
+fn new_tasks_are_refused_before_they_take_the_room_for_a_retirement() {
+    let mut team = Script::new(4, BUDGET);
+    team.run(3);
+    team.in_range[3] = false;
+    (0..3).for_each(|node| _ = team.fill(node));
+    let mut count = 0;
+    let refusal = loop {
+        let asked: Result<Vec<_>, _> = (count..count + 20)
+            .map(|number| team.nodes[0].claim(team.now, Request::Claim(task(number))))
+            .collect();
+        match asked {
+            Ok(calls) => assert!(answers(&mut team, calls.len()).is_some(), "{count} tasks"),
+            Err(refusal) => break refusal,
+        }
+        count += 20;
+    };
+    assert!(matches!(refusal, Refusal::DiskFull(_)) && count > 500, "{refusal} after {count} tasks");
+    team.run(5);
+    team.notices[0].clear();
+    assert_eq!(ask(&mut team, [Request::Release(task(0))]), Some(vec![Outcome::Done]));
+    assert_eq!(ask(&mut team, [Request::Retire(NodeId(3))]), Some(vec![Outcome::Done]));
+    team.run(10);
+    assert_eq!(ask(&mut team, [Request::Claim(task(count + 20))]), Some(vec![Outcome::Granted { fence: 1 }]));
 }
