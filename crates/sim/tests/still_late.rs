@@ -1,0 +1,40 @@
+//! The README's known issues about time, each as a scenario in `late/`. These are expected failures: a test here fails
+//! when its fault has gone. Then remove the scenario from this list, and its line from the README.
+
+use rille_check::Promise;
+use rille_scenario::Scenario;
+
+/// Any change of a frame plays a case anew, so it has this many seeds in which to show its fault.
+const SEEDS: u64 = 6;
+
+fn assert_still_breaks(promise: Promise, name: &str) {
+    let root = env!("CARGO_MANIFEST_DIR");
+    let read = |path: &str| std::fs::read_to_string(format!("{root}/{path}")).unwrap();
+    assert!(read("../../README.md").contains(&format!("`{name}`")), "the README does not list {name}");
+    let mut scenario = Scenario::parse(&read(&format!("tests/late/{name}.toml"))).unwrap();
+    let is_shown = (1..=SEEDS).any(|seed| {
+        scenario.seed = seed;
+        rille_sim::simulate(&scenario).unwrap().report.violations_by_promise.contains_key(&promise)
+    });
+    assert!(is_shown, "{name} no longer shows its fault");
+}
+
+#[test]
+fn records_are_still_late() {
+    for name in [
+        "accepted-flood-is-late",
+        "faded-channel-is-late",
+        "hidden-nodes-with-jitter",
+        "large-team-meets",
+        "loss-bursts-without-broadcast",
+        "record-longer-than-deadline",
+        "slow-disk",
+    ] {
+        assert_still_breaks(Promise::P6, name);
+    }
+}
+
+#[test]
+fn claims_are_still_slow_in_a_large_team_on_a_slow_radio() {
+    assert_still_breaks(Promise::Service, "slow-claims-in-large-team");
+}
