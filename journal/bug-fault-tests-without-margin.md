@@ -25,3 +25,15 @@ as `picture_share` / `delivered_share`, `kestrel-short` went from 82.4 / 76.1 to
 and `tube-short` from 72.0 / 47.8 to 72.1 / 46.3. With `chain` and `star-wifi`, their late deliveries went from 4 to 1.
 
 **Test.** `faint_links_beside_a_chain_cost_it_nothing` in `crates/sim/tests/fairness.rs`.
+
+Keeping the square and steadying the bids instead (`rarest = 12`, `value_gain = 0.08`) was tried later, and not kept. On the lossy chain of
+`the_last_repeats_do_not_back_off_behind_bulk` the present bids have 9 late deliveries on 48 seeds, which is well within that test's limit.
+
+## The first hundred seeds
+
+Their cases that check the deadline were replayed under twelve other seeds, with nearly the final timing. Three runs had a late record: one each of cases 6, 48 and 51.
+So a change of timing still turns that test red about one time in four. That is open: the causes are those of [the late records](late-records-in-0.5.md) that are left.
+
+## Brief outages
+
+See [outages priced as loss](bug-outages-priced-as-loss.md).
