@@ -1,0 +1,61 @@
+# Late records before and after the fixes of 0.5.0 (known 43, 44 and 46 to 49)
+
+`rille sim scenarios/NAME.toml --seed N` on seeds 1 to 5, with 0.4.0 (b4cd097) and with 1f1b1ad. That is every shipped scenario of ten
+minutes or less, 41 in all. Neither version had any other violation.
+
+| late deliveries | 0.4.0 | now |
+| --- | --- | --- |
+| `throng` | 245 | 285 |
+| `faint` | 80 | 74 |
+| `laggy` | 6 | 7 |
+| `crowd` | 5 | 4 |
+| `chain` | 3 | 2 |
+| `patchy-short` | 1 | 3 |
+| `roaming` | 1 | 2 |
+| `star-wifi` | 0 | 2 |
+| `kestrel-unicast`, `slow` | 1 each | 1 each |
+| `alarms`, `havoc`, `patchy-wifi` | 1 each | 0 |
+| All | 346 | 381 |
+
+The aim was fewer, and it was missed. The difference is within the noise: the first 1.5 s of `throng`, which has most of its late records, had
+1,049 and 976 on seeds 1 to 20.
+
+Of 382 swarm cases from seed 9,000,000 on that check the deadline, 0.4.0 was late in 8, with 26 deliveries. Builds with the fixes of relaying, and with early forms of
+the fix for a faded channel, were late in 8 to 12, with 11 to 24.
+
+## What the fixes cost
+
+| `picture_share` / `delivered_share` | 0.4.0 | now |
+| --- | --- | --- |
+| `kestrel-short` | 82.3 / 75.9 | 82.5 / 76.2 |
+| `patchy-short` | 86.4 / 78.9 | 86.1 / 76.7 |
+| `tube-short` | 71.9 / 48.1 | 72.2 / 46.4 |
+
+Most of the loss over several hops came with [the flatter bids](bug-fault-tests-without-margin.md).
+
+## A throng's first second
+
+An origin's records are of use to a listener only once it has echoed that listener. Thirty writers each echo every node until they are heard, so the second
+round comes after 300 ms, and a pair that loses both is late. Late deliveries in the first 1.1 s of `throng`, on twelve seeds:
+
+| | late |
+| --- | --- |
+| Before | 542 |
+| Rounds of echoes get closer as nodes are met | Twice as many, on nine seeds |
+| That, and an echo is repeated only when it is asked for | 441 |
+| Fewer home frames behind a short queue | 379 |
+| All three | 127 to 235 |
+| All three, only while most of a large team is new and writes | 193 |
+
+The last form has 115 late in the whole of `throng`, which would make the sum 211. It came too late for this version's fault tests, and is not in it.
+
+## Not attempted
+
+Nothing was changed for the single late records of `laggy`, `chain`, `roaming` and `patchy-short`, for `faint`, or for known 44 and 46 to 49.
+[Late records](late-records.md#what-is-left) and [Unicast probes](unicast-probes.md#still-late) have their causes and the earlier attempts. A record that takes
+longer than the deadline by itself, or waits longer for its disk, cannot be in time.
+
+Two leads came from swarm cases that other changes played anew. Without broadcast, probes of absent teammates can use up the air for a near one that
+has missed three tries (case 95). And a hidden node can fail to hear a stranger's answer for 480 ms while it retransmits (case 18).
+
+**Tests.** `crates/sim/tests/still_late.rs` plays a scenario for each kind, and fails once one is no longer late.
