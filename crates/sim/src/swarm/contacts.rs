@@ -64,7 +64,8 @@ impl Draw {
 
     pub fn meetings(&mut self, end_together: bool) {
         let mut at = 0.0;
-        while at < self.duration - QUIET {
+        // Times are written in whole milliseconds, and no two may be the same.
+        while at < self.duration - QUIET - 0.001 {
             let groups = self.rng.random_range(2..=self.size + 1);
             self.groups_at(at, groups);
             at += if self.chance(0.08) { self.uniform(30.0..=70.0) } else { self.any_scale(0.2..=8.0) };

@@ -11,7 +11,7 @@ pub enum Focus {
     Disks,
     /// Small teams that meet briefly behind backlogs, sleep, rewrite and delete a few keys, and may stay apart.
     Contacts,
-    /// Small teams whose budgets change and fill up, and whose disks fail for a while and lose nothing.
+    /// Small teams whose budgets change and fill up, and whose disks fail for a while.
     Room,
 }
 

@@ -1,5 +1,5 @@
 //! Draws the cases of [`Focus::Room`](super::Focus::Room): budgets that differ, change and fill up, on disks whose reads and
-//! syncs fail for a while. Nothing is lost by that, so after a quiet time together every node must be as good as new.
+//! syncs fail for a while. One disk may be lost besides. After a quiet time together every node must work again.
 
 use rand::Rng;
 
@@ -50,6 +50,13 @@ impl Draw {
             self.failing_disk(node);
             self.lasting_fault(0.0, node, "mirror", 0.0);
             self.lasting_fault(self.duration - PROBING, node, "drained", 0.0);
+        }
+        for kind in [self.one_of(["wipe", "restore", "copy-back", "damage"]), "full-disk"] {
+            if self.chance(0.3) {
+                let (at, node, length) =
+                    (self.moment(), self.rng.random_range(0..self.size), self.any_scale(0.1..=20.0));
+                self.lasting_fault(at, node, kind, length);
+            }
         }
     }
 
