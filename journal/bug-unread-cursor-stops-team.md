@@ -16,6 +16,9 @@ The broken invariant: *what enters the last room leaves it once everybody has it
 
 Pruning counts each type's unread bytes. A node with many takes no more of that type into either room, and answers a transit for it with one for another run.
 
+The part of a record does not count. A first version searched back for its start at every tick, which made `full-budgets` over ten times
+slower to play. Now only the record at the reader's place is looked at, and a whole one once.
+
 ## Cost
 
 None. The cursor's own types still stop, since nothing that it has yet to read may be dropped. They also keep the room that they have at their origins.

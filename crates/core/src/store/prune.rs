@@ -35,7 +35,10 @@ impl Store {
         let mut runs: Vec<_> = unpruned.map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
         // What only this node has any use for goes first.
         runs.sort();
-        self.obstacles = Obstacles::default();
+        self.obstacles = Obstacles {
+            readable_at: std::mem::take(&mut self.obstacles.readable_at),
+            ..Obstacles::default()
+        };
         let limit = |store: &Self, no| passed(store, no).min(store.unowed_end(no)).min(store[no].durable());
         for (shared, no) in runs {
             let run = &self[no];
@@ -75,12 +78,18 @@ impl Store {
         let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
         self.obstacles.owed += self.held_bytes(no, acked..u64::MAX);
         self.obstacles.owed_to |= lagging;
-        if passed < acked && self[no].rooted {
-            // No reader can pass the part of a record.
-            let readable = self.last_boundary(no).min(acked);
-            let unread = self.held_bytes(no, passed.min(readable)..readable);
+        if passed < acked && self[no].rooted && self.is_readable_at(no, passed.max(self[no].pruned)) {
+            let unread = self.held_bytes(no, passed..acked);
             *self.obstacles.unread.entry(self[no].name.kind).or_default() += unread;
         }
+    }
+
+    /// Whether a reader at `offset` could go on. None can pass the part of a record. A whole one is read only once for this.
+    fn is_readable_at(&mut self, no: RunNo, offset: u64) -> bool {
+        let is_readable = self.obstacles.readable_at.get(&no) == Some(&offset)
+            || !matches!(Reader::default().skim(self, no, offset), Step::Wait { .. });
+        self.obstacles.readable_at.extend(is_readable.then_some((no, offset)));
+        is_readable
     }
 
     /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.

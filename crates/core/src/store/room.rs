@@ -30,8 +30,10 @@ pub struct Obstacles {
     /// The bytes that teammates have yet to acknowledge, and those teammates.
     pub owed: u64,
     pub owed_to: NodeSet,
-    /// For each type, the whole records that nobody is owed, but that a named cursor or a subscriber has yet to pass.
+    /// For each type, the bytes that nobody is owed, but that a named cursor or a subscriber has yet to pass.
     pub unread: BTreeMap<TypeId, u64>,
+    /// Where such a reader was last found to stand before a whole record.
+    pub readable_at: BTreeMap<RunNo, u64>,
 }
 
 impl Store {
