@@ -26,3 +26,14 @@ fn runs_do_not_shatter_among_22_nodes_with_small_frames() {
 fn frames_that_are_delayed_on_the_way_do_not_halt_27_nodes() {
     settles(31948);
 }
+
+#[test]
+fn few_poses_are_late_when_32_writers_start_together() {
+    let mut scenario = Scenario::parse(include_str!("late/large-team-meets.toml")).unwrap();
+    let late = |seed| {
+        scenario.seed = seed;
+        rille_sim::simulate(&scenario).unwrap().report.urgent.late
+    };
+    let late: u64 = (1..=8).map(late).sum();
+    assert!(late < 400, "{late}");
+}

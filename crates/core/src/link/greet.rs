@@ -16,6 +16,8 @@ pub(super) const GREETINGS: u8 = 8;
 pub(super) const PRESSED_TIME: Duration = ms(500);
 /// Where a round of echoes takes longer than this, the others then wait.
 const LONG_ROUND: Duration = ms(60);
+/// A neighbour is new for this long.
+const NEW_TIME: Duration = ms(1000);
 /// Where a loss is followed by another this often, a silence of up to this length may be a burst of them.
 const BURST_RISK: f64 = 0.5;
 const LONGEST_BURST: Duration = ms(3000);
@@ -108,6 +110,19 @@ impl Links {
         others.iter().any(|node| self.last_heard(node).is_some_and(|at| now < at + PRESSED_TIME))
     }
 
+    /// Whether most of a large team are meeting on a broadcast radio, and write time-sensitive records.
+    pub fn is_thronged(&self, now: Time) -> bool {
+        let team = &self.schema.team;
+        let is_new = |node: &NodeId| {
+            self.last_heard(*node).is_some_and(|at| now < at + PRESSED_TIME)
+                && !(self.neighbours.contains(*node) && now >= self.session(*node).since + NEW_TIME)
+        };
+        team.radio.broadcast
+            && self.echo_round > LONG_ROUND
+            && self.writers * 2 > team.nodes.len()
+            && team.everyone().iter().filter(is_new).count() * 2 > team.nodes.len()
+    }
+
     /// When a greeting is worth a frame for `audience`. A greeting is given `gap` to be answered.
     pub fn due(&self, now: Time, audience: NodeSet, gap: Duration) -> Time {
         let peers = || audience.iter().map(|node| self.peer(node));
@@ -129,7 +144,7 @@ impl Links {
         draft: &mut Draft,
         past_version: impl Fn(NodeId, BootId) -> u64,
     ) {
-        let pressed = self.pressed(now, audience);
+        let (pressed, is_thronged) = (self.pressed(now, audience), self.is_thronged(now));
         for node in audience.iter() {
             let sent = self.peer(node).echo_sent;
             let echo_at =
@@ -156,9 +171,10 @@ impl Links {
             if draft.push(&Item::Echo(echo)) {
                 peer.echo_sent = now;
                 // On a poor link its next question may be long in getting through, so it is answered until it hears.
-                // A large team has air for that only where a record waits.
-                let persists =
-                    self.echo_round <= LONG_ROUND || is_racing || !self.schema.team.radio.broadcast;
+                // A large team has air for that only where a record waits, and not for everybody's.
+                let persists = self.echo_round <= LONG_ROUND
+                    || is_racing && !is_thronged
+                    || !self.schema.team.radio.broadcast;
                 if now >= peer.asked_until || self.neighbours.contains(node) || !persists {
                     self.unanswered.remove(node);
                 }

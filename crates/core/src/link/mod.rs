@@ -40,6 +40,8 @@ pub struct Links {
     report_gap: Duration,
     /// When this boot's stamps were zero.
     pub born: Time,
+    /// How many nodes are known to write time-sensitive records.
+    pub writers: usize,
     peers: Vec<Peer>,
     /// The nodes heard lately.
     pub heard: NodeSet,
@@ -102,6 +104,7 @@ impl Links {
             losses: Losses::new(&schema.team, tempo),
             type_askers: vec![NodeSet::EMPTY; schema.types.len()],
             sharing: vec![NodeSet::EMPTY; schema.types.len()],
+            writers: 0,
             echo_round: tempo.echo_round,
             pressed_gap: tempo.answer_gap.max(ms(5)),
             report_gap: tempo.idle_beacon * 3,

@@ -128,6 +128,7 @@ impl Node {
             origins: self.urgent.writers(now, &self.links),
             last_written: self.urgent.last_written(),
         };
+        self.links.writers = traffic.origins;
         loop {
             let demands: Vec<_> =
                 (0..self.outbox.outlets.len()).map(|outlet| self.demand(now, outlet)).collect();
@@ -259,6 +260,9 @@ impl Node {
         // Their echoes then take half of the air at most.
         let echoes =
             self.tempo.echo_round * 2 * self.urgent.origins() as u32 / self.schema.team.nodes.len() as u32;
+        // In a throng an echo is repeated only when it is asked for, so rounds get shorter as nodes are met.
+        let unmet = 1.0 - self.links.neighbours.len() as f64 / self.schema.team.nodes.len() as f64;
+        let echoes = if self.links.is_thronged(now) { echoes.mul_f64(unmet.sqrt()) } else { echoes };
         let gap =
             if is_pressed { self.tempo.pressed_greeting_gap.max(echoes) } else { self.tempo.greeting_gap };
         gap.max(self.scheduler.queue(now) * 3 / 2)

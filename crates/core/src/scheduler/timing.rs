@@ -24,6 +24,8 @@ const REPORT_PATIENCE: Duration = ms(2000);
 /// Home frames are this many times a lasting queue apart, but the next slot is sought after this many rounds at most.
 const QUEUES_A_HOME: f64 = 1.5;
 const MOST_HOME_ROUNDS: f64 = 2.5;
+/// While a throng meets, they give way to its echoes at a far shorter queue.
+const THRONGED_QUEUES_A_HOME: f64 = 5.0;
 /// Where a try fails this often, nothing is held for the home slot.
 const POOR_RISK: f64 = 0.3;
 /// A frame that is cut shorter than this is mostly headers.
@@ -207,7 +209,11 @@ impl Asking<'_> {
     /// queue some slots are left out.
     fn home_from(&self, from: Time) -> Time {
         let Scheduler { slots, home_at, delay, .. } = self.scheduler;
-        let rounds = delay.lasting_queue(self.now) * QUEUES_A_HOME / slots.round().as_secs_f64();
+        let gap = match self.links.is_thronged(self.now) {
+            true => delay.queue(self.now) * THRONGED_QUEUES_A_HOME,
+            false => delay.lasting_queue(self.now) * QUEUES_A_HOME,
+        };
+        let rounds = gap / slots.round().as_secs_f64();
         slots.next_home(from.max(*home_at + slots.round().mul_f64(rounds.clamp(0.5, MOST_HOME_ROUNDS))))
     }
 
