@@ -90,3 +90,9 @@ The five seeds of [the crawl](bug-stale-bid-starves-neighbours.md) sent under 3%
 Contact seed 12002068 restored a node whose teammate had pruned a record. The wait for that node ended `expired`,
 [as it should](bug-received-by-newcomer-as-gap.md), and the checker took it for the origin's word that the record was lost. It is now told which
 node such a wait named. It allows the answer only for a bulk `all` record, under a budget, and a node that is new or has lost a disk.
+
+## The audit's subscribers below a lost deletion
+
+One run in four said that a cursor lacked three values. Its node had deleted their key, its client had been told, and a restore had then taken the
+deletion before any teammate had it. The client's floor rightly hid the lower values, as the manual says. The audit allowed that for a lost value, and
+now also for a higher deletion that this client has seen and whose node lost its disk afterwards.

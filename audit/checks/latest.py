@@ -236,6 +236,18 @@ def _highest(history: History, values: list[Event]) -> dict[str, int]:
     return {history.writes[value["name"]].key: value["version"] for value in rising}
 
 
+def _has_seen_lost_deletion(history: History, node: str, write: Write) -> bool:
+    """Whether the node's client has the floor of a higher deletion whose own node then lost its disk."""
+    receipts = ((call, call.get("answer", {})) for call in history.all["delete"])
+    seen = [*receipts, *((each, each) for each in history.all["deletion"])]
+    return write.kind == team.NOTE and any(
+        (event["node"], event["key"]) == (node, write.key)
+        and deletion.get("version", 0) > write.version
+        and history.lost_disk(deletion["id"][1], event["t"])
+        for event, deletion in seen
+    )
+
+
 def _convergence(history: History, kind: str) -> Iterator[Finding]:
     pictures = {each["node"]: each for each in history.all["picture"] if each["kind"] == kind}
     kept: dict[tuple[str, str], Write] = {}
@@ -275,7 +287,7 @@ def _convergence(history: History, kind: str) -> Iterator[Finding]:
             ):
                 yield Finding("P4", f"{node} ends with {current.get(key)} in place of {write}", pending=True)
             # A client rightly skips what is below a lost version that it has seen.
-            elif current[key] is last[key]:
+            elif current[key] is last[key] and not _has_seen_lost_deletion(history, node, write):
                 for subscriber in ("bulk", "cursor"):
                     if current[key].name not in delivered[node, subscriber]:
                         yield Finding(

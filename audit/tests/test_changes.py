@@ -116,6 +116,20 @@ def test_a_deletion_reaches_subscribers_and_lasts(story: Story, case: str) -> No
     assert ("deletion" in story.broken(ended=True)) == (case != "sound")
 
 
+@pytest.mark.parametrize("lacking", ["b", "c"])
+def test_only_a_client_that_has_seen_a_lost_deletion_skips_the_value_below_it(
+    story: Story, lacking: str
+) -> None:
+    value = story.write("a", NOTE, version=500)
+    story.call("b", "delete", {"id": [NOTE, "b", 1, 1], "version": 600}, key="key")
+    story.wipe("b")
+    for node in set(NODES) - {lacking}:
+        story.deliver(node, value)
+        story.deliver(node, value, to="cursor")
+    story.finish(value)
+    assert ("P4" in story.broken(ended=True)) == (lacking == "c")
+
+
 def test_only_recipients_get_an_addressed_record(story: Story) -> None:
     record = story.write("a", "all.addressed.key")
     story.deliver("a", record)
