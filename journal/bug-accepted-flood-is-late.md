@@ -21,7 +21,7 @@ Late deliveries in the simulator, on a radio like the tester's, and on one with 
 | Both | 0.2% | 1.0% |
 | Both, with two bare frames (kept) | 0.05% | 0.2% |
 
-**Still open.** The tester's script had 15 of 1,820 deliveries late at a load average of 66. That is 0.8%, and it allows 0.5%. Floods with broadcast are unchanged: a star whose
+**Still open.** The tester's script had 15 and 14 of 1,820 deliveries late, at load averages of 66 and 48. That is 0.8%, and it allows 0.5%. Floods with broadcast are unchanged: a star whose
 frames collide has 220 of 927 late in `late/accepted-flood-is-late.toml`, and seed 5400632 (28 writers) 1,533 of 17,299. There even one record from each node
 is too much, or the announcements collide. Only a wait before every first record would help, which would cost every lone warning a round trip.
 

@@ -1,11 +1,11 @@
 # Late records before and after the fixes of 0.5.0 (known 43, 44 and 46 to 49)
 
-`rille sim scenarios/NAME.toml --seed N` on seeds 1 to 5, with 0.4.0 (b4cd097) and with 1f1b1ad. That is every shipped scenario of ten
-minutes or less, 41 in all. Neither version had any other violation.
+`rille sim scenarios/NAME.toml --seed N` on seeds 1 to 5, with 0.4.0 (b4cd097) and with 1f1b1ad. `throng` and `crowd`, the only ones that
+the fix for a throng can touch, were played again with it. That is every shipped scenario of ten minutes or less, 41 in all. Neither version had any other violation.
 
 | late deliveries | 0.4.0 | now |
 | --- | --- | --- |
-| `throng` | 245 | 285 |
+| `throng` | 245 | 115 |
 | `faint` | 80 | 74 |
 | `laggy` | 6 | 7 |
 | `crowd` | 5 | 4 |
@@ -15,13 +15,15 @@ minutes or less, 41 in all. Neither version had any other violation.
 | `star-wifi` | 0 | 2 |
 | `kestrel-unicast`, `slow` | 1 each | 1 each |
 | `alarms`, `havoc`, `patchy-wifi` | 1 each | 0 |
-| All | 346 | 381 |
+| All | 346 | 211 |
 
-The aim was fewer, and it was missed. The difference is within the noise: the first 1.5 s of `throng`, which has most of its late records, had
-1,049 and 976 on seeds 1 to 20.
+All of the gain is in `throng`, which had 285 before the fix below. The other forty scenarios have 101 and 96, which is within the noise.
 
 Of 382 swarm cases from seed 9,000,000 on that check the deadline, 0.4.0 was late in 8, with 26 deliveries. Builds with the fixes of relaying, and with early forms of
 the fix for a faded channel, were late in 8 to 12, with 11 to 24.
+
+`rille run backlog` on real processes had 0 of 127,050 deliveries late, the slowest after 353 ms, and no violation. That was one run of a debug build, at a
+load average of 50 to 80.
 
 ## What the fixes cost
 
@@ -45,13 +47,14 @@ round comes after 300 ms, and a pair that loses both is late. Late deliveries in
 | That, and an echo is repeated only when it is asked for | 441 |
 | Fewer home frames behind a short queue | 379 |
 | All three | 127 to 235 |
-| All three, only while most of a large team is new and writes | 193 |
+| All three, only while most of a large team is new and writes (kept) | 193 |
 
-The last form has 115 late in the whole of `throng`, which would make the sum 211. It came too late for this version's fault tests, and is not in it.
+The last form leaves other teams' frames as they were. `throng` delivers as much as with 0.4.0. Its test is `few_poses_are_late_when_32_writers_start_together`
+in `crates/sim/tests/large_teams.rs`, which counts 234 late with the fix and 799 without.
 
 ## Not attempted
 
-Nothing was changed for the single late records of `laggy`, `chain`, `roaming` and `patchy-short`, for `faint`, or for known 44 and 46 to 49.
+Nothing was changed for the single late records of `laggy`, `chain`, `roaming` and `patchy-short`, for `faint`, for known 44 beyond the throng, or for known 46 to 49.
 [Late records](late-records.md#what-is-left) and [Unicast probes](unicast-probes.md#still-late) have their causes and the earlier attempts. A record that takes
 longer than the deadline by itself, or waits longer for its disk, cannot be in time.
 
