@@ -22,6 +22,9 @@ All of the gain is in `throng`, which had 285 before the fix below. The other fo
 Of 382 swarm cases from seed 9,000,000 on that check the deadline, 0.4.0 was late in 8, with 26 deliveries. Builds with the fixes of relaying, and with early forms of
 the fix for a faded channel, were late in 8 to 12, with 11 to 24.
 
+Of the seven long scenarios only `patchy` was played, with 1f1b1ad. It had 6 late deliveries of 15.5 million and no other violation, and medians of 94.5 / 90.4.
+The figures recorded for 0.4.0 (6afc1f6) are 13, and 95.3 / 94.1.
+
 `rille run backlog` on real processes had 0 of 127,050 deliveries late, the slowest after 353 ms, and no violation. That was one run of a debug build, at a
 load average of 50 to 80.
 
@@ -60,5 +63,8 @@ longer than the deadline by itself, or waits longer for its disk, cannot be in t
 
 Two leads came from swarm cases that other changes played anew. Without broadcast, probes of absent teammates can use up the air for a near one that
 has missed three tries (case 95). And a hidden node can fail to hear a stranger's answer for 480 ms while it retransmits (case 18).
+
+A model tester's random load held on five of six seeds. The sixth drew three nodes on 10 kbps without broadcast, which is below the rates that Rille is designed for.
+After its faults had ended, about half of the records never came, with 0.4.0 too. The cause was not sought.
 
 **Tests.** `crates/sim/tests/still_late.rs` plays a scenario for each kind, and fails once one is no longer late.
