@@ -43,7 +43,8 @@ impl Store {
         let entries =
             self.section(Section::Claims).map(|(key, value)| Log::room_for_entry(key.len() + value.len()));
         let table: u64 = entries.sum();
-        table > budget / 4 && table + self.lasting_bytes() > budget / 10 * 9
+        // Most of an entry's room is used only while the checkpoints are rewritten. Claims stop at about twice the budget.
+        table > budget / 4 && table + self.lasting_bytes() > budget.saturating_add(budget / 2)
     }
 
     /// The bytes of records that are owed, and of values.
