@@ -89,7 +89,8 @@ The five seeds of [the crawl](bug-stale-bid-starves-neighbours.md) sent under 3%
 
 Contact seed 12002068 restored a node whose teammate had pruned a record. The wait for that node ended `expired`,
 [as it should](bug-received-by-newcomer-as-gap.md), and the checker took it for the origin's word that the record was lost. It is now told which
-node such a wait named. It allows the answer only for a bulk `all` record, under a budget, and a node that is new or has lost a disk.
+node such a wait named. It allows the answer only for a bulk `all` record, where nodes may prune, and a node that is new or has lost a disk.
+Disk seed 13008512 is such a case without a budget.
 
 ## The audit's subscribers below a lost deletion
 

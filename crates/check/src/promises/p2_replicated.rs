@@ -85,7 +85,7 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
 pub fn may_skip_pruned(facts: &Facts, kind: TypeId, node: NodeId) -> bool {
     let team = &facts.setup.team;
     let is_newcomer = node.index() + team.newcomers >= team.nodes.len();
-    team.disk_budget.is_some()
+    facts.setup.may_prune
         && facts.def(kind).policy == Policy::All
         && facts.expiry(kind).is_none()
         && (is_newcomer || facts.history.life(node) > 0)
