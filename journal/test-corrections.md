@@ -97,3 +97,9 @@ Disk seed 13008512 is such a case without a budget.
 One run in four said that a cursor lacked three values. Its node had deleted their key, its client had been told, and a restore had then taken the
 deletion before any teammate had it. The client's floor rightly hid the lower values, as the manual says. The audit allowed that for a lost value, and
 now also for a higher deletion that this client has seen and whose node lost its disk afterwards.
+
+## The simulator's newcomers
+
+Its set-up gave a newcomer the log of a first start, but a scenario wipes a node that has yet to join, so each still started as on a lost disk and began an
+epoch. Once noticed faults were counted, that and one real fault were more than `disk_faults` (disk seed 13004759). The wipe at time 0 now leaves the log
+that the product makes. The checker is still told of a wipe, and `rille run` still starts a newcomer without a log.
