@@ -42,6 +42,15 @@ fn the_first_forty_cases_of_little_room_and_failing_reads_give_no_wrong_answer()
     assert_clean(Focus::Room, &Vec::from_iter(1..=40), true);
 }
 
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn a_burst_after_a_restart_is_still_refused() {
+    let failures =
+        rille_sim::swarm(Focus::Contacts, 11001568..=11001568, NonZeroUsize::MIN, |_, _| {}).failures;
+    let mut evidence = failures.iter().flat_map(|failure| &failure.evidence);
+    assert!(evidence.any(|it| it.contains("refused a write for want of room")), "the fault no longer shows");
+}
+
 fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: bool) {
     assert_none_fails(seeds, |&seed| {
         let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;
