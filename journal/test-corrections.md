@@ -103,3 +103,19 @@ now also for a higher deletion that this client has seen and whose node lost its
 Its set-up gave a newcomer the log of a first start, but a scenario wipes a node that has yet to join, so each still started as on a lost disk and began an
 epoch. Once noticed faults were counted, that and one real fault were more than `disk_faults` (disk seed 13004759). The wipe at time 0 now leaves the log
 that the product makes. The checker is still told of a wipe, and `rille run` still starts a newcomer without a log.
+
+## Corrections of 0.5.0 that their reviewers found too loose
+
+Models that had not written them read every correction. These remarks were acted on: a39917e, faabcdc, c5848d4, c463b54, a9b4d32, ab2a975, b7b6d49,
+the excuses for `CatchingUp` in 601ea08, the simulated operator's `resume` in a6ac77e, and the time of the record in 09c044c. These are still to do:
+
+| commit | what the check must still assert |
+| --- | --- |
+| 5292a13, 09c044c | That the named node has a gap over the record, and that its neighbours had pruned it. |
+| 27d0931 | A comparison of neighbours is dropped while bulk crosses. It must be put off, count only useful bytes, and fail after a bound. |
+| 482c217 | That no change is done above the lowest number that an earlier one has set. |
+| 05947ac | The checker is still told that a newcomer was wiped, and gives it the excuses of a lost disk. |
+| c27239e | The audit's excuse for a wait on a newcomer must end once the remade node votes or shows the newcomer. |
+| 88b617b | One reviewer accepted it. Another wants proof that the deletion was lost and that the client kept its floor. |
+
+Nobody has read 56a1d88, 0d58d4d or the adapted script of f81b0ab.

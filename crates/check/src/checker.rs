@@ -102,7 +102,11 @@ impl Checker {
                 }
             }
             Observation::NotReceived(id, node)
-                if p2_replicated::may_skip_pruned(&self.facts, id.kind, node) => {}
+                if self
+                    .facts
+                    .history
+                    .find(id)
+                    .is_some_and(|entry| p2_replicated::may_skip_pruned(&self.facts, &entry, node)) => {}
             Observation::Expired(id) | Observation::NotReceived(id, _) => {
                 if let Some(entry) = self.facts.history.find(id) {
                     p2_replicated::expired(&self.facts, &mut self.violations, at, &entry);

@@ -63,6 +63,8 @@ pub struct Machine {
     /// Whether the checker was last told that the machine is paused.
     excused: bool,
     crash_at_next_commit: bool,
+    /// Whether a fault may have given it a first log for a second time.
+    may_reuse_first_log: bool,
     /// Whether the node asserts its invariants after every step.
     pub checks_invariants: bool,
     tuning: Tuning,
@@ -88,6 +90,7 @@ impl Machine {
             paused: false,
             excused: false,
             crash_at_next_commit: false,
+            may_reuse_first_log: false,
             checks_invariants: true,
             tuning: Tuning::DEFAULT,
             due: Time::ZERO,
@@ -188,13 +191,16 @@ impl Machine {
         let has_committed = busy;
         // No two machines run one node, and the operator says so when the node asks.
         if process.node.may_be_copy() {
+            if !self.may_reuse_first_log {
+                self.recorder.fail(now, self.me, "takes its only first log for a copy".to_owned());
+            }
             process.node.resume(local);
         }
         if has_committed && let Some((used, budget)) = self.storage.take_excess() {
             self.recorder.fail(now, self.me, format!("takes {used} bytes of a budget of {budget}"));
         }
-        let may_put_off_reads =
-            self.storage.may_fail_reads(now) || self.storage.is_cramped(self.team.disk_budget);
+        let (may_fail_reads, is_cramped) =
+            (self.storage.may_fail_reads(now), self.storage.is_cramped(self.team.disk_budget));
         let (me, team, may_be_full) = (self.me, &*self.team, self.storage.may_be_full(now));
         let recorder = &mut self.recorder;
         let mut cx = Context {
@@ -205,7 +211,8 @@ impl Machine {
             local,
             wall_ms,
             may_be_full,
-            may_put_off_reads,
+            may_fail_reads,
+            is_cramped,
             recorder,
         };
         let mut application_due = self.application.poll_at();
@@ -280,7 +287,8 @@ impl Machine {
             local: self.clock.monotonic(now),
             wall_ms: self.clock.wall_ms(now),
             may_be_full: self.storage.may_be_full(now),
-            may_put_off_reads: false,
+            may_fail_reads: false,
+            is_cramped: false,
             recorder: &mut self.recorder,
         });
         let (counted, coded) = (Counters::default(), vec![TypeBytes::default(); node.type_bytes().len()]);
@@ -383,6 +391,7 @@ impl Machine {
         self.storage.wipe();
         self.application.wipe();
         if is_new {
+            self.may_reuse_first_log = true;
             Node::format(&self.team, self.me, self.storage.disk()).expect("an empty disk is sound");
         } else if now == Time::ZERO && self.me.index() >= self.team.founders().len() {
             // A node that has yet to join gets the log of a first start.
@@ -395,6 +404,7 @@ impl Machine {
     pub fn roll_back(&mut self, snapshot: usize, notice: Notice, now: Time) {
         let taken = self.storage.roll_back(snapshot, notice == Notice::CopiedFiles);
         self.application.disk_went_back();
+        self.may_reuse_first_log |= notice != Notice::Announced;
         if notice == Notice::Announced
             && let Err(error) = Node::mark_restored(&self.team, self.me, self.storage.disk())
         {

@@ -1,6 +1,6 @@
 //! P2: a write is replicated only once another node has it, and then survives the loss of any one disk.
 
-use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Time};
 
 use super::p1_saved;
 use super::p4_latest::Latest;
@@ -81,14 +81,15 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
     }
 }
 
-/// Whether a node may have only a gap where its teammates have pruned records: it is new, or has lost its disk.
-pub fn may_skip_pruned(facts: &Facts, kind: TypeId, node: NodeId) -> bool {
-    let team = &facts.setup.team;
-    let is_newcomer = node.index() + team.newcomers >= team.nodes.len();
+/// Whether a node may have only a gap where its teammates have pruned a record: it was added, or has lost its disk, since that was written.
+pub fn may_skip_pruned(facts: &Facts, entry: &Entry, node: NodeId) -> bool {
+    let (team, kind, written) = (&facts.setup.team, entry.kind, entry.write.called);
+    let is_newcomer =
+        node.index() + team.newcomers >= team.nodes.len() && facts.world.added[node.index()] >= written;
     facts.setup.may_prune
         && facts.def(kind).policy == Policy::All
         && facts.expiry(kind).is_none()
-        && (is_newcomer || facts.history.life(node) > 0)
+        && (is_newcomer || facts.world.last_loss(node).is_some_and(|lost| lost >= written))
 }
 
 /// Whether the replication of `entry` stands for the writes before it. After a disk fault, those may be a gap.

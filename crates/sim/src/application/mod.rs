@@ -45,8 +45,10 @@ pub struct Context<'a> {
     pub wall_ms: u64,
     /// Whether the scenario gives the node cause to say that its disk is full.
     pub may_be_full: bool,
-    /// The same for putting off a read, although its disk has lost nothing.
-    pub may_put_off_reads: bool,
+    /// The same for saying that its disk fails to read.
+    pub may_fail_reads: bool,
+    /// The same for saying that it has no room to list values.
+    pub is_cramped: bool,
     pub recorder: &'a mut Recorder,
 }
 
@@ -473,7 +475,12 @@ impl Application {
                     records,
                 });
             }
-            Err(Refusal::CatchingUp(_)) if cx.may_put_off_reads => cx.recorder.count(Path::ReadPutOffByDisk),
+            Err(Refusal::CatchingUp(cause))
+                if cx.may_fail_reads && cause.contains("fails to read")
+                    || cx.is_cramped && cause.contains("no room to list") =>
+            {
+                cx.recorder.count(Path::ReadPutOffByDisk)
+            }
             Err(Refusal::CatchingUp(_)) => {
                 cx.recorder.count(Path::ReadWhileCatchingUp);
                 let for_floors = cx.node.read(cx.local, &Read { floors: Vec::new(), ..read }).is_ok();
