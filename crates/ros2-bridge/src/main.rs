@@ -14,6 +14,7 @@ mod ledger;
 mod opaque;
 mod outbound;
 mod outbox;
+mod panics;
 mod positions;
 mod ros;
 mod routes;
@@ -78,12 +79,7 @@ fn domain(text: &str) -> Result<u16> {
 async fn main() -> ExitCode {
     let args: Args = rille_program::arguments();
     logging::start(Some(args.log.clone()));
-    // Without one of DDS's threads the bridge would run on and carry nothing. A supervisor restarts one that ends.
-    std::panic::set_hook(Box::new(|panic| {
-        tracing::error!("{panic}");
-        logging::finish();
-        std::process::exit(1)
-    }));
+    panics::end_the_process();
     let outcome = run(args).await;
     logging::finish();
     outcome.map_or_else(rille_program::failure, |()| ExitCode::SUCCESS)
