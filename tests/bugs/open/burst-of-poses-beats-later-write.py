@@ -7,6 +7,8 @@ soon as that is saved. b's value must win. `--control` leaves the burst out.
 
 import time
 
+import rille
+
 import values_lab as lab
 
 TYPE = (
@@ -18,10 +20,21 @@ team = lab.Team(
 a, b = team.start()
 team.groups()
 time.sleep(8)
+
+
+def accepted(client: rille.Client, records: list) -> list:
+    """A fast host reaches the limit of the air."""
+    while True:
+        try:
+            return client.write_batch(records)
+        except rille.OverRate:
+            time.sleep(0.02)
+
+
 with a.client() as client:
     for batch in range(0 if lab.CONTROL else 20):
-        client.write_batch([("blip", f"{batch}/{n}", b"") for n in range(1000)])
-    earlier = client.write("order", "team", b"go")
+        accepted(client, [("blip", f"{batch}/{n}", b"") for n in range(1000)])
+    (earlier,) = accepted(client, [("order", "team", b"go")])
 time.sleep(0.05)
 later = b.client().write("order", "team", b"stop")
 time.sleep(2)
