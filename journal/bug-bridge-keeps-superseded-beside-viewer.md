@@ -12,6 +12,9 @@ acknowledges, and with no reader nothing is trimmed.
 
 **Left.** **Open** beside a best-effort subscriber. `ResourceLimits` trims to two messages at best, and also sets the window of
 unacknowledged ones, so one frozen subscriber would stop the topic for all. Replacing the writer under running subscribers gives
-them the current message again each time. Neither was built.
+them the current message again each time. Addressing each message to single readers does not help, as RustDDS repairs a late reader from
+the whole history, whoever it was meant for. A new writer for each message would work, but Fast DDS never forgets a writer of
+RustDDS, so each subscriber's memory would grow with every map. That is worse than old maps that come in order before the current one.
+None of these was built.
 
 **Test.** `tests/bugs/open/bridge-keeps-superseded-beside-viewer.py`. With `--left` it must hold.
