@@ -13,7 +13,7 @@ use rille_log::RunNo;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Content, Decoded};
-use super::{Current, Store};
+use super::{Current, Span, Store};
 use crate::RecordId;
 
 /// Most bases are shorter than this, and take one read.
@@ -154,10 +154,8 @@ impl Store {
         limit: &impl Fn(&Self, RunNo) -> u64,
     ) -> bool {
         let span = self[no].span_before(place.end);
-        let end = window_end(span.offset_at(place.end), bits);
-        if place.end - place.start > span.position(end) - place.end {
-            return true;
-        } else if span.position(end) <= span.end {
+        let Some(end) = deltas_end(span, place, bits) else { return true };
+        if span.position(end) <= span.end {
             return span.position(end) <= limit(self, no);
         }
         // The boot ended inside the window, unless a backup has cut it short here.
@@ -166,6 +164,12 @@ impl Store {
             && overruns
                 .all(|&child| self[child].end.min(self[child].span(0).position(end)) <= limit(self, child))
     }
+}
+
+/// The boot's offset by which all deltas on the `all` record at `place` end, unless it is too long to have any.
+pub(super) fn deltas_end(span: Span, place: &Range<u64>, bits: u8) -> Option<u64> {
+    let end = window_end(span.offset_at(place.end), bits);
+    (place.end - place.start <= span.position(end) - place.end).then_some(end)
 }
 
 /// The end of the window that has the byte at a boot's `offset`.

@@ -1,12 +1,19 @@
 //! The room that the types take which the team file no longer has.
 //!
-//! The file may be wrong, so nothing goes that a node with the type would keep: no value, and nothing that is owed.
+//! The file may be wrong, so nothing goes that a node with the type would keep: no value, nothing that is owed, and
+//! nothing that a record needs which has yet to arrive.
 
+use bytes::Bytes;
 use rille_log::RunNo;
-use rille_types::{NodeId, Policy};
+use rille_types::Policy;
 
-use super::Store;
+use super::deltas::deltas_end;
+use super::prune::STEP_BYTES;
+use super::record::Decoded;
 use super::table::{self, StoredRun, StoredType};
+use super::{Run, Span, Store, pages};
+
+const READ_BYTES: usize = 16 << 10;
 
 struct LeftOut {
     name: String,
@@ -14,8 +21,8 @@ struct LeftOut {
     runs: Vec<RunNo>,
 }
 
-fn run_key(tag: u8, no: RunNo) -> Vec<u8> {
-    table::key(tag, &no.to_be_bytes())
+fn run_key(no: RunNo) -> Vec<u8> {
+    table::key(table::RUN, &no.to_be_bytes())
 }
 
 impl Store {
@@ -24,7 +31,7 @@ impl Store {
             .map(|(name, value)| (name, table::decode::<StoredType>(value)));
         let left_out = |(name, stored): (&[u8], StoredType)| {
             let is_its = |no: &RunNo| {
-                let run = table::load::<StoredRun>(&self.log, &run_key(table::RUN, *no));
+                let run = table::load::<StoredRun>(&self.log, &run_key(*no));
                 run.is_some_and(|run| run.type_number == stored.number)
             };
             let runs = self.log.runs().into_iter().filter(is_its).collect();
@@ -40,35 +47,91 @@ impl Store {
         types.filter(|(_, bytes)| *bytes > 0).collect()
     }
 
-    /// Prunes each `all` type of which every teammate has acknowledged everything, and the time-sensitive ones, whose
+    /// Prunes each `all` type of which every teammate has acknowledged all that is here, and the time-sensitive ones, whose
     /// records a restart has made expire. No cursor may exist, because its place in them is not known.
     pub fn prune_left_out(&mut self) {
+        let mut left = STEP_BYTES;
         for LeftOut { stored, runs, .. } in self.left_out() {
             let has_recipients =
                 self.log.get(&table::key(table::RECIPIENTS, &stored.number.to_be_bytes())).is_some();
-            let is_delivered = stored.policy == Policy::All && !has_recipients;
-            // A delta's base may lie in another run, so a type goes whole.
-            if stored.urgent || is_delivered && runs.iter().all(|no| self.is_everywhere(*no)) {
-                runs.into_iter().for_each(|no| self.prune_whole(no));
+            if stored.urgent {
+                runs.into_iter().for_each(|no| self.prune_before(no, self.held_end(no)));
+            } else if stored.policy == Policy::All && !has_recipients {
+                self.prune_delivered(&runs, &mut left);
             }
         }
+    }
+
+    fn prune_delivered(&mut self, numbers: &[RunNo], left: &mut u64) {
+        let runs: Vec<_> = numbers.iter().filter_map(|no| Some((*no, self.left_out_run(*no)?))).collect();
+        // A delta's base may lie in another run.
+        if !runs.iter().all(|(no, run)| self.is_everywhere(*no, run)) {
+            return;
+        }
+        for (no, run) in &runs {
+            let has_overrun =
+                |span: Span| runs.iter().any(|(other, overrun)| other != no && overrun.name == span.name);
+            let end = self.prunable_end(*no, run, has_overrun, left);
+            self.prune_before(*no, end);
+        }
+    }
+
+    /// What the table says of a run. Its name has no true type.
+    fn left_out_run(&self, no: RunNo) -> Option<Run> {
+        let (stored, later_boots) = table::decode_extended(self.log.get(&run_key(no))?);
+        Some(self.stored_run(no, self.schema.claims, &stored, pages::load(&self.log, no, later_boots)?))
     }
 
     fn held_end(&self, no: RunNo) -> u64 {
         self.log.held(no).last().map_or(0, |held| held.end)
     }
 
-    fn is_everywhere(&self, no: RunNo) -> bool {
-        let acked: Vec<u64> = table::load(&self.log, &run_key(table::ACKED, no)).unwrap_or_default();
-        let has_all = |node: NodeId| acked.get(node.index()).copied().unwrap_or(0) >= self.held_end(no);
-        self.teammates().iter().all(has_all)
+    fn is_everywhere(&self, no: RunNo, run: &Run) -> bool {
+        self.teammates().iter().all(|node| run.acked[node.index()] >= self.held_end(no))
     }
 
-    fn prune_whole(&mut self, no: RunNo) {
-        let (key, end) = (run_key(table::RUN, no), self.held_end(no));
-        let Some(entry) = self.log.get(&key).filter(|_| end > 0) else { return };
+    /// Where the first record starts that has yet to arrive whole, or that such a one may be a delta on.
+    fn prunable_end(
+        &mut self,
+        no: RunNo,
+        run: &Run,
+        has_overrun: impl Fn(Span) -> bool,
+        left: &mut u64,
+    ) -> u64 {
+        let start = self.log.voids(no).get(&run.pruned).map_or(run.pruned, |void| void.end);
+        let Some(held_end) = self.log.held(no).get(&start).map(|held| held.end) else { return run.pruned };
+        let (mut offset, mut bytes) = (start, Bytes::new());
+        while *left > 0 {
+            match run.decode(offset, &bytes) {
+                Decoded::Whole(content, len) => {
+                    let (place, span) = (offset..offset + len as u64, run.span_at(offset));
+                    let arrived = if has_overrun(span) { held_end.min(span.end) } else { held_end };
+                    let deltas =
+                        content.payload.window_bits().and_then(|bits| deltas_end(span, &place, bits));
+                    if deltas.is_some_and(|end| span.position(end) > arrived) {
+                        break;
+                    }
+                    (offset, bytes, *left) = (place.end, bytes.slice(len..), left.saturating_sub(len as u64));
+                }
+                Decoded::Short { needed, .. } if offset + needed as u64 <= held_end => {
+                    let (end, mut read) = (held_end.min(offset + needed.max(READ_BYTES) as u64), Vec::new());
+                    if self.log.read(no, offset..end, &mut read).is_err() {
+                        break;
+                    }
+                    bytes = read.into();
+                }
+                _ => break,
+            }
+        }
+        offset
+    }
+
+    fn prune_before(&mut self, no: RunNo, end: u64) {
+        let Some(entry) = self.log.get(&run_key(no)) else { return };
         let (run, later_boots): (StoredRun, usize) = table::decode_extended(entry);
-        table::save(&mut self.log, &key, &(StoredRun { pruned: end, ..run }, later_boots));
-        self.log.discard(no, 0..end);
+        if end > run.pruned {
+            table::save(&mut self.log, &run_key(no), &(StoredRun { pruned: end, ..run }, later_boots));
+            self.log.discard(no, 0..end);
+        }
     }
 }

@@ -135,14 +135,8 @@ impl Store {
             };
             nameless.remove(&no);
             let Some(kind) = self.kind_of(stored.type_number) else { continue };
-            let name = RunName { kind, origin: stored.origin, boot: stored.boot };
-            let mut run = Run::new(name, stored.ancestry, self.schema.team.nodes.len());
-            (run.later_boots, run.pruned) = (later_boots, stored.pruned);
+            let mut run = self.stored_run(no, kind, &stored, later_boots);
             run.applied = if is_damaged(kind) { 0 } else { stored.applied };
-            run.acked =
-                table::load(&self.log, &table::key(table::ACKED, &no.to_be_bytes())).unwrap_or(run.acked);
-            // The team may have grown since.
-            run.acked.resize(self.schema.team.nodes.len(), 0);
             self.insert_run(no, run);
             let done = self.stored_ranges(no);
             let run = &mut self[no];
@@ -172,6 +166,23 @@ impl Store {
                 self.save_run(no);
             }
         }
+    }
+
+    /// A run's boots, how much of it is pruned, and what teammates have acknowledged.
+    pub(super) fn stored_run(
+        &self,
+        no: RunNo,
+        kind: TypeId,
+        stored: &StoredRun,
+        later_boots: Vec<(BootId, u64)>,
+    ) -> Run {
+        let name = RunName { kind, origin: stored.origin, boot: stored.boot };
+        let mut run = Run::new(name, stored.ancestry, self.schema.team.nodes.len());
+        (run.later_boots, run.pruned) = (later_boots, stored.pruned);
+        run.acked = table::load(&self.log, &table::key(table::ACKED, &no.to_be_bytes())).unwrap_or(run.acked);
+        // The team may have grown since.
+        run.acked.resize(self.schema.team.nodes.len(), 0);
+        run
     }
 
     /// Damage may have taken the span that an overrun follows. That boot's bytes would then come back in two runs.

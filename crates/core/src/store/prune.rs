@@ -13,7 +13,7 @@ use super::table::Current;
 use super::{Run, Store};
 
 /// The most that one call reads, so that pruning does not hold up the protocol.
-const STEP_BYTES: u64 = 4 << 20;
+pub(super) const STEP_BYTES: u64 = 4 << 20;
 /// Finding that a value is current takes about as long as reading this much.
 const LOOK_UP_BYTES: u64 = 512;
 

@@ -1,6 +1,7 @@
 //! A team file that lacks a type destroys nothing of it.
 
-use rille_core::{Keys, Read};
+use rille_content::{Content, Source};
+use rille_core::{Keys, Read, Start, Token};
 use rille_log::SimDisk;
 use rille_types::TypeId;
 
@@ -109,4 +110,79 @@ fn a_value_whose_entry_damage_has_taken_is_entered_anew() {
         team.run(1);
         assert_eq!(team.get(0, kind, "first").as_deref(), Some(&b"value"[..]));
     }
+}
+
+/// Has node 0 run short of room without its `all` type, and then puts that back. Returns whether it had kept none of it.
+fn run_short_without_records(team: &mut Script) -> bool {
+    restart_without(team, ALL);
+    team.run(11);
+    team.prune(0);
+    let why = team.call_write(0, NONE, &[("", &[1; 4 << 20])]).unwrap_err().to_string();
+    team.restart(0);
+    !why.contains("\"all\"")
+}
+
+#[test]
+fn a_teammates_records_are_pruned_in_a_team_of_two() {
+    let mut team = Script::new(2, BUDGET);
+    (0..10).for_each(|_| drop(team.write(1, ALL, "", &[1; 50_000])));
+    team.run(5);
+    assert!(run_short_without_records(&mut team));
+    assert_eq!(team.history(0, ALL), [None]);
+}
+
+#[test]
+fn pruning_spares_a_record_that_is_arriving_and_those_in_a_hole() {
+    for (size, count, has_hole) in [(2000, 300, true), (300_000, 2, false)] {
+        let mut team = Script::new(3, BUDGET);
+        team.run(2);
+        team.write(1, ALL, "", b"first");
+        team.run(2);
+        team.in_range[0] = false;
+        let payloads: Vec<_> = (0..count).map(|number| vec![number as u8; size]).collect();
+        payloads.iter().for_each(|payload| drop(team.write(1, ALL, "", payload)));
+        team.run(5);
+        let receive = |team: &mut Script, bytes: u64| {
+            let goal = team.nodes[0].counters().bulk_useful + bytes;
+            team.in_range[0] = true;
+            while team.nodes[0].counters().bulk_useful < goal {
+                team.step();
+            }
+            team.in_range[0] = false;
+        };
+        receive(&mut team, 50_000);
+        if has_hole {
+            team.cut = vec![(0, 1), (0, 2)];
+            (0..3).for_each(|_| team.step());
+            receive(&mut team, 1);
+            team.cut.clear();
+        }
+        team.run(40);
+        let had = team.history(0, ALL).len();
+        run_short_without_records(&mut team);
+        team.in_range[0] = true;
+        let (reader, _) = team.subscribe(0, ALL, Start::Token(Token::default()));
+        team.run(10);
+        let events =
+            team.drain(0, reader).into_iter().map(|event| event.record.map(|record| record.payload.into()));
+        let owed = payloads[had - 1..].iter().cloned().map(Some);
+        assert!(events.eq([None].into_iter().chain(owed)), "has a hole: {has_hole}");
+    }
+}
+
+#[test]
+fn pruning_spares_the_base_of_a_delta_that_is_still_to_come() {
+    let mut team = Script::new(3, BUDGET);
+    team.team.types[ALL.index()].compress = true;
+    (0..3).for_each(|node| team.restart(node));
+    let mut source = Source::new(Content::Terrain, 16 << 10, 1);
+    team.write(1, ALL, "tile", &source.next_version());
+    team.run(40);
+    team.in_range[0] = false;
+    run_short_without_records(&mut team);
+    let version = source.next_version();
+    team.write(1, ALL, "tile", &version);
+    team.in_range[0] = true;
+    team.run(10);
+    assert!(team.history(0, ALL).last() == Some(&Some(version)));
 }
