@@ -41,6 +41,11 @@ impl Key {
 }
 
 impl Claims {
+    /// Whether the host must keep an entry through damage to its disk. No teammate can give it back, and it stands by itself.
+    pub fn outlasts_damage(key: &[u8]) -> bool {
+        matches!(decode(key), Some(Key::Past))
+    }
+
     /// Takes back one entry. `None` if it is unreadable or does not fit the team.
     pub(crate) fn restore(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
         match decode(key)? {

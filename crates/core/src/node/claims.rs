@@ -52,7 +52,8 @@ impl ClaimsHost {
         };
         if store.opened_damaged() {
             // Some of the state may be missing, though the cursor has passed the messages that made it.
-            let keys: Vec<_> = store.section(Section::Claims).map(|(key, _)| key.to_vec()).collect();
+            let keys = store.section(Section::Claims).map(|(key, _)| key.to_vec());
+            let keys: Vec<_> = keys.filter(|key| !Claims::outlasts_damage(key)).collect();
             keys.iter().for_each(|key| store.delete(Section::Claims, key));
             cursors::delete(store, cursors::CLAIMS);
         }
@@ -147,8 +148,15 @@ impl Node {
         self.claims.machine.tick(now);
         while let Some(output) = self.claims.machine.poll() {
             match output {
-                Output::Save(key, Some(value)) => self.store.save_bytes(Section::Claims, &key, &value),
-                Output::Save(key, None) => self.store.delete(Section::Claims, &key),
+                Output::Save(key, value) => {
+                    match value {
+                        Some(value) => self.store.save_bytes(Section::Claims, &key, &value),
+                        None => self.store.delete(Section::Claims, &key),
+                    }
+                    if Claims::outlasts_damage(&key) {
+                        self.store.repeat(Section::Claims, &key);
+                    }
+                }
                 Output::Broadcast(message) => {
                     let no = self.store.own_run(self.schema.claims);
                     pieces::cut(message.into()).for_each(|piece| self.store.append(no, &piece));

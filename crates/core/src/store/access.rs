@@ -45,6 +45,11 @@ impl Store {
         self.log.delete(&table::key(section as u8, key));
     }
 
+    /// Has an entry, or its absence, outlive damage to one commit.
+    pub fn repeat(&mut self, section: Section, key: &[u8]) {
+        self.log.repeat(&table::key(section as u8, key));
+    }
+
     /// A section's keys and encoded values, in key order.
     pub fn section(&self, section: Section) -> impl Iterator<Item = (&[u8], &[u8])> {
         table::tagged(&self.log, section as u8)

@@ -132,6 +132,26 @@ fn an_emptied_node_waits_for_the_holder_although_the_team_is_set_to_survive_no_f
 }
 
 #[test]
+fn damage_does_not_erase_that_a_directory_was_handed_out_twice() {
+    // The second is the entry that says so.
+    for bytes in [&b"a record"[..], b"\x03C\x01\x07\x02\x01\x03"] {
+        let mut team = Script::new(4, None);
+        assert_eq!(answer(&mut team, 3, Request::Claim("site".into())), Some(Outcome::Granted { fence: 1 }));
+        let copy = SimDisk::new(9);
+        Node::format(&team.team, NodeId(3), Arc::new(copy.clone())).unwrap();
+        team.replace_disk(3, copy);
+        team.run(5);
+        [b"a record", b"the next"].into_iter().for_each(|payload| drop(team.write(3, ALL, "", payload)));
+        team.restart(3);
+        team.damage_first(3, bytes);
+        team.restart(3);
+        team.run(10);
+        assert_eq!(answer(&mut team, 3, Request::Claim("site".into())), None);
+        assert!(problems(&team, 3).contains("handed out twice"));
+    }
+}
+
+#[test]
 fn a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_the_operators_word() {
     let mut team = Script::new(4, None);
     let claim = || Request::Claim("site".into());
