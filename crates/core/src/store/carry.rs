@@ -16,6 +16,9 @@ use rille_types::{NodeSet, Policy};
 
 use super::{Store, table};
 
+/// The note of a type whose `to` at the last start is not known. No team file can name these.
+pub(super) const UNKNOWN_RECIPIENTS: NodeSet = NodeSet::EMPTY;
+
 impl Store {
     /// The unretired nodes that are owed a run, with its origin.
     pub fn owed_to(&self, no: RunNo) -> NodeSet {
@@ -46,12 +49,13 @@ impl Store {
     /// Follows the changes that the team file has made to the types' recipients. Format 1 had none. Format 2 did not note
     /// them, so any `to` may have changed.
     pub(super) fn load_recipients(&mut self, stored_format: u32) {
-        let is_unknown = stored_format == 2;
         let kinds =
             self.schema.ids().filter(|kind| self.schema.is_bulk(*kind) && *kind != self.schema.claims);
         for kind in kinds.collect::<Vec<_>>() {
             let (key, def) = (self.type_key(table::RECIPIENTS, kind), &self.schema[kind]);
-            let (before, to) = (table::load::<NodeSet>(&self.log, &key), def.to);
+            let noted = table::load::<NodeSet>(&self.log, &key);
+            let is_unknown = stored_format == 2 || noted == Some(UNKNOWN_RECIPIENTS);
+            let (before, to) = (noted.filter(|to| *to != UNKNOWN_RECIPIENTS), def.to);
             if def.policy != Policy::All || before == to && !is_unknown {
                 continue;
             }

@@ -5,8 +5,9 @@
 
 use bytes::Bytes;
 use rille_log::RunNo;
-use rille_types::Policy;
+use rille_types::{NodeSet, Policy};
 
+use super::carry::UNKNOWN_RECIPIENTS;
 use super::deltas::deltas_end;
 use super::prune::STEP_BYTES;
 use super::record::Decoded;
@@ -25,6 +26,10 @@ fn run_key(no: RunNo) -> Vec<u8> {
     table::key(table::RUN, &no.to_be_bytes())
 }
 
+fn recipients_key(stored: &StoredType) -> Vec<u8> {
+    table::key(table::RECIPIENTS, &stored.number.to_be_bytes())
+}
+
 impl Store {
     fn left_out(&self) -> Vec<LeftOut> {
         let types = table::tagged(&self.log, table::TYPE)
@@ -40,6 +45,15 @@ impl Store {
         types.filter(|(_, stored)| self.kind_of(stored.number).is_none()).map(left_out).collect()
     }
 
+    /// Has the `all` types among them count, on their return, as having had any `to`.
+    pub(super) fn doubt_left_out_recipients(&mut self) {
+        for LeftOut { stored, .. } in self.left_out() {
+            if stored.policy == Policy::All && !stored.urgent {
+                table::save(&mut self.log, &recipients_key(&stored), &UNKNOWN_RECIPIENTS);
+            }
+        }
+    }
+
     /// The names of those that hold any bytes, and how many.
     pub(super) fn left_out_bytes(&self) -> Vec<(String, u64)> {
         let bytes = |runs: Vec<RunNo>| runs.into_iter().map(|no| self.held_bytes(no, 0..u64::MAX)).sum();
@@ -52,8 +66,8 @@ impl Store {
     pub fn prune_left_out(&mut self) {
         let mut left = STEP_BYTES;
         for LeftOut { stored, runs, .. } in self.left_out() {
-            let has_recipients =
-                self.log.get(&table::key(table::RECIPIENTS, &stored.number.to_be_bytes())).is_some();
+            let recipients = table::load::<NodeSet>(&self.log, &recipients_key(&stored));
+            let has_recipients = recipients.is_some_and(|to| to != UNKNOWN_RECIPIENTS);
             if stored.urgent {
                 runs.into_iter().for_each(|no| self.prune_before(no, self.held_end(no)));
             } else if stored.policy == Policy::All && !has_recipients {

@@ -24,6 +24,21 @@ impl Store {
         if stored_format < 2 {
             self.upgrade_from_format_1();
         }
+        if stored_format == 2 {
+            self.upgrade_from_format_2();
+        }
+        if stored_format < 3 {
+            // The last boot did not note whether it had subscriptions.
+            self.log.put(&[table::SUBSCRIBED], &[]);
+        }
+    }
+
+    fn upgrade_from_format_2(&mut self) {
+        self.doubt_left_out_recipients();
+        // Some disk of the team has had a fault, and this one would not have noted its own.
+        if self.versions.standing().epoch > 0 {
+            self.begin_fresh_writes();
+        }
     }
 
     fn upgrade_from_format_1(&mut self) {

@@ -29,6 +29,7 @@ mod subscribers;
 mod team;
 mod tokens;
 mod unicast;
+mod upgrades;
 mod urgent;
 mod urgent_coding;
 mod waits;

@@ -1,13 +1,13 @@
 //! Types with recipients, and waits for a named node.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rille_core::{Notice, Refusal, Start};
-use rille_log::{Log, SimDisk};
+use rille_log::SimDisk;
 use rille_types::{NodeId, NodeSet, Policy};
 
 use crate::team::*;
+use crate::upgrades::restart_from_format;
 
 const LAST: NodeId = NodeId(2);
 
@@ -211,17 +211,7 @@ fn a_former_recipients_cursor_gets_what_the_node_has_kept_and_then_holds_nothing
 /// Restarts the team with a new `to`, on disks of an older format, which does not note the last.
 fn upgrade(team: &mut Script, format: u8, to: Option<&[u8]>) {
     team.team.types[ALL.index()].to = to.map(|nodes| nodes.iter().copied().map(NodeId).collect());
-    for node in 0..team.nodes.len() {
-        let disk = team.disks[node].snapshot();
-        let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
-        log.put(b"I", &[&[format], &log.get(b"I").unwrap()[1..]].concat());
-        let noted = log.entries_from(b"o").map(|(key, _)| key.to_vec()).take_while(|key| key[0] == b'o');
-        noted.collect::<Vec<_>>().iter().for_each(|key| log.delete(key));
-        log.delete(b"b");
-        let outcome = log.begin_commit(0).run();
-        log.finish_commit(outcome).unwrap();
-        team.replace_disk(node, disk);
-    }
+    (0..team.nodes.len()).for_each(|node| restart_from_format(team, node, format));
 }
 
 #[test]

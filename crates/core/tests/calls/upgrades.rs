@@ -1,0 +1,81 @@
+//! A table of format 2 lacks notes that later boots rely on.
+
+use std::sync::Arc;
+
+use rille_core::{Keys, Start};
+use rille_log::{Log, SimDisk};
+use rille_types::{NodeId, NodeSet};
+
+use crate::team::*;
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// Restarts a node on its disk as an older format would have left it.
+pub fn restart_from_format(team: &mut Script, node: usize, format: u8) {
+    let disk = team.disks[node].snapshot();
+    let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
+    log.put(b"I", &[&[format], &log.get(b"I").unwrap()[1..]].concat());
+    // The snapshot would not fit the witness.
+    let keys = log.entries_from(b"").map(|(key, _)| key.to_vec()).filter(|key| b"bfjo".contains(&key[0]));
+    keys.collect::<Vec<_>>().iter().for_each(|key| log.delete(key));
+    log.commit(0).unwrap();
+    team.replace_disk(node, disk);
+}
+
+#[test]
+fn the_upgrade_prunes_nothing_under_a_subscription() {
+    let mut team = Script::new(2, BUDGET);
+    (0..28).for_each(|key| drop(team.write(0, NONE, &key.to_string(), &[1; 50_000])));
+    team.subscribe(0, ALL, Start::Now);
+    team.write(1, ALL, "", b"before");
+    team.run(1);
+    restart_from_format(&mut team, 0, 2);
+    team.write(1, ALL, "", b"after");
+    team.run(60);
+    assert_eq!(team.history(0, ALL), records(["before", "after"]));
+}
+
+#[test]
+fn a_former_carrier_does_not_count_as_having_a_record_of_a_type_that_the_upgrade_left_out() {
+    let mut team = Script::new(3, None);
+    team.team.types[ALL.index()].to = Some(NodeSet::of(NodeId(2)));
+    (0..3).for_each(|node| team.restart(node));
+    let receipt = team.write(0, ALL, "", b"sample");
+    team.run(40);
+    team.group(&[0, 2]);
+    team.team.types[ALL.index()].name = "other".into();
+    restart_from_format(&mut team, 0, 2);
+    team.run(10);
+    team.team.types[ALL.index()].name = "all".into();
+    team.team.types[ALL.index()].to = None;
+    [0, 2].into_iter().for_each(|node| team.restart(node));
+    team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+    team.run(10);
+    assert_eq!(team.notices[0], []);
+}
+
+#[test]
+fn a_write_after_the_upgrade_beats_a_past_that_was_lost_before_it() {
+    let mut team = Script::new(3, None);
+    team.run(7);
+    // Node 2 does not hear of the first epoch, so node 0 starts that one again.
+    team.group(&[0, 1]);
+    team.replace_disk(1, SimDisk::new(8));
+    team.run(7);
+    team.wall_ms = 2 * HOUR_MS;
+    team.write(0, LATEST, "key", b"old");
+    team.run(2);
+    team.group(&[0, 2]);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(7);
+    restart_from_format(&mut team, 0, 2);
+    team.wall_ms = HOUR_MS;
+    team.write(0, LATEST, "key", b"new");
+    team.run(2);
+    team.restart(0);
+    team.in_range.fill(true);
+    team.run(20);
+    for node in 0..3 {
+        assert_eq!(team.read(node, LATEST, Keys::One("key".into())).records[0].payload, "new");
+    }
+}
