@@ -26,3 +26,5 @@ None. The cursor's own types still stop, since nothing that it has yet to read m
 ## Test
 
 `a_cursor_that_nobody_reads_stops_only_its_own_type` in `crates/core/tests/calls/budget/intake.rs`.
+
+`pruning_does_not_keep_reading_a_record_that_a_cursor_stands_before` in `crates/core/tests/calls/budget/pruning.rs` counts the bytes that pruning reads: 17 MB in 20 s with the first version.

@@ -62,3 +62,22 @@ fn waiting_for_a_subscription_to_come_back_refuses_no_small_write() {
         (0..5).for_each(|_| team.step());
     }
 }
+
+#[test]
+fn pruning_does_not_keep_reading_a_record_that_a_cursor_stands_before() {
+    for is_whole in [false, true] {
+        let mut team = Script::new(2, BUDGET);
+        (0..22).for_each(|key| drop(team.write(0, NONE, &key.to_string(), &[1; 50_000])));
+        team.events(0, ALL, Start::Cursor("viewer".into()));
+        team.write(1, ALL, "", &[1; 600_000]);
+        while team.nodes[0].counters().bulk_useful < if is_whole { 600_000 } else { 400_000 } {
+            team.step();
+        }
+        team.in_range[1] = false;
+        team.run(5);
+        let before = team.disks[0].read_bytes();
+        team.run(20);
+        let read = team.disks[0].read_bytes() - before;
+        assert!(read < 400_000, "{read} bytes, is whole: {is_whole}");
+    }
+}

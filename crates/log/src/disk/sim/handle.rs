@@ -32,6 +32,7 @@ impl DiskFile for Handle {
     }
 
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<()> {
+        lock(&self.state).read_bytes += buffer.len() as u64;
         let file = lock(&self.file);
         let end = position.saturating_add(buffer.len() as u64);
         if end > file.size {

@@ -73,6 +73,7 @@ struct State {
     random: Pcg64Mcg,
     device_bytes: u64,
     syncs: u64,
+    read_bytes: u64,
     archive: Archive,
     archiving: Option<JoinHandle<()>>,
 }
@@ -160,6 +161,7 @@ impl SimDisk {
             random,
             device_bytes: 0,
             syncs: 0,
+            read_bytes: 0,
             archive: archive.clone(),
             archiving: None,
         };
@@ -304,6 +306,11 @@ impl SimDisk {
     /// How often a file or the directory has been synced.
     pub fn syncs(&self) -> u64 {
         lock(&self.state).syncs
+    }
+
+    /// The bytes that reads have asked for.
+    pub fn read_bytes(&self) -> u64 {
+        lock(&self.state).read_bytes
     }
 
     fn handle(&self, state: &State, file: Arc<Mutex<SimFile>>) -> Arc<dyn DiskFile> {
