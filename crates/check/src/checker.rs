@@ -142,7 +142,7 @@ impl Checker {
             Observation::FloorsLost(node) => self.latest.lose_floors(at, node),
             Observation::Misled(node) => {
                 self.refusals.misled(node);
-                self.latest.misled.insert(node);
+                self.latest.mislead(node);
             }
             Observation::Read { node, called, kind, key, each_origin, records } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
@@ -354,7 +354,8 @@ impl Checker {
             NodeChange::Retire => {
                 self.claims.retire(node);
             }
-            NodeChange::PowerOff | NodeChange::PowerOn | NodeChange::Pause | NodeChange::Resume => {}
+            NodeChange::PowerOn => self.latest.resume(node),
+            NodeChange::PowerOff | NodeChange::Pause | NodeChange::Resume => {}
         }
         self.facts.world.change(at, node, change);
     }

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Time, TypeId};
+use rille_types::{NodeId, Time, TypeId};
 use rustc_hash::FxHashMap;
 
 use super::p4_deletions::Deletions;
@@ -48,8 +48,6 @@ struct Seen {
     highest: u64,
     /// The highest that its subscription has given it.
     highest_delivered: Option<u64>,
-    /// The last deletion that its subscription has given it.
-    deleted: Option<u64>,
 }
 
 /// A write whose writer had seen another origin's value of the key.
@@ -80,8 +78,11 @@ pub struct Latest {
     pub deletions: Deletions,
     /// For each call without a receipt, what its writer had seen of each slot of the key.
     to_beat: FxHashMap<u64, Vec<(usize, Sight)>>,
-    /// The nodes that a client has told of a past which they never had.
-    pub misled: NodeSet,
+    /// How often a client has told each node of a past which it never had, and how often its application has resumed.
+    misled: FxHashMap<NodeId, u32>,
+    resumes: FxHashMap<NodeId, u32>,
+    /// For each node, slot and version of a deletion: the resumes before its first delivery, and its repeats.
+    told: FxHashMap<(NodeId, usize, u64), (u32, u32)>,
     /// When each application last lost its floors.
     floors_lost: FxHashMap<NodeId, Time>,
     /// The slot that was last found unfinished, which probably still is.
@@ -101,11 +102,22 @@ impl Latest {
     /// `node`'s application starts afresh.
     pub fn forget(&mut self, node: NodeId) {
         self.slots.iter_mut().for_each(|values| values.seen[node.index()] = Seen::default());
+        self.told.retain(|(told, ..), _| *told != node);
+    }
+
+    pub fn mislead(&mut self, node: NodeId) {
+        *self.misled.entry(node).or_default() += 1;
+    }
+
+    /// It subscribes again.
+    pub fn resume(&mut self, node: NodeId) {
+        *self.resumes.entry(node).or_default() += 1;
     }
 
     /// It keeps its token, but no longer presents the versions that it has seen.
     pub fn lose_floors(&mut self, at: Time, node: NodeId) {
         self.floors_lost.insert(node, at);
+        self.resume(node);
     }
 
     /// Whether `node` must at `now` still keep its application from falling below `sight`: by its floors, or by its
@@ -212,20 +224,14 @@ impl Latest {
         let seen = &mut self.slots[slot].seen[node.index()];
         seen.highest_delivered = seen.highest_delivered.max(Some(version));
         let delivered = seen.delivered.replace(sight);
-        let is_new_deletion =
-            facts.history.is_deletion(entry) && seen.deleted.replace(version) != Some(version);
+        let is_due = facts.history.is_deletion(entry) && self.count_deletion(facts, node, slot, version);
         // A subscription may lag behind reads and receipts, but not put an older write above them.
         let floor = self.floor(facts, at, node, slot).filter(|floor| floor.version <= version);
         let seen =
             delivered.filter(|before| self.binds(facts, at, (node, slot), before)).into_iter().chain(floor);
-        // A deletion removes other origins' values too, so it is owed even after a value that has undone it. It may come
-        // again from a cursor, or once the node has had reason to doubt its disk.
-        let may_repeat = facts.setup.named_cursors.contains(node)
-            || self.misled.contains(node)
-            || facts.history.life(node) > 0;
+        // A deletion removes other origins' values too, so it is owed even after a value that has undone it.
         let is_undone = |before: &Sight| {
-            facts.history.is_deletion(entry)
-                && (is_new_deletion || may_repeat)
+            is_due
                 && (!facts.history.is_deletion(&before.entry(facts, slot))
                     || facts.history.conditions.has_had_fault())
         };
@@ -240,6 +246,17 @@ impl Latest {
             (seen.delivered, seen.highest_delivered) = (delivered, Some(version));
         }
         self.met(facts, node, slot, sight);
+    }
+
+    /// Whether a deletion was due. It may come again once for each reason that the node has had to doubt its disk. From
+    /// then on, and always from a cursor, it may also do so once for each resume.
+    fn count_deletion(&mut self, facts: &Facts, node: NodeId, slot: usize, version: u64) -> bool {
+        let count = |counts: &FxHashMap<NodeId, u32>| counts.get(&node).copied().unwrap_or(0);
+        let (resumes, doubts) = (count(&self.resumes), count(&self.misled) + facts.history.life(node));
+        let may_rewind = doubts > 0 || facts.setup.named_cursors.contains(node);
+        let told = self.told.entry((node, slot, version)).and_modify(|(_, repeats)| *repeats += 1);
+        let (earlier_resumes, repeats) = *told.or_insert((resumes, 0));
+        repeats <= doubts + if may_rewind { resumes - earlier_resumes } else { 0 }
     }
 
     /// Judges the answer to a read, whose values come with their versions.

@@ -123,3 +123,26 @@ fn a_deletion_does_not_cover_a_value_of_its_own_version() {
         if is_kept { story.keeps_all() } else { drop(story.breaks(Promise::P4, "")) }
     }
 }
+
+#[test]
+fn a_deletion_may_repeat_only_once_for_each_fault_and_each_resume_that_may_rewind() {
+    for (cursor, fault, each) in [(A, None, 0), (C, None, 1), (A, Some(NodeChange::Damage), 2)] {
+        for (restarts, repeats) in [(0, 1), (1, 1), (1, 2), (1, 3), (2, 2), (2, 5)] {
+            let (mut story, _, deletion) =
+                deleted(Story::with(Setup { named_cursors: NodeSet::of(cursor), ..setup() }));
+            story.deliver(&deletion, &[A, B, C]);
+            let later = story.at(2.0).write(B, TILE);
+            story.deliver(&later, &[A, B, C]);
+            (0..restarts).for_each(|round| story.at(3.0 + f64::from(round)).restart(C, fault));
+            story.at(10.0).deliver(&later, &[C]);
+            for _ in 0..repeats {
+                story.deliver(&deletion, &[C]);
+                story.deliver(&later, &[C]);
+            }
+            match repeats <= restarts * each {
+                true => story.keeps_all(),
+                false => drop(story.breaks(Promise::P4, "after it had seen a newer value")),
+            }
+        }
+    }
+}
