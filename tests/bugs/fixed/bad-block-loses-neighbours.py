@@ -69,7 +69,8 @@ if s.CONTROL:
 else:
     rover.start("env", f"LD_PRELOAD={shim}", f"BAD_FILE={segment.name}")
 # The replay finds the damage. It cannot end with success while the teammate may have the records.
-with contextlib.suppress(rille.CatchingUp):
+# One failed read is no damage.
+with contextlib.nullcontext() if "--once" in sys.argv else contextlib.suppress(rille.CatchingUp):
     list(client.subscribe("finding", follow=False))
 time.sleep(3)
 s.stop(rover)
