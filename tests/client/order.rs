@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use rille_client::{Client, Outcome, Start};
+use rille_client::{Client, NewRecord, Outcome, Start};
 use tokio::net::{UnixListener, UnixStream};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::team::{self, Node};
@@ -88,4 +89,20 @@ async fn a_change_of_a_cursor_that_was_given_up_does_not_undo_a_later_one() {
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert_eq!(client.status().await.unwrap().cursors.contains(&cursor.into()), deletes_first);
     }
+}
+
+#[tokio::test]
+async fn writes_that_wait_for_the_clock_leave_their_memory_to_others() {
+    let (_team, node) = team::alone();
+    // Together they take more than the node admits. Each key is 30 s ahead.
+    let mut busy = JoinSet::new();
+    for key in ["a", "b", "c"] {
+        let (client, record) = (node.client(), NewRecord::new("map.coarse", key, vec![0; 400]));
+        busy.spawn(async move { client.write_batch(vec![record; 30_000]).await });
+        while node.client().get("map.coarse", key).await.unwrap().record.is_none() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    node.client().write("finding", "ice", vec![0; 1 << 20]).await.unwrap();
+    assert!(busy.try_join_next().is_none(), "a write has waited for another key's answer");
 }

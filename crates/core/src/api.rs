@@ -220,6 +220,8 @@ pub struct SubscriptionId(pub u64);
 pub enum Notice {
     /// Every record of the write is fsynced.
     Saved(CallId, Vec<Receipt>),
+    /// The write is fsynced, and [`Saved`](Self::Saved) follows once the clock has reached its versions.
+    Paced(CallId),
     /// A write that has waited for air is refused after all.
     Refused(CallId, Refusal),
     /// Another node has fsynced the record.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use rille_claims::TaskView;
 use rille_core::{CallId, Node, Notice, SubscriptionId};
 use rille_types::BootId;
-use tokio::sync::{OwnedSemaphorePermit, broadcast, oneshot, watch};
+use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::above::Above;
 
@@ -24,8 +24,8 @@ pub struct Boot {
 
 struct Caller {
     answer: oneshot::Sender<Notice>,
-    /// Held until the answer, even if the caller leaves first.
-    _room: Option<OwnedSemaphorePermit>,
+    /// A write's share of the memory. It is held until the commit, even if the caller leaves first.
+    room: Option<Box<dyn Send>>,
 }
 
 impl Boot {
@@ -35,13 +35,9 @@ impl Boot {
     }
 
     /// Where the notice that answers `call` will come.
-    pub fn answer_to(
-        &mut self,
-        call: CallId,
-        room: Option<OwnedSemaphorePermit>,
-    ) -> oneshot::Receiver<Notice> {
+    pub fn answer_to(&mut self, call: CallId, room: Option<Box<dyn Send>>) -> oneshot::Receiver<Notice> {
         let (answer, receiver) = oneshot::channel();
-        self.callers.insert(call, Caller { answer, _room: room });
+        self.callers.insert(call, Caller { answer, room });
         receiver
     }
 
@@ -80,6 +76,9 @@ impl Boot {
                     if let Some(caller) = self.callers.remove(&call) {
                         let _ = caller.answer.send(notice);
                     }
+                }
+                Notice::Paced(call) => {
+                    self.callers.entry(call).and_modify(|caller| caller.room = None);
                 }
                 Notice::Task(view) => {
                     let _ = self.task_changes.send(view);

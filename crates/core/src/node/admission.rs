@@ -80,6 +80,7 @@ impl Node {
         let records = batch.records();
         self.check_storable(records)?;
         self.urgent.check_memory(records)?;
+        self.pace.check_memory(now, &self.schema, records)?;
         let spent = self.admission.spent(now, &self.schema.team, records)?;
         let sizes = Sizes::of(&self.schema, records);
         let ticket = self.urgent.admit(

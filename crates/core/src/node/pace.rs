@@ -9,17 +9,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{Time, TypeId};
-use rustc_hash::FxHashMap;
+use rille_types::{Policy, Time, TypeId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::schema::Schema;
+use crate::store::tombstone::plain_key;
 use crate::store::{Section, Store};
 use crate::tempo::ms;
-use crate::{CallId, Notice, Receipt};
+use crate::{CallId, Notice, Receipt, Refusal, Write};
 
 /// The time that one version stands for.
 const STEP: Duration = ms(1);
 /// A longer lead is saved, since a restart may take less than that.
 const SAVED_LEAD: Duration = ms(20);
+/// The receipts that may wait for the clock. Nothing else holds back writers that do not wait for their answers.
+const MOST_RECEIPTS: usize = 1 << 17;
 
 pub struct Pace {
     /// For each key that is ahead, when the clock reaches its last version.
@@ -29,13 +33,35 @@ pub struct Pace {
     /// By then it has reached the lead that is saved, if one is.
     saved: Option<Time>,
     answers: BTreeMap<(Time, CallId), Vec<Receipt>>,
+    receipts: usize,
 }
 
 impl Pace {
     pub fn new(store: &Store, now: Time) -> Self {
         let saved = store.load(Section::Lead, &[]).map(|millis| now + ms(millis));
         let inherited = saved.unwrap_or(Time::ZERO);
-        Self { level_at: FxHashMap::default(), inherited, saved, answers: BTreeMap::new() }
+        Self { level_at: FxHashMap::default(), inherited, saved, answers: BTreeMap::new(), receipts: 0 }
+    }
+
+    /// Refuses a write that would have to wait, while too many do.
+    pub fn check_memory(&self, now: Time, schema: &Schema, records: &[Write]) -> Result<(), Refusal> {
+        if self.receipts < MOST_RECEIPTS {
+            return Ok(());
+        }
+        let mut seen = FxHashSet::default();
+        for Write { kind, key, .. } in
+            records.iter().filter(|record| schema[record.kind].policy == Policy::Latest)
+        {
+            let key = plain_key(key);
+            let is_ahead = self.level_at.get(&(*kind, key.to_owned())) > Some(&(now + SAVED_LEAD));
+            if is_ahead || !seen.insert((kind, key)) {
+                return Err(Refusal::OverRate(format!(
+                    "a node answers 1,000 writes a second of one key, and {} wait for that; write {key:?} of {:?} less often",
+                    self.receipts, schema[*kind].name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Notes a write whose version is `lead` steps ahead of the clock. Returns from when its call may be answered.
@@ -58,6 +84,7 @@ impl Pace {
 
     /// Takes the answer to a write that is saved.
     pub fn answer_at(&mut self, due: Time, call: CallId, receipts: Vec<Receipt>) {
+        self.receipts += receipts.len();
         self.answers.insert((due, call), receipts);
     }
 
@@ -69,6 +96,7 @@ impl Pace {
     pub fn take_due(&mut self, now: Time) -> impl Iterator<Item = Notice> {
         std::iter::from_fn(move || {
             let ((_, call), receipts) = (self.due() <= now).then(|| self.answers.pop_first())??;
+            self.receipts -= receipts.len();
             Some(Notice::Saved(call, receipts))
         })
     }

@@ -15,7 +15,7 @@ use crate::store::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::store::{Section, Store};
 use crate::tempo::Class;
 use crate::urgent::{self, Coder};
-use crate::{Batch, CallId, MAX_VERSION, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
+use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
 
 /// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.
 const SHORT_COMMIT_BYTES: usize = 1 << 20;
@@ -372,7 +372,8 @@ impl Node {
         }
         if let Some(call) = call {
             self.pace.answer_at(answer_at, call, receipts);
-            self.notices.extend(self.pace.take_due(now));
+            self.notices
+                .extend(self.pace.take_due(now).chain((now < answer_at).then_some(Notice::Paced(call))));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_core::{CallId, Notice, Write};
+use rille_core::{CallId, Notice, Refusal, Write};
 use rille_types::{Policy, Time};
 
 use crate::team::*;
@@ -89,4 +89,22 @@ fn a_later_time_sensitive_write_beats_one_that_has_followed_a_burst() {
     team.group(&[0, 1]);
     team.run(10);
     assert_eq!([0, 1].map(|node| team.get(node, order, "order").unwrap()), [b"stop"; 2]);
+}
+
+#[test]
+fn a_busy_key_is_refused_while_too_many_answers_wait_and_other_keys_are_not() {
+    let mut team = apart();
+    for _ in 0..4 {
+        let call = rewrite(&mut team, "order", 1 << 15);
+        while !team.notices[0].iter().any(|notice| matches!(notice, Notice::Paced(paced) if *paced == call)) {
+            step(&mut team);
+        }
+    }
+    for (key, times) in [("order", 1), ("other", 2)] {
+        let outcome = team.call_write(0, LATEST, &vec![(key, &b"go"[..]); times]);
+        assert!(matches!(outcome, Err(Refusal::OverRate(_))), "{key}: {outcome:?}");
+    }
+    team.write(0, LATEST, "other", b"go");
+    team.run(34);
+    rewrite(&mut team, "order", 1);
 }

@@ -240,6 +240,7 @@ impl Script {
     pub fn receipts(&mut self, node: usize, call: CallId) -> Vec<Receipt> {
         loop {
             self.step();
+            self.notices[node].retain(|notice| *notice != Notice::Paced(call));
             let is_answer = |notice: &mut Notice| matches!(notice, Notice::Saved(saved, _) if *saved == call);
             if let Some(Notice::Saved(_, receipts)) = self.notices[node].extract_if(.., is_answer).next() {
                 return receipts;

@@ -11,7 +11,7 @@ use tokio_stream::Stream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Result, Status};
 
-use super::inbox::Inbox;
+use super::inbox::{Admission, Inbox};
 use super::order::{Order, Subject, heed_cancellation};
 use super::replies::Form;
 use super::{packing, replies, requests};
@@ -54,9 +54,9 @@ impl Writer {
     /// Returns once the records are saved.
     pub async fn write(&self, mut inbox: Inbox) -> Result<WriteReply> {
         let missing = || Status::invalid_argument("the call has no request");
-        let (request, _admission): (WriteRequest, _) = inbox.next_decoded().await?.ok_or_else(missing)?;
+        let (request, admission): (WriteRequest, _) = inbox.next_decoded().await?.ok_or_else(missing)?;
         heed_cancellation(request.sent_us).await;
-        self.saved(self.submit(self.shared.boot_id()?, request).await).await
+        self.saved(self.submit(self.shared.boot_id()?, request, admission).await).await
     }
 
     /// Returns once the deletion is saved.
@@ -102,10 +102,9 @@ impl Writer {
     ) -> Result<()> {
         let unanswered = Arc::new(Semaphore::new(UNANSWERED_RECORDS));
         while let Some(next) = requests.next_decoded().await.transpose() {
-            // The admission ends here, before the wait for a client that may never read.
             let (records, submitted) = match next {
-                Ok((request, _admission)) => {
-                    (requests::record_count(&request), self.submit(boot, request).await)
+                Ok((request, admission)) => {
+                    (requests::record_count(&request), self.submit(boot, request, admission).await)
                 }
                 Err(refusal) if requests.can_go_on() => (0, Err(refusal)),
                 Err(error) => return Err(error),
@@ -115,7 +114,8 @@ impl Writer {
         Ok(())
     }
 
-    async fn submit(&self, boot: BootId, request: WriteRequest) -> Submitted {
+    /// The admission ends with the commit, before any wait for the clock or for a client that may never read.
+    async fn submit(&self, boot: BootId, request: WriteRequest, admission: Admission) -> Submitted {
         let count = requests::record_count(&request);
         if count > MAX_BATCH_RECORDS {
             return Err(Status::out_of_range(format!(
@@ -139,7 +139,7 @@ impl Writer {
             batch.age = called_us.map_or(Duration::ZERO, |called| Reading::now().most_time_since(called));
             let call =
                 boot.node.write_batch(now, self.shared.clock.wall_ms(), batch).map_err(replies::refusal)?;
-            Ok(Accepted { answer: boot.answer_to(call, room), form })
+            Ok(Accepted { answer: boot.answer_to(call, Some(Box::new((room, admission)))), form })
         })?
     }
 
@@ -206,7 +206,9 @@ mod tests {
         let record = |kind: &&str| proto::NewRecord { kind: (*kind).into(), ..Default::default() };
         for (kinds, passes) in [(&["warning", "finding"][..], true), (&["finding"], false)] {
             let request = WriteRequest { records: kinds.iter().map(record).collect(), ..Default::default() };
-            let submitted = tokio::time::timeout(Duration::ZERO, writer.submit(boot, request)).await;
+            let submitted =
+                tokio::time::timeout(Duration::ZERO, writer.submit(boot, request, Admission::default()))
+                    .await;
             assert_eq!(submitted.is_ok(), passes, "{kinds:?}");
         }
     }

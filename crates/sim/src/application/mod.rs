@@ -335,7 +335,7 @@ impl Application {
             Notice::Claim(call, outcome) => self.answered(call, outcome, cx),
             Notice::CursorSaved(call) => self.subscriber.cursor_saved(call),
             Notice::Readable(_) => self.subscriber.readable = true,
-            Notice::Task(_) => {}
+            Notice::Task(_) | Notice::Paced(_) => {}
         }
     }
 
