@@ -1,10 +1,29 @@
 # A restart expires living records, and a full disk costs history
 
-Open. No code was changed. The records of the project named both, as known 9.
+The records of the project named both, as known 9. A restart of the process is fixed. A power cut and the full disk are open.
 
 ## A time-sensitive record after a restart
 
-A saved record that no teammate has yet is not delivered once its node has restarted. Those that a teammate has come back from there.
+**How it showed.** A node that was alone saved a record that lives for ten minutes, and was killed and started again. No teammate ever got the record.
+The reopening for a newcomer, or after a failed commit, did the same.
+
+**Cause.** The disk held no ages, and a record of unknown age is expired.
+
+**Fix.** The table notes the earliest birth of each stretch of own records, with the name of the clock: the kernel's boot and the time namespace.
+A boot on the same clock reads the living records back. It sends them first in its own feed, under their old identities, so tokens, waits and the order
+of a stream hold. A disk that is behind, or has a hole among its values, drops the notes, since a newer value may be lost.
+
+Two other forms were weighed. Going on with the old feed takes the same part numbers after the restart, and acknowledgements for two boots. Letting a listener
+acknowledge unseen what it had before would have it tell farther nodes that those parts are dead. So all survivors cross once more, as a backlog.
+A listener posts a record that directly follows its last one without waiting for them. That alone was not enough: the origin offered only the first 256 parts
+that a neighbour lacked, so it now looks at its own boot's parts apart.
+
+**Cost.** About 80 bytes of table entries for each 250 ms in which a type is written. A survivor can expire early by that time, or by 1/64 of its life. Each restart sends
+the node's living records again, as its teammates already send theirs to it.
+
+**Tests.** `crates/core/tests/calls/urgent/air/survivors.rs`, and `tests/bugs/fixed/known-9-restart-expires-living-record.py`.
+
+## The same after a power cut
 
 After a power cut no node can do better. Its disk, its monotonic clock and its wall clock are the same in these two histories:
 
@@ -13,8 +32,7 @@ After a power cut no node can do better. Its disk, its monotonic clock and its w
 
 Teammates that never heard of the record cannot date it either. Never delivering an expired record is the stronger promise.
 
-When only the process restarts, the kernel's clock could date the record. That was not built: it takes a birth time on the disk for each
-record, and a way to send an earlier boot's records with their age. `tests/bugs/open/known-9-restart-expires-living-record.py` shows this case.
+`tests/bugs/open/known-9-reboot-expires-living-record.py` shows this case. It shows the second start another boot ID.
 
 ## History on a disk that another program fills
 

@@ -107,8 +107,10 @@ fn report_start(script: &mut Script, boots: u32) {
     script.run(10);
     assert_eq!(script.history(0, ALL).iter().flatten().count(), 8 * boots as usize);
     let (team, boot) = (Arc::new(script.team.clone()), BootId::from_u64(0));
-    let (config, disk) =
-        (Config { team, key: TeamKey([7; 32]), me: NodeId(0), boot }, script.disks[0].snapshot());
+    let (config, disk) = (
+        Config { team, key: TeamKey([7; 32]), me: NodeId(0), boot, clock: None },
+        script.disks[0].snapshot(),
+    );
     let open = || Node::open(config.clone(), Arc::new(disk.clone()), script.now).unwrap();
     let mut node = None;
     let heap = allocation_counter::measure(|| node = Some(open()));

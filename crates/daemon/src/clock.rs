@@ -1,7 +1,8 @@
 //! The node's clocks, and an alarm on them.
 
-use std::io;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use rille_types::Time;
 use rustix::time::{
@@ -48,6 +49,16 @@ impl Clock {
     pub fn now(&self) -> Time {
         let host = host_micros();
         Time(host.saturating_add_signed(self.gained_micros(host)))
+    }
+
+    /// The same in all processes whose [`now`](Self::now) is the same clock, if the kernel tells.
+    pub fn name(&self) -> Option<u64> {
+        let mut hasher = DefaultHasher::new();
+        fs::read("/proc/sys/kernel/random/boot_id").ok()?.hash(&mut hasher);
+        // A container may have clocks of its own, and a drift starts anew with each process.
+        fs::read("/proc/self/timens_offsets").ok().hash(&mut hasher);
+        (self.drift != 0.0).then_some(self.started_micros).hash(&mut hasher);
+        Some(hasher.finish())
     }
 
     /// The wall clock is read first, so a delay between the reads puts its times later on the node's clock, never earlier.

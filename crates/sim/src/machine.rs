@@ -257,7 +257,8 @@ impl Machine {
 
     fn open(&mut self, now: Time) {
         let boot = BootId::from_u64(self.rng.random());
-        let config = Config { team: self.team.clone(), key: self.key.clone(), me: self.me, boot };
+        let config =
+            Config { team: self.team.clone(), key: self.key.clone(), me: self.me, boot, clock: None };
         match Node::open(config, self.storage.disk(), self.clock.monotonic(now)) {
             Ok(node) => {
                 tracing::debug!("boot {boot}");

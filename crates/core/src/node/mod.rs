@@ -59,6 +59,9 @@ pub struct Config {
     pub me: NodeId,
     /// Fresh random bits at every start. Nonces and record identities rest on them.
     pub boot: BootId,
+    /// Names the clock that the node is given. Boots with the same name can compare their times, and so deliver each other's
+    /// time-sensitive records.
+    pub clock: Option<u64>,
 }
 
 /// Why a node could not start.
@@ -136,9 +139,10 @@ impl Node {
 
     /// Starts a boot.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
-        let Config { team, key, me, boot } = config;
+        let Config { team, key, me, boot, clock } = config;
         let (schema, tempo) = (Arc::new(Schema::new(team.clone())), Tempo::new(&team));
         let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
+        store.load_births(now, clock);
         let scheduler = Scheduler::new(&team, &tempo, Tuning::DEFAULT, me, now);
         let audiences: Vec<_> = scheduler.audiences().collect();
         let mut node = Self {
@@ -172,6 +176,7 @@ impl Node {
         for &no in &runs {
             node.store.close_local_holes(no);
         }
+        node.urgent.publish_survivors(now, &mut node.store);
         // The claims say who is retired, and so whose acknowledgements count.
         node.store.retired = node.retired();
         node.runs_grew(now, &runs);

@@ -343,6 +343,8 @@ impl Node {
                     id.seq = self.writer.counts[kind.index()];
                     urgent::save_last(store, kind, version);
                 }
+                let (no, place) = write.places.back().expect("the record's place");
+                store.note_birth(now, id, (*no, place.end - (write.encoded.len() - before) as u64), born);
                 let expires = Some(self.urgent.expires(kind, born.0 as i64));
                 let record = Record { id, key: content.key.clone(), version, payload, expires };
                 let coder = (def.policy != Policy::None).then(|| Coder::new(def, &record));

@@ -1,7 +1,7 @@
 //! Knows which stored time-sensitive records may still be alive, so that pruning spares them.
 //!
-//! The disk holds no ages. A record has expired once it has been stored for its type's lifetime, and so has all that an
-//! earlier boot stored.
+//! A record has expired once it has been stored for its type's lifetime. So has all that an earlier boot stored, unless its
+//! [birth](super::births) is known.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -36,6 +36,11 @@ impl Store {
                 slices.push_back((range.start, now + limits.expiry + limits.expiry / SLICES));
             }
         }
+    }
+
+    /// Notes that records of an earlier boot live until `expired`, from `start` of a run on.
+    pub(super) fn note_surviving(&mut self, no: RunNo, start: u64, expired: Time) {
+        self.living.entry(no).or_default().slices.push_back((start, expired));
     }
 
     /// The offset before which all records of a time-sensitive run have expired.

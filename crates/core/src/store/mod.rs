@@ -14,6 +14,7 @@
 mod absent;
 mod access;
 mod acks;
+mod births;
 mod carry;
 mod ceiling;
 mod chain;
@@ -124,6 +125,7 @@ pub struct Store {
     unentered_at_start: BTreeMap<RunNo, u64>,
     given_up: GivenUpByRun,
     living: BTreeMap<RunNo, Living>,
+    births: births::Births,
     sweeps: BTreeMap<RunNo, prune::Sweep>,
     pub versions: Versions,
     pub digests: Digests,

@@ -53,6 +53,7 @@ impl Store {
             unentered_at_start: BTreeMap::new(),
             given_up: GivenUpByRun::default(),
             living: BTreeMap::new(),
+            births: Default::default(),
             sweeps: BTreeMap::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
             versions: Versions::load(&log, me, size, schema.types.len()),

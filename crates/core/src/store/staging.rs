@@ -5,11 +5,11 @@ use std::io;
 use std::ops::Range;
 
 use rille_log::RunNo;
-use rille_types::TypeId;
+use rille_types::{Policy, TypeId};
 
 use super::{Event, Run, Staged, Store, table};
 use crate::tempo::Class;
-use crate::wire::GivenUp;
+use crate::wire::{GivenUp, RunName};
 
 impl Store {
     /// Stores bytes that this node needs.
@@ -239,6 +239,10 @@ impl Store {
     pub fn close_local_holes(&mut self, no: RunNo) {
         let end = self.known_end(no);
         if !self.schema.is_bulk(self[no].name.kind) && end > 0 {
+            let RunName { kind, origin, .. } = self[no].name;
+            if origin == self.me && self.schema[kind].policy == Policy::Latest && self[no].prefix() < end {
+                self.forget_births(kind);
+            }
             self.lose_link(no);
             self.put_void(no, &(0..end));
         }

@@ -68,7 +68,10 @@ impl Urgent {
     pub(super) fn pick_addressed(&self, now: Time, links: &Links, node: NodeId, pick: &mut impl FnMut(Pick)) {
         for (index, feed) in self.feeds_for(links, node) {
             let lack = Lack { urgent: self, now, links, node, index, feed };
-            if feed.is_latest { lack.pick_values(pick) } else { lack.pick_stream(pick) }
+            match feed.is_latest {
+                true => lack.pick_values(pick),
+                false => feed.starts(node).for_each(|start| lack.pick_stream(start, pick)),
+            }
         }
     }
 }
@@ -96,16 +99,17 @@ struct Lack<'a> {
 
 impl Lack<'_> {
     /// An `all` record waits for every living one before it, so they are all as pressing as the newest.
-    fn pick_stream(&self, pick: &mut impl FnMut(Pick)) {
+    fn pick_stream(&self, start: u64, pick: &mut impl FnMut(Pick)) {
         let Self { urgent: Urgent { tempo, budget, .. }, now, node, feed, .. } = *self;
-        let living = || feed.lacking(node).filter(|(_, part)| part.is_live(now));
+        let living = || feed.owed(now, node, start);
         let mut bytes = 0;
         let can_cross = living().all(|(_, part)| {
             bytes += part.bytes.len();
             tempo.bytes_time(bytes) < DEADLINE
         });
         let is_awaited = can_cross && newest_awaited(now, feed, node).is_some();
-        let wanted = || feed.closing(now, node).chain(living()).take(WINDOW);
+        let closing = || feed.closing(now, node).filter(|(_, part)| part.seq >= start);
+        let wanted = || closing().chain(living()).take(WINDOW);
         let in_flight = wanted().filter(|(_, part)| !self.is_needed(part)).map(|(_, part)| part.bytes.len());
         let mut room = (FLIGHT_FRAMES * tempo.frame_bytes).saturating_sub(in_flight.sum());
         for (place, part) in wanted() {

@@ -88,6 +88,13 @@ impl Board {
     pub fn post(&mut self, now: Time, record: Record, policy: Policy, expiry: Duration) {
         let id = record.id;
         if policy != Policy::Latest {
+            // A relay may still offer what has come as a survivor.
+            let is_repeat = |&(last, version): &(RecordId, u64)| {
+                last.boot == id.boot && last.seq >= id.seq && version >= record.version
+            };
+            if self.newest.get(&(id.kind, id.origin)).is_some_and(is_repeat) {
+                return;
+            }
             self.newest.insert((id.kind, id.origin), (id, record.version));
         }
         if policy != Policy::All {

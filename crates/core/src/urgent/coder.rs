@@ -3,6 +3,7 @@
 //! A record is coded once, by whichever thread asks first. So a driver that runs no [`Coders`] gets the same frames.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rille_types::{Policy, TypeDef};
@@ -27,7 +28,18 @@ pub struct Coders(Vec<Coder>);
 
 impl Coder {
     pub fn new(def: &TypeDef, record: &Record) -> Self {
-        let mut plain = Vec::with_capacity(record.key.len() + record.payload.len() + 16);
+        Self::behind(Vec::new(), def, record)
+    }
+
+    /// For a record of an earlier boot, which was `age` old when this boot began.
+    pub fn of_survivor(def: &TypeDef, record: &Record, age: Duration) -> Self {
+        let mut head = [&[0][..], &record.id.boot.0].concat();
+        head.put_varint(age.as_millis() as u64);
+        Self::behind(head, def, record)
+    }
+
+    fn behind(mut plain: Vec<u8>, def: &TypeDef, record: &Record) -> Self {
+        plain.reserve(record.key.len() + record.payload.len() + 16);
         if def.policy == Policy::All {
             plain.put_varint(record.id.seq);
         }

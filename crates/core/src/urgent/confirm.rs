@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
+use super::feed::Held;
 use super::{Urgent, assemble};
 use crate::link::Links;
 use crate::store::Store;
@@ -91,21 +92,25 @@ impl Urgent {
 
     /// The first part of the living own record that would answer a wait for `receipt`.
     fn stand_in(&self, now: Time, Receipt { id, key, .. }: &Receipt) -> Option<u64> {
-        let own = &self.feeds[self.find_feed(id.kind, self.me, id.boot).ok()?];
+        let own = &self.feeds[self.find_feed(id.kind, self.me, self.boot).ok()?];
+        let is_its = |part: &Held| (part.record_boot, part.record_seq) == (id.boot, id.seq);
         let position = match own.is_latest {
             true => own.position(own.newest(key).filter(|(version, _)| *version >= id.seq)?.1),
-            // Records are in order, after those that were sent again with higher versions.
-            false => own.parts.partition_point(|part| part.superseded || part.record_seq < id.seq),
+            false if id.boot != self.boot => own.parts.iter().position(is_its)?,
+            // Records are in order, after the survivors and those that were sent again with higher versions.
+            false => own.parts.partition_point(|part| {
+                part.superseded || part.record_boot != id.boot || part.record_seq < id.seq
+            }),
         };
         let part = own.parts.get(position).filter(|part| part.index == 0 && part.is_live(now))?;
-        let is_it = if own.is_latest { own.newest(key)?.1 == part.seq } else { part.record_seq == id.seq };
+        let is_it = if own.is_latest { own.newest(key)?.1 == part.seq } else { is_its(part) };
         is_it.then_some(part.seq)
     }
 
     /// The first part of the record to ask about. A busy key's newest version may never have left when a frame is made.
     fn asked_about(&self, now: Time, receipt: &Receipt) -> Option<u64> {
         let newest = self.stand_in(now, receipt)?;
-        let own = &self.feeds[self.find_feed(receipt.id.kind, self.me, receipt.id.boot).ok()?];
+        let own = &self.feeds[self.find_feed(receipt.id.kind, self.me, self.boot).ok()?];
         let line = own.parts[own.position(newest)].line;
         let has_left = |parts: Range<usize>| own.parts.range(parts).all(|part| part.aired < Time::NEVER);
         let mut versions =
@@ -176,13 +181,13 @@ impl Urgent {
         if assemble(feed, seq).is_none() || !feed.is_latest && feed.frontier() <= seq {
             return;
         }
-        let run = store.guest_run(RunName { kind, origin, boot });
         let start = if feed.is_latest { feed.position(seq) } else { 0 };
         for position in start..feed.position(seq + 1) {
             let part = &feed.parts[position];
             if !part.saved
                 && let Some(record) = assemble(feed, part.seq)
             {
+                let run = store.guest_run(RunName { kind, origin, boot: record.id.boot });
                 let payload = Payload::plain(record.payload);
                 store.append(run, &Content { key: record.key, version: record.version, payload });
                 feed.parts[position].saved = true;

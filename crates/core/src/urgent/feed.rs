@@ -3,7 +3,7 @@
 //! A listener's *frontier* is the first part that it still needs, and its *islands* are what it has beyond. Each part
 //! says which before it are dead, which lets the frontier pass what has expired or been superseded.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,9 +14,9 @@ use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 use super::bases::Bases;
 use super::feedback::NEAR_TIME;
 use super::{DEADLINE, LAST_CALL, coding};
-use crate::Record;
 use crate::schema::Schema;
 use crate::wire::Coding;
+use crate::{Record, RecordId};
 
 /// A listener knows a part's age only within bounds. It gives the part up no sooner than when this share of its life
 /// may still be left.
@@ -43,7 +43,9 @@ pub struct Feed {
     /// For each key of a `latest` type, its highest version and the first part of that.
     newest: BTreeMap<String, (u64, u64)>,
     pub bases: Bases,
-    /// The birth of its youngest part.
+    /// At the origin, the first part after the [survivors](super::survivors).
+    pub survivors_end: u64,
+    /// The last time at which its boot is known to have run: the birth of its youngest part, or its start.
     pub youngest: i64,
     pub updated: Time,
     /// For each node, what it last said that it has.
@@ -52,8 +54,8 @@ pub struct Feed {
     pub sent: Vec<Time>,
     /// For each [line](Held::line) and node, the version that was last relayed within its hearing.
     relayed: BTreeMap<(u64, NodeId), Relay>,
-    /// The first parts of whole `all` records that have not been posted.
-    pub waiting: BTreeSet<u64>,
+    /// The first parts of whole `all` records that have not been posted, with their identities and versions.
+    pub waiting: BTreeMap<u64, (RecordId, u64)>,
     /// The first parts of relayed values that may be shown only on their origin's word.
     pub unshown: Vec<u64>,
     /// Records whose turn has come, but which are expected again with higher versions.
@@ -80,8 +82,9 @@ pub struct Held {
     pub seq: u64,
     pub index: u64,
     pub count: u64,
-    /// At the origin, the sequence of its record, which can so be found without decoding any.
+    /// At the origin, the sequence and the boot of its record, which can so be found without decoding any.
     pub record_seq: u64,
+    pub record_boot: BootId,
     /// A form that stands alone.
     pub coding: Coding,
     pub bytes: Bytes,
@@ -141,12 +144,13 @@ impl Feed {
             done: RangeSet::new(),
             newest: BTreeMap::new(),
             bases: Bases::default(),
+            survivors_end: 0,
             youngest: i64::MIN,
             updated: Time::ZERO,
             acks: vec![Ack::default(); team_size],
             sent: vec![Time::ZERO; team_size],
             relayed: BTreeMap::new(),
-            waiting: BTreeSet::new(),
+            waiting: BTreeMap::new(),
             unshown: Vec::new(),
             deferred: Vec::new(),
         }
@@ -226,7 +230,7 @@ impl Feed {
         if !self.is_latest {
             let held = self.position(dead.start)..self.position(dead.end);
             self.parts.range_mut(held).for_each(|part| part.superseded = true);
-            self.waiting.retain(|first| !dead.contains(first));
+            self.waiting.retain(|first, _| !dead.contains(first));
         }
         if self.frontier() < dead.end {
             self.done.insert(dead);
@@ -315,12 +319,14 @@ impl Feed {
         now >= part.expires + part.doubt.saturating_sub(self.expiry_margin)
     }
 
-    /// Takes the next whole `all` record that nothing living precedes, and gives its first part.
+    /// Takes the next whole `all` record that nothing living precedes, or that `is_next`, and gives its first part.
     ///
     /// One that may only seem to have expired while it waited is forgotten, so that it is sent again.
-    pub fn next_in_order(&mut self, now: Time) -> Option<u64> {
-        let frontier = self.frontier();
-        let first = *self.waiting.first().filter(|first| **first < frontier)?;
+    pub fn next_in_order(&mut self, now: Time, is_next: impl Fn(RecordId, u64) -> bool) -> Option<u64> {
+        let (&first, &(id, version)) = self.waiting.first_key_value()?;
+        if first >= self.frontier() && !is_next(id, version) {
+            return None;
+        }
         self.waiting.pop_first();
         if let Some(parts) = self.record_at(first)
             && self
@@ -389,6 +395,17 @@ impl Feed {
         let holes = (0..=ack.islands.len()).map(|place| ack.hole(place));
         let indices = holes.flat_map(|hole| self.position(hole.start)..self.position(hole.end));
         indices.map(|index| (index, &self.parts[index]))
+    }
+
+    /// The parts from which on a stream may be owed to `node` in order. It may have had the survivors from an earlier
+    /// boot, and then takes this boot's records without them.
+    pub fn starts(&self, node: NodeId) -> impl Iterator<Item = u64> + use<> {
+        [0].into_iter().chain(Some(self.survivors_end).filter(|end| self.acks[node.index()].frontier < *end))
+    }
+
+    /// The living parts from `start` on that `node` has not acknowledged.
+    pub fn owed(&self, now: Time, node: NodeId, start: u64) -> impl Iterator<Item = (usize, &Held)> {
+        self.lacking(node).filter(move |(_, part)| part.seq >= start && part.is_live(now))
     }
 
     /// The parts that `node` has, but must get again to learn that a hole before them is dead.

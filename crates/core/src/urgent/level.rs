@@ -105,20 +105,23 @@ impl Urgent {
         let value = values.find(|value| value.id.origin == owed.origin);
         let Some(id) = value.filter(|_| owed.expires > Some(now)).map(|value| value.id) else { return true };
         let session = links.session(node);
-        if id.origin == node {
-            return id.boot == session.boot;
+        if (id.origin, id.boot) == (node, session.boot) {
+            return true;
         }
-        let Ok(feed) = self.find_feed(kind, id.origin, id.boot).map(|index| &self.feeds[index]) else {
-            return false;
-        };
+        // A later boot's feed has the values that have survived.
+        let is_its = |feed: &&Feed| feed.is_current && (feed.kind, feed.origin) == (kind, id.origin);
+        let Some(feed) = self.feeds.iter().find(is_its) else { return false };
         let Some((_, newest)) = feed.newest(&owed.key).filter(|(version, _)| *version >= owed.version) else {
             return false;
         };
-        owed.part.take_if(|(boot, _)| *boot != id.boot);
-        let (_, oldest) = *owed.part.get_or_insert((id.boot, newest));
+        if id.origin == node {
+            return feed.boot == session.boot;
+        }
+        owed.part.take_if(|(boot, _)| *boot != feed.boot);
+        let (_, oldest) = *owed.part.get_or_insert((feed.boot, newest));
         // An older acknowledgement may be of the node's last boot.
         let ack = &feed.acks[node.index()];
-        feed.is_current && ack.covers >= session.opened_at && passes(now, feed, ack.frontier, oldest, newest)
+        ack.covers >= session.opened_at && passes(now, feed, ack.frontier, oldest, newest)
     }
 
     fn latest_types(&self) -> impl Iterator<Item = TypeId> {

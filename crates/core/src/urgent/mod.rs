@@ -1,5 +1,5 @@
-//! Time-sensitive records. They travel apart from runs and live in memory, because none outlasts a restart:
-//! a record of unknown age is expired.
+//! Time-sensitive records. They travel apart from runs and live in memory. A record of unknown age is expired, so
+//! only `survivors` outlast a restart.
 //!
 //! `load` admits a write if the team's `reports` leave air for it, and `thinning` may skip versions of a busy key.
 //! `coding` and `bases` make a record smaller. It is cut into *parts*, which a [`Feed`] numbers and holds. `send` and `fill` put them in frames, once for everybody
@@ -33,6 +33,7 @@ mod repeat;
 mod reports;
 mod send;
 mod sizes;
+mod survivors;
 mod thinning;
 mod versions;
 
@@ -254,12 +255,19 @@ impl Urgent {
 
 /// The record that starts with part `first`, if all of it is here.
 fn assemble(feed: &Feed, first: u64) -> Option<Record> {
+    assemble_with_age(feed, first).map(|(record, _)| record)
+}
+
+/// The same with the age in milliseconds that a survivor had when the feed's boot began.
+fn assemble_with_age(feed: &Feed, first: u64) -> Option<(Record, u64)> {
     let parts = feed.record_at(first)?;
     let expires = feed.parts.range(parts.clone()).map(|part| part.expires).max();
     let bytes = feed.open(parts)?;
-    let mut input = Take(&bytes);
+    let mut input = Take(bytes.strip_prefix(&[0]).unwrap_or(&bytes));
+    let is_survivor = input.0.len() < bytes.len();
+    let (boot, age) = if is_survivor { (BootId(input.array()?), input.varint()?) } else { (feed.boot, 0) };
     let seq = input.varint().filter(|seq| *seq > 0)?;
     let (version, key) = (if feed.is_latest { seq } else { input.varint()? }, input.text()?.to_owned());
-    let id = RecordId { kind: feed.kind, origin: feed.origin, boot: feed.boot, seq };
-    Some(Record { id, key, version, payload: bytes.slice_ref(input.0), expires })
+    let id = RecordId { kind: feed.kind, origin: feed.origin, boot, seq };
+    Some((Record { id, key, version, payload: bytes.slice_ref(input.0), expires }, age))
 }

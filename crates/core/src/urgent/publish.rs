@@ -204,7 +204,7 @@ impl Urgent {
         (self.schema[kind].compress && plain.len() <= MOST_DELTA_BYTES && fits()).then(|| plain.clone())
     }
 
-    fn add_to_feed(&mut self, now: Time, Outgoing { record, coder, born, since }: Outgoing) {
+    pub(super) fn add_to_feed(&mut self, now: Time, Outgoing { record, coder, born, since }: Outgoing) {
         let kind = record.id.kind;
         let ((coding, bytes), plain) = (coder.coded(), coder.plain);
         let (size, for_deltas) = (self.cut_bytes(bytes.len()), self.for_deltas(kind, &plain));
@@ -234,6 +234,7 @@ impl Urgent {
                 index,
                 count,
                 record_seq: record.id.seq,
+                record_boot: record.id.boot,
                 coding,
                 bytes: bytes.slice_ref(slice),
                 record: for_deltas.clone(),
@@ -248,6 +249,9 @@ impl Urgent {
                 saved: true,
                 sent: vec![Time::ZERO; own.acks.len()],
             });
+        }
+        if record.id.boot != own.boot {
+            own.survivors_end = own.top();
         }
         if own.is_latest {
             own.note_version(&record, first);

@@ -7,11 +7,11 @@ use rille_types::{Policy, Time};
 
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
-use super::{BRIEF, DEADLINE, Urgent, assemble, coding};
-use crate::Record;
+use super::{BRIEF, DEADLINE, Urgent, assemble, assemble_with_age, coding, seq_after};
 use crate::link::{Links, Session};
 use crate::store::Store;
 use crate::wire::{Coding, Envelope, Part};
+use crate::{Record, RecordId};
 
 impl Urgent {
     /// Takes a part from a frame. Returns whether its sender should be greeted: to tell it of a higher version in
@@ -44,7 +44,7 @@ impl Urgent {
         if held.expires <= now && part.relayed.is_none() && was_linked && !feed.has(part.seq) {
             self.lateness.note(now, Sign::ExpiredHere, kind, origin);
         }
-        let is_new = !feed.has(part.seq) && !is_doubtful;
+        let (is_new, born) = (!feed.has(part.seq) && !is_doubtful, held.born);
         if is_new {
             feed.insert(held);
         } else {
@@ -60,10 +60,14 @@ impl Urgent {
             feed.bury(0..part.dead_before);
             feed.bury(part.dead_from..part.first());
         }
+        let whole = is_new.then(|| assemble_with_age(feed, part.first())).flatten();
+        if let Some((_, age_millis)) = whole {
+            feed.youngest = feed.youngest.max(born.saturating_add_unsigned(age_millis.saturating_mul(1000)));
+        }
         self.choose_current(index, part.relayed.is_none());
         let mut outranked = false;
-        if is_new && let Some(record) = assemble(&self.feeds[index], part.first()) {
-            outranked = record.version <= self.past_version(origin, boot);
+        if let Some((record, _)) = whole {
+            outranked = record.id.boot == boot && record.version <= self.past_version(origin, boot);
             self.accept(now, store, index, record, part);
         }
         self.post_in_order(now, store, index);
@@ -101,6 +105,7 @@ impl Urgent {
             index: part.index,
             count: part.count,
             record_seq: 0,
+            record_boot: self.feeds[feed].boot,
             coding,
             bytes,
             record: plain.and_then(|plain| self.for_deltas(kind, &plain)),
@@ -137,14 +142,16 @@ impl Urgent {
         store.raise_clock(record.version);
         let (origin, boot) = (record.id.origin, record.id.boot);
         let past = self.past_version(origin, boot);
-        if record.version <= past {
+        if record.version <= past && boot == self.feeds[feed].boot {
             let resent_until = record.expires.filter(|_| part.relayed.is_none()).unwrap_or(Time::ZERO);
             let outranked = &mut self.versions.outranked[origin.index()];
             *outranked = (past, resent_until.max(outranked.1));
         }
         self.note_version(now, origin, boot, record.version);
         if self.schema[kind].policy == Policy::All {
-            self.feeds[feed].waiting.insert(part.first());
+            if !self.is_outdated_survivor(feed, &record) {
+                self.feeds[feed].waiting.insert(part.first(), (record.id, record.version));
+            }
             return;
         }
         self.feeds[feed].note_version(&record, part.first());
@@ -173,10 +180,40 @@ impl Urgent {
         feeds.filter(|feed| links.session(feed.origin).boot == feed.boot).for_each(Feed::forget_unshown);
     }
 
+    /// Whether a record of an earlier boot than its feed's has been posted, or one after it has.
+    fn is_outdated_survivor(&self, feed: usize, Record { id, version, .. }: &Record) -> bool {
+        let is_later = |(last, last_version): &(RecordId, u64)| match last.boot == id.boot {
+            true => last.seq >= id.seq,
+            false => last_version >= version,
+        };
+        id.boot != self.feeds[feed].boot && self.board.newest.get(&(id.kind, id.origin)).is_some_and(is_later)
+    }
+
+    /// Takes a feed's next `all` record. One that directly follows the last post does not wait for the parts before it,
+    /// which are survivors that this node has had.
+    fn next_in_order(&mut self, now: Time, feed: usize) -> Option<u64> {
+        let Feed { kind, origin, boot, .. } = self.feeds[feed];
+        let (last, past) = (self.board.newest.get(&(kind, origin)), self.past_version(origin, boot));
+        self.feeds[feed].next_in_order(now, |id, version| match last {
+            Some(&(last, before)) if last.boot != id.boot => {
+                version > before && id.seq == seq_after(last.boot, before) + 1
+            }
+            // An outranked record may be followed by copies of those before it.
+            Some(&(last, before)) => id.seq == last.seq + 1 && (id.boot != boot || before > past),
+            None => false,
+        })
+    }
+
     /// Posts the `all` records that nothing living precedes.
     fn post_in_order(&mut self, now: Time, store: &mut Store, feed: usize) {
-        while let Some(first) = self.feeds[feed].next_in_order(now) {
+        while let Some(first) = self.next_in_order(now, feed) {
             let Some(mut record) = assemble(&self.feeds[feed], first) else { continue };
+            if record.id.boot != self.feeds[feed].boot {
+                if !self.is_outdated_survivor(feed, &record) {
+                    self.post(now, record);
+                }
+                continue;
+            }
             self.lift(now, store, &mut record, Time(self.feeds[feed].youngest.max(0) as u64));
             let id = record.id;
             let (past, resent_until) = self.versions.outranked[id.origin.index()];

@@ -43,6 +43,7 @@ impl Versions {
             // Writes that are on their way to the disk must stay above it.
             self.lost = record.version;
             save_last(store, record.id.kind, record.version);
+            store.forget_births(record.id.kind);
         }
     }
 

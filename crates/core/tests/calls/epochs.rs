@@ -210,7 +210,13 @@ fn a_power_cut_during_a_start_neither_hides_a_restore_nor_passes_for_one() {
         let disk = if is_copied { team.disks[0].copy_files() } else { team.disks[0].snapshot() };
         disk.halt_after(operations);
         let boot = BootId::from_u64(1000);
-        let config = Config { team: Arc::new(team.team.clone()), key: TeamKey([7; 32]), me: NodeId(0), boot };
+        let config = Config {
+            team: Arc::new(team.team.clone()),
+            key: TeamKey([7; 32]),
+            me: NodeId(0),
+            boot,
+            clock: None,
+        };
         if let Ok(mut node) = Node::open(config, Arc::new(disk.clone()), team.now) {
             let write = Write { kind: ALL, key: String::new(), payload: "record".into(), after: 0 };
             node.write(team.now, 1, vec![write]).unwrap();

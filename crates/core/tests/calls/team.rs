@@ -1,5 +1,6 @@
 //! A small team on a perfect radio, whose links, disks and calls a test controls.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,8 @@ pub struct Script {
     pub wall_ms: u64,
     commits: Vec<Option<Commit>>,
     boots: u64,
+    /// The names of the clocks that have started again.
+    clocks: BTreeMap<usize, u64>,
 }
 
 impl Script {
@@ -71,6 +74,7 @@ impl Script {
             wall_ms: 1,
             commits: (0..size).map(|_| None).collect(),
             boots: 0,
+            clocks: BTreeMap::new(),
         };
         for node in 0..size {
             Node::format(&script.team, NodeId(node as u8), Arc::new(script.disks[node].clone())).unwrap();
@@ -123,12 +127,19 @@ impl Script {
     pub fn try_open(&mut self, node: usize) -> Result<Node, rille_core::OpenError> {
         self.boots += 1;
         let (team, boot) = (Arc::new(self.team.clone()), BootId::from_u64(self.boots));
-        let config = Config { team, key: TeamKey([7; 32]), me: NodeId(node as u8), boot };
+        let clock = Some(self.clocks.get(&node).copied().unwrap_or(0));
+        let config = Config { team, key: TeamKey([7; 32]), me: NodeId(node as u8), boot, clock };
         Node::open(config, Arc::new(self.disks[node].clone()), self.now)
     }
 
     /// Cuts a node's power, and starts it again with the present team file.
     pub fn restart(&mut self, node: usize) {
+        self.clocks.insert(node, self.boots);
+        self.restart_process(node);
+    }
+
+    /// The same while its clock runs on.
+    pub fn restart_process(&mut self, node: usize) {
         self.commits[node] = None;
         self.disks[node].crash(self.boots);
         self.nodes[node] = self.open(node);

@@ -42,7 +42,11 @@ impl Bench {
     ) -> Result<Self, SetupError> {
         trace::enter(Time::ZERO, Some(me));
         let boot = BootId::from_u64(scenario.rng(purpose, me.0.into()).random());
-        let node = Node::open(Config { team, key: scenario.key(), me, boot }, storage.disk(), Time::ZERO)?;
+        let node = Node::open(
+            Config { team, key: scenario.key(), me, boot, clock: None },
+            storage.disk(),
+            Time::ZERO,
+        )?;
         let wall_ms = Clock::new(&scenario.nodes[me.index()]).wall_ms(Time::ZERO).saturating_sub(3_600_000);
         Ok(Self { node, me, now: Time::ZERO, wall_ms })
     }

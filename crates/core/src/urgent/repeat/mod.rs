@@ -119,20 +119,21 @@ impl Urgent {
         };
         match feed.is_latest {
             true => need.pick_values(pick),
-            false => need.pick_stream(pick),
+            false => feed.starts(node).for_each(|start| need.pick_stream(start, pick)),
         }
     }
 }
 
 impl Need<'_> {
     /// An `all` record waits for every living one before it, so they are all as pressing as the oldest young one.
-    fn pick_stream(&mut self, pick: &mut impl FnMut(Pick)) {
+    fn pick_stream(&mut self, start: u64, pick: &mut impl FnMut(Pick)) {
         let Self { now, feed, node, .. } = *self;
-        let waiting = feed.position(feed.acks[node.index()].frontier);
+        self.is_backlog = false;
+        let waiting = feed.position(feed.acks[node.index()].frontier.max(start));
         let young = feed.parts.partition_point(|part| !part.is_young(now));
-        let lag = feed.parts.get(waiting.max(young)).filter(|_| self.can_cross()).map(Lag::of);
-        let living = feed.lacking(node).filter(|(_, part)| part.is_live(now));
-        let wanted: Vec<_> = feed.closing(now, node).chain(living).take(WINDOW).collect();
+        let lag = feed.parts.get(waiting.max(young)).filter(|_| self.can_cross(start)).map(Lag::of);
+        let closing = feed.closing(now, node).filter(|(_, part)| part.seq >= start);
+        let wanted: Vec<_> = closing.chain(feed.owed(now, node, start)).take(WINDOW).collect();
         let on_the_way = wanted.iter().filter(|(_, part)| !self.is_denied(part));
         let asker = on_the_way
             .clone()
@@ -174,10 +175,9 @@ impl Need<'_> {
     }
 
     /// Whether all that the neighbour lacks of a stream could reach it within the deadline.
-    fn can_cross(&self) -> bool {
-        let mut living = self.feed.lacking(self.node).filter(|(_, part)| part.is_live(self.now));
+    fn can_cross(&self, start: u64) -> bool {
         let mut bytes = 0;
-        living.all(|(_, part)| {
+        self.feed.owed(self.now, self.node, start).all(|(_, part)| {
             bytes += part.bytes.len();
             self.tempo.bytes_time(bytes) < DEADLINE
         })

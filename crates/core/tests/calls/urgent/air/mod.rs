@@ -12,6 +12,7 @@ mod relays;
 mod reports;
 mod restarts;
 mod room;
+mod survivors;
 mod total;
 mod type_tables;
 mod versions;

@@ -1,0 +1,158 @@
+//! Notes when this node's time-sensitive records were written, so that the next boot can deliver those that still live.
+//!
+//! A note covers the records up to the next note, and gives the earliest of their births. It means something only on the
+//! clock that it names, so a power cut leaves the ages unknown. Notes go oldest first, or one would cover too much.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rille_log::RunNo;
+use rille_types::{BootId, Policy, Time, TypeId};
+use serde::{Deserialize, Serialize};
+
+use super::reader::{Reader, Step};
+use super::{Stage, Store, table};
+use crate::tempo::ms;
+use crate::{Record, RecordId};
+
+/// The births under one note lie within this share of a lifetime, or this time. A record can so expire that much early.
+const SPREAD_DIVISOR: u32 = 64;
+const LEAST_SPREAD: Duration = ms(250);
+/// Writes of very different ages may take turns. Beyond this many notes of a type, the last one covers any birth.
+const MOST_NOTES: usize = 4 * SPREAD_DIVISOR as usize;
+
+#[derive(Default)]
+pub struct Births {
+    clock: Option<u64>,
+    /// For each type, oldest first.
+    notes: BTreeMap<TypeId, VecDeque<Note>>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Note {
+    clock: u64,
+    /// The place of its first record, and that record's boot and sequence.
+    run: RunNo,
+    start: u64,
+    boot: BootId,
+    seq: u64,
+    born: u64,
+    /// By when its records had all been written, and by when they have all expired.
+    #[serde(skip)]
+    youngest: u64,
+    expires: u64,
+}
+
+impl Store {
+    /// Notes the birth of an own time-sensitive record that starts at `start` of a run.
+    pub fn note_birth(&mut self, now: Time, id: RecordId, (run, start): (RunNo, u64), born: Time) {
+        let (Some(clock), Some(limits)) = (self.births.clock, self.schema[id.kind].limits) else { return };
+        let expires = (born + limits.expiry).0;
+        let first =
+            Note { clock, run, start, boot: id.boot, seq: id.seq, born: born.0, youngest: born.0, expires };
+        let mut notes = self.births.notes.remove(&id.kind).unwrap_or_default();
+        let (spread, is_full) =
+            ((limits.expiry / SPREAD_DIVISOR).max(LEAST_SPREAD), notes.len() >= MOST_NOTES);
+        let covers = |last: &&mut Note| {
+            let is_near = Time(last.youngest.max(born.0)) - Time(last.born.min(born.0)) <= spread;
+            (last.boot, last.run) == (id.boot, run) && (is_near || is_full && last.expires > now.0)
+        };
+        if let Some(last) = notes.back_mut().filter(covers) {
+            last.youngest = last.youngest.max(born.0);
+            if born.0 < last.born {
+                (last.born, last.expires) = (born.0, expires);
+                self.save_note(id.kind, last);
+            }
+        } else {
+            while let Some(old) = notes.pop_front_if(|note| note.expires <= now.0) {
+                self.log.delete(&self.note_key(id.kind, &old));
+            }
+            self.save_note(id.kind, &first);
+            notes.push_back(first);
+        }
+        self.births.notes.insert(id.kind, notes);
+    }
+
+    /// Leaves the ages of a type's records unknown, because the disk may not show what was last published of them.
+    pub fn forget_births(&mut self, kind: TypeId) {
+        for note in self.births.notes.remove(&kind).unwrap_or_default() {
+            self.log.delete(&self.note_key(kind, &note));
+        }
+    }
+
+    /// Takes the notes that were made on `clock`, and drops the others. A disk that is behind may lack newer records.
+    pub fn load_births(&mut self, now: Time, clock: Option<u64>) {
+        self.births.clock = clock;
+        let stored =
+            table::tagged(&self.log, table::BIRTHS).map(|(key, note)| (key.to_vec(), table::decode(note)));
+        for (key, note) in stored.collect::<Vec<(_, Note)>>() {
+            let is_dated =
+                Some(note.clock) == clock && note.born <= now.0 && self.first_stage != Some(Stage::Behind);
+            let kind = self.kind_of(u16::from_be_bytes([key[0], key[1]]));
+            // A large write may have been cut off after its note was saved.
+            let is_written = self
+                .get(note.run)
+                .is_some_and(|run| note.start < run.top() && run.span_at(note.start).name.boot == note.boot);
+            match kind {
+                Some(kind) if is_dated && is_written => {
+                    self.births.notes.entry(kind).or_default().push_back(note);
+                }
+                // Its type is left out, and may be back in time.
+                None if is_dated => {}
+                _ => self.log.delete(&table::key(table::BIRTHS, &key)),
+            }
+        }
+    }
+
+    /// The own records of a type that earlier boots have written and that may still live, in order, each with the
+    /// earliest time at which it can have been born. Of a `latest` type, only the newest of each key.
+    pub fn survivors(&mut self, now: Time, kind: TypeId) -> Vec<(Record, Time)> {
+        let notes = Vec::from(self.births.notes.get(&kind).cloned().unwrap_or_default());
+        let is_latest = self.schema[kind].policy == Policy::Latest;
+        let (mut found, mut reader) = (Vec::new(), Reader::default());
+        for (index, note) in notes.iter().enumerate().skip_while(|(_, note)| note.expires <= now.0) {
+            let next = notes.get(index + 1).filter(|next| next.run == note.run);
+            let end = next.map_or(self[note.run].top(), |next| next.start);
+            let mut id = RecordId { kind, origin: self.me, boot: note.boot, seq: note.seq };
+            let mut place = note.start;
+            self.note_surviving(note.run, place, Time(note.expires));
+            while place < end {
+                place = match reader.next(self, note.run, place) {
+                    Step::Record { content, end } => {
+                        let seq = if is_latest { content.version } else { id.seq };
+                        found
+                            .extend(content.into_record(RecordId { seq, ..id }).map(|record| (record, note)));
+                        id.seq += 1;
+                        end
+                    }
+                    // Superseded values have been dropped here.
+                    Step::Gap { end } if is_latest => end,
+                    // A newer value may have been here.
+                    Step::Wait { .. } if is_latest => {
+                        self.forget_births(kind);
+                        return Vec::new();
+                    }
+                    // Only the next note tells how many records are missing.
+                    _ => end,
+                };
+            }
+        }
+        let newest: BTreeMap<_, _> = (found.iter().filter(|_| is_latest))
+            .map(|(record, _)| (record.key.clone(), record.version))
+            .collect();
+        let lives = |(record, note): &(Record, &Note)| {
+            note.expires > now.0 && newest.get(&record.key).is_none_or(|version| *version == record.version)
+        };
+        found.into_iter().filter(lives).map(|(record, note)| (record, Time(note.born))).collect()
+    }
+
+    fn save_note(&mut self, kind: TypeId, note: &Note) {
+        let key = self.note_key(kind, note);
+        table::save(&mut self.log, &key, note);
+    }
+
+    fn note_key(&self, kind: TypeId, note: &Note) -> Vec<u8> {
+        [&[table::BIRTHS][..], &self.type_prefix(kind), &note.run.to_be_bytes(), &note.start.to_be_bytes()]
+            .concat()
+    }
+}

@@ -1,0 +1,146 @@
+//! Living records outlast a restart of their node's process.
+
+use rille_core::{Keys, Notice, Start, Token};
+
+use super::*;
+use crate::team::{BUDGET, records};
+
+#[test]
+fn records_that_no_teammate_had_come_in_order_after_any_number_of_restarts() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = team(2, broadcast, Policy::All, 60);
+        team.group(&[]);
+        for payload in ["a", "b", "c"] {
+            team.write(0, kind, "", payload.as_bytes());
+            team.run(2);
+            team.write(0, kind, "", payload.repeat(2).as_bytes());
+            team.restart_process(0);
+        }
+        team.restart_process(0);
+        team.write(0, kind, "", b"d");
+        team.group(&[0, 1]);
+        team.run(3);
+        for node in [0, 1] {
+            assert_eq!(team.history(node, kind), records(["a", "aa", "b", "bb", "c", "cc", "d"]));
+        }
+    }
+}
+
+#[test]
+fn nobody_gets_a_record_again_and_a_new_one_does_not_wait_for_those_that_it_has() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = team(2, broadcast, Policy::All, 600);
+        for seed in 0..200 {
+            team.write(0, kind, "", &noise(seed, 1000));
+            play(&mut team, 100, everybody);
+        }
+        let tokens = [0, 1].map(|node| {
+            let (subscription, mut token) = team.subscribe(node, kind, Start::Token(Token::default()));
+            team.drain(node, subscription).iter().for_each(|event| token.advance(event));
+            token
+        });
+        team.restart_process(0);
+        play(&mut team, 1000, everybody);
+        team.write(0, kind, "", b"new");
+        play(&mut team, 100, |from, _, _| from != 0);
+        for millis in [390, 10_000] {
+            play(&mut team, millis, everybody);
+            for (node, token) in tokens.iter().enumerate() {
+                assert_eq!(team.events(node, kind, Start::Token(token.clone())), records(["new"]));
+                assert_eq!(team.history(node, kind).len(), 201);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_record_is_as_old_after_a_restart_as_before_and_of_unknown_age_after_a_power_cut() {
+    let (mut team, kind) = team(2, true, Policy::All, 10);
+    team.group(&[]);
+    team.write(0, kind, "", b"old");
+    team.run(6);
+    team.write(0, kind, "", b"young");
+    team.run(2);
+    team.restart_process(0);
+    assert_eq!(team.history(0, kind), records(["old", "young"]));
+    team.run(2);
+    team.group(&[0, 1]);
+    team.run(3);
+    assert_eq!(team.history(1, kind), [None, Some(b"young".into())]);
+    team.restart(0);
+    assert_eq!(team.history(0, kind), []);
+    team.restart_process(0);
+    assert_eq!(team.history(0, kind), []);
+}
+
+#[test]
+fn the_newest_value_of_each_key_passes_a_relay_and_brings_its_listeners_level() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = team(3, broadcast, Policy::Latest, 60);
+        team.group(&[0, 1]);
+        team.write(0, kind, "mode", b"driving");
+        team.write(0, kind, "light", b"on");
+        team.run(1);
+        team.group(&[]);
+        team.write(0, kind, "mode", b"stuck");
+        team.restart_process(0);
+        team.write(0, kind, "arm", b"stowed");
+        team.restart(2);
+        play(&mut team, 5000, chain);
+        for node in 0..3 {
+            let values =
+                team.read(node, kind, Keys::Prefix { prefix: String::new(), from: Default::default() });
+            let payloads: Vec<_> = values.records.iter().map(|record| &record.payload[..]).collect();
+            assert_eq!(payloads, [&b"stowed"[..], b"on", b"stuck"], "{broadcast} {node}");
+            assert!(values.in_step, "{broadcast} {node}");
+        }
+    }
+}
+
+#[test]
+fn a_wait_for_a_survivor_ends_when_a_teammate_has_saved_it() {
+    for policy in [Policy::All, Policy::Latest] {
+        let (mut team, kind) = team(2, true, policy, 60);
+        team.group(&[]);
+        let receipt = team.write(0, kind, "slope", b"steep");
+        team.restart_process(0);
+        team.write(0, kind, "other", b"");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(2);
+        assert!(team.notices[0].is_empty());
+        team.group(&[0, 1]);
+        team.run(3);
+        assert!(matches!(team.notices[0][..], [Notice::Replicated(done)] if done == call));
+        assert_eq!(team.export(1, kind), records(["steep"]));
+    }
+}
+
+#[test]
+fn no_older_value_comes_back_from_a_damaged_disk() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 60);
+    team.group(&[]);
+    for payload in ["driving", "stuck in the sand"] {
+        team.write(0, kind, "mode", payload.as_bytes());
+    }
+    team.write(0, kind, "light", b"on");
+    team.damage_first(0, b"stuck in the sand");
+    for _ in 0..2 {
+        team.restart_process(0);
+        team.run(6);
+        assert_eq!(team.history(0, kind), []);
+    }
+}
+
+#[test]
+fn pruning_spares_survivors() {
+    let mut team = Script::new(2, BUDGET);
+    let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+    team.group(&[]);
+    team.write(0, kind, "", b"steep");
+    team.restart_process(0);
+    team.fill(0);
+    team.run(12);
+    team.prune(0);
+    team.restart_process(0);
+    assert_eq!(team.history(0, kind), records(["steep"]));
+}
