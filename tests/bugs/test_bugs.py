@@ -33,6 +33,7 @@ VARIANTS = [
     "bridge-stale-after-own-pause --long",
     "export-mcap-out-of-order --clock",
     "known-10-double-grant-to-copies --disks",
+    "wiped-founders-grant-again --two",
 ]
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")

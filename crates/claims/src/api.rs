@@ -157,6 +157,8 @@ pub enum Obstacle {
     NoRecovery,
     /// More disks are known to be lost than the team survives, so this boot waits for these voters too.
     LostDisks(NodeSet),
+    /// A majority of its roster have lost their disks and the team has grown since, so it waits for a node that knows how.
+    LostGrowth,
     /// It waits for these voters, as it does for a moment in every call and after every boot.
     Silence(NodeSet),
 }

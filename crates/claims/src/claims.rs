@@ -9,7 +9,7 @@ use crate::calls::Calls;
 use crate::intents::Intents;
 use crate::job::{Goal, Job};
 use crate::peers::Peers;
-use crate::recovery::Past;
+use crate::recovery::{Lookout, Past};
 use crate::retirements::Retirements;
 use crate::roster::Roster;
 use crate::succession::Succession;
@@ -17,7 +17,7 @@ use crate::tasks::Tasks;
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::wire::{Message, Position};
-use crate::{Config, Output, Request, TaskState, TaskView};
+use crate::{Config, DiskState, Output, Request, TaskState, TaskView};
 
 /// One node's part in the team's claims.
 ///
@@ -35,6 +35,7 @@ pub struct Claims {
     /// there is nothing to recover on entering one.
     pub(crate) recovered_while_open: bool,
     pub(crate) past: Past,
+    pub(crate) lookout: Lookout,
     /// The host has heard a running copy of this node.
     hears_copy: bool,
     pub(crate) roster: Roster,
@@ -62,7 +63,7 @@ impl Claims {
         let saved: Vec<_> = saved.collect();
         let mut claims = Self::empty(config.clone(), now);
         if !saved.iter().all(|(key, value)| claims.restore(key, value).is_some()) {
-            claims = Self::empty(config, now);
+            claims = Self::empty(Config { disk: DiskState::Behind, ..config }, now);
             claims.outputs.extend(saved.iter().map(|(key, _)| Output::Save(key.to_vec(), None)));
         }
         claims.peers.enter(&claims.roster);
@@ -79,6 +80,7 @@ impl Claims {
             recovered: false,
             recovered_while_open: false,
             past: Past::default(),
+            lookout: Lookout::default(),
             hears_copy: false,
             roster: Roster::first(&config),
             succession: Succession::default(),
@@ -165,7 +167,8 @@ impl Claims {
         if self.woken {
             return self.now;
         }
-        self.calls.timers.first().map_or(Time::NEVER, |(at, _)| *at).min(self.snapshot_at())
+        let call = self.calls.timers.first().map_or(Time::NEVER, |(at, _)| *at);
+        call.min(self.snapshot_at()).min(self.lookout.ends_at.unwrap_or(Time::NEVER))
     }
 
     /// The next thing to do.

@@ -97,6 +97,7 @@ impl Claims {
                 is_done: self.recovered,
                 disk_faults: Some(self.config.disk_faults as u8),
                 has_lost_disk: self.past.is_lost(),
+                lacks_node: self.lacks_node(),
             },
             barrier: self.barriers.raise(!self.calls.changes.is_empty()),
             items,

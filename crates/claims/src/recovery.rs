@@ -2,16 +2,34 @@
 //!
 //! `disk_faults` bounds the faults that nobody notices. Those that nodes know of are counted, however many they are.
 //!
+//! A majority that has lost its disks may have lost a growth with them, and the newcomers may hold tasks. So the replies of
+//! all its voters do only if none of them knows of another node.
+//!
 //! A first log says that its node has no past. If the team knows of one all the same, the directory has been handed out
 //! twice, and the robot with the other copy may be working on this node's tasks.
 
-use rille_types::NodeSet;
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::{Claims, DiskState, Obstacle};
+
+/// A newcomer that is in range has been heard by then.
+const LOOKOUT: Duration = Duration::from_secs(3);
+
+/// Signs that the team is larger than this boot's roster.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Lookout {
+    /// The last place that the host knows of.
+    last: Option<NodeId>,
+    /// Until when a boot whose majority has lost its disks waits for one.
+    pub ends_at: Option<Time>,
+    has_ended: bool,
+}
 
 /// What is known of a disk. It outlasts restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,6 +73,15 @@ impl Claims {
         }
     }
 
+    /// The host knows that `node` has been in the team, from a list of newcomers or from a frame.
+    pub fn hear_of(&mut self, node: NodeId) {
+        self.lookout.last = self.lookout.last.max(Some(node));
+    }
+
+    pub(crate) fn lacks_node(&self) -> bool {
+        self.lookout.last.is_some_and(|node| !self.roster.declares(node))
+    }
+
     /// Whether calls about tasks wait, because another robot may be taking this node's for its own.
     pub fn may_be_copy(&self) -> bool {
         self.past == Past::SecondFirst
@@ -72,7 +99,7 @@ impl Claims {
 
     /// Has a node that has lost its disk count on `disk_faults` alone. Returns whether it was waiting for more teammates.
     pub fn overlook_lost_disks(&mut self) -> bool {
-        let was_waiting = matches!(self.obstacle(), Some(Obstacle::LostDisks(_)));
+        let was_waiting = matches!(self.obstacle(), Some(Obstacle::LostDisks(_) | Obstacle::LostGrowth));
         if was_waiting {
             self.set_past(Past::Whole);
         }
@@ -97,9 +124,13 @@ impl Claims {
     }
 
     pub(crate) fn advance_recovery(&mut self) {
+        self.lookout.has_ended |= self.lookout.ends_at.take_if(|at| *at <= self.now).is_some();
+        let has_replies = !self.recovered && self.has_enough_replies() && !self.has_lost_growth();
         if !self.may_vote() {
             self.recovered = false;
-        } else if !self.recovered && self.has_enough_replies() {
+        } else if has_replies && self.has_lost_majority() && !self.lookout.has_ended {
+            self.lookout.ends_at.get_or_insert(self.now + LOOKOUT);
+        } else if has_replies {
             self.recovered = true;
             self.tasks.resume_voting(|ballot| self.peers.abandoned(ballot));
             self.calls.stir_all();
@@ -133,6 +164,17 @@ impl Claims {
         // restarted alone, unless a disk is known to be lost. They then shrink the roster.
         let left = self.roster.voters - self.retired - NodeSet::of(self.config.me);
         needed(repliers - recovered).min(left.len().max(needed(self.peers.lost_repliers())))
+    }
+
+    /// Whether this node and the repliers that have lost their disks too are a majority.
+    fn has_lost_majority(&self) -> bool {
+        self.past.is_lost() && self.peers.lost_repliers().len() + 1 >= self.roster.majority()
+    }
+
+    /// Whether such a majority may have chosen a larger roster, and forgotten it.
+    pub(crate) fn has_lost_growth(&self) -> bool {
+        let lacks_node = |node| self.peers.current(node).is_some_and(|head| head.lacks_node);
+        self.has_lost_majority() && (self.lacks_node() || self.roster.voters.iter().any(lacks_node))
     }
 
     /// A node that has lost its disk needs teammates that have not, enough to meet every majority. Or it needs them all.

@@ -71,6 +71,7 @@ impl Claims {
             () if !self.roster.declares(self.config.me) => Obstacle::NotAdded,
             () if self.teammates().len() + 1 < self.roster.majority() => Obstacle::NoMajority,
             () if !self.recovered && self.teammates().len() < replies_needed => Obstacle::NoRecovery,
+            () if !self.recovered && self.has_lost_growth() => Obstacle::LostGrowth,
             () if !self.recovered && (replies_needed..self.replies_needed()).contains(&repliers.len()) => {
                 Obstacle::LostDisks(self.roster.voters - NodeSet::of(self.config.me) - repliers)
             }
@@ -137,6 +138,9 @@ impl Claims {
                 "; this node cannot vote until {needed} teammates answer its restart, and {replies} have"
             );
             silent |= self.teammates() - repliers;
+        }
+        if !self.recovered && self.has_lost_growth() {
+            reason += "; the team has grown, and the disks at hand have lost that";
         }
         if recovering > 0 {
             reason += &format!("; teammates that cannot vote yet after a restart: {recovering}");

@@ -43,21 +43,25 @@ pub struct Recovery {
     pub disk_faults: Option<u8>,
     /// The sender knows that its disk has lost some of its past.
     pub has_lost_disk: bool,
+    /// The sender knows of a node that its roster lacks.
+    pub lacks_node: bool,
 }
 
 impl From<u8> for Recovery {
     fn from(byte: u8) -> Self {
         Self {
             is_done: byte & 1 == 1,
-            disk_faults: (byte >> 1 & 63).checked_sub(1),
+            disk_faults: (byte >> 1 & 31).checked_sub(1),
+            lacks_node: byte >> 6 & 1 == 1,
             has_lost_disk: byte >> 7 == 1,
         }
     }
 }
 
 impl From<Recovery> for u8 {
-    fn from(Recovery { is_done, disk_faults, has_lost_disk }: Recovery) -> Self {
-        u8::from(has_lost_disk) << 7 | disk_faults.map_or(0, |faults| faults + 1) << 1 | u8::from(is_done)
+    fn from(Recovery { is_done, disk_faults, has_lost_disk, lacks_node }: Recovery) -> Self {
+        let faults = disk_faults.map_or(0, |faults| faults + 1);
+        u8::from(has_lost_disk) << 7 | u8::from(lacks_node) << 6 | faults << 1 | u8::from(is_done)
     }
 }
 

@@ -127,6 +127,27 @@ fn an_operator_can_have_a_team_go_on_that_has_lost_too_many_disks() {
     assert_eq!(world.answers[C.index()], Some(Outcome::Done));
 }
 
+#[test]
+fn a_team_that_has_lost_every_disk_goes_on_unless_it_knows_of_another_node() {
+    for knows in [false, true] {
+        let world = &mut World::settled(3, 1, None);
+        for node in world.team().iter() {
+            world.swap_disk(node, Disk::default().showing(DiskState::Behind));
+            world.boot(node);
+        }
+        world.team().iter().for_each(|node| world.lose_past(node, world.team()));
+        world.tell(A, if knows { |claims| claims.hear_of(D) } else { |_| () });
+        let granted = Some(Outcome::Granted { fence: 1 });
+        assert_eq!(call_within(world, world.team(), B, claim()), granted.clone().filter(|_| !knows));
+        assert_eq!(world.claims(C).obstacle(), knows.then_some(Obstacle::LostGrowth));
+        for node in [A, B] {
+            assert_eq!(world.tell(node, Claims::overlook_lost_disks), knows);
+        }
+        world.settle(world.team());
+        assert_eq!(world.answers[B.index()], granted);
+    }
+}
+
 /// A team whose last node is dead, and whose others are switched off with disks as 0.3.0 leaves them after retiring it.
 fn before_upgrade(size: usize) -> (World, NodeSet) {
     let mut world = World::settled(size, 2, None);

@@ -139,7 +139,7 @@ impl World {
     }
 
     /// An operator's word to a running node.
-    pub fn tell(&mut self, node: NodeId, word: fn(&mut Claims) -> bool) -> bool {
+    pub fn tell<T>(&mut self, node: NodeId, word: fn(&mut Claims) -> T) -> T {
         let answer = word(self.machine_mut(node).claims.as_mut().expect("the node is up"));
         self.run(node);
         answer

@@ -57,7 +57,8 @@ impl ClaimsHost {
             keys.iter().for_each(|key| store.delete(Section::Claims, key));
             cursors::delete(store, cursors::CLAIMS);
         }
-        let machine = Claims::new(config, store.section(Section::Claims), now);
+        let mut machine = Claims::new(config, store.section(Section::Claims), now);
+        store.schema.team.everyone().iter().for_each(|node| machine.hear_of(node));
         let (kind, (_, token)) = (store.schema.claims, cursors::load(store, cursors::CLAIMS));
         cursors::save(store, cursors::CLAIMS, &[kind], &token);
         let inbox = RunCursor::new(store, vec![kind], &token).with_local_token();

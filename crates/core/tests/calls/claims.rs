@@ -9,11 +9,11 @@ use rille_types::NodeId;
 
 use crate::team::*;
 
-fn problems(team: &Script, node: usize) -> String {
+pub fn problems(team: &Script, node: usize) -> String {
     team.nodes[node].status(team.now).problems.concat()
 }
 
-fn answer(team: &mut Script, node: usize, request: Request) -> Option<Outcome> {
+pub fn answer(team: &mut Script, node: usize, request: Request) -> Option<Outcome> {
     let call = team.nodes[node].claim(team.now, request).unwrap();
     team.run(5);
     team.notices[node].iter().find_map(|notice| match notice {

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use rille_claims::{Change, Newcomer, Request};
+use rille_claims::{Change, Newcomer, Outcome, Request};
 use rille_core::{Node, Notice};
 use rille_log::SimDisk;
 use rille_types::NodeId;
 
+use crate::claims::{answer, problems};
 use crate::team::*;
 
 const EPOCH: u64 = 1 << 43;
@@ -229,4 +230,52 @@ fn a_node_that_has_slept_through_the_change_learns_of_it_from_the_newcomer() {
         team.run(5);
         assert_eq!(team.history(4, ALL), records(["basalt"]));
     }
+}
+
+/// Three founders grow to five, and a newcomer is granted a task. The founders then lose their logs, and the first `listing`
+/// of them keep their lists of newcomers.
+fn wipe_founders(listing: usize) -> Script {
+    let mut team = met();
+    let add = ["n3", "n4"].map(|name| Newcomer { name: name.into(), address: None }).to_vec();
+    team.nodes[0].claim(team.now, Request::Change(Change { add, disk_faults: None })).unwrap();
+    team.run(3);
+    let founding = team.team.clone();
+    (8..10).for_each(|seed| team.add_node(SimDisk::new(seed)));
+    (0..5).for_each(|node| team.restart(node));
+    team.run(7);
+    assert_eq!(answer(&mut team, 3, Request::Claim("site".into())), Some(Outcome::Granted { fence: 1 }));
+    let grown = team.team.clone();
+    for node in 0..3 {
+        team.team = if node < listing { grown.clone() } else { founding.clone() };
+        team.replace_disk(node, SimDisk::new(20 + node as u64));
+    }
+    team.team = grown;
+    team
+}
+
+#[test]
+fn wiped_founders_grant_nothing_while_one_of_them_lists_the_newcomers() {
+    for listing in [3, 1] {
+        let mut team = wipe_founders(listing);
+        team.group(&[0, 1, 2]);
+        team.run(10);
+        assert_eq!(answer(&mut team, 2, Request::Claim("site".into())), None);
+        assert!(problems(&team, 2).contains("the team has added nodes"));
+        team.in_range.fill(true);
+        (0..3).for_each(|node| team.restart(node));
+        team.run(10);
+        let refused = Outcome::Refused { holder: NodeId(3) };
+        assert_eq!(answer(&mut team, 2, Request::Claim("site".into())), Some(refused));
+    }
+}
+
+#[test]
+fn wiped_founders_without_a_list_listen_for_newcomers_before_they_grant() {
+    let mut team = wipe_founders(0);
+    team.group(&[0, 1, 2]);
+    let call = team.nodes[2].claim(team.now, Request::Claim("site".into())).unwrap();
+    team.run(1);
+    team.in_range.fill(true);
+    team.run(10);
+    assert!(!team.notices[2].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
 }

@@ -82,6 +82,10 @@ impl Node {
                  again.",
                 names(nodes)
             ),
+            Some(Obstacle::LostGrowth) => "Most of the voters that this node knows have lost their disks, and the team has \
+                                           added nodes. So it votes on claims only when it has met one that still knows \
+                                           of that. If none is left, run `rille resume`: tasks may then be granted again."
+                .into(),
             Some(Obstacle::Silence(_)) | None => {
                 let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
                 let names = names(missing);
