@@ -33,6 +33,7 @@ VARIANTS = [
     "bridge-stale-after-own-pause --long",
     "export-mcap-out-of-order --clock",
     "known-10-double-grant-to-copies --disks",
+    "rsync-whole-directory-unnoticed --delete",
     "wiped-founders-grant-again --two",
 ]
 

@@ -80,6 +80,8 @@ async fn copies_that_rsync_puts_back_are_noticed() {
         (COPY, "rsync -a --inplace --checksum --delete backup/ a/log"),
         (COPY, "rsync -r backup/ a/log"),
         (COPY, "rsync -r --inplace backup/ a/log"),
+        (COPY, "rsync -r --inplace --checksum backup/ a/log"),
+        (COPY, "rsync -r --checksum --delete backup/ a/log"),
     ];
     assert_noticed(&ways, false).await;
     assert_noticed(&ways, true).await;

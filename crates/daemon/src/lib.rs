@@ -117,9 +117,7 @@ async fn serve_team(
 ) -> Result<Exit, Failure> {
     let rest = Rest::end(dir);
     room::with_reserve(dir, || {
-        if rest.was_rewritten {
-            rille_log::void_witnesses(&directory::open_disk(dir)?)?;
-        } else if !rest.has_stayed() {
+        if !rest.has_stayed() {
             directory::notice_move(dir)?;
         }
         directory::prepare_first_start(dir, &identity)?;

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 
-use rille_log::{FileTimes, HarmlessChange, SYNCED};
+use rille_log::{FileTimes, HarmlessChange};
 use rille_types::NodeDir;
 
 /// The node's directory, as seen from `log/`.
@@ -18,8 +18,6 @@ const NODE_DIR: &str = "..";
 #[derive(Default)]
 pub struct Rest {
     pub harmless: Vec<HarmlessChange>,
-    /// Whether something has written over the proof of the last commit since, although no boot has begun.
-    pub was_rewritten: bool,
 }
 
 impl Rest {
@@ -38,25 +36,15 @@ impl Rest {
             return Self::default();
         };
         let (above, list) = list.split_once('\n').unwrap_or_default();
-        // Each boot makes a file of its own, so the list is of the last one if it has the same names.
-        let is_listed =
-            |((file, ..), line): (&(String, String, u64), &str)| line.contains(&format!(" {file:?} "));
-        if !list.ends_with('\n')
-            || found.len() != list.lines().count()
-            || !found.iter().zip(list.lines()).all(is_listed)
-        {
+        if !list.ends_with('\n') || found.len() != list.lines().count() {
             return Self::default();
         }
-        // A power cut can only take a time back.
-        let modified = |facts: &str| facts.rsplit(' ').next()?.parse::<u64>().ok();
-        let was_rewritten = (found.iter().zip(list.lines()))
-            .any(|((file, facts, _), line)| file == SYNCED && modified(facts) > modified(line));
         let change = |((file, facts, to), line): ((String, String, u64), &str)| {
             let (from, _) = line.split_once(' ').filter(|(_, listed)| *listed == facts)?;
             Some(HarmlessChange { file, from: from.parse().ok()?, to })
         };
         let harmless = found.into_iter().zip(list.lines()).map(change).collect::<Option<_>>();
-        Self { harmless: harmless.filter(|_| !may_have_moved(dir, above)).unwrap_or_default(), was_rewritten }
+        Self { harmless: harmless.filter(|_| !may_have_moved(dir, above)).unwrap_or_default() }
     }
 
     /// Whether the node's directory is known to be where it was.

@@ -45,7 +45,6 @@ use std::sync::Arc;
 pub use bad_blocks::RETRY_PAUSE;
 pub use check::{Damage, Loss, Report, check};
 pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, HarmlessChange, SimDisk};
-pub use format::SYNCED;
 use format::{Entry, SegmentNo};
 use rangemap::RangeSet;
 pub use spare::release_room;

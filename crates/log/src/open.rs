@@ -39,6 +39,7 @@ impl Log {
             Self::load(&disk, &files, Limits::new(budget), Access::Write)?;
         log.drop_lost();
         witness::void_witnesses_if_handled(&*disk, &files)?;
+        log.void_witnesses_if_gone_back(&files)?;
         log.remove_leftovers(&files);
         spare::keep_files(&*disk, &files);
         checkpoint.mend(&*disk);

@@ -7,7 +7,7 @@
 //! That leaves two things:
 //! - A backup of the last boot, of which only the files that differ are copied. A tool that restores their times leaves
 //!   the tail with a change time that is not its modification time, since the log's own writes set both at once. One that
-//!   does not leaves the opposite on the [`Stamp`].
+//!   does not leaves a sign on the [`Stamp`].
 //! - A directory that is moved back, which gets such a change time too. The witness holds those of the directories above.
 //!
 //! Invariants:
@@ -16,11 +16,12 @@
 //! - A sign lasts until a new witness has been noted, because the old one is voided before any write could erase it.
 
 use std::io;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::bad_blocks::{BadBlocks, OnError};
-use crate::format::SegmentName;
+use crate::format::{SegmentName, SegmentNo};
 use crate::{Disk, FileTimes, Log};
 
 const PREFIX: &str = "witness-";
@@ -36,23 +37,34 @@ pub struct Witness {
     changed: u64,
 }
 
-/// A file whose modification time each commit sets to another made-up second. So `rsync` does not skip it, and cannot
-/// copy it without `--times` unless it makes its two times equal.
+/// Where a commit ends: its segment, and the position in that.
+type End = (SegmentNo, u32);
+
+/// A file whose modification time is made up, and says where the last commit ends.
+///
+/// A tool that skips it leaves it ahead of the backup. One that copies it without its times makes its two times equal. It is set
+/// after the commit's sync, so a power cut can only leave it behind.
 pub struct Stamp {
     file: String,
-    commits: u32,
 }
 
 impl Stamp {
+    /// The times lie between 2001 and 2018.
+    const FIRST_SECOND: u64 = 1_000_000_000;
+    /// The seconds count segments, and start again after so many.
+    const SEGMENTS: SegmentNo = 1 << 18;
+    /// The nanoseconds are the position. Some file systems keep only even seconds, so those differ by position too.
+    const STEPS: u32 = 1021;
+
     /// `None` if there is no room, or the file system does not keep the two times apart.
     fn new(disk: &dyn Disk, file: String) -> Option<Self> {
-        let mut stamp = Self { file, commits: 0 };
-        let mut make = || {
+        let stamp = Self { file };
+        let make = || {
             let file = disk.create(&stamp.file)?;
-            stamp.advance(disk)?;
+            stamp.set(disk, (0, 0))?;
             // A copy writes nothing to an empty file.
             file.write_at(0, b"\n")?;
-            stamp.advance(disk)?;
+            stamp.set(disk, (0, 0))?;
             file.sync().and_then(|()| disk.times(&stamp.file))
         };
         if make().is_ok_and(|times| !times.are_from_a_write()) {
@@ -62,10 +74,21 @@ impl Stamp {
         None
     }
 
-    /// The times lie in 2001, and are two seconds apart because some file systems keep no more.
-    pub fn advance(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        self.commits = (self.commits + 1) % 4_000_000;
-        disk.set_modified(&self.file, 1_000_000_000 + 2 * self.commits)
+    pub fn set(&self, disk: &dyn Disk, (segment, position): End) -> io::Result<()> {
+        let step = segment % Self::SEGMENTS * Self::STEPS + position % Self::STEPS;
+        let time = Duration::new(Self::FIRST_SECOND + 2 * u64::from(step), position.min(999_999_999));
+        disk.set_modified(&self.file, time)
+    }
+
+    /// Whether a stamp with these `times` was set by a commit that ends after the log does.
+    fn is_ahead(times: FileTimes, (segment, position): End) -> bool {
+        let time = Duration::from_nanos(times.modified);
+        let stamped = time.as_secs().wrapping_sub(Self::FIRST_SECOND) / 2 / u64::from(Self::STEPS);
+        let Some(stamped) = SegmentNo::try_from(stamped).ok().filter(|it| *it < Self::SEGMENTS) else {
+            return false;
+        };
+        let lead = stamped.wrapping_sub(segment) % Self::SEGMENTS;
+        time.subsec_nanos() > 0 && lead < Self::SEGMENTS / 2 && (lead, time.subsec_nanos()) > (0, position)
     }
 }
 
@@ -74,6 +97,14 @@ fn stamp_of(witness: &str) -> String {
 }
 
 impl Log {
+    /// Voids the witnesses if a stamp among `files` tells of a commit that the log lacks.
+    pub(crate) fn void_witnesses_if_gone_back(&self, files: &[String]) -> io::Result<()> {
+        let end = (self.store.tail.name.number, self.store.tail.end);
+        let is_ahead = |file: &String| self.disk.times(file).is_ok_and(|times| Stamp::is_ahead(times, end));
+        let has_gone_back = files.iter().filter(|file| file.starts_with(STAMP_PREFIX)).any(is_ahead);
+        if has_gone_back { void_witnesses(&*self.disk) } else { Ok(()) }
+    }
+
     /// Whether a witness is still as it was made.
     pub fn has_witness(&self, Witness { file, changed }: &Witness) -> bool {
         self.disk.times(file).is_ok_and(|times| times.changed == *changed)
@@ -183,4 +214,24 @@ pub(crate) fn count(files: &[String]) -> usize {
 
 fn witnesses(disk: &dyn Disk) -> io::Result<impl Iterator<Item = String> + use<>> {
     Ok(disk.list()?.into_iter().filter(|file| file.starts_with(PREFIX)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FsDisk;
+
+    #[test]
+    fn a_stamp_is_ahead_only_of_a_log_that_ends_before_its_commit() {
+        let home = tempfile::tempdir().unwrap();
+        let disk = FsDisk::open(home.path()).unwrap();
+        let stamp = Stamp::new(&disk, "stamp".into()).unwrap();
+        let is_ahead = |end| Stamp::is_ahead(disk.times("stamp").unwrap(), end);
+        assert!(!is_ahead((0, 16)) && !is_ahead((Stamp::SEGMENTS - 1, 16)));
+        for segment in [1, Stamp::SEGMENTS - 1, Stamp::SEGMENTS, 5 * Stamp::SEGMENTS + 7] {
+            stamp.set(&disk, (segment, 5000)).unwrap();
+            assert!([(segment, 4999), (segment - 1, 9000)].into_iter().all(is_ahead));
+            assert!(![(segment, 5000), (segment, 5001), (segment + 1, 16)].into_iter().any(is_ahead));
+        }
+    }
 }

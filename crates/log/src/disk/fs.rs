@@ -199,8 +199,8 @@ impl Disk for FsDisk {
         Ok(FileTimes::above(&self.directory.path)?.into_iter().map(overlook).collect())
     }
 
-    fn set_modified(&self, file: &str, seconds: u32) -> io::Result<()> {
-        let time = Timespec { tv_sec: seconds.into(), tv_nsec: 0 };
+    fn set_modified(&self, file: &str, time: Duration) -> io::Result<()> {
+        let time = Timespec::try_from(time).map_err(io::Error::other)?;
         let times = Timestamps { last_access: time, last_modification: time };
         self.change(file, |path| Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::empty())?))
     }

@@ -31,8 +31,8 @@ pub trait Disk: Send + Sync {
     fn times(&self, name: &str) -> io::Result<FileTimes>;
     /// The times of the directories above this one on its file system, nearest first.
     fn times_above(&self) -> io::Result<Vec<FileTimes>>;
-    /// Sets a file's modification time, in Unix seconds.
-    fn set_modified(&self, name: &str, seconds: u32) -> io::Result<()>;
+    /// Sets a file's modification time, counted from the Unix epoch.
+    fn set_modified(&self, name: &str, time: Duration) -> io::Result<()>;
     /// The bytes by which files can still grow.
     fn free_space(&self) -> io::Result<u64>;
     /// How many more files can be made, or `u64::MAX` if the file system sets no limit.

@@ -165,8 +165,8 @@ impl Writer {
         }
         let end = plan.position + plan.bytes.len() as u32;
         self.proofs.write(&*self.disk, plan.seal.is_none().then_some(&**file), plan.segment.salt, end);
-        if let Some(stamp) = &mut self.stamp {
-            stamp.advance(&*self.disk).ok();
+        if let Some(stamp) = &self.stamp {
+            stamp.set(&*self.disk, (plan.segment.number, end)).ok();
         }
         Ok(())
     }

@@ -383,7 +383,7 @@ impl Disk for SimDisk {
         Ok(Vec::new())
     }
 
-    fn set_modified(&self, _: &str, _: u32) -> io::Result<()> {
+    fn set_modified(&self, _: &str, _: Duration) -> io::Result<()> {
         Err(ErrorKind::Unsupported.into())
     }
 
