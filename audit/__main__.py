@@ -117,6 +117,10 @@ async def run(arguments: argparse.Namespace) -> int:
                 break
     finally:
         conductor.stop()
+    conductor.inspect()
+    history, at_last = report.judge([directory / "records"], _SAME_HOST_CLOCK_ERROR, arguments.deadline)
+    # What the stop has cut off is owed no end.
+    findings = [each for each in findings if each.pending] + [each for each in at_last if not each.pending]
     report.show(history, findings)
     if findings or arguments.dir:
         print(f"The record and the nodes' directories are in {directory}")

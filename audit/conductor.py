@@ -137,6 +137,11 @@ class Conductor:
             rover.kill_application()
             rover.machine.kill()
 
+    def inspect(self) -> None:
+        """Reads the disks of a team that has stopped."""
+        for rover in self._rovers:
+            rover.machine.inspect()
+
     async def _wait(self, least: float, most: float) -> None:
         await asyncio.sleep(self._random.uniform(least, most))
 

@@ -55,7 +55,7 @@ class Machine:
             return
         # A disk image has been put back already, so what the last boot left is gone.
         if action != "silent-restore":
-            self._inspect()
+            self.inspect()
         if action in ("back-up", "set-aside"):
             self._recorder.note("back-up")
         if action in FAULTS:
@@ -114,16 +114,21 @@ class Machine:
             self._recorder.note("crash", why=f"the node exited with {self._process.returncode}")
             self._process = None
 
-    def _inspect(self) -> None:
+    def inspect(self) -> None:
         """Reads the disk before any peer can make up for a loss."""
         if not Disk(self.directory).segments():
             # A wiped node was stopped before it had made its log. Any write that it saved counts as lost.
             self._recorder.note("inspection", held=[])
             return
         self._examine("check")
-        lines = map(json.loads, self._examine("export").splitlines())
+        lines = [json.loads(line) for line in self._examine("export").splitlines()]
         held = [_name_of_export(line) for line in lines if "text" in line or "base64" in line]
-        self._recorder.note("inspection", held=held)
+        gaps = [
+            [line["type"], line["origin"], int(line["boot"], 16), line.get("seq", 0)]
+            for line in lines
+            if line.get("gap")
+        ]
+        self._recorder.note("inspection", held=held, gaps=gaps)
 
     def _examine(self, command: str) -> bytes:
         result = subprocess.run([self._binary, command, self.directory], capture_output=True)

@@ -237,14 +237,37 @@ def _highest(history: History, values: list[Event]) -> dict[str, int]:
 
 
 def _has_seen_lost_deletion(history: History, node: str, write: Write) -> bool:
-    """Whether the node's client has the floor of a higher deletion whose own node then lost its disk."""
+    """Whether the node's client met a new disk with the floor of a higher deletion that no disk has kept."""
     receipts = ((call, call.get("answer", {})) for call in history.all["delete"])
-    seen = [*receipts, *((each, each) for each in history.all["deletion"])]
-    return write.kind == team.NOTE and any(
-        (event["node"], event["key"]) == (node, write.key)
+    sightings = [*receipts, *((each, each) for each in history.all["deletion"])]
+    higher = [
+        (event, deletion["id"])
+        for event, deletion in sightings
+        if write.kind == team.NOTE
+        and event["key"] == write.key
         and deletion.get("version", 0) > write.version
-        and history.lost_disk(deletion["id"][1], event["t"])
-        for event, deletion in seen
+    ]
+
+    def is_lost(deletion: list[object]) -> bool:
+        seen = [event for event, other in higher if other == deletion]
+        made = min(event["t"] for event in seen)
+        holders = {str(deletion[1]), *(event["node"] for event in seen)} & set(history.survivors)
+        return all(history.lost_disk(holder, made) for holder in holders)
+
+    return any(
+        event["node"] == node and is_lost(deletion) and _outlasts_disk(history, node, event["t"])
+        for event, deletion in higher
+    )
+
+
+def _outlasts_disk(history: History, node: str, t: float) -> bool:
+    """Whether the application still had its floors of time `t` when it reached its node on a later disk."""
+    starts = (each for each in history.all["start"] if each["node"] == node)
+    forgot = min((each["t"] for each in starts if each["floors_from"] < t < each["t"]), default=math.inf)
+    return any(
+        each["node"] == node and each["t"] < forgot and history.lost_disk(node, t, each["t"])
+        for what in ("subscribe", "delivery", "status")
+        for each in history.all[what]
     )
 
 

@@ -123,16 +123,31 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "DiskFull", _UNKNOWN}
         case "read" if history.may_be_behind(call["node"], answered(call)):
             return {None, "CatchingUp"}
-        case "wait" if call.get("peer") in history.additions and any(
-            each["node"] == call["node"] and each["action"] == "remade" and each["t"] < answered(call)
-            for each in history.all["disk"]
-        ):
+        case "wait" if call.get("peer") in history.additions and _may_have_forgotten_peer(history, call):
             return {None, "CatchingUp"}
         case "revoke" if call["fence"] is None:
             return {None, _UNKNOWN}
         case "task" if call["request"] != "claim":
             return {None, _UNKNOWN}
     return {None}
+
+
+def _may_have_forgotten_peer(history: History, call: Event) -> bool:
+    """Whether the caller's directory was made anew, and it had neither voted nor shown the peer since."""
+    disks, statuses = (
+        [each for each in history.all[what] if each["node"] == call["node"]] for what in ("disk", "status")
+    )
+    remade = [each["t"] for each in disks if each["action"] == "remade" and each["t"] < answered(call)]
+    if not remade:
+        return False
+    # A frozen application notes the status of an earlier boot late.
+    earlier = {each.get("boot") for each in statuses if each["t"] < remade[-1]}
+    return not any(
+        each["t"] < call["t"]
+        and each.get("boot") not in earlier
+        and (each["voting"] or call["peer"] in each["owed"])
+        for each in statuses
+    )
 
 
 def _may_say_retired(history: History, call: Event) -> bool:
@@ -182,6 +197,7 @@ def _expired_waits(history: History) -> Iterator[Finding]:
             _is_bulk_all(write)
             and history.lost_disk(peer, write.called, t)
             and history.cursor_passed(write.origin, write, t)
+            and _has_gap(history, peer, write, t)
         )
         if not (
             has_expired
@@ -192,6 +208,23 @@ def _expired_waits(history: History) -> Iterator[Finding]:
             or history.is_retired(peer, t)
         ):
             yield Finding("P2", f"the wait for {write} ended in expired at {t:.3f}, without a cause")
+
+
+def _has_gap(history: History, node: str, write: Write, t: float) -> bool:
+    """Whether a later disk, which the node had by `t`, shows a gap over the record when it is read."""
+    assert write.id
+    looks = [
+        each
+        for each in history.all["inspection"]
+        if each["node"] == node and history.lost_disk(node, write.called, each["t"])
+    ]
+    until = min((each["t"] for each in looks if each["t"] > t), default=None)
+    return until is None or any(
+        each["t"] <= until
+        and write.name not in each["held"]
+        and any(gap[:3] == write.id[:3] and gap[3] >= write.id[3] for gap in each.get("gaps", []))
+        for each in looks
+    )
 
 
 def _given_up(history: History, write: Write, t: float) -> bool:

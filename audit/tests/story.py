@@ -76,7 +76,8 @@ class Story:
         self.call(node, "task", {"outcome": outcome, **fields}, request=request, task="task")
 
     def status(self, node: str, **fields: object) -> None:
-        self.note(node, "status", voting=True, catching_up=[], owed={}, disk_used=1, budget=2, **fields)
+        usual = {"boot": self.boots[node], "voting": True, "catching_up": [], "owed": {}}
+        self.note(node, "status", disk_used=1, budget=2, **(usual | fields))
 
     def revoke(
         self, node: str, /, limit: int | None, outcome: str, reopen: bool = False, **fields: object

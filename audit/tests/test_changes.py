@@ -130,6 +130,36 @@ def test_only_a_client_that_has_seen_a_lost_deletion_skips_the_value_below_it(
     assert ("P4" in story.broken(ended=True)) == (lacking == "c")
 
 
+@pytest.mark.parametrize("case", ["sound", "kept elsewhere", "floor forgotten"])
+def test_a_deletion_excuses_nothing_unless_it_is_lost_and_its_floor_is_not(story: Story, case: str) -> None:
+    value, deletion = story.write("a", NOTE, version=500), {"id": [NOTE, "b", 1, 1], "version": 600}
+    story.call("b", "delete", deletion, key="key")
+    if case == "kept elsewhere":
+        story.note("c", "deletion", subscriber="bulk", key="key", **deletion)
+    story.wipe("b")
+    story.note("b", "start", team=NODES, floors_from=0.0 if case == "floor forgotten" else story.now)
+    for node in "ac":
+        story.deliver(node, value)
+        story.deliver(node, value, to="cursor")
+    story.finish(value)
+    assert ("P4" in story.broken(ended=True)) == (case != "sound")
+
+
+@pytest.mark.parametrize(
+    ("voting", "owed", "broken"), [(False, {}, False), (True, {}, True), (False, {"d": 0}, True)]
+)
+def test_a_remade_node_is_catching_up_on_a_newcomer_only_until_it_votes_or_shows_it(
+    story: Story, voting: bool, owed: dict[str, int], broken: bool
+) -> None:
+    story.call("a", "add", {}, newcomer="d")
+    story.status("a", owed={"d": 0})
+    story.wipe("a", "remade")
+    record = story.write("a", ALL)
+    story.status("a", voting=voting, owed=owed)
+    story.call("a", "wait", {"error": "CatchingUp"}, name=record["name"], peer="d")
+    assert ("refusal" in story.broken()) == broken
+
+
 def test_only_recipients_get_an_addressed_record(story: Story) -> None:
     record = story.write("a", "all.addressed.key")
     story.deliver("a", record)

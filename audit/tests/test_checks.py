@@ -262,6 +262,18 @@ def test_a_wait_for_a_named_node_expires_only_if_its_new_disk_cannot_get_the_rec
     assert story.broken() == (set() if is_wiped and is_read else {"P2"})
 
 
+@pytest.mark.parametrize("found", ["gap", "record", "nothing"])
+def test_such_a_wait_takes_a_gap_on_that_disk(story: Story, found: str) -> None:
+    record = story.write("a", ALL)
+    story.deliver("a", record, to="cursor")
+    story.acknowledge("a")
+    story.wipe("b")
+    story.call("a", "wait", {"replicated": False}, name=record["name"], peer="b")
+    held, gaps = [record["name"]] * (found == "record"), [record["id"]] * (found != "nothing")
+    story.note("b", "inspection", held=held, gaps=gaps)
+    assert story.broken() == (set() if found == "gap" else {"P2"})
+
+
 @pytest.mark.parametrize("kind", [POSE, WARNING])
 def test_only_a_latest_record_is_on_time_through_its_successor(story: Story, kind: str) -> None:
     first, second = story.write("a", kind), story.write("a", kind)
