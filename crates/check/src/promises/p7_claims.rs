@@ -223,7 +223,7 @@ impl Claims {
             }
             (Request::Retire(dead), Outcome::Done) => return Some(dead),
             (Request::Change(change), Outcome::Done)
-                if change.disk_faults <= Some(facts.setup.team.disk_faults) => {}
+                if change.disk_faults <= Some(self.most_faults(facts, called)) => {}
             (Request::Revoke(..), Outcome::Done) => {}
             (Request::Change(change), Outcome::Impossible(_))
                 if change.disk_faults > Some(self.least_faults(facts)) => {}
@@ -274,6 +274,15 @@ impl Claims {
             team.disk_faults.min(team.founders().len().saturating_sub(self.retiring.len()) / 2),
             usize::min,
         )
+    }
+
+    /// The most that it may survive, going by the changes that were done before `time`.
+    fn most_faults(&self, facts: &Facts, time: Time) -> usize {
+        let set = self.calls.iter().filter_map(|call| match (&call.request, &call.outcome) {
+            (Request::Change(change), Some(Outcome::Done)) if call.ended < time => change.disk_faults,
+            _ => None,
+        });
+        set.fold(facts.setup.team.disk_faults, usize::min)
     }
 
     fn calls_of(&self, title: &str) -> impl Iterator<Item = &Call> + Clone {

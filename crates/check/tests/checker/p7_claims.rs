@@ -239,6 +239,21 @@ fn no_change_raises_the_disk_faults_above_the_team_files() {
 }
 
 #[test]
+fn no_change_raises_the_disk_faults_above_an_earlier_change() {
+    let done = |numbers: [usize; 2]| {
+        let mut story = Story::new();
+        for (at, number) in [1.0, 2.0].into_iter().zip(numbers) {
+            let change = Change { add: Vec::new(), disk_faults: Some(number) };
+            story.at(at).exchange(A, Request::Change(change), Outcome::Done);
+        }
+        story
+    };
+    done([1, 0]).keeps_all();
+    done([0, 0]).keeps_all();
+    done([0, 1]).breaks(Promise::P7, "was answered Done");
+}
+
+#[test]
 fn a_change_may_be_refused_only_if_it_raises_the_disk_faults() {
     let refused = |disk_faults| {
         let mut story = Story::new();
