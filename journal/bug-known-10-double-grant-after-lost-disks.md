@@ -18,7 +18,7 @@ that asks for nothing new.
 them. If every disk of the majority is lost, the holder's too, no trace of the grant is left: that history and one without the
 grant end with the same disks.
 
-**Cost.** Beyond `disk_faults`, the emptied nodes wait for absent teammates. If those are dead, that takes `rille resume`.
+**Cost.** Beyond `disk_faults`, the emptied nodes wait for absent teammates. If those are dead, that takes `rille resume --claims`.
 
 **Tests.** `lost_disks_that_are_noticed_give_no_second_grant_however_many_they_are` and
 `an_operator_can_have_a_team_go_on_that_has_lost_too_many_disks` in the claims, and

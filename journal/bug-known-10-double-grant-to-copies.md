@@ -10,7 +10,7 @@ claimed the task and was told that it was its own, with the same fencing number.
 **Cause.** A grant belongs to a name, and any boot with that name takes it over.
 
 **Fix.** A first log knows that its node has no past. If the team tells it of another boot, it is a second copy, and its calls
-about tasks wait until `rille resume`. The manual has always left `log/` out when a disk is replaced, so no documented procedure meets this.
+about tasks wait until `rille resume --claims`. The manual has always left `log/` out when a disk is replaced, so no documented procedure meets this.
 All its calls wait, not only those about tasks that are held: the original could otherwise take over the copy's after a restart.
 
 **What is left.** Two histories: a robot is granted a task, and then (a) loses power, has a backup put back and starts, or (b) drives
@@ -25,7 +25,7 @@ must be told that the task is still its own. These were weighed and not built:
 
 `tests/bugs/open/known-10-double-grant-to-clone.py` shows it. [Lost disks](bug-known-10-double-grant-after-lost-disks.md) have their own entry.
 
-**Cost.** Putting back a directory from before its node first met the team takes `rille restored` before the start, or `rille resume` after
+**Cost.** Putting back a directory from before its node first met the team takes `rille restored` before the start, or `rille resume --claims` after
 it. The simulator's operator gives that word after a `new-log` fault.
 
 **Test.** `a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_the_operators_word`.

@@ -9,9 +9,12 @@ use super::client::{Output, Printable, Target};
 /// Have a node with an empty or old disk go on, without waiting for a teammate whose disk is sound
 ///
 /// It then sends its `latest` writes and answers reads. Those reads may be out of date, and older values that only absent
-/// teammates have may beat those writes. Where status asks for this command, it also lets the node vote or claim.
+/// teammates have may beat those writes.
 #[derive(clap::Args)]
 pub struct Args {
+    /// End the wait of the claims instead, where status asks for that. A task may then be granted twice
+    #[arg(long)]
+    claims: bool,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -20,7 +23,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.target.run(async |client| {
-        args.output.answer(&Resumed(client.resume().await?));
+        let was_waiting = if args.claims { client.resume_claims().await } else { client.resume().await };
+        args.output.answer(&Resumed(was_waiting?));
         Ok(ExitCode::SUCCESS)
     })
 }

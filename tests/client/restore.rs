@@ -47,6 +47,7 @@ fn two_emptied_nodes_exchange_values_once_the_operator_resumes() {
     let [lander, rover, _] = &nodes;
     text(lander, &["put", "finding", "", "records of other types flow", "--replicated"], 0);
     text(lander, &["put", "map.coarse", "key", "held", "--replicated", "--timeout", "2s"], 4);
+    assert!(text(lander, &["resume", "--claims"], 0).contains("was not waiting"));
     assert_eq!(text(lander, &["resume"], 0), "resumed\n");
     assert!(text(rover, &["sub", "map.coarse", "--count", "1"], 0).contains("held"));
     assert!(text(lander, &["resume"], 0).contains("was not waiting"));

@@ -55,6 +55,14 @@ impl Client {
         Ok(resume.await?.was_waiting)
     }
 
+    /// Ends a wait of the claims that only an operator can end, as status says. A task may then be granted twice. Returns
+    /// whether they were waiting.
+    pub async fn resume_claims(&self) -> Result<bool> {
+        let resume =
+            self.connection.call(Repeat::Never, |mut node| async move { node.resume_claims(Empty {}).await });
+        Ok(resume.await?.was_waiting)
+    }
+
     /// The versions of `latest` values that this client has written or handed over, for the application to store.
     pub fn save_floors(&self) -> Vec<u8> {
         self.floors().to_bytes()

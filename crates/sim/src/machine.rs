@@ -194,7 +194,7 @@ impl Machine {
             if !self.may_reuse_first_log {
                 self.recorder.fail(now, self.me, "takes its only first log for a copy".to_owned());
             }
-            process.node.resume(local);
+            process.node.resume_claims(local);
         }
         if has_committed && let Some((used, budget)) = self.storage.take_excess() {
             self.recorder.fail(now, self.me, format!("takes {used} bytes of a budget of {budget}"));

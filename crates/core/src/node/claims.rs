@@ -218,7 +218,15 @@ impl Node {
         !self.claims.machine.has_caught_up() || self.knows_of_growth()
     }
 
-    /// Whether calls about tasks wait for [`resume`](Self::resume), because this node's first log has been used before.
+    /// Takes an operator's word that no other robot runs this node, or else that the teammates for whom it waits after too
+    /// many lost disks are gone. Returns whether the claims were waiting for either.
+    pub fn resume_claims(&mut self, now: Time) -> bool {
+        let was_waiting = self.claims.machine.rule_out_copy() || self.claims.machine.overlook_lost_disks();
+        self.step_claims(now);
+        was_waiting
+    }
+
+    /// Whether calls about tasks wait for [`resume_claims`](Self::resume_claims), because this node's first log has been used before.
     pub fn may_be_copy(&self) -> bool {
         self.claims.machine.may_be_copy()
     }

@@ -42,14 +42,10 @@ impl Node {
         Ok(rille_log::mark_restored(&*disk)?)
     }
 
-    /// Sends `latest` writes, answers reads and votes, without waiting any longer for teammates that are not behind.
-    /// A node that [may be a copy](Self::may_be_copy) only takes up its tasks. Returns whether the node was waiting.
+    /// Sends `latest` writes and answers reads, without waiting any longer for teammates that are not behind. Returns
+    /// whether the node was waiting.
     pub fn resume(&mut self, now: Time) -> bool {
-        // Ruling out a copy must not cut catching up short.
-        let was_waiting = self.claims.machine.rule_out_copy()
-            || self.store.release_hold()
-                | self.bulk.level.stop_catching_up(&mut self.store)
-                | self.claims.machine.overlook_lost_disks();
+        let was_waiting = self.store.release_hold() | self.bulk.level.stop_catching_up(&mut self.store);
         self.follow_store(now);
         self.step_claims(now);
         was_waiting

@@ -127,7 +127,10 @@ fn an_emptied_node_waits_for_the_holder_although_the_team_is_set_to_survive_no_f
     team.replace_disk(0, SimDisk::new(9));
     assert_eq!(answer(&mut team, 1, Request::Claim("site".into())), None);
     assert!(problems(&team, 0).contains(r#"more of ["n2"] have answered"#));
-    assert!(team.nodes[0].resume(team.now));
+    // The word for values is none for claims.
+    team.nodes[0].resume(team.now);
+    assert_eq!(answer(&mut team, 0, Request::Claim("site".into())), None);
+    assert!(team.nodes[0].resume_claims(team.now));
     assert_eq!(answer(&mut team, 1, Request::Claim("other".into())), Some(Outcome::Granted { fence: 1 }));
 }
 
@@ -165,11 +168,12 @@ fn a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_t
     team.in_range[3] = true;
     for request in [claim(), Request::Mine, Request::Release("site".into())] {
         team.restart(3);
+        team.nodes[3].resume(team.now);
         assert_eq!(answer(&mut team, 3, request), None);
         assert!(problems(&team, 3).contains("handed out twice") && team.nodes[3].status(team.now).voting);
     }
     team.restart(3);
-    assert!(team.nodes[3].resume(team.now));
+    assert!(team.nodes[3].resume_claims(team.now));
     team.run(1);
     team.restart(3);
     assert_eq!(answer(&mut team, 3, claim()), Some(Outcome::Granted { fence: 1 }));

@@ -276,6 +276,11 @@ impl node_server::Node for Calls {
         Ok(proto::Resumption { was_waiting }.into())
     }
 
+    async fn resume_claims(&self, _: Request<Empty>) -> Reply<proto::Resumption> {
+        let was_waiting = self.shared.give_input(|boot, now| boot.node.resume_claims(now))?;
+        Ok(proto::Resumption { was_waiting }.into())
+    }
+
     async fn get_status(&self, _: Request<Empty>) -> Reply<proto::Status> {
         let roster = Some(self.shared.with_boot(|boot, _| status::roster(self.team(), &boot.node))?);
         Ok(proto::Status { roster, ..status::status(&self.shared.identity, self.shared.status()?) }.into())

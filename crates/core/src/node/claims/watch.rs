@@ -61,7 +61,7 @@ impl Node {
                 .into(),
             Some(Obstacle::UsedBefore) => "This node's directory was handed out twice: its log is as `rille` made it for a \
                                            first start, and the team has met this node before. So its calls about tasks wait. \
-                                           If no other robot runs this node, run `rille resume`."
+                                           If no other robot runs this node, run `rille resume --claims`."
                 .into(),
             Some(Obstacle::NotAdded) => "Claims wait until this node hears that the team has added it.".into(),
             Some(Obstacle::NoMajority) => format!(
@@ -78,13 +78,13 @@ impl Node {
                 .into(),
             Some(Obstacle::LostDisks(nodes)) => format!(
                 "More disks have been lost at once than `disk_faults` allows, so this node votes on claims only when more \
-                 of {:?} have answered it. If they are gone for good, run `rille resume`: their tasks may then be granted \
+                 of {:?} have answered it. If they are gone for good, run `rille resume --claims`: their tasks may then be granted \
                  again.",
                 names(nodes)
             ),
             Some(Obstacle::LostGrowth) => "Most of the voters that this node knows have lost their disks, and the team has \
                                            added nodes. So it votes on claims only when it has met one that still knows \
-                                           of that. If none is left, run `rille resume`: tasks may then be granted again."
+                                           of that. If none is left, run `rille resume --claims`: tasks may then be granted again."
                 .into(),
             Some(Obstacle::Silence(_)) | None => {
                 let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
