@@ -136,6 +136,10 @@ fn a_change_that_cannot_work_is_refused_with_its_cause() {
         let errors = finish(command.args(options).arg("--into").arg(team.path().join("new")), 1).1;
         assert!(errors.contains(cause), "{errors}");
     }
+    fs::write(lander.path.join("team.key"), "5".repeat(64)).unwrap();
+    let mut command = lander.command(&["team", "change", "--add", "new=127.0.0.1:9"]);
+    let errors = finish(command.arg("--into").arg(team.path().join("new")), 1).1;
+    assert!(errors.contains("finish the change of key first"), "{errors}");
     assert!(!team.path().join("new").exists());
     assert!(text(&lander, &["status"], 0).contains("2 of 3 decide, with disk_faults = 1"));
 }

@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow, ensure};
 use rille_claims::Newcomer;
 use rille_types::{FileError, NewcomerFile, NodeTable, Time, Transport};
 
-use crate::directory::{Identity, write_newcomers};
+use crate::directory::{Identity, read_key, write_newcomers};
 use crate::shared::Shared;
 
 /// A try writes a file on the driver's thread.
@@ -36,6 +36,18 @@ pub fn check(identity: &Identity, nodes: Vec<NodeTable>) -> Result<Vec<Newcomer>
         Newcomer { name, address }
     };
     Ok(nodes.into_iter().map(newcomer).collect())
+}
+
+/// A newcomer is handed the key file, so that must hold the key that the team is using.
+pub fn check_key(shared: &Shared) -> Result<()> {
+    let file = shared.dir().key_file();
+    ensure!(
+        !read_key(&file).is_ok_and(|key| key != shared.identity.key),
+        "{} has changed since this node started, and a new node with that key would hear nobody: finish the change of \
+         key first, or put the old one back",
+        file.display()
+    );
+    Ok(())
 }
 
 fn address_of(Identity { team, transport, .. }: &Identity, name: &str) -> Option<SocketAddrV4> {

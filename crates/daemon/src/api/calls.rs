@@ -18,6 +18,7 @@ use super::streams::Subscriber;
 use super::turns::Turns;
 use super::writes::Writer;
 use super::{packing, replies, requests, status, strangers, streams};
+use crate::growth;
 use crate::shared::Shared;
 
 type Reply<T> = Result<Response<T>>;
@@ -254,6 +255,10 @@ impl node_server::Node for Calls {
 
     async fn change_team(&self, request: Request<proto::ChangeTeamRequest>) -> Reply<Empty> {
         let change = requests::change(&self.shared.identity, request.into_inner())?;
+        if !change.add.is_empty() {
+            growth::check_key(&self.shared)
+                .map_err(|error| replies::refusal(Refusal::Invalid(error.to_string())))?;
+        }
         match self.ask_majority(claims::Request::Change(change)).await? {
             Outcome::Done => Ok(Empty {}.into()),
             Outcome::Impossible(cause) => Err(replies::refusal(Refusal::Invalid(cause))),
