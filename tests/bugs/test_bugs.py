@@ -34,6 +34,7 @@ VARIANTS = [
     "export-mcap-out-of-order --clock",
     "known-10-double-grant-to-copies --disks",
     "rsync-whole-directory-unnoticed --delete",
+    "sleeper-ignores-fresh-newcomer --edited",
     "wiped-founders-grant-again --two",
 ]
 

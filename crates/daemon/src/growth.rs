@@ -62,6 +62,20 @@ fn without_place(error: anyhow::Error) -> anyhow::Error {
         .map_or_else(|error| error, |mistake| anyhow!("{}; {}", mistake.cause, mistake.fix))
 }
 
+/// The newcomers in a node's directory, unless that list has been written or edited by hand.
+pub fn chosen(identity: &Identity) -> Option<Vec<Newcomer>> {
+    let list = Some(&identity.files.newcomers).filter(|list| list.checksum == Some(checksum(&list.nodes)))?;
+    let newcomer = |NodeTable { name, address, .. }: &NodeTable| {
+        Some(Newcomer { name: name.clone(), address: address.as_deref().map(str::parse).transpose().ok()? })
+    };
+    list.nodes.iter().map(newcomer).collect()
+}
+
+fn checksum(nodes: &[NodeTable]) -> u32 {
+    let line = |node: &NodeTable| format!("{} {}\n", node.name, node.address.as_deref().unwrap_or_default());
+    crc32fast::hash(nodes.iter().map(line).collect::<String>().as_bytes())
+}
+
 /// A node's tries to take up its roster's newcomers.
 #[derive(Default)]
 pub struct Growth {
@@ -82,7 +96,8 @@ impl Growth {
             self.retry_at = now + RETRY_PAUSE;
             Some(newcomers.iter().map(table).collect())
         });
-        let newcomers = NewcomerFile { nodes: nodes.ok()?? };
+        let nodes: Vec<_> = nodes.ok()??;
+        let newcomers = NewcomerFile { checksum: Some(checksum(&nodes)), nodes };
         let record = || {
             let grown = shared.identity.with_newcomers(newcomers).map_err(|error| {
                 anyhow!(

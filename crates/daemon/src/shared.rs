@@ -12,6 +12,7 @@ use crate::boot::Boot;
 use crate::clock::Clock;
 use crate::directory::{Identity, open_disk};
 use crate::files::Connections;
+use crate::growth;
 use crate::rest::Rest;
 use crate::room::with_reserve;
 
@@ -105,6 +106,7 @@ impl Shared {
                 .with_context(|| format!("cannot open {}", self.dir.log().display()))
         })?;
         let mut boot = Boot::new(boot, node);
+        boot.node.take_chosen_list(growth::chosen(&self.identity).unwrap_or_default());
         boot.above = Above::open(&self.dir).ok();
         Ok(boot)
     }

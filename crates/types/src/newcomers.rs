@@ -9,12 +9,19 @@ use crate::{Deployment, FileError, Mistake, NodeTable, TeamFile, check_nodes, pa
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NewcomerFile {
+    /// Of the tables, if a node has written them as the team chose them.
+    pub checksum: Option<u32>,
     /// The `[[node]]` tables.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeTable>,
 }
 
 impl NewcomerFile {
+    /// A list that has no checksum.
+    pub fn of(nodes: Vec<NodeTable>) -> Self {
+        Self { checksum: None, nodes }
+    }
+
     /// Reads the file. [`TeamFile::check_with`] checks what it says.
     pub fn parse(text: &str) -> Result<Self, FileError> {
         parse_toml(text, Ok)
@@ -63,7 +70,7 @@ mod tests {
 
     #[test]
     fn newcomers_follow_the_founders_whether_or_not_the_team_file_lists_them() {
-        let newcomers = NewcomerFile { nodes: file(&["d", "e"]).nodes };
+        let newcomers = NewcomerFile { checksum: Some(u32::MAX), nodes: file(&["d", "e"]).nodes };
         assert_eq!(NewcomerFile::parse(&newcomers.to_toml()).as_ref(), Ok(&newcomers));
         for listed in [&["a", "b", "c"][..], &["e", "a", "b", "c", "d"]] {
             let team = file(listed).check_with(&newcomers).unwrap().team;
@@ -76,7 +83,7 @@ mod tests {
     fn a_type_may_be_addressed_to_a_newcomer() {
         let text = r#"node = [{ name = "a" }, { name = "b" }]
             type = [{ name = "order", policy = "all", urgency = "key", to = ["c"] }]"#;
-        let newcomers = NewcomerFile { nodes: file(&["c"]).nodes };
+        let newcomers = NewcomerFile::of(file(&["c"]).nodes);
         let team = parse_toml(text, |file: TeamFile| file.check_with(&newcomers)).unwrap().team;
         assert_eq!(team.types[0].to, team.node_id("c").map(crate::NodeSet::of));
     }

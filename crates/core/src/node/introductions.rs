@@ -3,6 +3,7 @@
 //! It has no session with a node that it does not know, so no claim message can tell it. A newcomer therefore lists its
 //! roster's newcomers to each earlier node that does not answer. The list only grows, so a recording of it is harmless.
 
+use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -27,17 +28,28 @@ pub struct Introductions {
     lines: BTreeMap<NodeId, Newcomer>,
     /// All the team's newcomers, once they have been heard and are more than this boot knows.
     pub heard: Option<Vec<Newcomer>>,
+    /// The newcomers that the team had chosen when this node's directory was made.
+    chosen: Vec<Newcomer>,
     /// When a frame last came from a place beyond this boot's team.
     stranger_at: Option<Time>,
 }
 
 impl Node {
+    /// Takes a list of newcomers that the team is known to have chosen, to pass on before the claims have told of it.
+    pub fn take_chosen_list(&mut self, newcomers: Vec<Newcomer>) {
+        self.introductions.chosen = newcomers;
+    }
+
     /// Adds the lines that are due for one node of `audience`.
     pub(super) fn introduce(&mut self, now: Time, audience: NodeSet, draft: &mut Draft) {
         let (me, founders) = (self.store.me, self.schema.team.founders().len());
-        // Only what the claims have chosen is passed on. A list in a file may have been written by hand.
-        let roster = self.claims.machine.roster();
-        if !(founders..roster.size).contains(&me.index()) {
+        // Only what the claims have chosen is passed on. This boot's team may have been written by hand.
+        let newcomers =
+            max_by_key(&self.introductions.chosen, &self.claims.machine.roster().newcomers, |list| {
+                list.len()
+            });
+        let size = founders + newcomers.len();
+        if !(founders..size).contains(&me.index()) {
             return;
         }
         let is_due = |node: &NodeId| {
@@ -54,12 +66,12 @@ impl Node {
         let Some(node) = earlier.iter().find(is_due) else { return };
         let (told_at, next) = self.introductions.told.entry(node).or_default();
         let spare = draft.room().saturating_sub(MOST_BYTES);
-        for _ in &roster.newcomers {
-            let index = *next % roster.newcomers.len();
-            let Newcomer { name, address } = &roster.newcomers[index];
+        for _ in newcomers {
+            let index = *next % newcomers.len();
+            let Newcomer { name, address } = &newcomers[index];
             let line = Introduction {
                 roster_digest: self.schema.roster_digest,
-                last: NodeId(roster.size as u8 - 1),
+                last: NodeId(size as u8 - 1),
                 node: NodeId((founders + index) as u8),
                 name,
                 address: *address,
@@ -97,7 +109,7 @@ impl Node {
         let is_shown = self.introductions.stranger_at.is_some_and(|at| now < at + SHOWN_FOR);
         (is_shown && self.outgrown_by().is_none()).then(|| {
             "Frames come from a node that has the team's key and is not in this node's team. If it has been added, it is \
-             taken up once it or this node has met a teammate that knows of that."
+             taken up within seconds, or else once it or this node has met a teammate that knows of that."
                 .into()
         })
     }

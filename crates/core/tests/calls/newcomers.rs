@@ -232,6 +232,28 @@ fn a_node_that_has_slept_through_the_change_learns_of_it_from_the_newcomer() {
     }
 }
 
+#[test]
+fn a_newcomer_with_the_chosen_list_need_not_have_met_the_team() {
+    for address in [None, "10.0.0.9:7455".parse().ok()] {
+        let team = Script::new(5, None);
+        let mut team = if address.is_none() { team } else { team.without_broadcast() };
+        team.run(7);
+        team.in_range[4] = false;
+        let add = vec![Newcomer { name: "n5".into(), address }];
+        let change = Request::Change(Change { add: add.clone(), disk_faults: None });
+        assert_eq!(answer(&mut team, 0, change), Some(Outcome::Done));
+        team.add_node(SimDisk::new(8));
+        team.nodes[5].take_chosen_list(add.clone());
+        team.group(&[4, 5]);
+        team.write(5, ALL, "", b"basalt");
+        team.run(5);
+        assert_eq!(team.nodes[4].outgrown_by(), Some(&add[..]));
+        team.restart(4);
+        team.run(5);
+        assert_eq!(team.history(4, ALL), records(["basalt"]));
+    }
+}
+
 /// Three founders grow to five, and a newcomer is granted a task. The founders then lose their logs, and the first `listing`
 /// of them keep their lists of newcomers.
 fn wipe_founders(listing: usize) -> Script {

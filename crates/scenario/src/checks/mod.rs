@@ -97,7 +97,7 @@ impl ScenarioFile {
             )
         } else {
             let nodes = later.iter().map(|node| rille_types::NodeTable::named(&node.name)).collect();
-            return Ok(NewcomerFile { nodes });
+            return Ok(NewcomerFile::of(nodes));
         };
         Err(Mistake::new(key, cause, fix))
     }
