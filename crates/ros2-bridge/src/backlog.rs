@@ -78,7 +78,7 @@ impl Delivery<'_> {
         }
     }
 
-    /// Returns when subscribers are lacking, or arrears begin or end.
+    /// Returns when subscribers are lacking, or arrears begin, grow or end.
     async fn relay(&self, arrears: &mut Option<Token>, greeted: &mut Subscribers) -> Result<()> {
         let Backlog { client, route, .. } = self.backlog;
         let is_behind = arrears.is_some();
@@ -95,15 +95,18 @@ impl Delivery<'_> {
                 self.topic.drops.note(&self.topic.name, "the node has pruned or lost one or more records");
             }
             let _turn = self.turn.read().await;
-            if !batch.messages.is_empty() {
-                self.patiently(arrears, self.hand_over(&batch.messages, greeted)).await?;
-            }
+            let has_skipped = !batch.messages.is_empty()
+                && self.patiently(arrears, self.hand_over(&batch.messages, greeted)).await?;
             self.backlog.pass(&events).await?;
             if arrears.is_some() {
-                self.note(arrears, (!batch.is_last).then(|| events.token().clone())).await;
+                self.note(arrears, (has_skipped || !batch.is_last).then(|| events.token().clone())).await;
             }
             for message in &batch.messages {
                 self.served.borrow_mut().remove(&message.id);
+            }
+            // The cursor may now be past the end of `events`.
+            if has_skipped {
+                break;
             }
         }
         Ok(())
@@ -170,15 +173,15 @@ impl Delivery<'_> {
         has_proof
     }
 
-    /// Waits for subscribers. Past the patience, the cursor moves on meanwhile.
+    /// Waits for subscribers. Past the patience, the cursor moves on meanwhile. Says whether it came to that.
     async fn patiently(
         &self,
         arrears: &mut Option<Token>,
         wait: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let mut wait = pin!(wait);
         if let Ok(result) = timeout(self.patience, &mut wait).await {
-            return result;
+            return result.map(|()| false);
         }
         tracing::info!("{} lacks subscribers, and the node may now prune its messages", self.topic.name);
         // Best-effort subscribers have waited long enough.
@@ -190,9 +193,10 @@ impl Delivery<'_> {
             self.note(arrears, Some(self.backlog.follow().await?.token().clone())).await;
         }
         tokio::select! {
-            result = wait => result,
-            failure = self.backlog.skip() => failure,
+            result = wait => result?,
+            failure = self.backlog.skip() => failure?,
         }
+        Ok(true)
     }
 
     async fn note(&self, arrears: &mut Option<Token>, place: Option<Token>) {
