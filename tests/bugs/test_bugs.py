@@ -31,6 +31,7 @@ VARIANTS = [
     "bridge-restart-revives-deleted-value --move",
     "bridge-keeps-superseded-beside-viewer --left",
     "bridge-stale-after-own-pause --long",
+    "bridge-waits-for-subscriber-of-other-type --best-effort",
     "export-mcap-out-of-order --clock",
     "known-10-double-grant-to-copies --disks",
     "rsync-whole-directory-unnoticed --delete",

@@ -2,11 +2,12 @@
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures_util::StreamExt;
 use rille_client::Policy;
+use ros2_client::dds::rustdds::discovery::SubscriptionBuiltinTopicData;
 use ros2_client::dds::rustdds::no_key::{DataWriter, SimpleDataReader};
 use ros2_client::dds::rustdds::policy::{Durability, History, Reliability};
 use ros2_client::dds::rustdds::{
@@ -33,6 +34,8 @@ pub struct Ros {
     participant: DomainParticipant,
     publisher: Publisher,
     subscriber: Subscriber,
+    /// The message type of each topic, by their names in DDS.
+    types: RefCell<BTreeMap<String, String>>,
     /// The bridge's writers, with each subscriber that DDS has matched to them.
     matches: RefCell<BTreeSet<(GUID, GUID)>>,
     matched: Notify,
@@ -48,6 +51,7 @@ impl Ros {
             subscriber: participant.create_subscriber(&qos)?,
             publisher,
             participant,
+            types: RefCell::default(),
             matches: RefCell::default(),
             matched: Notify::new(),
             discoveries: Cell::new(0),
@@ -60,7 +64,7 @@ impl Ros {
     pub async fn watch(&self) -> Result<()> {
         let listener = self.participant.status_listener();
         let events = listener.as_async_status_stream().inspect(|event| match event {
-            Event::RemoteReaderMatched { local_writer, remote_reader } => {
+            Event::RemoteReaderMatched { local_writer, remote_reader } if self.check_type(*remote_reader) => {
                 self.matches.borrow_mut().insert((*local_writer, *remote_reader));
                 self.look_again();
             }
@@ -72,6 +76,19 @@ impl Ros {
             _ => {}
         });
         leases::wrongly_expired(&self.participant, events).await
+    }
+
+    /// RustDDS matches a subscriber whatever its message type. One of another type takes nothing, and acknowledges nothing.
+    fn check_type(&self, reader: GUID) -> bool {
+        let Some(subscriber) = self.description(reader) else { return true };
+        let (topic, theirs, types) = (subscriber.topic_name(), subscriber.type_name(), self.types.borrow());
+        let Some(ours) = types.get(topic).filter(|ours| *ours != theirs) else { return true };
+        let harm = if subscriber.qos().is_reliable() { "; a backlog waits until it has ended" } else { "" };
+        tracing::error!(
+            "a program subscribes to {} as {theirs}, but its messages are {ours}{harm}",
+            &topic[2..]
+        );
+        false
     }
 
     /// A subscriber is gone from these before DDS stops waiting for its acknowledgements.
@@ -121,8 +138,12 @@ impl Ros {
     }
 
     fn qos(&self, reader: GUID) -> Option<QosPolicies> {
+        Some(self.description(reader)?.qos())
+    }
+
+    fn description(&self, reader: GUID) -> Option<SubscriptionBuiltinTopicData> {
         let mut readers = self.participant.discovered_readers().into_iter();
-        Some(readers.find(|it| it.reader_proxy.remote_reader_guid == reader)?.subscription_topic_data.qos())
+        Some(readers.find(|it| it.reader_proxy.remote_reader_guid == reader)?.subscription_topic_data)
     }
 
     /// Subscribes to the robot's own topic. A time-sensitive one leaves out the history, whose age is unknown.
@@ -146,6 +167,7 @@ impl Ros {
 
     fn topic(&self, name: &str, route: &Route) -> Result<Topic> {
         let (message, qos) = (route.message.dds_msg_type(), QosPolicies::builder().history(history(route)));
+        self.types.borrow_mut().insert(dds_name(name), message.clone());
         Ok(self.participant.create_topic(dds_name(name), message, &qos.build(), TopicKind::NoKey)?)
     }
 }
