@@ -31,6 +31,9 @@ const RETRY: Duration = Duration::from_millis(200);
 const ROLL_CALL: Duration = Duration::from_secs(1);
 /// How long a new participant may take to find the publishers.
 const DISCOVERY: Duration = Duration::from_secs(3);
+/// A topic's messages count as small after so many in a row, each within `SMALL_BYTES`.
+const SMALL_RUN: u64 = 16;
+const SMALL_BYTES: usize = 8 << 10;
 
 /// One topic's way out. It outlasts the bridge's participants in DDS.
 pub struct Outbound<'a> {
@@ -67,13 +70,17 @@ impl<'a> Outbound<'a> {
         }
         let reader = ros.reader(self.route)?;
         let mut samples = pin!(reader.as_async_stream());
-        let mut roll_call = interval(ROLL_CALL);
+        let (mut roll_call, mut small) = (interval(ROLL_CALL), 0);
         loop {
             tokio::select! {
                 sample = samples.next() => match sample {
                     Some(Ok(sample)) => {
                         let (publisher, number) = (sample.writer_guid.to_bytes(), sample.sequence_number.into());
                         let (position, payload) = (Position { publisher, number, place: None }, sample.sample.into_payload());
+                        small = if payload.len() <= SMALL_BYTES { small + 1 } else { 0 };
+                        if small == SMALL_RUN && self.route.has_backlog() {
+                            ros.deepen(self.route)?;
+                        }
                         self.outbox.borrow_mut().receive(position, payload, arrivals.earliest());
                     }
                     Some(Err(cause)) => self.outbox.borrow().drops.note(&self.route.topic, cause),

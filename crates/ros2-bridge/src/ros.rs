@@ -28,6 +28,8 @@ pub type Subscribers = BTreeSet<GUID>;
 const RELIABLE: Reliability = Reliability::Reliable { max_blocking_time: Duration::from_secs(5) };
 /// Messages of an `all` type that DDS keeps. Of a longer burst it may discard some, unsent or unread.
 pub const DEPTH: i32 = 1000;
+/// The same where the robot's messages are small. It is above the 5,000 that Fast DDS lets a publisher be ahead.
+const DEPTH_OF_SMALL: i32 = 8192;
 
 pub struct Ros {
     _announcement: Box<dyn Any>,
@@ -152,8 +154,16 @@ impl Ros {
             .reliability(if route.qos == Qos::BestEffort { Reliability::BestEffort } else { RELIABLE })
             .durability(durability(route.qos == Qos::TransientLocal && !route.is_urgent))
             .history(history(route));
-        let topic = self.topic(&route.topic, route)?;
+        let topic = self.topic(&route.topic, route, history(route))?;
         Ok(self.subscriber.create_simple_datareader_no_key(&topic, Some(qos.build()))?)
+    }
+
+    /// Has DDS keep more of the robot's messages, for good.
+    ///
+    /// It withholds what follows a lost datagram, and when the repair comes it keeps only so many of those. It also keeps as many
+    /// that were read, so large messages would take too much memory.
+    pub fn deepen(&self, route: &Route) -> Result<()> {
+        self.topic(&route.topic, route, History::KeepLast { depth: DEPTH_OF_SMALL }).map(drop)
     }
 
     /// Advertises a teammate's topic. It is reliable, since that suits subscribers of either kind.
@@ -162,11 +172,13 @@ impl Ros {
             .reliability(RELIABLE)
             .durability(durability(latched))
             .history(history(route));
-        Ok(self.publisher.create_datawriter_no_key(&self.topic(name, route)?, Some(qos.build()))?)
+        Ok(self
+            .publisher
+            .create_datawriter_no_key(&self.topic(name, route, history(route))?, Some(qos.build()))?)
     }
 
-    fn topic(&self, name: &str, route: &Route) -> Result<Topic> {
-        let (message, qos) = (route.message.dds_msg_type(), QosPolicies::builder().history(history(route)));
+    fn topic(&self, name: &str, route: &Route, history: History) -> Result<Topic> {
+        let (message, qos) = (route.message.dds_msg_type(), QosPolicies::builder().history(history));
         self.types.borrow_mut().insert(dds_name(name), message.clone());
         Ok(self.participant.create_topic(dds_name(name), message, &qos.build(), TopicKind::NoKey)?)
     }
