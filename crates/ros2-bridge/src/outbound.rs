@@ -108,7 +108,9 @@ impl<'a> Outbound<'a> {
             };
             match self.write(&batch, &mut ledger).await {
                 Ok(()) => most = BATCH.min(most * 2),
-                Err(cause) if !self.route.is_urgent && is_passing(&cause) => {
+                Err(cause)
+                    if !self.route.is_urgent && is_passing(&cause) && self.may_fit(&batch[0]).await =>
+                {
                     self.outbox.borrow().drops.note_delay(&self.route.topic, cause);
                     // There may be room for fewer.
                     most = batch.len().div_ceil(2);
@@ -142,6 +144,13 @@ impl<'a> Outbound<'a> {
             records.push(NewRecord::new(kind, latches::key(topic, change.place), payload));
         }
         ledger.enter(batch, self.client.write_batch_made_at(records, batch[0].arrived)).await
+    }
+
+    /// A message that is too large for the disk's budget is refused like one that lacks room for now.
+    async fn may_fit(&self, message: &Waiting) -> bool {
+        let Ok(status) = self.client.status().await else { return true };
+        let kind = status.types.iter().find(|kind| kind.name == self.route.kind);
+        kind.is_none_or(|kind| message.change.payload.len() as u64 <= kind.max_bytes)
     }
 
     /// Waits until no message is left.

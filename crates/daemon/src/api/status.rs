@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rille_claims::{Pending, Request};
 use rille_client::proto::{self, peer};
-use rille_core::{Counters, Link, Node, PeerStatus, Status, TypeBytes, Waiting};
-use rille_types::{MAX_RECORD_BYTES, NodeId, Team, TypeId, Urgency};
+use rille_core::{Counters, Link, Node, PeerStatus, Status, Waiting};
+use rille_types::{MAX_RECORD_BYTES, NodeId, Policy, Team, TypeId, Urgency};
 
 use super::replies::{node_name, policy, type_name};
 use crate::directory::Identity;
@@ -16,7 +16,7 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
         team: team.name.clone(),
         node: identity.name().to_owned(),
         boot: status.boot.to_u64(),
-        types: team.type_ids().map(|kind| record_type(team, kind, status.type_bytes[kind.index()])).collect(),
+        types: team.type_ids().map(|kind| record_type(team, kind, &status)).collect(),
         rate_bps: team.radio.rate_bps,
         peers: status.peers.iter().map(|each| peer(team, each)).collect(),
         catching_up: status.catching_up.iter().map(|kind| type_name(team, *kind)).collect(),
@@ -54,8 +54,9 @@ fn micros(duration: Duration) -> u64 {
     duration.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
-fn record_type(team: &Team, kind: TypeId, bytes: TypeBytes) -> proto::RecordType {
-    let def = &team.types[kind.index()];
+fn record_type(team: &Team, kind: TypeId, status: &Status) -> proto::RecordType {
+    let (def, bytes) = (&team.types[kind.index()], status.type_bytes[kind.index()]);
+    let largest = if def.policy == Policy::None { MAX_RECORD_BYTES as u64 } else { status.largest_record };
     let urgency = match def.urgency {
         Urgency::TimeSensitive => proto::Urgency::TimeSensitive,
         Urgency::MissionCritical => proto::Urgency::MissionCritical,
@@ -67,7 +68,7 @@ fn record_type(team: &Team, kind: TypeId, bytes: TypeBytes) -> proto::RecordType
         urgency: urgency.into(),
         priority: def.priority,
         expiry_us: def.limits.map(|limits| micros(limits.expiry)),
-        max_bytes: def.limits.map_or(MAX_RECORD_BYTES, |limits| limits.max_bytes) as u64,
+        max_bytes: def.limits.map_or(largest, |limits| limits.max_bytes as u64),
         max_rate: def.limits.map(|limits| limits.max_rate),
         written_bytes: bytes.written,
         sent_bytes: bytes.sent,
