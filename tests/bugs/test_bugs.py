@@ -29,6 +29,7 @@ VARIANTS = [
     "bridge-rejoin-repeats-to-healthy-subscriber --latched",
     "bridge-restart-beside-other-subscriber-loses --echo",
     "bridge-restart-revives-deleted-value --move",
+    "bridge-retyped-latch-never-sent --new-team",
     "bridge-keeps-superseded-beside-viewer --left",
     "bridge-stale-after-own-pause --long",
     "bridge-waits-for-subscriber-of-other-type --best-effort",

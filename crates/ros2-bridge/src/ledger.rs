@@ -3,13 +3,20 @@
 //! When the node or the bridge stops during a write, the node's own stream says whether the batch is there.
 //! Transient-local publishers offer their history to the next run of the bridge, so their positions are kept in a file.
 
+use std::time::Duration;
+
 use rille_client::{Client, Error, Event, Receipt, Start, Token};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
+use crate::latches;
 use crate::outbox::Waiting;
 use crate::positions::{Position, Positions};
 use crate::routes::{Qos, Route};
 use crate::state::{State, StateFile};
+
+/// A node that takes longer to show a trace of the topic is believed to have one.
+const SEARCH: Duration = Duration::from_secs(3);
 
 pub struct Ledger<'a> {
     client: Client,
@@ -37,11 +44,40 @@ struct Attempt {
 impl<'a> Ledger<'a> {
     pub async fn open(client: &Client, route: &'a Route, me: &'a str, state: &State) -> Self {
         let has_history = route.qos == Qos::TransientLocal && !route.is_urgent;
-        let file = has_history.then(|| state.file(&route.topic, "saved"));
+        let file = has_history.then(|| {
+            state.file(&route.topic, &format!("{:08x}.saved", crc32fast::hash(route.kind.as_bytes())))
+        });
         let entries = file.as_ref().map(StateFile::load).unwrap_or_default();
         let mut ledger = Self { client: client.clone(), route, me, file, entries };
         ledger.settle().await;
+        if ledger.entries.saved.iter().next().is_some()
+            && matches!(timeout(SEARCH, ledger.is_foreign()).await, Ok(Ok(true)))
+        {
+            ledger.entries = Entries::default();
+            ledger.store().await;
+        }
         ledger
+    }
+
+    /// Whether the node has never had a message of the topic, as in a team that was made anew.
+    async fn is_foreign(&self) -> Result<bool, Error> {
+        let status = self.client.status().await?;
+        if status.catching_up.contains(&self.route.kind) || self.route.has_backlog() && !status.voting {
+            return Ok(false);
+        }
+        let is_topic = |key: &str| latches::place(&self.route.topic, key).is_some();
+        let mut events = self.client.replay([&self.route.kind], Start::beginning()).await?;
+        while let Some(event) = events.next().await? {
+            match event {
+                Event::Record(record) if record.id.origin == self.me && is_topic(&record.key) => {
+                    return Ok(false);
+                }
+                Event::Deletion(deletion) if is_topic(&deletion.key) => return Ok(false),
+                Event::Gap(place) if place.origin == self.me => return Ok(false),
+                _ => {}
+            }
+        }
+        Ok(true)
     }
 
     pub fn saved(&self) -> &Positions {
