@@ -9,6 +9,7 @@ mod graph;
 mod inbound;
 mod interrupts;
 mod latches;
+mod lease_clock;
 mod leases;
 mod ledger;
 mod opaque;
