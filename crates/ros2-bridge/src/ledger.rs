@@ -115,6 +115,8 @@ impl<'a> Ledger<'a> {
     /// Finds out whether the open attempt was saved. If the node cannot say, a repeat is better than a loss.
     async fn settle(&mut self) -> bool {
         let Some(attempt) = &self.entries.open else { return false };
+        // A replay has only what is saved, and an empty batch waits for that. If it fails, the node has stopped saving.
+        let _ = self.client.write_batch([]).await;
         let is_saved = self.is_saved(attempt).await.unwrap_or(false);
         self.close(is_saved).await;
         is_saved

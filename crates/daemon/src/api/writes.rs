@@ -132,7 +132,9 @@ impl Writer {
             self.shared.with_same_boot(boot, |boot, now| boot.node.find_bases(now, &mut batch))?;
         }
         let mut batch = packing::compress(batch).await?;
-        let room = take(&self.room, self.bulk_bytes(batch.records()).min(UNSAVED_BYTES)).await;
+        // An empty batch waits for all that are being saved.
+        let bytes = if count == 0 { UNSAVED_BYTES } else { self.bulk_bytes(batch.records()) };
+        let room = take(&self.room, bytes.min(UNSAVED_BYTES)).await;
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
             self.order.admit(&keys, sent_us, called_us)?;
