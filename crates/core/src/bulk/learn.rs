@@ -179,6 +179,7 @@ impl Bulk {
             if !cx.store.is_covered(no) {
                 self.teller.missed(no, node, 0);
             }
+            self.hearsay.retell(cx.store, no, node);
         }
     }
 

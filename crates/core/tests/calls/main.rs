@@ -12,6 +12,7 @@ mod deltas;
 mod disks;
 mod epochs;
 mod gaps;
+mod hearsay;
 mod left_out;
 mod level;
 mod links;

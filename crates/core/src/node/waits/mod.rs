@@ -296,16 +296,19 @@ impl Node {
         }
     }
 
-    /// Asks the nodes whose acknowledgements are in doubt, and the named neighbours that have given none.
+    /// Asks the nodes whose acknowledgements are in doubt, and for those of named nodes that have given none.
     pub(super) fn ask_named(&mut self, now: Time) {
         self.take_probe_answers(now);
         self.send_probes(now);
-        for (call, &node) in
-            self.waits.named.iter().filter(|(_, node)| self.links.neighbours.contains(**node))
-        {
+        for (call, &node) in &self.waits.named {
             let Some(&(no, end)) = self.waits.places.get(call) else { continue };
-            if self.store[no].acked[node.index()] < end {
+            let run = &self.store[no];
+            if run.acked[node.index()] >= end {
+                continue;
+            } else if self.links.neighbours.contains(node) {
                 self.bulk.seek_word(now, no, node);
+            } else if !self.store.is_current(no) || end <= run.sent {
+                self.bulk.seek_hearsay(no, node);
             }
         }
     }

@@ -1,0 +1,107 @@
+//! Acknowledgements come back promptly over relays and carriers.
+
+use rille_core::{CallId, Notice};
+use rille_types::{NodeId, TypeDef, TypeId};
+
+use crate::team::*;
+
+/// A team in which each node has written a record of each of five `all` types.
+fn busy_team(size: usize, broadcast: bool) -> (Script, Vec<TypeId>) {
+    let mut team = Script::new(size, None);
+    (team.team.radio.rate_bps, team.team.radio.broadcast) = (1_000_000, broadcast);
+    let all = team.team.types[ALL.index()].clone();
+    team.team.types = (0..5).map(|kind| TypeDef { name: format!("t{kind}"), ..all.clone() }).collect();
+    team.disks.iter_mut().zip(0..).for_each(|(disk, node)| {
+        *disk = rille_log::SimDisk::new(node.into());
+        rille_core::Node::format(&team.team, NodeId(node), std::sync::Arc::new(disk.clone())).unwrap();
+    });
+    (0..size).for_each(|node| team.restart(node));
+    let kinds: Vec<_> = (0..5).map(TypeId).collect();
+    (0..size).for_each(|node| kinds.iter().for_each(|kind| _ = team.write(node, *kind, "", b"x")));
+    team.run(10);
+    (team, kinds)
+}
+
+/// Node 0 writes a record of each type, and waits for the last node to have it.
+fn write_and_wait(team: &mut Script, kinds: &[TypeId]) -> Vec<CallId> {
+    let last = NodeId(team.nodes.len() as u8 - 1);
+    let wait = |kind: &TypeId| {
+        let receipt = team.write(0, *kind, "", b"y");
+        team.nodes[0].wait_received(team.now, receipt, last).unwrap()
+    };
+    kinds.iter().map(wait).collect()
+}
+
+fn open(team: &Script, calls: &[CallId]) -> usize {
+    calls.iter().filter(|call| !team.notices[0].contains(&Notice::Replicated(**call))).count()
+}
+
+fn meet(team: &mut Script, nodes: &[usize], seconds: u64) {
+    team.group(&[]);
+    team.run(40);
+    team.group(nodes);
+    team.run(seconds);
+}
+
+#[test]
+fn a_mule_brings_all_acknowledgements_back_in_one_short_contact() {
+    for (broadcast, sleeps) in [(true, false), (true, true), (false, false)] {
+        let (mut team, kinds) = busy_team(8, broadcast);
+        meet(&mut team, &[0, 1], 10);
+        let calls = write_and_wait(&mut team, &kinds);
+        team.run(5);
+        meet(&mut team, &[1, 2, 3, 4, 5, 6, 7], 20);
+        meet(&mut team, &[], 0);
+        if sleeps {
+            team.restart(1);
+        }
+        meet(&mut team, &[0, 1], 10);
+        assert_eq!(open(&team, &calls), 0, "broadcast: {broadcast}, sleeps: {sleeps}");
+    }
+}
+
+#[test]
+fn acknowledgements_come_back_over_two_mules() {
+    let (mut team, kinds) = busy_team(8, true);
+    meet(&mut team, &[0, 1], 5);
+    let calls = write_and_wait(&mut team, &kinds);
+    team.run(5);
+    for nodes in [&[1, 2][..], &[2, 3, 4, 5, 6, 7], &[1, 2], &[0, 1]] {
+        meet(&mut team, nodes, 15);
+    }
+    assert_eq!(open(&team, &calls), 0);
+}
+
+#[test]
+fn a_wait_asks_for_an_acknowledgement_that_was_told_in_vain() {
+    let (mut team, kinds) = busy_team(8, true);
+    meet(&mut team, &[0, 1], 5);
+    let receipts: Vec<_> = kinds.iter().map(|kind| team.write(0, *kind, "", b"y")).collect();
+    team.run(5);
+    meet(&mut team, &[1, 2, 3, 4, 5, 6, 7], 20);
+    meet(&mut team, &[0, 1], 0);
+    // Node 0 gets just enough frames to stay a neighbour.
+    for _ in 0..20 {
+        team.cut = Vec::new();
+        (0..300).for_each(|_| team.step());
+        team.cut = vec![(1, 0)];
+        (0..800).for_each(|_| team.step());
+    }
+    team.cut = Vec::new();
+    let wait = |receipt| team.nodes[0].wait_received(team.now, receipt, NodeId(7)).unwrap();
+    let calls: Vec<_> = receipts.into_iter().map(wait).collect();
+    team.run(6);
+    assert_eq!(open(&team, &calls), 0);
+}
+
+#[test]
+fn acknowledgements_come_back_along_a_chain_in_which_every_node_writes() {
+    let (mut team, kinds) = busy_team(6, true);
+    let pairs = (0..6).flat_map(|a| (0..6).map(move |b| (a, b)));
+    team.cut = pairs.filter(|&(a, b): &(usize, usize)| a.abs_diff(b) > 1).collect();
+    team.run(15);
+    (1..6).for_each(|node| kinds.iter().for_each(|kind| _ = team.write(node, *kind, "", b"y")));
+    let calls = write_and_wait(&mut team, &kinds);
+    team.run(20);
+    assert_eq!(open(&team, &calls), 0);
+}
