@@ -110,9 +110,9 @@ impl Bulk {
                 self.teller.hasten(cx.now, NodeSet::of(from));
             }
             ValueItem::Answer { node, answer } if node == me => cx.store.take_answer(from, answer),
-            ValueItem::Digest { kind, origin, digest, asked } => {
+            ValueItem::Digest { kind, origin, digest, asked, insists } => {
                 if let Some(stream) = stream(kind, origin) {
-                    self.take_digest(cx, from, stream, digest, asked.contains(me));
+                    self.take_digest(cx, from, stream, digest, (asked.contains(me), insists));
                 }
             }
             ValueItem::Bucket { node, kind, origin, digest, bucket, ref contents } if node == me => {

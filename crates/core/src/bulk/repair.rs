@@ -5,14 +5,19 @@
 //! same bytes of a stream compare digests of its values. If those differ, they [search](super::bisect) for the keys, and
 //! whichever has the higher version appends a copy to a proxy run.
 //!
+//! Writes or deletions that never pause keep two nodes from ever having the same bytes. So now and then a node that may lack a
+//! successor *insists* on a search with one neighbour that is keeping up with it.
+//!
 //! Invariant: a copy has the version and payload of its original, so it changes no winner, however often it is made.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::bisect::Bisection;
+use super::holes::PATIENCE;
 use super::{Bulk, Context};
 use crate::store::digest::key_hash;
 use crate::store::{Current, Store};
@@ -24,6 +29,8 @@ const STREAM_GAP: Duration = Duration::from_secs(10);
 const DIGESTS_AT_ONCE: usize = 4;
 /// A search is given up after this many idle beacons without a word. The next digest starts it again.
 const PATIENCE_BEACONS: u32 = 4;
+/// A node insists once in this many idle beacons at most.
+const INSIST_BEACONS: u32 = 8;
 /// The most steps that wait for a frame. The keys behind any others are found by the next search.
 const MOST_STEPS: usize = 64;
 /// The most that one tick copies, so that poses do not wait for it.
@@ -40,6 +47,18 @@ pub struct Repair {
     outbox: VecDeque<(NodeSet, ValueItem)>,
     /// One at a time, or every holder of a value would send its own copy.
     search: Option<Search>,
+    /// The search on which this node is to insist next, and when.
+    plan: Option<Plan>,
+    insist_at: Time,
+    /// The last digest on which it has insisted.
+    insisted: Option<(NodeId, Stream, u32)>,
+}
+
+struct Plan {
+    stream: Stream,
+    peer: NodeId,
+    /// How much of each run both must have by then.
+    places: Vec<(RunNo, u64)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,6 +76,8 @@ struct Search {
     digest: u32,
     bisection: Bisection,
     until: Time,
+    /// If it was insisted on, how much the peer had of each run when it began.
+    passed: Option<BTreeMap<RunNo, u64>>,
 }
 
 impl Repair {
@@ -97,7 +118,10 @@ impl Bulk {
             return self.teller.hasten(cx.now, cx.links.neighbours);
         }
         self.repair.round_at = cx.now + self.tempo.idle_beacon * 2;
-        let mut due = Vec::new();
+        let (mut due, mut starved) = (Vec::new(), Vec::new());
+        let has_stayed = |node: &NodeId| cx.links.session(*node).since + STREAM_GAP <= cx.now;
+        let stayed: NodeSet =
+            (cx.links.neighbours & cx.store.teammates()).iter().filter(has_stayed).collect();
         for kind in cx.store.schema.ids().filter(|kind| cx.store.schema.is_bulk_latest(*kind)) {
             // Of two nodes that have the same bytes and other values, at least one has skipped some.
             let skipped = cx.store.runs_of(kind).filter(|(no, _)| !cx.store.voids(*no).is_empty());
@@ -108,13 +132,53 @@ impl Bulk {
                     false => NodeSet::EMPTY,
                 };
                 due.extend((!asked.is_empty()).then_some((tell_at, kind, origin, digest, asked)));
+                if self.repair.insist_at <= cx.now && may_lack_successor(cx.store, (kind, origin)) {
+                    starved.extend(
+                        ((stayed & cx.links.sharing(kind)) - agreed)
+                            .iter()
+                            .map(|peer| ((kind, origin), peer)),
+                    );
+                }
             }
+        }
+        if self.repair.insist_at <= cx.now {
+            self.insist(cx, &starved);
         }
         due.sort_unstable();
         for (_, kind, origin, digest, asked) in due.into_iter().take(DIGESTS_AT_ONCE) {
             self.repair.compared(cx.store, (kind, origin)).tell_at = cx.now + STREAM_GAP;
-            self.repair.outbox.push_back((asked, ValueItem::Digest { kind, origin, digest, asked }));
+            self.repair
+                .outbox
+                .push_back((asked, ValueItem::Digest { kind, origin, digest, asked, insists: false }));
         }
+    }
+
+    /// Insists on the planned search if its digests have not agreed meanwhile, and plans the next of `starved`.
+    fn insist(&mut self, cx: &Context, starved: &[(Stream, NodeId)]) {
+        self.repair.insist_at = cx.now + self.tempo.idle_beacon * INSIST_BEACONS;
+        let last = self.repair.plan.take();
+        if let Some(&Plan { stream: stream @ (kind, origin), peer, ref places }) = last.as_ref()
+            && starved.contains(&(stream, peer))
+            && places.iter().all(|&(no, end)| self.prefix_of(peer, no).min(cx.store[no].durable()) >= end)
+            && cx.store.hold_stage().is_none()
+        {
+            let (digest, asked) = (cx.store.digests.of(kind, origin), NodeSet::of(peer));
+            self.repair.insisted = Some((peer, stream, digest));
+            self.repair
+                .outbox
+                .push_back((asked, ValueItem::Digest { kind, origin, digest, asked, insists: true }));
+        }
+        let last = last.map(|last| (last.stream, last.peer));
+        self.repair.plan =
+            starved.iter().find(|next| Some(**next) > last).or(starved.first()).map(|&(stream, peer)| {
+                let furthest =
+                    |(no, end): (RunNo, u64)| (no, end.max(self.prefix_of(peer, no).min(cx.store[no].end)));
+                Plan { stream, peer, places: places(cx.store, stream).map(furthest).collect() }
+            });
+    }
+
+    fn prefix_of(&self, node: NodeId, no: RunNo) -> u64 {
+        self.views.get(no as usize).map_or(0, |view| view.nodes[node.index()].prefix)
     }
 
     /// The teammates in range that have all of a stream that this node has, provided that no more of it is coming in.
@@ -125,15 +189,10 @@ impl Bulk {
         if cx.store.hold_stage().is_some() || !cx.store.stream(kind, origin).all(is_at_rest) {
             return NodeSet::EMPTY;
         }
-        let tombstones = cx.store.digests.tombstones().filter(|(no, _)| cx.store[*no].name.kind == kind);
-        let places = cx.store.stream(kind, origin).map(|no| (no, cx.store[no].durable())).chain(tombstones);
-        places.fold(cx.links.sharing(kind) & cx.store.teammates(), |nodes, (no, end)| {
-            let view = self.views.get(no as usize);
-            nodes
-                .iter()
-                .filter(|node| view.is_some_and(|view| view.nodes[node.index()].prefix >= end))
-                .collect()
-        })
+        places(cx.store, (kind, origin))
+            .fold(cx.links.sharing(kind) & cx.store.teammates(), |nodes, (no, end)| {
+                nodes.iter().filter(|node| self.prefix_of(*node, no) >= end).collect()
+            })
     }
 
     pub(super) fn take_digest(
@@ -142,19 +201,19 @@ impl Bulk {
         from: NodeId,
         stream: Stream,
         digest: u32,
-        asks: bool,
+        (asks, insists): (bool, bool),
     ) {
         let (kind, origin) = stream;
         let compared = self.repair.compared(cx.store, stream);
         if compared.digest == digest {
             compared.agreed.insert(from);
-            let reply = ValueItem::Digest { kind, origin, digest, asked: NodeSet::EMPTY };
+            let reply = ValueItem::Digest { kind, origin, digest, asked: NodeSet::EMPTY, insists: false };
             match self.repair.outbox.iter_mut().find(|(_, item)| *item == reply) {
                 _ if !asks => {}
                 Some((untold, _)) => untold.insert(from),
                 None => self.repair.outbox.push_back((NodeSet::of(from), reply)),
             }
-        } else if asks && self.begin_search(cx, from, stream, digest) {
+        } else if asks && self.begin_search(cx, from, (stream, digest), insists) {
             self.reply(cx, |bisection| vec![bisection.root()]);
         }
     }
@@ -170,21 +229,34 @@ impl Bulk {
         let is_known =
             |search: &Search| (search.peer, search.stream, search.digest) == (from, stream, digest);
         // The digest was this node's. If that has changed since, the difference may have been only that.
+        let insists = self.repair.insisted == Some((from, stream, digest));
         if self.repair.search.as_ref().is_some_and(is_known)
-            || cx.store.digests.of(stream.0, stream.1) == digest
-                && self.begin_search(cx, from, stream, digest)
+            || (insists || cx.store.digests.of(stream.0, stream.1) == digest)
+                && self.begin_search(cx, from, (stream, digest), insists)
         {
             self.reply(cx, |bisection| bisection.compare(bucket, contents));
         }
     }
 
-    fn begin_search(&mut self, cx: &Context, peer: NodeId, stream: Stream, digest: u32) -> bool {
-        let may_begin = self.repair.search.is_none() && self.comparable(cx, stream).contains(peer);
+    fn begin_search(
+        &mut self,
+        cx: &Context,
+        peer: NodeId,
+        (stream, digest): (Stream, u32),
+        insists: bool,
+    ) -> bool {
+        let is_fit = match insists {
+            true => cx.store.hold_stage().is_none() && cx.store.teammates().contains(peer),
+            false => self.comparable(cx, stream).contains(peer),
+        };
+        let may_begin = self.repair.search.is_none() && is_fit;
         if may_begin {
             let values = cx.store.values_of(stream.0, stream.1);
             let bisection = Bisection::new(values.map(|(key, value)| (key_hash(key), key, value.version)));
             self.repair.compared(cx.store, stream).tell_at = Time::ZERO;
-            self.repair.search = Some(Search { peer, stream, digest, bisection, until: cx.now });
+            let acked = |no| (no, cx.store[no].acked[peer.index()]);
+            let passed = insists.then(|| cx.store.stream(stream.0, stream.1).map(acked).collect());
+            self.repair.search = Some(Search { peer, stream, digest, bisection, until: cx.now, passed });
         }
         may_begin
     }
@@ -213,14 +285,25 @@ impl Bulk {
     }
 
     fn write_copies(&mut self, cx: &mut Context) {
-        let Some(Search { stream: (kind, origin), bisection, until, .. }) = &mut self.repair.search else {
+        let Some(Search { stream: (kind, origin), bisection, until, passed, .. }) = &mut self.repair.search
+        else {
             return;
         };
+        // Amid writes, the peer also lacks what is on its way to it, and what it has deleted by a tombstone on its way here.
+        if passed.is_some() && cx.now < *until + PATIENCE {
+            return;
+        }
+        let is_skipped =
+            |value: &Current| passed.as_ref().is_none_or(|passed| passed.get(&value.run) >= Some(&value.end));
         let (mut bytes, mut values) = (0, Vec::new());
         while bytes < COPY_BYTES
             && let Some((key, version)) = bisection.take_lacked()
         {
-            let value = cx.store.current(*kind, key, *origin).filter(|value| value.version == version);
+            let value = cx
+                .store
+                .current(*kind, key, *origin)
+                .filter(|value| value.version == version)
+                .filter(is_skipped);
             bytes += value.map_or(0, |value| value.end - value.start);
             values.extend(value);
         }
@@ -231,4 +314,17 @@ impl Bulk {
             self.send_copy(cx, value);
         }
     }
+}
+
+/// How far a node must be in each run to have all that bears on this node's digest of a stream.
+fn places(store: &Store, (kind, origin): Stream) -> impl Iterator<Item = (RunNo, u64)> {
+    let tombstones = store.digests.tombstones().filter(move |(no, _)| store[*no].name.kind == kind);
+    store.stream(kind, origin).map(|no| (no, store[no].durable())).chain(tombstones)
+}
+
+/// Whether this node may have skipped a value of a stream for a successor that it does not have.
+fn may_lack_successor(store: &Store, (kind, origin): Stream) -> bool {
+    store
+        .stream(kind, origin)
+        .any(|no| store.successors_end(no) > store[no].durable() || store.given_up(no).has_losses())
 }

@@ -35,7 +35,8 @@ pub enum ValueItem {
     /// Follows the sender's standing in its frame.
     Answer { node: NodeId, answer: Answer },
     /// The digest of a stream's values. The `asked` have all of the stream that the sender has, and are to compare it.
-    Digest { kind: TypeId, origin: NodeId, digest: u32, asked: NodeSet },
+    /// `insists`: they are to search whatever is still on its way.
+    Digest { kind: TypeId, origin: NodeId, digest: u32, asked: NodeSet, insists: bool },
     /// One step of the search for the keys that differ, after a `digest` that did.
     Bucket { node: NodeId, kind: TypeId, origin: NodeId, digest: u32, bucket: u64, contents: Contents },
     /// Asks `node` what it has in a bucket of all a type's values.
@@ -73,10 +74,11 @@ impl ValueItem {
                 out.put_varint(*top);
                 out.put_varint(*clock);
             }
-            Self::Digest { kind, origin, digest, asked } => {
+            Self::Digest { kind, origin, digest, asked, insists } => {
                 out.extend([tagged(DIGEST), kind.0, origin.0]);
                 out.extend(digest.to_le_bytes());
                 out.put_varint(asked.0.into());
+                out.push(u8::from(*insists));
             }
             Self::Bucket { node, kind, origin, digest, bucket, contents } => {
                 let form = match contents {
@@ -129,6 +131,7 @@ impl ValueItem {
                 origin: take_node(input)?,
                 digest: input.u32()?,
                 asked: take_nodes(input)?,
+                insists: input.byte()? != 0,
             },
             SUMS..=LAST_LIST => Self::Bucket {
                 node: take_node(input)?,
@@ -194,7 +197,6 @@ mod tests {
         let mut items = vec![
             ValueItem::Question(None),
             ValueItem::Question(Some(BootId::from_u64(77))),
-            ValueItem::Digest { kind, origin, digest, asked: NodeSet(5) },
             bucket(Contents::Sums([1, 2, 3, 4, 5, 6, 7, u32::MAX])),
             ValueItem::AskBucket { node, kind, bucket: 1 },
             ValueItem::Listing { node, kind, bucket: 8, contents: Contents::Sums([9; FAN_OUT]) },
@@ -210,6 +212,7 @@ mod tests {
             let answer = Answer { top: 1 << 55, clock: 1 << 52, knows_boot: flag, is_behind: !flag };
             let keys = vec![(u64::MAX, 1 << 55); LIST_KEYS * usize::from(flag)];
             items.push(ValueItem::Standing { standing, asks: flag });
+            items.push(ValueItem::Digest { kind, origin, digest, asked: NodeSet(5), insists: flag });
             items.push(ValueItem::Answer { node, answer });
             items.push(bucket(Contents::List { keys, is_last: flag }));
         }

@@ -63,6 +63,43 @@ fn a_node_gets_the_value_that_it_has_skipped_while_its_successor_is_away() {
     assert_eq!(team.get(3, LATEST, "key").unwrap(), b"first");
 }
 
+/// Has `node` write a new key ten times a second, and delete it if `deletes`.
+fn churn(team: &mut Script, node: usize, deletes: bool, seconds: u64) {
+    for turn in 0..seconds * 10 {
+        let key = format!("scratch-{turn}");
+        team.call_write(node, LATEST, &[(&key, b"x")]).unwrap();
+        (0..25).for_each(|_| team.step());
+        if deletes {
+            team.nodes[node].delete(team.now, team.wall_ms, LATEST, &key, 0).unwrap();
+        }
+        (0..25).for_each(|_| team.step());
+    }
+}
+
+#[test]
+fn a_node_gets_the_value_that_it_has_skipped_while_other_keys_are_being_deleted() {
+    for deleter in [2, 3] {
+        let mut team = skipped_for_a_successor(false);
+        churn(&mut team, deleter, true, 1);
+        team.group(&[2, 3]);
+        churn(&mut team, deleter, true, 40);
+        assert_eq!(team.get(3, LATEST, "key").unwrap(), b"first");
+    }
+}
+
+#[test]
+fn a_node_gets_the_value_whose_successor_is_lost_while_its_origin_goes_on_writing() {
+    let mut team = skipped_for_a_successor(false);
+    team.replace_disk(1, SimDisk::new(8));
+    team.replace_disk(0, SimDisk::new(9));
+    team.group(&[0, 2]);
+    team.run(20);
+    churn(&mut team, 0, false, 1);
+    team.group(&[0, 1, 2, 3]);
+    churn(&mut team, 0, false, 60);
+    assert_eq!(team.get(3, LATEST, "key").unwrap(), b"first");
+}
+
 #[test]
 fn a_sleep_does_not_put_a_node_in_step_that_has_skipped_a_value() {
     for is_emptied in [false, true] {
