@@ -4,7 +4,7 @@
 
 | entry | its absence was taken for | what happened | now |
 | --- | --- | --- | --- |
-| `j` | no subscriptions | The upgrade's restart pruned under a subscriber that had kept up. | An upgrade waits for subscribers as any restart does that had some. |
+| `j` | no subscriptions | The upgrade's restart pruned under a subscriber that had kept up. | A node that has run waits for subscribers as after any restart that had some. |
 | `o` | no `to`, for a type that the file lacked at the upgrade | If it came back without its `to`, `wait_received` said True for a former carrier. | The upgrade notes such a type's recipients as unknown, and its return voids its acknowledgements. |
 | `f` | no fault so far | After two faults under 0.4.0, a write made after the upgrade lost to the lost past. | If the team has had a fault, writes from the upgrade on are [fresh](bug-known-1-older-value-wins.md). |
 

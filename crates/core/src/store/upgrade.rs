@@ -27,8 +27,8 @@ impl Store {
         if stored_format == 2 {
             self.upgrade_from_format_2();
         }
-        if stored_format < 3 {
-            // The last boot did not note whether it had subscriptions.
+        if stored_format < 3 && self.run_count() > 0 {
+            // There has been a boot, and it did not note whether it had subscriptions.
             self.log.put(&[table::SUBSCRIBED], &[]);
         }
     }

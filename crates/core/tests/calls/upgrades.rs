@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rille_core::{Keys, Start};
+use rille_core::{Keys, Node, Start};
 use rille_log::{Log, SimDisk};
 use rille_types::{NodeId, NodeSet};
 
@@ -78,4 +78,16 @@ fn a_write_after_the_upgrade_beats_a_past_that_was_lost_before_it() {
     for node in 0..3 {
         assert_eq!(team.read(node, LATEST, Keys::One("key".into())).records[0].payload, "new");
     }
+}
+
+#[test]
+fn a_log_that_has_never_run_waits_for_no_subscriber() {
+    let mut team = Script::new(2, BUDGET);
+    team.disks[0] = SimDisk::new(9);
+    Node::format(&team.team, NodeId(0), Arc::new(team.disks[0].clone())).unwrap();
+    restart_from_format(&mut team, 0, 2);
+    team.write(1, ALL, "", b"history");
+    team.run(2);
+    team.prune(0);
+    assert_eq!(team.history(0, ALL), [None]);
 }
