@@ -1,6 +1,6 @@
 # Damage to the last commits passed for a torn write
 
-Narrowed. What is left takes a power cut and damage to the last half minute of the log, before the next start.
+Narrowed. What is left takes a power cut and zeros over the last half minute of the log, before the next start.
 
 ## Who found it
 
@@ -21,7 +21,12 @@ The proof is also written to a file of its own, `synced`, and opening makes it d
 A power cut can take both proofs, since neither is synced. For that case opening tries whether one flipped bit explains the last commit's
 only broken frame, and then puts it right. That is also right if the commit was in fact torn, as it is then whole.
 
-Calling every torn commit damage was not built: each power cut would have a lone rover refuse its reads.
+Later, opening also came to ask whether a tear could have left what it finds (`format/tear.rs`). A tear leaves whole sectors as they were, which is
+zero. So garbage, erased flash and zeros within a sector count as damage with no proof at all. A disk that does tear within a sector, or a file
+system that shows stale blocks after a power cut, then gives a false alarm, which loses nothing.
+
+Calling every torn commit damage was not built: each power cut would have a lone rover refuse its reads. Nor would an end mark in each commit help.
+Zeros from a block's start on nearly always cut through a commit, and that is just what a tear looks like.
 
 ## What is left
 
@@ -35,6 +40,6 @@ One file of one block. Each commit opens it twice, reads 32 bytes and writes 16.
 
 ## Tests
 
-`damage_that_takes_the_last_commits_with_their_proof_is_noticed` and
+`damage_that_takes_the_last_commits_with_their_proof_is_noticed`, `damage_that_no_tear_could_leave_is_noticed_although_a_power_cut_has_taken_the_proofs` and
 `a_flipped_bit_in_the_last_commit_costs_nothing_if_a_power_cut_has_taken_its_proofs` in `crates/log/tests/log/damage.rs`.
-`tests/bugs/open/known-3-damage-after-power-cut.py` shows what is left.
+`tests/bugs/open/known-3-damage-after-power-cut.py` shows what is left. It zeroed from the middle of a frame, which is now mostly noticed, and now zeroes whole commits.

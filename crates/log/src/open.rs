@@ -312,14 +312,14 @@ fn mend_last_commit(disk: &dyn Disk, name: SegmentName, bytes: &mut [u8]) -> io:
     file.write_at(position as u64, &bytes[position..=position]).and_then(|()| file.sync())
 }
 
-/// Blocks that cannot be read may have held synced commits, so they are never taken for a torn write. The next commit
-/// goes behind them.
+/// Blocks that cannot be read may have held synced commits, and so may bytes that no tear explains. Neither is taken for a
+/// torn write, and the next commit goes behind them.
 fn scan_tail<'a>(salt: Salt, bytes: &'a [u8], synced: u32, bad_blocks: &BadBlocks) -> Scan<'a> {
     let scan = Scan::synced_until(salt, bytes, synced);
+    let written = scan.end + scan.torn_bytes;
     match u32::try_from(bad_blocks.end()) {
-        Ok(end) if end > scan.end && !scan.ends_in_proof => {
-            Scan::synced_until(salt, bytes, end.max(scan.end + scan.torn_bytes))
-        }
+        Ok(end) if end > scan.end && !scan.ends_in_proof => Scan::synced_until(salt, bytes, end.max(written)),
+        _ if format::is_ruined(salt, bytes, scan.end) => Scan::synced_until(salt, bytes, written),
         _ => scan,
     }
 }

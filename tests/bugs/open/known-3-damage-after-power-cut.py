@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""A value is rewritten and replicated. A power cut takes the two unsynced proofs of that commit, the commit is then
-ruined, and the node starts alone.
+"""A value is rewritten and replicated. A power cut takes the two unsynced proofs of that commit, all of the commit is
+then zeroed, and the node starts alone.
 
 Expected (D1, B4): the node notices the damage, so a read gives the saved value or says "catching up".
 
---control ruins the commit without the power cut.
+--control zeroes the commit without the power cut.
 """
 
 import os
@@ -23,10 +23,9 @@ rover.kill()
 lander.kill()
 
 segment = max(log.glob("*.log"))
-content = segment.read_bytes()
-start = content.index(b"new value")
+start = int.from_bytes(older_proof[8:12], "little")
 with segment.open("r+b") as file:
-    os.pwrite(file.fileno(), bytes(len(content) - start), start)
+    os.pwrite(file.fileno(), bytes(segment.stat().st_size - start), start)
 if "--control" not in sys.argv:
     with (log / "synced").open("r+b") as file:
         file.write(older_proof)

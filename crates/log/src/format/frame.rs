@@ -6,7 +6,7 @@ use super::Span;
 
 /// The size at which a frame is cut. It is what a small read costs, and what a flipped bit takes with it.
 pub const FRAME_BYTES: usize = 4096;
-const HEADER_BYTES: usize = 16;
+pub const HEADER_BYTES: usize = 16;
 const ENDS_COMMIT: u32 = 1 << 31;
 
 /// A file's secret. A frame is valid only under its salt and at its position, so neither a copy of the log
@@ -36,6 +36,26 @@ impl Salt {
     }
 }
 
+/// A header that fits its place. The rest of its frame may be missing or wrong.
+pub struct Header {
+    checksum: u32,
+    commit_start: u32,
+    /// That of the whole frame.
+    pub size: usize,
+    pub ends_commit: bool,
+}
+
+impl Header {
+    pub fn parse(salt: Salt, position: u32, bytes: &[u8]) -> Option<Self> {
+        let (words, _) = bytes.first_chunk::<HEADER_BYTES>()?.as_chunks();
+        let [mark, checksum, commit_start, length] = [0, 1, 2, 3].map(|word| u32::from_le_bytes(words[word]));
+        let (size, ends_commit) =
+            (HEADER_BYTES + (length & !ENDS_COMMIT) as usize, length & ENDS_COMMIT != 0);
+        let fits = mark == salt.mark(position) && commit_start <= position;
+        fits.then_some(Self { checksum, commit_start, size, ends_commit })
+    }
+}
+
 /// A frame whose checksum is right.
 pub struct Frame<'a> {
     pub span: Span,
@@ -52,14 +72,9 @@ impl<'a> Frame<'a> {
 
     /// The frame at the start of `bytes`, which lie at `position` in their file.
     pub fn parse(salt: Salt, position: u32, bytes: &'a [u8]) -> Option<Self> {
-        let (words, _) = bytes.first_chunk::<HEADER_BYTES>()?.as_chunks();
-        let [mark, checksum, commit_start, length] = [0, 1, 2, 3].map(|word| u32::from_le_bytes(words[word]));
-        if mark != salt.mark(position) || commit_start > position {
-            return None;
-        }
-        let frame = bytes.get(..HEADER_BYTES + (length & !ENDS_COMMIT) as usize)?;
-        let span = position..position.checked_add(frame.len() as u32)?;
-        let (ends_commit, body) = (length & ENDS_COMMIT != 0, &frame[HEADER_BYTES..]);
+        let Header { checksum, commit_start, size, ends_commit } = Header::parse(salt, position, bytes)?;
+        let frame = bytes.get(..size)?;
+        let (span, body) = (position..position.checked_add(size as u32)?, &frame[HEADER_BYTES..]);
         (checksum == salt.checksum(frame)).then_some(Self { span, commit_start, ends_commit, body })
     }
 }

@@ -3,6 +3,7 @@
 mod entry;
 mod frame;
 mod scan;
+mod tear;
 
 use std::ops::Range;
 
@@ -10,6 +11,7 @@ pub use entry::{Entry, keep_newest};
 pub use frame::{FRAME_BYTES, Frame, FrameWriter, Salt, proof_of_sync};
 pub use scan::Scan;
 use serde::{Deserialize, Serialize};
+pub use tear::is_ruined;
 
 use crate::OpenError;
 

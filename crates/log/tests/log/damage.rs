@@ -351,3 +351,32 @@ fn a_flipped_bit_in_the_last_commit_costs_nothing_if_a_power_cut_has_taken_its_p
         assert_eq!((refill(&mut log, &bytes), log.entries_from(&[]).count()), (0, 2), "{position}");
     }
 }
+
+#[test]
+fn damage_that_no_tear_could_leave_is_noticed_although_a_power_cut_has_taken_the_proofs() {
+    let base = SimDisk::new(0);
+    let mut log = open(&base, None);
+    let mut bytes = vec![0; 30 * TILE as usize];
+    random(0).fill_bytes(&mut bytes);
+    // The last commits are of several frames, and of a part of a sector.
+    for range in [0..TILE, TILE..20 * TILE, 20 * TILE..30 * TILE - 20, 30 * TILE - 20..30 * TILE] {
+        log.insert(0, range.start, &bytes[range.start as usize..range.end as usize]);
+        log.commit(0).unwrap();
+    }
+    let tail = files(&base, ".log").remove(0);
+    let end = contents(&base.snapshot(), &tail).iter().rposition(|byte| *byte != 0).unwrap() as u64;
+    let erased = (4096..end)
+        .step_by(4096)
+        .map(|block| (block, vec![0xff; (end - block).next_multiple_of(4096) as usize]));
+    for (position, ruin) in
+        erased.chain([(end - 5, vec![0; 6]), (end - 10, vec![0xa5; 3]), (end - 200, vec![7; 190])])
+    {
+        let disk = base.snapshot();
+        overwrite(&disk, &tail, position, &ruin);
+        assert!(!is_clean(&disk) && open(&disk, None).opened_damaged(), "{position} of {end}");
+        let mut log = open(&disk, None);
+        assert!(log.opened_damaged() && refill(&mut log, &bytes) > 0, "{position} of {end}");
+        finish_upkeep(&mut log);
+        assert_eq!(refill(&mut open(&disk, None), &bytes), 0);
+    }
+}
