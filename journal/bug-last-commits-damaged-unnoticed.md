@@ -1,6 +1,6 @@
 # Damage to the last commits passed for a torn write
 
-Narrowed. What is left takes a power cut and zeros over the last half minute of the log, before the next start.
+Narrowed. What is left takes a power cut and zeros over the last second of the log, before the next start.
 
 ## Who found it
 
@@ -25,6 +25,9 @@ Later, opening also came to ask whether a tear could have left what it finds (`f
 zero. So garbage, erased flash and zeros within a sector count as damage with no proof at all. A disk that does tear within a sector, or a file
 system that shows stale blocks after a power cut, then gives a false alarm, which loses nothing.
 
+`synced` was at first left to the kernel's write-back, so half a minute of commits could go. Now a thread syncs it after a commit, at most once a second.
+Doing that in the commit would have held up a pose each time. A later commit already vouches for all before it, but the same damage takes both.
+
 Calling every torn commit damage was not built: each power cut would have a lone rover refuse its reads. Nor would an end mark in each commit help.
 Zeros from a block's start on nearly always cut through a commit, and that is just what a tear looks like.
 
@@ -36,10 +39,10 @@ would double the wait of every pose, and the wear.
 
 ## Cost
 
-One file of one block. Each commit opens it twice, reads 32 bytes and writes 16. A backup that is taken from a running node may count as damaged.
+One file of one block. Each commit opens it twice, reads 32 bytes and writes 16. One thread, and one more sync of one block in each second with a commit: a tenth more beside poses at 10 Hz. A backup that is taken from a running node may count as damaged.
 
 ## Tests
 
 `damage_that_takes_the_last_commits_with_their_proof_is_noticed`, `damage_that_no_tear_could_leave_is_noticed_although_a_power_cut_has_taken_the_proofs` and
 `a_flipped_bit_in_the_last_commit_costs_nothing_if_a_power_cut_has_taken_its_proofs` in `crates/log/tests/log/damage.rs`.
-`tests/bugs/open/known-3-damage-after-power-cut.py` shows what is left. It zeroed from the middle of a frame, which is now mostly noticed, and now zeroes whole commits.
+`tests/bugs/fixed/proof-of-commit-left-to-write-back.py` watches the syncs. `tests/bugs/open/known-3-damage-after-power-cut.py` shows what is left. It zeroed from the middle of a frame, which is now mostly noticed, and now zeroes whole commits.

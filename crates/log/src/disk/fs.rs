@@ -5,12 +5,16 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, IFlags, Timespec, Timestamps};
 
 use super::{Disk, DiskFile, FileTimes};
+
+/// The least time between two syncs that nobody waits for. Each wears the flash as a small commit does.
+const LAZY_SYNC_PAUSE: Duration = Duration::from_secs(1);
 
 /// A real directory, locked against other processes until this is dropped.
 #[derive(Debug)]
@@ -20,6 +24,7 @@ pub struct FsDisk {
     writable: bool,
     harmless: Vec<HarmlessChange>,
     harmless_above: Vec<u64>,
+    lazy_syncs: OnceLock<SyncSender<Arc<dyn DiskFile>>>,
 }
 
 /// A new change time that is known to stand for nothing but a file's owner, mode or links.
@@ -96,7 +101,13 @@ impl FsDisk {
             return Err(name(path, io::ErrorKind::NotADirectory.into()));
         }
         match if writable { directory.file.try_lock() } else { directory.file.try_lock_shared() } {
-            Ok(()) => Ok(Self { directory, writable, harmless: Vec::new(), harmless_above: Vec::new() }),
+            Ok(()) => Ok(Self {
+                directory,
+                writable,
+                harmless: Vec::new(),
+                harmless_above: Vec::new(),
+                lazy_syncs: OnceLock::new(),
+            }),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!("{} is in use by another process; stop that one first", path.display()),
@@ -147,6 +158,20 @@ fn create_durably(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
+/// Starts a thread that syncs the files it is sent, and ends with the sender. One file can wait.
+fn start_lazy_syncs() -> SyncSender<Arc<dyn DiskFile>> {
+    let (sender, files) = mpsc::sync_channel::<Arc<dyn DiskFile>>(1);
+    let work = move || {
+        for file in files {
+            file.sync().ok();
+            std::thread::sleep(LAZY_SYNC_PAUSE);
+        }
+    };
+    // Without the thread, the kernel's write-back does the same later.
+    std::thread::Builder::new().name("lazy-sync".into()).spawn(work).ok();
+    sender
+}
+
 impl Disk for FsDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let entries = fs::read_dir(&self.directory.path)?;
@@ -183,6 +208,10 @@ impl Disk for FsDisk {
     fn sync_names(&self) -> io::Result<()> {
         self.directory.file.sync_all()?;
         self.directory.check_name()
+    }
+
+    fn sync_soon(&self, file: Arc<dyn DiskFile>) {
+        self.lazy_syncs.get_or_init(start_lazy_syncs).try_send(file).ok();
     }
 
     fn times(&self, file: &str) -> io::Result<FileTimes> {

@@ -1,7 +1,7 @@
 //! The proof that a commit was synced: behind it in the tail, and once more in a file of its own.
 //!
 //! Without the first, damage to the last commit would look like a torn write. Without the second, so would damage that
-//! takes the proof along. Neither is synced, so a power cut may leave an older one, which is still true.
+//! takes the proof along. No commit waits for either, so a power cut may leave one that is a second old, and still true.
 //!
 //! A backup that is copied onto the open log replaces one of the two, which is how the next commit notices.
 
@@ -26,7 +26,9 @@ impl Proofs {
     pub fn write(&mut self, disk: &dyn Disk, tail: Option<&dyn DiskFile>, salt: Salt, end: u32) {
         let proof = proof_of_sync(salt, end);
         self.in_tail = tail.and_then(|file| file.write_at(end.into(), &proof).ok()).map(|()| (end, proof));
-        self.in_file = disk.open(SYNCED).and_then(|file| file.write_at(0, &proof)).ok().map(|()| proof);
+        let written = disk.open(SYNCED).and_then(|file| file.write_at(0, &proof).map(|()| file));
+        self.in_file = written.is_ok().then_some(proof);
+        written.into_iter().for_each(|file| disk.sync_soon(file));
     }
 
     /// Fails if something else has written over either.
