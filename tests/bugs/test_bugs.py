@@ -35,6 +35,7 @@ VARIANTS = [
     "bridge-waits-for-subscriber-of-other-type --best-effort",
     "export-mcap-out-of-order --clock",
     "known-10-double-grant-to-copies --disks",
+    "refused-start-passes-for-restore --team",
     "rsync-whole-directory-unnoticed --delete",
     "sleeper-ignores-fresh-newcomer --edited",
     "wiped-founders-grant-again --two",
