@@ -289,10 +289,17 @@ impl Store {
         for kind in self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)) {
             is_done &= !self.has_unentered_held(kind);
             for (key, value) in self.values_of(kind, self.me) {
-                // Alone, a copy of a tombstone would delete the later write.
-                let is_replaced =
-                    || deleted_key(key).is_some_and(|key| self.current(kind, key, self.me).is_some());
-                if is_due(&value) && !is_replaced() {
+                if !is_due(&value) {
+                    continue;
+                }
+                let later = deleted_key(key).and_then(|key| Some((key, self.current(kind, key, self.me)?)));
+                if let Some((key, later)) = later {
+                    // Alone, a copy of a tombstone would delete a later write that has yet to be copied.
+                    is_done &= later.version < start;
+                    if later.version >= start && !self.versions.is_deletion_pending(kind, key) {
+                        ready.push(vec![(value, moved_to_epoch(value.version, start).min(later.version))]);
+                    }
+                } else {
                     is_done = false;
                     if !self.versions.is_pending(kind, key) {
                         let version = moved_to_epoch(value.version, start);

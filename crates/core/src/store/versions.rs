@@ -13,7 +13,7 @@ use rille_types::{NodeId, NodeSet, Policy, TypeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::tombstone::plain_key;
+use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use super::{Store, table};
 use crate::{Floor, MAX_VERSION};
 
@@ -48,7 +48,8 @@ pub struct Versions {
     tops: Vec<u64>,
     /// The teammates whose tops have risen since the last commit began.
     risen: NodeSet,
-    /// For each type and key, the highest version that this node has written and not yet entered in the table.
+    /// For each type and key, the highest version that this node has written and not yet entered in the table. A
+    /// deletion is also listed under its tombstone's key.
     pending: Vec<FxHashMap<String, u64>>,
     /// The highest own version that a client has shown, and that this disk had not given out.
     shown: u64,
@@ -136,15 +137,21 @@ impl Versions {
         self.pending[kind.index()].get(plain_key(key)).copied()
     }
 
+    pub(super) fn is_deletion_pending(&self, kind: TypeId, key: &str) -> bool {
+        self.pending[kind.index()].contains_key(&tombstone_key(key))
+    }
+
     pub(super) fn has_pending_below(&self, version: u64) -> bool {
         self.pending.iter().flat_map(FxHashMap::values).any(|pending| *pending < version)
     }
 
     /// Notes that a write of this boot is in the table.
     pub(super) fn entered(&mut self, kind: TypeId, key: &str, version: u64) {
-        let (pending, key) = (&mut self.pending[kind.index()], plain_key(key));
-        if pending.get(key).is_some_and(|pending| *pending <= version) {
-            pending.remove(key);
+        let pending = &mut self.pending[kind.index()];
+        for key in deleted_key(key).into_iter().chain([key]) {
+            if pending.get(key).is_some_and(|pending| *pending <= version) {
+                pending.remove(key);
+            }
         }
     }
 
@@ -198,7 +205,10 @@ impl Store {
 
     /// Notes a write that has its version. The caller must reserve its place next.
     pub fn begin_write(&mut self, kind: TypeId, key: &str, version: u64) {
-        self.versions.pending[kind.index()].insert(plain_key(key).to_owned(), version);
+        for key in deleted_key(key).into_iter().chain([key]) {
+            let pending = self.versions.pending[kind.index()].entry(key.to_owned()).or_default();
+            *pending = version.max(*pending);
+        }
         if self.schema.is_bulk(kind) {
             self.versions.hear(self.me, version);
             let no = self.own_run(kind);

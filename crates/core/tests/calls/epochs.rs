@@ -186,6 +186,38 @@ fn a_write_that_format_1_has_replicated_after_a_fault_beats_the_lost_past() {
 }
 
 #[test]
+fn a_held_deletion_removes_teammates_values_although_its_key_is_written_while_the_hold_ends() {
+    for (slow_commits, is_late) in [(false, false), (true, false), (true, true)] {
+        let (mut team, backup) = met(2);
+        strike(&mut team, Fault::Emptied, &backup);
+        team.run(7);
+        put(&mut team, 1, 0, "stale");
+        team.run(2);
+        team.in_range[0] = false;
+        strike(&mut team, Fault::Emptied, &backup);
+        // The deletion's turn to be copied comes after this value's.
+        team.write(0, LATEST, "large", &vec![7; 1 << 20]);
+        team.slow_commits = slow_commits;
+        team.wall_ms += 1;
+        team.nodes[0].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+        team.run(u64::from(!is_late));
+        team.nodes[0].resume(team.now);
+        // The key is never at rest.
+        for _ in 0..100 {
+            team.call_write(0, LATEST, &[("key", b"fresh")]).unwrap();
+            team.step();
+        }
+        team.in_range[0] = true;
+        team.run(60);
+        for node in &mut team.nodes {
+            let read = Read { each_origin: true, ..read_key(LATEST, Vec::new()) };
+            let values = node.read(team.now, &read).unwrap();
+            assert!(values.records.iter().map(|it| it.id.origin).eq([NodeId(0)]), "{values:?}");
+        }
+    }
+}
+
+#[test]
 fn a_write_that_format_1_took_while_catching_up_beats_the_lost_past() {
     for is_entered in [false, true] {
         let (mut team, backup) = met(2);
