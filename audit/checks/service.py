@@ -228,13 +228,14 @@ def _has_gap(history: History, node: str, write: Write, t: float) -> bool:
 
 
 def _given_up(history: History, write: Write, t: float) -> bool:
-    """A retired node is not asked about holes, so an `all` record that only it has can become a gap."""
+    """A retired node is not asked about holes, so a bulk record that only it has can be given up."""
+    holders = write.handed_to.keys() - {write.origin}
     return (
         # Giving it up takes longer than the clocks differ, so the retirement must clearly come first.
         history.is_retired(write.origin, t - history.clock_error)
-        and _is_bulk_all(write)
-        and write.name not in history.replicated
-        and write.handed_to.keys() <= {write.origin}
+        and not team.is_urgent(write.kind)
+        and (bool(holders) or write.name not in history.replicated)
+        and all(history.lost_disk(node, write.handed_to[node], t) for node in holders)
     )
 
 

@@ -439,10 +439,25 @@ def test_retirement_expires_only_a_wait_for_what_was_given_up(story: Story, case
     assert story.broken() == (set() if case == "given up" else {"P2"})
 
 
+@pytest.mark.parametrize("kind", [ALL, LATEST])
+@pytest.mark.parametrize("case", ["nobody has it", "its holder is wiped", "it is held"])
+def test_a_retired_nodes_wait_expires_only_if_no_teammate_has_kept_the_record(
+    story: Story, kind: str, case: str
+) -> None:
+    record = story.write("a", kind)
+    if case != "nobody has it":
+        story.deliver("b", record)
+    story.call("b", "retire", {}, dead="a")
+    if case == "its holder is wiped":
+        story.wipe("b")
+    story.call("a", "wait", {"replicated": False}, name=record["name"])
+    assert ("P2" in story.broken()) == (case == "it is held")
+
+
 @pytest.mark.parametrize(
-    ("kind", "answer"), [(LATEST, {}), (WARNING, {}), (ALL, None), (ALL, {"error": "Unavailable"})]
+    ("kind", "answer"), [(LATEST, None), (WARNING, {}), (ALL, None), (ALL, {"error": "Unavailable"})]
 )
-def test_only_a_retirement_that_succeeds_expires_a_wait_and_only_for_bulk_all(
+def test_only_a_retirement_that_succeeds_expires_a_wait_and_only_for_bulk(
     story: Story, kind: str, answer: Event | None
 ) -> None:
     record = story.write("a", kind)
