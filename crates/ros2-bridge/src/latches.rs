@@ -46,6 +46,7 @@ struct Latch {
     /// `None` if the state directory does not have it.
     position: Option<Position>,
     is_alive: bool,
+    /// Empty if neither the node nor the publisher has shown it to this run.
     message: Bytes,
     /// Counts the messages of known publishers from 1.
     turn: u64,
@@ -88,9 +89,10 @@ impl Latches {
         Ok(self.places.entry(place).insert_entry(latch).get().written_to(place, None))
     }
 
-    /// Whether a publisher's message has a place.
-    pub fn has(&self, publisher: PublisherId) -> bool {
-        self.places.values().any(|latch| latch.is_of(publisher))
+    /// Takes a publisher's last message once more, since the node may not have shown it. Says whether it has a place.
+    pub fn recall(&mut self, publisher: PublisherId, message: &Bytes) -> bool {
+        let latch = self.places.values_mut().find(|latch| latch.is_of(publisher));
+        latch.map(|latch| latch.message.clone_from(message)).is_some()
     }
 
     /// Vacates the places of publishers that are not `alive`.
@@ -108,8 +110,10 @@ impl Latches {
         let mut changes: Vec<_> = self.places.extract_if(.., gone).map(vacate).collect();
         // A publisher that was started again beside its predecessor gets the topic's own name.
         if !self.places.contains_key(&0)
-            && let Some((place, latch)) =
-                self.places.extract_if(.., |_, it| it.turn == self.turns.max(1)).last()
+            && let Some((place, latch)) = self
+                .places
+                .extract_if(.., |_, it| it.turn == self.turns.max(1) && !it.message.is_empty())
+                .last()
         {
             changes.extend([latch.written_to(0, Some(place)), Change { place, ..Change::default() }]);
             self.places.insert(0, latch);

@@ -65,7 +65,7 @@ impl<'a> Outbox<'a> {
         let is_new = last.is_none_or(|last| position.number > last);
         if let Some(latches) = &mut self.latches {
             // One that was taken for gone gets a place again.
-            if is_new || last == Some(position.number) && !latches.has(position.publisher) {
+            if is_new || last == Some(position.number) && !latches.recall(position.publisher, &payload) {
                 match latches.put(position, payload) {
                     Ok(change) => self.push(change, arrived),
                     Err(cause) => self.drops.note(&self.route.topic, cause),
