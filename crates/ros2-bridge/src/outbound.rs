@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use rille_client::{Client, Error, NewRecord, clock};
@@ -17,7 +17,7 @@ use crate::latches;
 use crate::ledger::Ledger;
 use crate::outbox::{Outbox, Waiting};
 use crate::positions::Position;
-use crate::ros::Ros;
+use crate::ros::{DEPTH, Ros, Sample};
 use crate::routes::Route;
 use crate::state::State;
 
@@ -69,27 +69,44 @@ impl<'a> Outbound<'a> {
             self.roll_call(ros);
         }
         let reader = ros.reader(self.route)?;
-        let mut samples = pin!(reader.as_async_stream());
+        let mut samples = pin!(reader.as_async_stream().ready_chunks(DEPTH as usize));
         let (mut roll_call, mut small) = (interval(ROLL_CALL), 0);
         loop {
             tokio::select! {
-                sample = samples.next() => match sample {
-                    Some(Ok(sample)) => {
-                        let (publisher, number) = (sample.writer_guid.to_bytes(), sample.sequence_number.into());
-                        let (position, payload) = (Position { publisher, number, place: None }, sample.sample.into_payload());
+                ready = samples.next() => {
+                    let ready = ready.with_context(|| format!("DDS has closed the subscription to {}", self.route.topic))?;
+                    for (position, payload) in self.in_order(ready) {
                         small = if payload.len() <= SMALL_BYTES { small + 1 } else { 0 };
                         if small == SMALL_RUN && self.route.has_backlog() {
                             ros.deepen(self.route)?;
                         }
                         self.outbox.borrow_mut().receive(position, payload, arrivals.earliest());
                     }
-                    Some(Err(cause)) => self.outbox.borrow().drops.note(&self.route.topic, cause),
-                    None => bail!("DDS has closed the subscription to {}", self.route.topic),
-                },
+                }
                 _ = roll_call.tick(), if self.route.has_latches() => self.roll_call(ros),
             }
             self.changed.notify_waiters();
         }
+    }
+
+    /// DDS hands over the messages that have waited publisher by publisher. This merges them by the time of their publication.
+    fn in_order(&self, samples: Vec<Sample>) -> impl Iterator<Item = (Position, Bytes)> + use<> {
+        let (mut messages, mut latest) = (Vec::new(), BTreeMap::new());
+        for sample in samples {
+            let Ok(sample) =
+                sample.inspect_err(|cause| self.outbox.borrow().drops.note(&self.route.topic, cause))
+            else {
+                continue;
+            };
+            let (publisher, number) = (sample.writer_guid.to_bytes(), sample.sequence_number.into());
+            let time = sample.write_options.source_timestamp().unwrap_or(sample.receive_instant);
+            // A step of the clock must not reorder one publisher's messages.
+            let time =
+                *latest.entry(publisher).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
+            messages.push((time, Position { publisher, number, place: None }, sample.sample.into_payload()));
+        }
+        messages.sort_by_key(|(time, ..)| *time);
+        messages.into_iter().map(|(_, position, payload)| (position, payload))
     }
 
     fn roll_call(&self, ros: &Ros) {

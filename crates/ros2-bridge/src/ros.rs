@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use futures_util::StreamExt;
 use rille_client::Policy;
+use ros2_client::dds::rustdds::dds::ReadResult;
 use ros2_client::dds::rustdds::discovery::SubscriptionBuiltinTopicData;
-use ros2_client::dds::rustdds::no_key::{DataWriter, SimpleDataReader};
+use ros2_client::dds::rustdds::no_key::{DataWriter, DeserializedCacheChange, SimpleDataReader};
 use ros2_client::dds::rustdds::policy::{Durability, History, Reliability};
 use ros2_client::dds::rustdds::{
     DomainParticipant, DomainParticipantStatusEvent as Event, Duration, GUID, Publisher, QosPolicies,
@@ -22,6 +23,7 @@ use crate::routes::{Qos, Route};
 use crate::{graph, leases};
 
 pub type Writer = DataWriter<Message, Opaque>;
+pub type Sample = ReadResult<DeserializedCacheChange<Message>>;
 pub type Subscribers = BTreeSet<GUID>;
 
 /// A write that a subscriber holds up for longer is tried again.
