@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Accepting fails when the host is out of files, and trying again at once would spin.
@@ -24,10 +23,7 @@ pub struct Connections {
 impl Connections {
     /// Raises the process's limit as far as it may go.
     pub fn within_file_limit() -> Self {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        // Where that is forbidden, the limit stays.
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-        let most = most_connections(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)) as usize;
+        let most = most_connections(rille_program::raise_file_limit()) as usize;
         Self { places: Arc::new(Semaphore::new(most)), most }
     }
 

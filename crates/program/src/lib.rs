@@ -7,6 +7,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Reads the command line. A wrong one ends the program with status 2.
@@ -19,6 +20,14 @@ pub fn arguments<Arguments: clap::Parser>() -> Arguments {
         note(terminal::safe_lines(&error).trim_end());
         std::process::exit(error.exit_code())
     })
+}
+
+/// Raises the limit on open files as far as it may go, and gives it.
+pub fn raise_file_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // Where that is forbidden, the limit stays.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Says why the program ends.

@@ -26,7 +26,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use rille_client::Client;
 use rille_program::{interruption, logging};
@@ -41,6 +41,10 @@ use crate::state::State;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 /// The highest domain whose ports DDS can number.
 const MAX_DOMAIN: u16 = 232;
+/// A teammate's topic has a writer, which takes three files, and may have a connection to the node.
+const FILES_PER_TOPIC: u64 = 4;
+/// For the participants, the state and a writer that stands in.
+const OTHER_FILES: u64 = 128;
 
 /// Carry this robot's ROS 2 topics to its teammates through Rille, and theirs to it
 #[derive(Parser)]
@@ -92,6 +96,12 @@ async fn run(args: Args) -> Result<()> {
     let client = Client::new(NodeDir::new(&args.node).socket());
     let status = client.status().await?;
     let routes = routes::parse(&text, &status).with_context(|| args.file.display().to_string())?;
+    let needed = FILES_PER_TOPIC * (routes.len() * (status.peers.len() + 1)) as u64 + OTHER_FILES;
+    let limit = rille_program::raise_file_limit();
+    ensure!(
+        needed <= limit,
+        "these topics need {needed} open files, and the limit is {limit}; raise it with `ulimit -Hn` or LimitNOFILE"
+    );
 
     tracing::info!("bridging {} topics of {} in ROS domain {}", routes.len(), status.node, args.domain);
     let bridge = Bridge {
