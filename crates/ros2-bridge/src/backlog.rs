@@ -16,7 +16,8 @@ use rille_client::{Client, Event, Record, RecordId, Start, Subscription, Token, 
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::ros::{DEPTH, Subscribers};
+use crate::matches::Subscribers;
+use crate::ros::DEPTH;
 use crate::routes::Route;
 use crate::state::StateFile;
 use crate::topic::Topic;

@@ -12,6 +12,7 @@ mod latches;
 mod lease_clock;
 mod leases;
 mod ledger;
+mod matches;
 mod opaque;
 mod outbound;
 mod outbox;

@@ -2,21 +2,21 @@
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures_util::StreamExt;
 use rille_client::Policy;
 use ros2_client::dds::rustdds::dds::ReadResult;
-use ros2_client::dds::rustdds::discovery::SubscriptionBuiltinTopicData;
 use ros2_client::dds::rustdds::no_key::{DataWriter, DeserializedCacheChange, SimpleDataReader};
 use ros2_client::dds::rustdds::policy::{Durability, History, Reliability};
 use ros2_client::dds::rustdds::{
     DomainParticipant, DomainParticipantStatusEvent as Event, Duration, GUID, Publisher, QosPolicies,
-    StatusEvented, Subscriber, Topic, TopicKind,
+    RTPSEntity, StatusEvented, Subscriber, Topic, TopicKind,
 };
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
+use crate::matches::{Matches, Readers, Subscribers};
 use crate::opaque::{Message, Opaque};
 use crate::positions::PublisherId;
 use crate::routes::{Qos, Route};
@@ -24,8 +24,8 @@ use crate::{graph, leases};
 
 pub type Writer = DataWriter<Message, Opaque>;
 pub type Sample = ReadResult<DeserializedCacheChange<Message>>;
-pub type Subscribers = BTreeSet<GUID>;
 
+const ROLL_CALL: std::time::Duration = std::time::Duration::from_secs(1);
 /// A write that a subscriber holds up for longer is tried again.
 const RELIABLE: Reliability = Reliability::Reliable { max_blocking_time: Duration::from_secs(5) };
 /// Messages of an `all` type that DDS keeps. Of a longer burst it may discard some, unsent or unread.
@@ -38,10 +38,7 @@ pub struct Ros {
     participant: DomainParticipant,
     publisher: Publisher,
     subscriber: Subscriber,
-    /// The message type of each topic, by their names in DDS.
-    types: RefCell<BTreeMap<String, String>>,
-    /// The bridge's writers, with each subscriber that DDS has matched to them.
-    matches: RefCell<BTreeSet<(GUID, GUID)>>,
+    matches: RefCell<Matches>,
     matched: Notify,
     discoveries: Cell<u64>,
 }
@@ -55,7 +52,6 @@ impl Ros {
             subscriber: participant.create_subscriber(&qos)?,
             publisher,
             participant,
-            types: RefCell::default(),
             matches: RefCell::default(),
             matched: Notify::new(),
             discoveries: Cell::new(0),
@@ -68,38 +64,44 @@ impl Ros {
     pub async fn watch(&self) -> Result<()> {
         let listener = self.participant.status_listener();
         let events = listener.as_async_status_stream().inspect(|event| match event {
-            Event::RemoteReaderMatched { local_writer, remote_reader } if self.check_type(*remote_reader) => {
-                self.matches.borrow_mut().insert((*local_writer, *remote_reader));
+            Event::RemoteReaderMatched { local_writer, remote_reader } => {
+                self.matches.borrow_mut().report(*local_writer, *remote_reader, &self.readers());
                 self.look_again();
             }
-            Event::ReaderLost { .. } | Event::ParticipantLost { .. } => {
-                let alive = self.readers();
-                self.matches.borrow_mut().retain(|(_, reader)| alive.contains(reader));
+            Event::ReaderLost { .. } | Event::ParticipantLost { .. }
+                if self.matches.borrow_mut().retain(&self.readers()) =>
+            {
                 self.look_again();
             }
             _ => {}
         });
-        leases::wrongly_expired(&self.participant, events).await
-    }
-
-    /// RustDDS matches a subscriber whatever its message type. One of another type takes nothing, and acknowledges nothing.
-    fn check_type(&self, reader: GUID) -> bool {
-        let Some(subscriber) = self.description(reader) else { return true };
-        let (topic, theirs, types) = (subscriber.topic_name(), subscriber.type_name(), self.types.borrow());
-        let Some(ours) = types.get(topic).filter(|ours| *ours != theirs) else { return true };
-        let harm = if subscriber.qos().is_reliable() { "; a backlog waits until it has ended" } else { "" };
-        tracing::error!(
-            "a program subscribes to {} as {theirs}, but its messages are {ours}{harm}",
-            &topic[2..]
-        );
-        false
+        let roll_calls = async {
+            loop {
+                sleep(ROLL_CALL).await;
+                if self.matches.borrow_mut().roll_call(&self.readers()) {
+                    self.look_again();
+                }
+            }
+        };
+        tokio::select! {
+            found = leases::wrongly_expired(&self.participant, events) => found,
+            never = roll_calls => never,
+        }
     }
 
     /// A subscriber is gone from these before DDS stops waiting for its acknowledgements.
     pub fn subscribers(&self, writer: GUID) -> Subscribers {
-        let (matches, mut subscribers) = (self.matches.borrow(), self.readers());
-        subscribers.retain(|&reader| matches.contains(&(writer, reader)));
+        let mut subscribers = self.matches.borrow().of(writer);
+        if !subscribers.is_empty() {
+            let readers = self.readers();
+            subscribers.retain(|reader| readers.contains_key(reader));
+        }
         subscribers
+    }
+
+    /// The writer is being dropped.
+    pub fn forget(&self, writer: &Writer) {
+        self.matches.borrow_mut().remove(writer.guid());
     }
 
     /// Is ready once any writer has got or lost a subscriber since this call.
@@ -118,8 +120,9 @@ impl Ros {
         self.discoveries.get()
     }
 
-    fn readers(&self) -> Subscribers {
-        self.participant.discovered_readers().iter().map(|it| it.reader_proxy.remote_reader_guid).collect()
+    fn readers(&self) -> Readers {
+        let readers = self.participant.discovered_readers().into_iter();
+        readers.map(|it| (it.reader_proxy.remote_reader_guid, it.subscription_topic_data)).collect()
     }
 
     /// The robot's publishers, of all topics.
@@ -142,12 +145,7 @@ impl Ros {
     }
 
     fn qos(&self, reader: GUID) -> Option<QosPolicies> {
-        Some(self.description(reader)?.qos())
-    }
-
-    fn description(&self, reader: GUID) -> Option<SubscriptionBuiltinTopicData> {
-        let mut readers = self.participant.discovered_readers().into_iter();
-        Some(readers.find(|it| it.reader_proxy.remote_reader_guid == reader)?.subscription_topic_data)
+        Some(self.readers().get(&reader)?.qos())
     }
 
     /// Subscribes to the robot's own topic. A time-sensitive one leaves out the history, whose age is unknown.
@@ -173,15 +171,16 @@ impl Ros {
         let qos = QosPolicies::builder()
             .reliability(RELIABLE)
             .durability(durability(latched))
-            .history(history(route));
-        Ok(self
-            .publisher
-            .create_datawriter_no_key(&self.topic(name, route, history(route))?, Some(qos.build()))?)
+            .history(history(route))
+            .build();
+        let topic = self.topic(name, route, history(route))?;
+        let writer: Writer = self.publisher.create_datawriter_no_key(&topic, Some(qos.clone()))?;
+        self.matches.borrow_mut().add(writer.guid(), dds_name(name), route.message.dds_msg_type(), qos);
+        Ok(writer)
     }
 
     fn topic(&self, name: &str, route: &Route, history: History) -> Result<Topic> {
         let (message, qos) = (route.message.dds_msg_type(), QosPolicies::builder().history(history));
-        self.types.borrow_mut().insert(dds_name(name), message.clone());
         Ok(self.participant.create_topic(dds_name(name), message, &qos.build(), TopicKind::NoKey)?)
     }
 }

@@ -9,8 +9,9 @@ use ros2_client::dds::rustdds::{GUID, RTPSEntity, WriteOptionsBuilder};
 use tokio::time::timeout;
 
 use crate::drops::Drops;
+use crate::matches::Subscribers;
 use crate::opaque::Message;
-use crate::ros::{Ros, Subscribers, Writer};
+use crate::ros::{Ros, Writer};
 use crate::routes::Route;
 
 /// Far longer than DDS takes to match a new writer with subscribers that it knows of, which needs no network.
@@ -36,6 +37,7 @@ impl<'a> Topic<'a> {
 
     /// Replaces the writer, and so its history.
     pub fn renew(&mut self) -> Result<()> {
+        self.ros.forget(&self.writer);
         self.writer = self.ros.writer(&self.name, self.route, self.route.is_latched())?;
         Ok(())
     }
@@ -126,5 +128,11 @@ impl<'a> Topic<'a> {
             }
             self.ros.next_match().await;
         }
+    }
+}
+
+impl Drop for Topic<'_> {
+    fn drop(&mut self) {
+        self.ros.forget(&self.writer);
     }
 }
