@@ -24,7 +24,7 @@ What was weighed:
 One `latest` key takes 1,000 answered writes a second. A batch of 32,768 writes of one key is answered after 33 s. A node that
 stops meanwhile leaves that call's outcome unknown.
 
-Time-sensitive keys are paced likewise, but [share one clock](bug-burst-of-poses-beats-later-write.md).
+Time-sensitive keys are paced likewise, but [by the type](bug-burst-of-poses-beats-later-write.md).
 
 ## Test
 `crates/core/tests/calls/pace.rs`, and `tests/bugs/fixed/busy-key-beats-later-write.py`.

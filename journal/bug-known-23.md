@@ -4,13 +4,18 @@
 
 **Fixed.** A wrong `after` on a [`none` write](bug-local-records-advance-clock.md) now affects only its key, and a [foreign token](bug-foreign-token-stops-reads.md) nobody else.
 
-**What stays.** A wrong `after` on a shared time-sensitive write moves the team's clock for those types. Until the wall clocks have caught up, of two writes that have
-not heard each other the later need not win. And a wrong floor under the node's own name makes the node catch up once.
+One on a shared time-sensitive write moved the clock of all those types, on every node that heard of it. It now [stays with its key](bug-burst-of-poses-beats-later-write.md).
+
+**What stays.** A boot's clock starts above every version that its node has given or shown, and a node that has lost its disk above all that a teammate knows. So a restart
+passes the lead on to all keys, and from there to listeners. Until the wall clocks have caught up, of two writes that have not heard each other the later need not win. And a wrong
+floor under the node's own name makes the node catch up once.
 
 **Why.** A floor names no boot. In one history it is made up, and in another it is true and the disk was put back without a sign. The node is the same in both.
 In the second it must stamp the write above the floor and stop answering, or values go back. Refusing the write would stop a rover's poses after a disk fault.
 
-Keeping the high version to its key would be a fix for the first part. But listeners and tokens order an origin's boots by the highest version over all keys, so
-the next boot's records would pass for old ones. That takes another way of ordering boots, in frames and in tokens, and was not attempted.
+Keeping the lead to its key across a restart is not impossible, but was not built. Listeners and tokens order an origin's boots by the highest version over all keys, so the
+next boot's records would pass for old ones. Leaving the marked versions out of that order fails after a lost disk: no neighbour would tell the origin of them, and readers' floors
+would hide its next values of that key for as long as the lead. It takes echoes for each key, and leads on the disk.
 
-**Tests.** `tests/bugs/open/known-23-wrong-floor-moves-time-sensitive-clock.py`, which is expected to fail.
+**Tests.** `a_wrong_floor_stays_with_its_time_sensitive_key_and_a_listener_still_beats_that` in `crates/core/tests/calls/pace.rs`, and
+`tests/bugs/fixed/known-23-wrong-floor-moves-time-sensitive-clock.py`. `tests/bugs/open/known-23-restart-spreads-wrong-floor.py` is expected to fail.

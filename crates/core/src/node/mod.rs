@@ -289,6 +289,7 @@ impl Node {
         }
         self.watch_claims(now);
         self.pace.sweep(&mut self.store, now);
+        self.store.clock.sweep();
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
         if self.ticks % REPORT_TICKS == 1 {

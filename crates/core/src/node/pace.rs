@@ -2,6 +2,7 @@
 //!
 //! Versions count milliseconds, and each write of a key needs its own. A writer that is faster than that runs ahead, and
 //! would beat what other nodes write after it has finished. So its call is answered only when the clock has caught up.
+//! The keys of a time-sensitive type count as one, because no two of its records share a version.
 //!
 //! Only the lead that this node's own writes have made is waited for, on the monotonic clock. One that comes from a wrong
 //! clock or a wrong `after` holds nobody up.
@@ -36,6 +37,11 @@ pub struct Pace {
     receipts: usize,
 }
 
+/// What a write shares its lead with.
+pub fn paced(schema: &Schema, kind: TypeId, key: &str) -> (TypeId, String) {
+    (kind, if schema.is_urgent(kind) { "" } else { plain_key(key) }.to_owned())
+}
+
 impl Pace {
     pub fn new(store: &Store, now: Time) -> Self {
         let saved = store.load(Section::Lead, &[]).map(|millis| now + ms(millis));
@@ -53,7 +59,7 @@ impl Pace {
             records.iter().filter(|record| schema[record.kind].policy == Policy::Latest)
         {
             let key = plain_key(key);
-            let is_ahead = self.level_at.get(&(*kind, key.to_owned())) > Some(&(now + SAVED_LEAD));
+            let is_ahead = self.level_at.get(&paced(schema, *kind, key)) > Some(&(now + SAVED_LEAD));
             if is_ahead || !seen.insert((kind, key)) {
                 return Err(Refusal::OverRate(format!(
                     "a node answers 1,000 writes a second of one key, and {} wait for that; write {key:?} of {:?} less often",
@@ -65,11 +71,11 @@ impl Pace {
     }
 
     /// Notes a write whose version is `lead` steps ahead of the clock. Returns from when its call may be answered.
-    pub fn count(&mut self, now: Time, kind: TypeId, key: &str, lead: u64) -> Time {
+    pub fn count(&mut self, now: Time, key: (TypeId, String), lead: u64) -> Time {
         if lead == 0 {
             return Time::ZERO;
         }
-        let level_at = self.level_at.entry((kind, key.to_owned())).or_insert(self.inherited);
+        let level_at = self.level_at.entry(key).or_insert(self.inherited);
         *level_at = now + ms(lead).min(*level_at - now + STEP);
         *level_at - STEP
     }

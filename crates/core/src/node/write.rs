@@ -9,9 +9,10 @@ use rille_log::RunNo;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId};
 
 use super::Node;
+use super::pace::paced;
 use crate::store::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
-use crate::store::tombstone::{deleted_key, plain_key, tombstone_key};
+use crate::store::tombstone::{deleted_key, tombstone_key};
 use crate::store::{Section, Store};
 use crate::tempo::Class;
 use crate::urgent::{self, Coder};
@@ -313,18 +314,17 @@ impl Node {
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
+            let stamp = (is_urgent && def.policy != Policy::None)
+                .then(|| store.stamp_urgent(now, kind, &key, after, wall_ms));
             let version = if self.schema.is_tabled(kind) {
                 store.stamp(kind, &key, after, wall_ms)
             } else if def.policy == Policy::None {
                 store.next_local_version(after, wall_ms)
-            } else if is_urgent {
-                store.raise_clock(after.min(MAX_VERSION));
-                store.next_version(wall_ms)
             } else {
-                0
+                stamp.map_or(0, |stamp| stamp.version)
             };
             if def.policy == Policy::Latest {
-                let due = self.pace.count(now, kind, plain_key(&key), store.lead(version, wall_ms));
+                let due = self.pace.count(now, paced(&self.schema, kind, &key), store.lead(version, wall_ms));
                 write.answer_at = write.answer_at.max(due);
             }
             let (bytes, before) = (&mut self.writer.type_bytes[kind.index()], write.encoded.len());
@@ -347,7 +347,7 @@ impl Node {
                 store.note_birth(now, id, (*no, place.end - (write.encoded.len() - before) as u64), born);
                 let expires = Some(self.urgent.expires(kind, born.0 as i64));
                 let record = Record { id, key: content.key.clone(), version, payload, expires };
-                let coder = (def.policy != Policy::None).then(|| Coder::new(def, &record));
+                let coder = stamp.map(|stamp| Coder::new(def, &record, stamp.is_ahead));
                 write.urgent.push((write.receipts.len(), record, coder));
             }
             let key = deleted_key(&content.key).map(str::to_owned).unwrap_or(content.key);

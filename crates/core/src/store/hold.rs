@@ -220,7 +220,7 @@ impl Store {
         });
         Answer {
             top: self.versions.top(asker),
-            clock: self.clock.max(self.versions.at(self.wall_ms)),
+            clock: self.clock.top().max(self.versions.at(self.wall_ms)),
             knows_boot: descendants.any(|(no, start)| self[no].top() > start),
             is_behind: self.hold_stage().is_some_and(Stage::lacks_past) || self.retired.contains(self.me),
         }
@@ -245,7 +245,7 @@ impl Store {
             _ => return,
         }
         // Time-sensitive writes are not held, and no epoch is above a version that a client has made up.
-        self.raise_clock(answer.clock.min(MAX_VERSION));
+        self.clock.raise(answer.clock.min(MAX_VERSION));
         let (teammates, Some(mut hold)) = (self.teammates(), self.hold.take()) else { return };
         if answer.knows_boot {
             // The earlier boots' writes have had their turn, and may have been replaced since.

@@ -20,6 +20,7 @@ mod ceiling;
 mod chain;
 mod chains;
 mod claim_room;
+pub mod clock;
 mod current;
 mod deltas;
 pub mod digest;
@@ -139,8 +140,7 @@ pub struct Store {
     pins: pins::Pins,
     /// How many of this disk's values have lost to one from another disk of this node, in this boot.
     pub values_overtaken: u64,
-    /// The highest version given out or seen, of shared time-sensitive types. Every commit saves it.
-    clock: u64,
+    pub clock: clock::Clock,
     pub ceiling: Ceiling,
     /// The Unix time at the start of the last commit.
     wall_ms: u64,
@@ -233,22 +233,6 @@ impl Store {
         let mut bytes = Vec::new();
         let place = self.reserve(no, content, &mut bytes);
         self.put(no, place.start, &bytes);
-    }
-
-    /// A version of the present epoch, above every one that this node has given out or seen.
-    pub fn next_version(&mut self, wall_ms: u64) -> u64 {
-        self.clock = (self.clock + 1).max(self.versions.at(wall_ms));
-        self.clock
-    }
-
-    /// The highest version given out or seen.
-    pub fn clock(&self) -> u64 {
-        self.clock
-    }
-
-    /// Makes every later write outrank `version`.
-    pub fn raise_clock(&mut self, version: u64) {
-        self.clock = self.clock.max(version);
     }
 
     /// What stands for a type in the table's keys.

@@ -9,6 +9,7 @@ use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
 use super::ceiling::Ceiling;
+use super::clock::Clock;
 use super::digest::Digests;
 use super::given_up::GivenUpByRun;
 use super::hold::Hold;
@@ -43,7 +44,7 @@ impl Store {
         let ceiling = Ceiling::load(&log, &schema);
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
-            clock: table::load(&log, &[table::CLOCK]).unwrap_or(0).max(ceiling.durable()),
+            clock: Clock::above(table::load(&log, &[table::CLOCK]).unwrap_or(0).max(ceiling.durable())),
             ceiling,
             wall_ms: 0,
             pledges: Pledges::load(&log),

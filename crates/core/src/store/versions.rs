@@ -9,10 +9,11 @@
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
-use rille_types::{NodeId, NodeSet, Policy, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::clock::Stamp;
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use super::{Store, table};
 use crate::{Floor, MAX_VERSION};
@@ -181,9 +182,21 @@ impl Store {
         version
     }
 
+    /// The version of a new write of a shared time-sensitive type.
+    pub fn stamp_urgent(&mut self, now: Time, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
+        let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
+        self.clock.stamp(now, kind, key, after.min(MAX_VERSION), self.versions.at(wall_ms))
+    }
+
+    /// A time-sensitive version of the present epoch, above every one that this node has given out or seen.
+    pub fn pass_all_versions(&mut self) -> u64 {
+        self.clock.raise((self.clock.top() + 1).max(self.versions.at(0)));
+        self.clock.top()
+    }
+
     /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.
     pub fn next_local_version(&mut self, after: u64, wall_ms: u64) -> u64 {
-        let last = self.versions.last_local.max(self.clock).max(after.min(MAX_VERSION));
+        let last = self.versions.last_local.max(self.clock.top()).max(after.min(MAX_VERSION));
         self.versions.last_local = self.versions.at(wall_ms).max(last + 1);
         self.versions.last_local
     }
@@ -195,7 +208,8 @@ impl Store {
 
     /// Notes that the disk is old, if a client has seen a version of this node's that it has not given out.
     pub fn heed_floor(&mut self, &Floor { kind, origin, version, .. }: &Floor) {
-        let given = if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock() };
+        let given =
+            if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock.top() };
         let is_shared = self.schema[kind].policy != Policy::None;
         if is_shared && origin == self.me && version > given.max(self.versions.shown) {
             self.versions.shown = version;

@@ -27,24 +27,26 @@ pub struct Coder {
 pub struct Coders(Vec<Coder>);
 
 impl Coder {
-    pub fn new(def: &TypeDef, record: &Record) -> Self {
-        Self::behind(Vec::new(), def, record)
+    pub fn new(def: &TypeDef, record: &Record, is_ahead: bool) -> Self {
+        Self::behind(Vec::new(), def, record, is_ahead)
     }
 
     /// For a record of an earlier boot, which was `age` old when this boot began.
     pub fn of_survivor(def: &TypeDef, record: &Record, age: Duration) -> Self {
         let mut head = [&[0][..], &record.id.boot.0].concat();
         head.put_varint(age.as_millis() as u64);
-        Self::behind(head, def, record)
+        Self::behind(head, def, record, true)
     }
 
-    fn behind(mut plain: Vec<u8>, def: &TypeDef, record: &Record) -> Self {
+    fn behind(mut plain: Vec<u8>, def: &TypeDef, record: &Record, is_ahead: bool) -> Self {
         plain.reserve(record.key.len() + record.payload.len() + 16);
         if def.policy == Policy::All {
             plain.put_varint(record.id.seq);
         }
         plain.put_varint(record.version);
-        plain.put_sized(record.key.as_bytes());
+        // A byte of its own would shift the payload against the base of its delta.
+        plain.put_varint(record.key.len() as u64 * 2 + u64::from(is_ahead));
+        plain.extend_from_slice(record.key.as_bytes());
         plain.extend_from_slice(&record.payload);
         let plain = Bytes::from(plain);
         let coded =

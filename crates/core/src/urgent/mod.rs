@@ -255,11 +255,19 @@ impl Urgent {
 
 /// The record that starts with part `first`, if all of it is here.
 fn assemble(feed: &Feed, first: u64) -> Option<Record> {
-    assemble_with_age(feed, first).map(|(record, _)| record)
+    assemble_whole(feed, first).map(|whole| whole.record)
 }
 
-/// The same with the age in milliseconds that a survivor had when the feed's boot began.
-fn assemble_with_age(feed: &Feed, first: u64) -> Option<(Record, u64)> {
+/// A record with what its parts say about it.
+struct Whole {
+    record: Record,
+    /// The age that a survivor had when the feed's boot began.
+    age_millis: u64,
+    /// Whether its version may be ahead of its origin's clock.
+    is_ahead: bool,
+}
+
+fn assemble_whole(feed: &Feed, first: u64) -> Option<Whole> {
     let parts = feed.record_at(first)?;
     let expires = feed.parts.range(parts.clone()).map(|part| part.expires).max();
     let bytes = feed.open(parts)?;
@@ -267,7 +275,9 @@ fn assemble_with_age(feed: &Feed, first: u64) -> Option<(Record, u64)> {
     let is_survivor = input.0.len() < bytes.len();
     let (boot, age) = if is_survivor { (BootId(input.array()?), input.varint()?) } else { (feed.boot, 0) };
     let seq = input.varint().filter(|seq| *seq > 0)?;
-    let (version, key) = (if feed.is_latest { seq } else { input.varint()? }, input.text()?.to_owned());
+    let (version, length) = (if feed.is_latest { seq } else { input.varint()? }, input.varint()?);
+    let key = str::from_utf8(input.bytes((length / 2).try_into().ok()?)?).ok()?.to_owned();
     let id = RecordId { kind: feed.kind, origin: feed.origin, boot, seq };
-    Some((Record { id, key, version, payload: bytes.slice_ref(input.0), expires }, age))
+    let record = Record { id, key, version, payload: bytes.slice_ref(input.0), expires };
+    Some(Whole { record, age_millis: age, is_ahead: length % 2 == 1 })
 }

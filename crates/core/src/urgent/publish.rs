@@ -118,7 +118,7 @@ impl Urgent {
         let outgoing = || {
             let coder = coder.filter(|coder| coder.version == record.version);
             Outgoing {
-                coder: coder.unwrap_or_else(|| Coder::new(def, &record)),
+                coder: coder.unwrap_or_else(|| Coder::new(def, &record, false)),
                 record: record.clone(),
                 born,
                 since: born,

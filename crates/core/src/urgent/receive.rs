@@ -7,9 +7,10 @@ use rille_types::{Policy, Time};
 
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
-use super::{BRIEF, DEADLINE, Urgent, assemble, assemble_with_age, coding, seq_after};
+use super::{BRIEF, DEADLINE, Urgent, Whole, assemble, assemble_whole, coding, seq_after};
 use crate::link::{Links, Session};
 use crate::store::Store;
+use crate::store::clock::Stamp;
 use crate::wire::{Coding, Envelope, Part};
 use crate::{Record, RecordId};
 
@@ -60,13 +61,14 @@ impl Urgent {
             feed.bury(0..part.dead_before);
             feed.bury(part.dead_from..part.first());
         }
-        let whole = is_new.then(|| assemble_with_age(feed, part.first())).flatten();
-        if let Some((_, age_millis)) = whole {
+        let whole = is_new.then(|| assemble_whole(feed, part.first())).flatten();
+        if let Some(Whole { age_millis, .. }) = whole {
             feed.youngest = feed.youngest.max(born.saturating_add_unsigned(age_millis.saturating_mul(1000)));
         }
         self.choose_current(index, part.relayed.is_none());
         let mut outranked = false;
-        if let Some((record, _)) = whole {
+        if let Some(Whole { record, is_ahead, .. }) = whole {
+            store.clock.hear(kind, &record.key, Stamp { version: record.version, is_ahead });
             outranked = record.id.boot == boot && record.version <= self.past_version(origin, boot);
             self.accept(now, store, index, record, part);
         }
@@ -139,7 +141,6 @@ impl Urgent {
 
     fn accept(&mut self, now: Time, store: &mut Store, feed: usize, record: Record, part: &Part) {
         let kind = record.id.kind;
-        store.raise_clock(record.version);
         let (origin, boot) = (record.id.origin, record.id.boot);
         let past = self.past_version(origin, boot);
         if record.version <= past && boot == self.feeds[feed].boot {

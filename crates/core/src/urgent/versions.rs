@@ -39,7 +39,7 @@ impl Versions {
     /// Gives a record of this node's a new version, if its lost past outranks it.
     pub fn raise(&mut self, store: &mut Store, record: &mut Record) {
         if record.version <= self.lost {
-            record.version = store.next_version(0);
+            record.version = store.pass_all_versions();
             // Writes that are on their way to the disk must stay above it.
             self.lost = record.version;
             save_last(store, record.id.kind, record.version);
@@ -80,7 +80,7 @@ impl Urgent {
         let rival = self.versions.rival(origin, boot);
         if record.version <= rival.version && rival.since < running_at {
             record.version = rival.version + 1;
-            store.raise_clock(record.version);
+            store.clock.raise(record.version);
             self.note_version(now, origin, boot, record.version);
         }
     }
@@ -88,7 +88,7 @@ impl Urgent {
     /// Learns of a version that an earlier boot of this node gave. If the disk had lost it, living records that
     /// it outranks are sent again above it, or listeners would take them for old ones.
     pub fn outrank(&mut self, now: Time, store: &mut Store, version: u64) {
-        store.raise_clock(version);
+        store.clock.raise(version);
         if version <= self.versions.lost {
             return;
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rille_core::{CallId, Notice, Refusal, Write};
-use rille_types::{Policy, Time};
+use rille_types::{Policy, Time, TypeId};
 
 use crate::team::*;
 
@@ -107,4 +107,61 @@ fn a_busy_key_is_refused_while_too_many_answers_wait_and_other_keys_are_not() {
     team.write(0, LATEST, "other", b"go");
     team.run(34);
     rewrite(&mut team, "order", 1);
+}
+
+/// Three nodes in range, with two time-sensitive `latest` types and one of policy `all`.
+fn trio() -> (Script, [TypeId; 3]) {
+    let mut team = Script::new(3, None);
+    let kinds = [Policy::Latest, Policy::Latest, Policy::All];
+    let kinds = kinds.map(|policy| team.add_urgent_type(policy, Duration::from_secs(60)));
+    (0..5000).for_each(|_| step(&mut team));
+    (team, kinds)
+}
+
+/// Has node 2 write a key a moment after `first`, out of its range.
+fn assert_third_node_wins(team: &mut Script, first: usize, kind: TypeId) {
+    let call = team.call_write(first, kind, &[("order", b"go")]).unwrap();
+    while !team.notices[first]
+        .iter()
+        .any(|notice| matches!(notice, Notice::Saved(saved, _) if *saved == call))
+    {
+        step(team);
+    }
+    (0..3).for_each(|_| step(team));
+    team.write(2, kind, "order", b"stop");
+    team.group(&[0, 1, 2]);
+    team.run(20);
+    assert_eq!(
+        [0, 1, 2].map(|node| team.get(node, kind, "order").unwrap()),
+        [b"stop"; 3],
+        "{first}, {kind:?}"
+    );
+}
+
+#[test]
+fn a_burst_of_time_sensitive_records_helps_no_write_of_its_node_or_a_listener_to_win() {
+    let keys: Vec<_> = (0..1000).map(|number| number.to_string()).collect();
+    let records: Vec<_> = keys.iter().map(|key| (key.as_str(), &b""[..])).collect();
+    for (burst, first) in [0, 1, 2].into_iter().flat_map(|burst| [(burst, 0), (burst, 1)]) {
+        let (mut team, kinds) = trio();
+        team.group(&[0, 1]);
+        team.call_write(0, kinds[burst], &records).unwrap();
+        (0..100).for_each(|_| step(&mut team));
+        assert!(team.notices[0].iter().all(|notice| !matches!(notice, Notice::Refused(..))));
+        assert_third_node_wins(&mut team, first, kinds[0]);
+    }
+}
+
+#[test]
+fn a_wrong_floor_stays_with_its_time_sensitive_key_and_a_listener_still_beats_that() {
+    for first in [0, 1] {
+        let (mut team, [kind, ..]) = trio();
+        team.group(&[0, 1]);
+        let write = Write { kind, key: "other".into(), payload: "old".into(), after: START_MS * 2 };
+        team.nodes[0].write(team.now, team.wall_ms, vec![write]).unwrap();
+        (0..2000).for_each(|_| step(&mut team));
+        team.write(1, kind, "other", b"new");
+        assert_third_node_wins(&mut team, first, kind);
+        assert_eq!([0, 1, 2].map(|node| team.get(node, kind, "other").unwrap()), [b"new"; 3]);
+    }
 }
