@@ -13,8 +13,8 @@ and the client sends it again only if it still waits. Subjects are now remembere
 overtaken any large batch.
 
 The fourth try goes without a time, or a busy writer of one key could hold a large batch up for ever. For that try, and for clients of 0.4.0, the node
-lets a cancellation that it has already read end the call. That covers a pause, but not a cancellation that is still on its way. The batches of a
-`write_stream` have no time either: nobody can give one up but by ending the stream.
+lets a cancellation that it has already read end the call. That covers a pause, but not a cancellation that is still on its way. So it is with
+[the batches of a stream](bug-abandoned-stream-beats-later-write.md).
 
 `acknowledge` and `delete_cursor` had the same mistake, by reading: one that was given up could undo a later one of the other. They carry the time too
 (`a_change_of_a_cursor_that_was_given_up_does_not_undo_a_later_one`).

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rille_client::{Client, NewRecord, Outcome, Start};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -105,4 +106,35 @@ async fn writes_that_wait_for_the_clock_leave_their_memory_to_others() {
     }
     node.client().write("finding", "ice", vec![0; 1 << 20]).await.unwrap();
     assert!(busy.try_join_next().is_none(), "a write has waited for another key's answer");
+}
+
+#[tokio::test]
+async fn a_stream_whose_end_has_come_with_its_batch_does_not_undo_a_later_write() {
+    let (team, node) = team::alone();
+    node.client().write("map.coarse", "k", "first").await.unwrap();
+    let listener = UnixListener::bind(team.path().join("detour")).unwrap();
+    let early = Client::new(team.path().join("detour"));
+    let opening = tokio::spawn(async move { early.write_stream().await.unwrap() });
+    let mut from = listener.accept().await.unwrap().0;
+    let mut to = UnixStream::connect(node.path.join("rille.sock")).await.unwrap();
+    let (writer, receipts) = tokio::select! {
+        ends = opening => ends.unwrap(),
+        ended = tokio::io::copy_bidirectional(&mut from, &mut to) => panic!("{ended:?}"),
+    };
+    writer.send([NewRecord::new("map.coarse", "k", "abandoned")]).await.unwrap();
+    let mut held = Vec::new();
+    while !held.windows(9).any(|bytes| bytes == b"abandoned") {
+        assert_ne!(from.read_buf(&mut held).await.unwrap(), 0);
+    }
+    drop((receipts, writer));
+    from.read_to_end(&mut held).await.unwrap();
+    node.client().write("map.coarse", "k", "new").await.unwrap();
+    node.pause();
+    to.write_all(&held).await.unwrap();
+    to.shutdown().await.unwrap();
+    node.resume();
+    // The node may close it with a reset.
+    to.read_to_end(&mut held).await.ok();
+    node.client().write("map.coarse", "other", "").await.unwrap();
+    assert_eq!(node.client().get("map.coarse", "k").await.unwrap().record.unwrap().payload, "new");
 }

@@ -79,6 +79,13 @@ impl Order {
         }
     }
 
+    /// Whether a later call on one of these subjects may have begun.
+    pub fn may_be_overtaken(&self, subjects: &[Subject], called_us: Option<u64>) -> bool {
+        let Latest { recent, older, all, .. } = &*self.latest();
+        let newest = |subject| recent.get(subject).or_else(|| older.get(subject)).unwrap_or(all);
+        subjects.iter().any(|subject| called_us < Some(*newest(subject)))
+    }
+
     /// Notes a call about every subject. It first gives the calls that the last one has overtaken twice the time that they took
     /// to come, or polling would keep them out for ever.
     pub async fn begin_for_all(&self) {

@@ -135,6 +135,10 @@ impl Writer {
         // An empty batch waits for all that are being saved.
         let bytes = if count == 0 { UNSAVED_BYTES } else { self.bulk_bytes(batch.records()) };
         let room = take(&self.room, bytes.min(UNSAVED_BYTES)).await;
+        if sent_us.is_none() && self.order.may_be_overtaken(&keys, called_us) {
+            // As for a stream's batches, which have no turn of their own before this.
+            heed_cancellation(sent_us).await;
+        }
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
             self.order.admit(&keys, sent_us, called_us)?;
