@@ -8,6 +8,7 @@ use rille_types::BootId;
 use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::above::Above;
+use crate::pauses::Pauses;
 
 /// A watcher that falls further behind is given the whole list again.
 const TASK_CHANGES_KEPT: usize = 256;
@@ -17,6 +18,7 @@ pub struct Boot {
     pub id: BootId,
     pub node: Node,
     pub above: Option<Above>,
+    pub pauses: Pauses,
     callers: HashMap<CallId, Caller>,
     subscribers: HashMap<SubscriptionId, watch::Sender<()>>,
     task_changes: broadcast::Sender<TaskView>,
@@ -31,7 +33,15 @@ struct Caller {
 impl Boot {
     pub fn new(id: BootId, node: Node) -> Self {
         let task_changes = broadcast::Sender::new(TASK_CHANGES_KEPT);
-        Self { id, node, above: None, callers: HashMap::new(), subscribers: HashMap::new(), task_changes }
+        Self {
+            id,
+            node,
+            above: None,
+            pauses: Pauses::default(),
+            callers: HashMap::new(),
+            subscribers: HashMap::new(),
+            task_changes,
+        }
     }
 
     /// Where the notice that answers `call` will come.

@@ -140,7 +140,9 @@ impl Driver {
                 commits.start(commit, boot.node.coders());
             }
             boot.hand_out_notices();
-            (boot.node.poll_at().min(link.next_look()), more_frames)
+            let wake_at = boot.node.poll_at().min(link.next_look());
+            boot.pauses.end_turn(clock.now(), wake_at);
+            (wake_at, more_frames)
         };
         let next = shared.with_boot(turn).expect("only the driver ends a boot");
         if let Some(problems) = link.changed_problems() {

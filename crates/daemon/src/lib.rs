@@ -17,6 +17,7 @@ mod growth;
 mod heap;
 mod link;
 mod metrics;
+mod pauses;
 mod rest;
 mod room;
 mod shared;

@@ -1,7 +1,6 @@
 //! Writes and deletions, single and streamed, with a bound on what may wait for the disk.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rille_client::proto::{self, WriteReply, WriteRequest, WriteStreamReply};
 use rille_core::{Batch, Notice, Write};
@@ -123,6 +122,7 @@ impl Writer {
             )));
         }
         let (form, called_us, sent_us) = (Form::asked_by(&request), request.called_us, request.sent_us);
+        let arrived = self.shared.with_same_boot(boot, |boot, now| boot.pauses.earliest_arrival(now))?;
         let records = requests::writes(self.shared.team(), request)?;
         let has_value = |record: &&Write| self.shared.team().types[record.kind.index()].policy != Policy::All;
         let keys: Vec<_> =
@@ -142,7 +142,8 @@ impl Writer {
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
             self.order.admit(&keys, sent_us, called_us)?;
-            batch.age = called_us.map_or(Duration::ZERO, |called| Reading::now().most_time_since(called));
+            batch.age =
+                called_us.or(sent_us).map_or(now - arrived, |called| Reading::now().most_time_since(called));
             let call =
                 boot.node.write_batch(now, self.shared.clock.wall_ms(), batch).map_err(replies::refusal)?;
             Ok(Accepted { answer: boot.answer_to(call, Some(Box::new((room, admission)))), form })
@@ -189,6 +190,8 @@ fn stream_reply(saved: Result<WriteReply>) -> Result<WriteStreamReply> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use rille_types::{NodeDir, NodeId, TeamKey};
 
     use super::*;
