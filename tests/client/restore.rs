@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rille_client::{Event, Start};
+
 use crate::commands::text;
 use crate::team::{self, Node};
 
@@ -51,4 +53,20 @@ fn two_emptied_nodes_exchange_values_once_the_operator_resumes() {
     assert_eq!(text(lander, &["resume"], 0), "resumed\n");
     assert!(text(rover, &["sub", "map.coarse", "--count", "1"], 0).contains("held"));
     assert!(text(lander, &["resume"], 0).contains("was not waiting"));
+}
+
+#[tokio::test]
+async fn a_subscription_that_outlives_its_nodes_disk_gives_no_value_or_deletion_again() {
+    let (_team, [mut lander, rover, _spare]) = team::running();
+    let mut tiles = lander.client().subscribe(["map.coarse"], Start::beginning()).await.unwrap();
+    rover.client().write("map.coarse", "old", "").await.unwrap();
+    rover.client().delete("map.coarse", "gone").await.unwrap();
+    assert!(matches!(tiles.next().await.unwrap(), Some(Event::Record(_))));
+    assert!(matches!(tiles.next().await.unwrap(), Some(Event::Deletion(_))));
+    lander.kill();
+    fs::remove_dir_all(lander.path.join("log")).unwrap();
+    lander.start();
+    rover.client().write("map.coarse", "new", "").await.unwrap();
+    let next = tiles.next().await.unwrap();
+    assert!(matches!(&next, Some(Event::Record(tile)) if tile.key == "new"), "{next:?}");
 }

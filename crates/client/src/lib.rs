@@ -30,6 +30,7 @@ pub mod clock;
 mod connection;
 mod error;
 mod floors;
+mod given;
 mod read;
 mod record;
 mod saved;

@@ -7,6 +7,7 @@ use tonic::{Response, Streaming};
 
 use crate::connection::{Connection, Repeat, receive};
 use crate::floors::KEYS_IN_REQUEST;
+use crate::given::Given;
 use crate::proto::{
     self, AcknowledgeRequest, DeleteCursorRequest, Floor, SubscribeRequest, subscribe_request,
 };
@@ -93,6 +94,7 @@ pub struct Subscription {
     /// reads those that it has to skip again one by one.
     skipped: BTreeSet<Slot>,
     is_second_pass: bool,
+    given: Given,
 }
 
 impl Subscription {
@@ -107,6 +109,7 @@ impl Subscription {
             stream: None,
             skipped: BTreeSet::new(),
             is_second_pass: false,
+            given: Given::default(),
         }
     }
 
@@ -152,6 +155,7 @@ impl Subscription {
 
     /// The next event if it has already arrived. Use it to work in batches, storing the token once for each.
     pub fn next_received(&mut self) -> Result<Option<Event>> {
+        self.given.prune(|| self.client.floors());
         for proto::Event { place, replaces, record, deletion } in self.received.by_ref() {
             let place = place.ok_or(Error::BadAnswer("place for an event"))?;
             let record = record.map(Record::try_from).transpose()?;
@@ -164,7 +168,10 @@ impl Subscription {
                     &place.origin,
                     deletion.version,
                 );
-                return Ok(Some(Event::Deletion(deletion)));
+                if self.given.is_news(&deletion.id, &deletion.key, true) {
+                    return Ok(Some(Event::Deletion(deletion)));
+                }
+                continue;
             }
             match record {
                 Some(record) if record.policy == Policy::Latest => {
@@ -178,7 +185,7 @@ impl Subscription {
                             self.skipped.insert(slot);
                         }
                     }
-                    if is_current && !record.is_expired() {
+                    if is_current && !record.is_expired() && self.given.is_news(id, key, false) {
                         return Ok(Some(Event::Record(record)));
                     }
                 }

@@ -118,6 +118,12 @@ class Floors:
                 highest = max(highest, versions.get(key, 0))
         return highest
 
+    def lacks(self, kind: str, origin: str, keys: Iterable[str]) -> list[str]:
+        """Those of `keys` that have no floor for an origin."""
+        with self._lock:
+            versions = self._versions[kind][origin]
+            return [key for key in keys if key not in versions]
+
     def above(self, kind: str, key: str, version: int) -> list[tuple[str, int]]:
         """The origins whose floors of a key are above a version, each with its floor."""
         with self._lock:
@@ -178,3 +184,44 @@ class Floors:
             for origin, versions in self._versions[kind].items()
             if key in versions
         ]
+
+
+class Given:
+    """The `latest` records that one subscription has handed over. Its node repeats them after a fault."""
+
+    # Fewer entries than this are not worth a pruning.
+    _FEW = 1024
+
+    def __init__(self, floors: Floors) -> None:
+        self._floors = floors
+        # By type and whether they are deletions, origin and key: a record's boot and sequence.
+        self._records: defaultdict[tuple[str, bool], defaultdict[str, dict[str, int]]] = defaultdict(
+            lambda: defaultdict(dict)
+        )
+        self._adds_until_pruning = self._FEW
+
+    def is_news(self, record: RecordId, key: str, *, is_deletion: bool = False) -> bool:
+        """Notes a record. Returns False if it is the last that was noted of its key and origin."""
+        kind, origin, boot, seq = record
+        keys, new = self._records[kind, is_deletion][origin], boot << 64 | seq
+        last, keys[key] = keys.get(key), new
+        if last == new:
+            return False
+        if is_deletion:
+            # The values that survive it are due again.
+            for values in self._records[kind, False].values():
+                values.pop(key, None)
+        if last is None:
+            self._adds_until_pruning -= 1
+            if self._adds_until_pruning < 0:
+                self._prune()
+        return True
+
+    def _prune(self) -> None:
+        """Drops the keys whose floors have been forgotten."""
+        self._adds_until_pruning = self._FEW
+        for (kind, _), origins in self._records.items():
+            for origin, keys in origins.items():
+                for key in self._floors.lacks(kind, origin, keys):
+                    del keys[key]
+                self._adds_until_pruning += len(keys)

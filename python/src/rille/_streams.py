@@ -11,7 +11,7 @@ from google.protobuf.message import Message
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
 from ._errors import CatchingUp, Invalid
-from ._progress import KEYS_IN_REQUEST, Floors, Token
+from ._progress import KEYS_IN_REQUEST, Floors, Given, Token
 from ._records import Gap, Record, bulk_record_from, deletion_from, id_from, record_from
 from ._tasks import Task, tasks_from
 from ._transport import Stream
@@ -145,6 +145,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         # one. It asks for them in a second pass, and reads those that it has to skip again one by one.
         self._skipped: set[tuple[str, str, str]] = set()
         self._is_second_pass = False
+        self._given = Given(floors)
 
     def token(self) -> bytes:
         """The place just after the last event that was handed over.
@@ -167,7 +168,9 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                 deletion = deletion_from(event.deletion)
                 # Even below its origin's floor it removes the values of others.
                 self._floors.note_deletion(place.kind, deletion.key, place.origin, deletion.version)
-                return deletion
+                if self._given.is_news(deletion.place, deletion.key, is_deletion=True):
+                    return deletion
+                continue
             if version == 0:
                 return bulk_record_from(place, message)
             record = record_from(message)
@@ -176,7 +179,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
             slot = (record.id.kind, record.key, record.id.origin)
             if self._floors.lift(*slot, record.version):
                 self._skipped.discard(slot)
-                if not record.is_expired():
+                if not record.is_expired() and self._given.is_news(record.id, record.key):
                     return record
             elif self._finite and not self._is_second_pass:
                 self._skipped.add(slot)

@@ -1,0 +1,88 @@
+//! The `latest` records that one subscription has handed over. After a disk fault its node gives them again.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+
+use crate::RecordId;
+use crate::floors::Floors;
+use crate::token::entry;
+
+/// Fewer entries than this are not worth a pruning.
+const FEW: usize = 1024;
+
+/// For each type, origin and key, the boot and sequence of a record.
+type Records = BTreeMap<String, BTreeMap<String, BTreeMap<Box<str>, (u64, u64)>>>;
+
+#[derive(Debug, Default)]
+pub(crate) struct Given {
+    values: Records,
+    deletions: Records,
+    /// How many entries the last pruning has left, and how many have been added since.
+    kept: usize,
+    added: usize,
+}
+
+impl Given {
+    /// Notes a record. Returns false if it is the last that was noted of its key and origin.
+    pub fn is_news(&mut self, id: &RecordId, key: &str, is_deletion: bool) -> bool {
+        let records = if is_deletion { &mut self.deletions } else { &mut self.values };
+        let (keys, new) = (entry(entry(records, &id.kind), &id.origin), (id.boot, id.seq));
+        match keys.get_mut(key) {
+            Some(last) if *last == new => return false,
+            Some(last) => *last = new,
+            None => {
+                keys.insert(key.into(), new);
+                self.added += 1;
+            }
+        }
+        if is_deletion {
+            // The values that survive it are due again.
+            entry(&mut self.values, &id.kind).values_mut().for_each(|keys| _ = keys.remove(key));
+        }
+        true
+    }
+
+    /// Now and then drops the keys whose floors have been forgotten.
+    pub fn prune<F: Deref<Target = Floors>>(&mut self, floors: impl FnOnce() -> F) {
+        if self.added <= self.kept.max(FEW) {
+            return;
+        }
+        let floors = floors();
+        (self.kept, self.added) = (0, 0);
+        for (kind, origins) in self.values.iter_mut().chain(&mut self.deletions) {
+            for keys in origins.values_mut() {
+                keys.retain(|key, _| floors.highest(kind, key) > 0);
+                self.kept += keys.len();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(origin: &str, seq: u64) -> RecordId {
+        RecordId { kind: "tile".into(), origin: origin.into(), boot: 1, seq }
+    }
+
+    #[test]
+    fn a_value_is_news_again_only_after_a_new_deletion() {
+        let mut given = Given::default();
+        let (value, deletion) = ((id("a", 1), false), (id("b", 1), true));
+        let events = [&value, &value, &deletion, &value, &deletion, &value];
+        let news = events.map(|(id, is_deletion)| given.is_news(id, "k", *is_deletion));
+        assert_eq!(news, [true, false, true, true, false, false]);
+    }
+
+    #[test]
+    fn it_keeps_only_the_keys_that_have_floors() {
+        let (mut given, mut floors) = (Given::default(), Floors::default());
+        floors.raise("tile", "0", "a", 1);
+        for number in 0..=FEW {
+            given.is_news(&id("a", 1), &number.to_string(), false);
+            given.prune(|| &floors);
+        }
+        assert_eq!(["0", "1"].map(|key| given.is_news(&id("a", 1), key, false)), [false, true]);
+    }
+}
