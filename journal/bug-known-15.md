@@ -12,6 +12,7 @@ those boots, and the token never saw the backup's records. Token and disks are t
 the first. The records have their old identities, by which an application can know them.
 
 Keeping every mark tells the two apart. But a token is stored with each result, and eight nodes that boot 16 times a day would add 128 marks a day for each type, for good.
+Keeping the last 16 would only move the bound to backups of one day, for tokens of 16 times the size. Keeping the first boot's mark tells nothing: the origin may have gone on from an earlier backup.
 [`none` types](bug-token-repeats-local-records-after-restore.md) get by with a note on the disk, because their only origin is the node that was restored.
 
 **Tests.** `tests/bugs/open/known-15-token-repeats-after-all-disks-go-back.py`, which is expected to fail.
