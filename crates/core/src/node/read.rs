@@ -300,7 +300,8 @@ impl Node {
                 self.check_token(token)?;
                 let newest = self.urgent.board.newest.values().map(|(id, _)| *id);
                 cursors::drop_outlived(&mut self.store, name, token, newest);
-                cursors::save(&mut self.store, name, &[], token);
+                let token = stamps::with_doubts_of(&self.store, token, &cursors::load(&self.store, name).1);
+                cursors::save(&mut self.store, name, &[], &token);
             }
             None => cursors::delete(&mut self.store, name),
         }

@@ -35,14 +35,38 @@ pub fn is_vouched(store: &Store, token: &Token) -> bool {
         && token.places().any(|place| store.find(&place.into()).is_some())
 }
 
-/// Notes if a token that was not vouched for has marks which this disk does not know. It is about to get some of this team.
-pub fn note_doubt(store: &Store, token: &mut Token, is_vouched: bool) {
-    let is_unknown = |place: RecordId| {
-        !is_stamp(place.boot) && store.schema.is_bulk(place.kind) && store.find(&place.into()).is_none()
+/// The types in which a token has marks that this disk does not know.
+fn unknown_kinds(store: &Store, token: &Token) -> impl Iterator<Item = TypeId> {
+    let is_unknown = |place: &RecordId| {
+        !is_stamp(place.boot) && store.schema.is_bulk(place.kind) && store.find(&(*place).into()).is_none()
     };
-    let is_doubtful = !is_vouched && token.places().any(is_unknown);
+    token.places().filter(is_unknown).map(|place| place.kind)
+}
+
+fn set_doubt(token: &mut Token, is_doubtful: bool) {
     let stamps = token.0.iter_mut().filter(|((.., boot), _)| is_stamp(*boot));
     stamps.for_each(|(_, stamp)| stamp.version = is_doubtful.into());
+}
+
+/// Notes if a token that was not vouched for has marks which this disk does not know. It is about to get some of this team.
+pub fn note_doubt(store: &Store, token: &mut Token, is_vouched: bool) {
+    let is_doubtful = !is_vouched && unknown_kinds(store, token).next().is_some();
+    set_doubt(token, is_doubtful);
+}
+
+/// A token that is to be merged into a cursor. Neither's known marks may vouch for the other's unknown ones.
+pub fn with_doubts_of(store: &Store, token: &Token, cursor: &Token) -> Token {
+    let mut stamped = token.clone();
+    let unvouched = [token, cursor].into_iter().filter(|each| !is_vouched(store, each));
+    if unvouched.flat_map(|each| unknown_kinds(store, each)).next().is_some() {
+        // A token of version 0.4.0 has no stamps.
+        for kind in token.places().map(|place| place.kind).filter(|kind| store.schema.is_bulk(*kind)) {
+            let (node, seq) = disk_of(store, token, kind);
+            stamped.0.insert((kind, node, STAMP), Mark { seq, version: 0 });
+        }
+        set_doubt(&mut stamped, true);
+    }
+    stamped
 }
 
 /// Takes out the places that do not count on this disk, and stamps the token for `kinds`.

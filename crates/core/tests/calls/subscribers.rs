@@ -467,6 +467,24 @@ fn a_foreign_token_that_has_read_on_does_not_vouch_for_its_own_marks() {
 }
 
 #[test]
+fn a_cursor_does_not_vouch_for_a_foreign_token_that_was_acknowledged_to_it() {
+    for order in [&[0, 1][..], &[1, 0], &[0, 1, 0]] {
+        let mut team = Script::new(2, None);
+        team.write(0, ALL, "", b"finding");
+        team.write(0, LATEST, "key", b"value");
+        team.run(3);
+        team.group(&[]);
+        let foreign = Token([((ALL, NodeId(0), BootId::from_u64(999)), Mark { seq: 10, version: 0 })].into());
+        let tokens = [team.subscribe(0, ALL, Start::Now).1, foreign];
+        for index in order {
+            team.nodes[0].set_cursor(team.now, "survey", Some(&tokens[*index])).unwrap();
+        }
+        team.subscribe(0, ALL, Start::Cursor("survey".into()));
+        assert_eq!(team.get(0, LATEST, "key").unwrap(), b"value", "{order:?}");
+    }
+}
+
+#[test]
 fn a_token_that_is_resumed_often_keeps_its_newest_keys_and_drops_the_dead() {
     for (expiry, first, most) in [(600, 1100, 1025), (1, 0, 10)] {
         let mut team = Script::new(2, None);
