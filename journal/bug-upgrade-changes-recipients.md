@@ -17,12 +17,18 @@ had a tag that the upgrade from format 1 deletes.
   holds bytes that all keepers had acknowledged, since a carrier lets those go before it saves the acknowledgement.
 - The three new entries that had tags of format 1 have others.
 
-If no keeper's acknowledgement of the type was saved, a former recipient of 0.4.0 has the same disk as a carrier, and is taken for one.
-It then lets go of records only as the new recipients acknowledge them.
+The same tester then had the new recipient sleep (`upgrade-adding-to-discards-unread-while-away`), so that no keeper's acknowledgement was saved.
+A named cursor that has read a teammate's record of the type now counts as proof too.
+
+## What is left
+Two histories: a program has made a cursor and read nothing, the new recipient is away, and under 0.4.0 the type had (a) no `to`, or (b) the
+present one. The disks are the same. In (b), which is every upgrade that leaves the team file alone, the program must not get records that are addressed to another
+robot. So the node is taken for a carrier, and lets go of the records as the new recipients acknowledge them. Keeping them unshown would fill the disk of
+every true carrier behind such a cursor. Changing `to` in a later start is safe.
 
 ## Cost
 After the upgrade from 0.4.0, a node counts its `all` records as owed to each teammate until it has heard from that one, and prunes none
 meanwhile.
 
 ## Test
-The three tests with `upgrade` in their names in `crates/core/tests/calls/recipients.rs`.
+The tests with `upgrade` in their names in `crates/core/tests/calls/recipients.rs`.

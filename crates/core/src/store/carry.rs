@@ -15,6 +15,8 @@ use rille_log::RunNo;
 use rille_types::{NodeSet, Policy};
 
 use super::{Store, table};
+use crate::subscription::cursors;
+use crate::wire::RunName;
 
 /// The note of a type whose `to` at the last start is not known. No team file can name these.
 pub(super) const UNKNOWN_RECIPIENTS: NodeSet = NodeSet::EMPTY;
@@ -65,7 +67,7 @@ impl Store {
             }
             let runs = self.by_kind[kind.index()].clone();
             let was_keeper = match before {
-                None if is_unknown => runs.iter().any(|no| self.holds_delivered(*no)),
+                None if is_unknown => runs.iter().any(|no| self.holds_delivered(*no) || self.has_shown(*no)),
                 _ => before.is_none_or(|to| to.contains(self.me)),
             };
             for no in runs {
@@ -81,6 +83,15 @@ impl Store {
     /// Whether this node holds bytes of a carried run that a carrier would have let go.
     fn holds_delivered(&self, no: RunNo) -> bool {
         self.is_carried(no) && self.held(no).first().is_some_and(|held| held.start < self.acked_by_all(no))
+    }
+
+    /// Whether a named cursor has read some of a carried run, which a carrier would not have let it.
+    fn has_shown(&self, no: RunNo) -> bool {
+        let RunName { kind, origin, .. } = self[no].name;
+        let has_read = |name: &String| {
+            cursors::load(self, name).1.places().any(|place| (place.kind, place.origin) == (kind, origin))
+        };
+        self.is_carried(no) && cursors::names(self).iter().any(has_read)
     }
 
     /// How much of a carried run this node held as a keeper, and still keeps.

@@ -228,6 +228,38 @@ fn a_wrong_list_of_recipients_at_an_upgrade_discards_nothing_that_a_node_has_kep
     }
 }
 
+/// Node 1's cursor has yet to read a record that the sleeping node 2 lacks, when an upgrade addresses the type to that one.
+fn assert_cursor_keeps_unread_record(has_read: bool) {
+    let mut team = Script::new(3, None);
+    let cursor = || Start::Cursor("reader".into());
+    team.in_range[2] = false;
+    let (subscription, mut token) = team.subscribe(1, ALL, cursor());
+    if has_read {
+        team.write(0, ALL, "", b"read");
+        team.run(5);
+        team.drain(1, subscription).iter().for_each(|event| token.advance(event));
+    }
+    team.nodes[1].set_cursor(team.now, "reader", Some(&token)).unwrap();
+    team.write(0, ALL, "", b"unread");
+    team.run(40);
+    upgrade(&mut team, 2, Some(&[2]));
+    team.in_range[2] = true;
+    team.run(20);
+    assert_eq!(team.events(1, ALL, cursor()), records(["unread"]), "the record is gone");
+}
+
+#[test]
+fn a_cursor_that_has_read_teammates_records_shows_at_an_upgrade_that_its_node_was_a_recipient() {
+    assert_cursor_keeps_unread_record(true);
+}
+
+/// Known issue: a carrier has the same disk.
+#[test]
+#[should_panic(expected = "the record is gone")]
+fn a_cursor_that_has_read_nothing_keeps_its_records_if_an_upgrade_adds_recipients() {
+    assert_cursor_keeps_unread_record(false);
+}
+
 #[test]
 fn an_upgraded_carrier_shows_nothing_and_lets_go_of_what_it_has_delivered() {
     let mut team = addressed(None);
