@@ -16,6 +16,7 @@ use crate::wire::RunName;
 
 /// The most of the held values that is copied at a time, so that poses do not wait for it.
 const COPY_BYTES: u64 = 1 << 20;
+const COPY_BATCHES: usize = 2048;
 
 impl Node {
     /// Marks a disk, if it is empty, as that of a node that has been added to a running team. Blocks on the disk.
@@ -66,18 +67,27 @@ impl Node {
 
     /// Writes some of the held values again in the new epoch, if the hold has come that far.
     pub(super) fn copy_held_values(&mut self, now: Time) {
-        let mut bytes = 0;
-        for batch in self.store.values_to_copy() {
+        let batches = self.store.values_to_copy();
+        if batches.is_empty() {
+            return;
+        }
+        let (room, mut bytes, mut count) = (self.room_above(self.store.room_kept_from_copies()), 0, 0);
+        for batch in batches {
             let size: u64 = batch.iter().map(|(value, _)| value.end - value.start).sum();
-            // A copy frees its original, so it may take the last of the room.
-            if bytes >= COPY_BYTES || self.room_above(0) <= size {
+            if bytes >= COPY_BYTES || count == COPY_BATCHES {
+                break;
+            } else if room <= bytes + size {
                 continue;
             }
             let copy =
                 |&(value, version): &(Current, u64)| Some(Content { version, ..self.store.fetch(value)? });
             if let Some(copies) = batch.iter().map(copy).collect::<Option<Vec<_>>>() {
-                self.write_copies(now, self.store[batch[0].0.run].name.kind, &copies);
-                bytes += size;
+                let kind = self.store[batch[0].0.run].name.kind;
+                let no = self.store.own_run(kind);
+                let before = self.store[no].end;
+                self.write_copies(now, kind, &copies);
+                // A copy may be coded less well than its original.
+                (bytes, count) = (bytes + size.max(self.store[no].end - before), count + 1);
             }
         }
     }

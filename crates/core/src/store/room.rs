@@ -58,6 +58,11 @@ impl Store {
         2 * self.room_kept_from_urgent()
     }
 
+    /// The same for a copy of a held value, which frees its original. Of a full disk, other programs may take that room.
+    pub fn room_kept_from_copies(&self) -> u64 {
+        if self.log.is_disk_the_limit() { self.least_room() } else { self.room_kept_from_deletion() }
+    }
+
     /// The largest payload that a full teammate with a disk like this one can still take.
     ///
     /// Without a budget nobody has agreed to set much room aside, so a small disk keeps half as much.

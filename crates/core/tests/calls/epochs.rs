@@ -7,7 +7,7 @@ use rille_claims::Request;
 use rille_core::{
     Config, Floor, Keys, MAX_VERSION, Node, Notice, Read, Receipt, Refusal, Start, Token, Write,
 };
-use rille_log::{Log, SimDisk};
+use rille_log::{Disk, Log, SimDisk};
 use rille_types::{BootId, NodeId, Policy, TeamKey, TypeId};
 
 use crate::team::*;
@@ -215,6 +215,52 @@ fn a_held_deletion_removes_teammates_values_although_its_key_is_written_while_th
             assert!(values.records.iter().map(|it| it.id.origin).eq([NodeId(0)]), "{values:?}");
         }
     }
+}
+
+#[test]
+fn held_values_are_not_copied_into_the_room_that_a_full_disk_keeps_for_poses() {
+    let (mut team, backup) = met(2);
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(1));
+    team.in_range[0] = false;
+    strike(&mut team, Fault::Emptied, &backup);
+    for key in 0..200 {
+        team.write(0, LATEST, &key.to_string(), &vec![7; 50_000]);
+    }
+    let disk = team.disks[0].clone();
+    let reserve = || disk.open("reserve").unwrap().size().unwrap();
+    let before = reserve();
+    disk.set_capacity(Some(disk.used()));
+    team.run(2);
+    team.in_range[0] = true;
+    for _ in 0..20 {
+        team.write(0, pose, "", &[1; 100]);
+        team.run(1);
+    }
+    assert!(reserve() > before / 2, "{} of {before}", reserve());
+    disk.set_capacity(None);
+    team.run(200);
+    assert!(team.get(1, LATEST, "199").is_some());
+}
+
+#[test]
+fn many_held_values_are_copied_a_few_at_a_time() {
+    let (mut team, backup) = met(2);
+    team.in_range[0] = false;
+    strike(&mut team, Fault::Emptied, &backup);
+    let keys: Vec<_> = (0..10_000).map(|key| key.to_string()).collect();
+    let records: Vec<_> = keys.iter().map(|key| (&key[..], &b"x"[..])).collect();
+    team.call_write(0, LATEST, &records).unwrap();
+    team.run(1);
+    let (subscription, _) = team.subscribe(0, LATEST, Start::Now);
+    team.nodes[0].resume(team.now);
+    let mut copies = 0;
+    for _ in 0..100 {
+        team.step();
+        let count = team.drain(0, subscription).len();
+        assert!(count < keys.len() / 2, "{count} in one commit");
+        copies += count;
+    }
+    assert_eq!(copies, keys.len());
 }
 
 #[test]
