@@ -15,8 +15,10 @@ I first looked for a rule without any cost: a vote that a disk has forgotten cam
 votes of a retired node that is running do count, in 0.3.0 too, so a majority may have had it.
 
 **Cost.** For that one recovery, the team survives one unnoticed fault and not two. A double grant takes two backups of 0.3.0 that
-are put back without `rille restored`, and a grant that only they and the retired node voted for. A team that 0.4.0 has already
-stalled this way lowers `disk_faults` in its files until the roster has shrunk, as its status says.
+are put back without `rille restored`, and a grant that only they and the retired node voted for.
+
+The same tester then found `upgrade-via-040-with-retired-node`. The first fix knew 0.3.0's state by how it kept boots, which 0.4.0's first start changes, so a team that
+0.4.0 had already stalled stayed so. The claims now go by the log's format. A team of 0.4.0 that is upgraded between a retirement and its shrinking pays the same price.
 
 **Tests.** `a_team_that_retired_a_node_under_version_0_3_goes_on_after_the_upgrade` and
 `such_a_team_does_not_go_on_if_two_disks_are_known_to_be_old`.

@@ -24,6 +24,8 @@ pub struct Config {
 pub enum DiskState {
     /// Nothing. It may still be an old one.
     Used,
+    /// Nothing, and an earlier version has left it.
+    Upgraded,
     /// It has been emptied, damaged or restored since the last boot.
     Behind,
     /// It has been set up for a node that has never run, and this is its first boot.

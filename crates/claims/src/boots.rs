@@ -36,10 +36,6 @@ impl Boots {
         self.loose.push(boot);
     }
 
-    pub fn has_loose(&self) -> bool {
-        !self.loose.is_empty()
-    }
-
     /// Tells whether the boot is news.
     pub fn insert(&mut self, boot: BootId) -> bool {
         let is_news = self.all.insert(boot);

@@ -125,11 +125,6 @@ impl Peers {
         &mut self.peer_mut(node).boots
     }
 
-    /// Whether the saved state is as version 0.3.0 or an earlier one has left it.
-    pub fn has_loose_boots(&self) -> bool {
-        self.peers.iter().any(|peer| peer.boots.has_loose())
-    }
-
     pub fn restore_head(&mut self, node: NodeId, head: Head) {
         self.peer_mut(node).head = Some(head);
     }

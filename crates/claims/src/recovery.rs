@@ -43,7 +43,7 @@ pub enum Past {
     First,
     /// It was made as that, and another log has run in its name. Only an operator ends this.
     SecondFirst,
-    /// Version 0.3.0 has left it with retired nodes among the voters.
+    /// An earlier version has left it with retired nodes among the voters.
     Upgraded,
 }
 
@@ -57,10 +57,10 @@ impl Claims {
     /// Takes in what the host has found out about the disk, before the boot says anything.
     pub(crate) fn examine_disk(&mut self) {
         match (self.config.disk, self.past) {
-            (DiskState::Used, Past::Whole) if self.peers.has_loose_boots() && !self.retired.is_empty() => {
+            (DiskState::Upgraded, Past::Whole) if !(self.retired & self.roster.voters).is_empty() => {
                 self.set_past(Past::Upgraded)
             }
-            (_, Past::SecondFirst) | (DiskState::Used, _) => {}
+            (_, Past::SecondFirst) | (DiskState::Used | DiskState::Upgraded, _) => {}
             (DiskState::Behind, _) => self.set_past(Past::Lost),
             (DiskState::New, _) => self.set_past(Past::First),
         }

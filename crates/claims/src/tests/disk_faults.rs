@@ -1,6 +1,6 @@
 //! The number of disk faults that a team shows is one that it survives.
 
-use rille_types::{BootId, NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet};
 
 use super::scripts::{A, B, C, D, call, call_within, claim, group};
 use super::team_changes::{add, assert_impossible, survive};
@@ -149,6 +149,7 @@ fn a_team_that_has_lost_every_disk_goes_on_unless_it_knows_of_another_node() {
 }
 
 /// A team whose last node is dead, and whose others are switched off with disks as 0.3.0 leaves them after retiring it.
+/// Version 0.4.0 cannot mend those.
 fn before_upgrade(size: usize) -> (World, NodeSet) {
     let mut world = World::settled(size, 2, None);
     assert_eq!(call(&mut world, B, claim()), Outcome::Granted { fence: 1 });
@@ -157,8 +158,7 @@ fn before_upgrade(size: usize) -> (World, NodeSet) {
     for node in living.iter() {
         let mut disk = world.machine(node).disk.clone();
         disk.saved.insert(encode(&Key::Retirement(dead)), encode(&living));
-        disk.saved.insert(encode(&Key::Boot(dead, BootId::from_u64(1))), encode(&()));
-        world.swap_disk(node, disk);
+        world.swap_disk(node, disk.showing(DiskState::Upgraded));
     }
     (world, living)
 }

@@ -47,6 +47,7 @@ impl ClaimsHost {
             disk: match store.first_stage() {
                 Some(Stage::Behind) => DiskState::Behind,
                 Some(Stage::NewLog) => DiskState::New,
+                _ if store.is_upgraded => DiskState::Upgraded,
                 _ => DiskState::Used,
             },
         };

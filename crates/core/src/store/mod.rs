@@ -133,6 +133,8 @@ pub struct Store {
     hold: Option<Hold>,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,
+    /// Whether this boot has found an older format.
+    pub is_upgraded: bool,
     spare_witness: seek::SpareWitness,
     last_records: missing::LastRecords,
     wounds: Wounds,

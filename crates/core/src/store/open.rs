@@ -61,6 +61,7 @@ impl Store {
             digests: Digests::new(schema.types.len(), size),
             hold: Hold::load(&log),
             first_stage: None,
+            is_upgraded: stored_format.is_some_and(|format| format < table::FORMAT),
             spare_witness: Default::default(),
             last_records: Default::default(),
             wounds: Wounds::default(),
