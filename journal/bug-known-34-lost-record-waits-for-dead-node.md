@@ -22,6 +22,10 @@ newcomer, in a team of three or one that has retired a node, and for `latest` ty
 the boot never left its node, or the silent node alone still knows that it follows boots which the subscriber has read.
 `tests/bugs/open/known-34-token-waits-in-team-of-three.py` shows it.
 
+Two further narrowings were weighed and not built. Trusting the one teammate of three that has noticed no fault repeats records if that one runs an image, and
+tokens are promised to survive two lost disks. A mark could say that it implies no other, which would tell the two histories apart. But a mark comes to imply others
+through a later boot's event, which by the `.proto` cannot change it, so that takes a new rule for tokens in every client.
+
 **Cost.** Tokens keep their marks until four disks know the boot. A token that 0.4.0 made when only three did can repeat records if two of
 those are lost and the third is silent.
 

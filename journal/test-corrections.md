@@ -98,11 +98,25 @@ One run in four said that a cursor lacked three values. Its node had deleted the
 deletion before any teammate had it. The client's floor rightly hid the lower values, as the manual says. The audit allowed that for a lost value, and
 now also for a higher deletion that this client has seen and whose node lost its disk afterwards.
 
+## The audit's excuses, made to ask for evidence
+
+| commit | what the check asserts now |
+| --- | --- |
+| 482c217 | No change is done above the number that an earlier one has set. |
+| c27239e | A wait on a newcomer may be `CatchingUp` only until the remade node votes or shows the newcomer. |
+| 88b617b | Every survivor that had the deletion has lost its disk, and the client still had its floor when it reached the new one. |
+| 0d58d4d | The named node's next export has a gap over the record, and does not hold it. For that the disks are also read at the end of a run. |
+
+None of these objected in seven runs, on a machine with a load of 50 to 130. Three of the runs broke another check. In two, the retired node had a backlog, and its waits
+for given-up values ended `expired`, as did some for records whose only other holder was then restored. The manual gives that cause, and ac5236f allows it if no teammate
+has kept the record. In the third, a warning that was written to a frozen node expired 29 ms before its two seconds, where the audit allows 20. That is the safe
+side, its cause was not found, and the check is unchanged.
+
 ## The simulator's newcomers
 
 Its set-up gave a newcomer the log of a first start, but a scenario wipes a node that has yet to join, so each still started as on a lost disk and began an
 epoch. Once noticed faults were counted, that and one real fault were more than `disk_faults` (disk seed 13004759). The wipe at time 0 now leaves the log
-that the product makes. The checker is still told of a wipe, and `rille run` still starts a newcomer without a log.
+that the product makes. The checker is still told of a wipe. `rille run` refuses a scenario with a `join`, so it starts no newcomer.
 
 ## Corrections of 0.5.0 that their reviewers found too loose
 
@@ -113,9 +127,6 @@ the excuses for `CatchingUp` in 601ea08, the simulated operator's `resume` in a6
 | --- | --- |
 | 5292a13, 09c044c | That the named node has a gap over the record, and that its neighbours had pruned it. |
 | 27d0931 | A comparison of neighbours is dropped while bulk crosses. It must be put off, count only useful bytes, and fail after a bound. |
-| 482c217 | That no change is done above the lowest number that an earlier one has set. |
 | 05947ac | The checker is still told that a newcomer was wiped, and gives it the excuses of a lost disk. |
-| c27239e | The audit's excuse for a wait on a newcomer must end once the remade node votes or shows the newcomer. |
-| 88b617b | One reviewer accepted it. Another wants proof that the deletion was lost and that the client kept its floor. |
 
-Nobody has read 56a1d88, 0d58d4d or the adapted script of f81b0ab.
+Nobody has read 56a1d88 or the adapted script of f81b0ab.
