@@ -109,8 +109,8 @@ now also for a higher deletion that this client has seen and whose node lost its
 
 None of these objected in seven runs, on a machine with a load of 50 to 130. Three of the runs broke another check. In two, the retired node had a backlog, and its waits
 for given-up values ended `expired`, as did some for records whose only other holder was then restored. The manual gives that cause, and ac5236f allows it if no teammate
-has kept the record. In the third, a warning that was written to a frozen node expired 29 ms before its two seconds, where the audit allows 20. That is the safe
-side, its cause was not found, and the check is unchanged.
+has kept the record. In the third, a warning that was written to a frozen node expired 29 ms before its two seconds, where the audit allowed 20. The node adds an eighth
+to the time for which a call has waited, in case the host's clock was slowed. The audit now allows that share of the time until the write's answer.
 
 ## The simulator's newcomers
 

@@ -15,6 +15,8 @@ _STATUS_DELAY = 10.0
 """A frozen application notes an answer late."""
 _SHORTEST_LIFE = 0.99 * team.EXPIRY
 """A node may round a record's age up, to allow for its crystal."""
+_SLEW = 1 / 8
+"""It adds this share of the time for which the call waited to be taken, in case that clock was slowed."""
 
 
 def check(history: History) -> Iterator[Finding]:
@@ -181,7 +183,7 @@ def _expired_waits(history: History) -> Iterator[Finding]:
         write, t = history.writes[call["name"]], call["answer"]["t"]
         # A disk is inspected before each restart, which makes the age of its records unknown.
         has_expired = team.is_urgent(write.kind) and (
-            t > write.called + _SHORTEST_LIFE
+            t > write.called + _SHORTEST_LIFE - _SLEW * ((write.saved or write.called) - write.called)
             or history.may_have_reopened(write.origin, write.called, t)
             or any(
                 each["node"] == write.origin and write.called < each["t"] < t

@@ -423,6 +423,17 @@ def test_a_wait_expires_only_for_a_cause(story: Story, kind: str, cause: str, so
     assert story.broken() == (set() if sound else {"P2"})
 
 
+@pytest.mark.parametrize(("queued", "sound"), [(1.6, True), (0.4, False)])
+def test_a_wait_expires_early_only_by_an_eighth_of_the_time_that_its_write_was_queued(
+    story: Story, queued: float, sound: bool
+) -> None:
+    record = story.write("a", WARNING)
+    story.events[-1]["t"] += queued
+    story.now += 1.8
+    story.call("a", "wait", {"replicated": False}, name=record["name"])
+    assert story.broken() == (set() if sound else {"P2"})
+
+
 @pytest.mark.parametrize("case", ["given up", "retired later", "another retired", "taken", "acknowledged"])
 def test_retirement_expires_only_a_wait_for_what_was_given_up(story: Story, case: str) -> None:
     record = story.write("a", ALL)
