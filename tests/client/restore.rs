@@ -70,3 +70,15 @@ async fn a_subscription_that_outlives_its_nodes_disk_gives_no_value_or_deletion_
     let next = tiles.next().await.unwrap();
     assert!(matches!(&next, Some(Event::Record(tile)) if tile.key == "new"), "{next:?}");
 }
+
+#[test]
+fn an_export_of_a_log_without_segments_is_no_success() {
+    let (_team, [lander, ..]) = team::stopped();
+    let export = || team::rille().arg("export").arg(&lander.path).output().unwrap().status.code();
+    assert_eq!(export(), Some(0));
+    let files = fs::read_dir(lander.path.join("log")).unwrap().map(|file| file.unwrap().path());
+    files
+        .filter(|file| file.extension() == Some("log".as_ref()))
+        .for_each(|file| fs::remove_file(file).unwrap());
+    assert_eq!(export(), Some(3));
+}
