@@ -43,6 +43,12 @@ impl Waits {
         self.receipts.range((no, 0, CallId(0))..).next().map(|(&(no, ..), _)| no)
     }
 
+    /// Whether the wait before this one is for any node. That may await a confirmation, behind which this one waits too.
+    fn follows_unnamed(&self, call: CallId, (no, end): (RunNo, u64)) -> bool {
+        let before = self.receipts.range((no, 0, CallId(0))..(no, end, call)).next_back();
+        before.is_some_and(|((.., call), _)| !self.named.contains_key(call))
+    }
+
     fn receipt(&self, call: CallId) -> Option<&Receipt> {
         self.places.get(&call).and_then(|&(no, end)| self.receipts.get(&(no, end, call)))
     }
@@ -103,9 +109,9 @@ impl Node {
         }
         let call = self.next_call();
         self.waits.named.extend(named.map(|node| (call, node)));
-        let placed = self.place_wait(call, receipt);
+        self.place_wait(call, receipt);
         self.follow_store(now);
-        self.check_waits(placed.as_slice());
+        self.check_new_wait(call);
         Ok(call)
     }
 
@@ -167,36 +173,57 @@ impl Node {
                 continue;
             }
             let mut from = (no, 0, CallId(0));
-            let last = (no, replicated(&self.store, no).min(self.store[no].durable()), CallId(u64::MAX));
-            while let Some((&(_, end, call), receipt)) = self.waits.receipts.range(from..=last).next() {
-                let (is_named, nodes) = (self.waits.named.contains_key(&call), self.waited_for(call));
-                let verdict = match self.store.is_ordered(no) {
-                    _ if nodes.is_empty() => Verdict::Lost,
-                    _ if is_named && acknowledged(&self.store, no, nodes) < end => Verdict::Open,
-                    true => self.judge_record(no, end, is_named.then_some(call)),
-                    false => self.judge_value(no, end, &receipt.clone(), is_named),
-                };
+            let last = (no, judged_end(&self.store, no), CallId(u64::MAX));
+            while let Some((&(_, end, call), _)) = self.waits.receipts.range(from..=last).next() {
                 from = (no, end, CallId(call.0 + 1));
-                match verdict {
-                    Verdict::Replicated => self.end_wait(call, Notice::Replicated(call)),
-                    Verdict::Lost => self.end_wait(call, Notice::Expired(call)),
-                    Verdict::AfterGap => self.end_wait(call, Notice::Retired(call)),
-                    Verdict::Doubtful(subject) => {
-                        self.waits.questions.entry(call).or_insert(Question::new(subject)).start_asking();
-                    }
-                    Verdict::Moved(Current { run, end: new_end, .. }, subject) => {
-                        // A key that is rewritten faster than it is acknowledged would move the wait for ever.
-                        let question = self.waits.questions.entry(call);
-                        question.and_modify(Question::start_asking).or_insert(Question::new(subject));
-                        let receipt = self.waits.remove(call).expect("it was just found");
-                        self.waits.insert(call, (run, new_end), receipt);
-                        next = if (run, new_end) < (no, end) { next.min(run) } else { next };
-                    }
-                    Verdict::Open => {}
+                match self.judge_wait(call, (no, end)) {
+                    Verdict::Moved(to, _) if (to.run, to.end) < (no, end) => next = next.min(to.run),
                     Verdict::Unconfirmed => break,
+                    _ => {}
                 }
             }
         }
+    }
+
+    /// Answers a new wait if it can be. Looking at the others too would take quadratic time.
+    fn check_new_wait(&mut self, call: CallId) {
+        while let Some(&(no, end)) = self.waits.places.get(&call)
+            && end <= judged_end(&self.store, no)
+            && !self.waits.follows_unnamed(call, (no, end))
+            && matches!(self.judge_wait(call, (no, end)), Verdict::Moved(..))
+        {}
+    }
+
+    /// Ends or moves a wait whose place a keeper has acknowledged, or has a question asked.
+    fn judge_wait(&mut self, call: CallId, (no, end): (RunNo, u64)) -> Verdict {
+        let (is_named, nodes) = (self.waits.named.contains_key(&call), self.waited_for(call));
+        let verdict = match self.store.is_ordered(no) {
+            _ if nodes.is_empty() => Verdict::Lost,
+            _ if is_named && acknowledged(&self.store, no, nodes) < end => Verdict::Open,
+            true => self.judge_record(no, end, is_named.then_some(call)),
+            false => self.judge_value(no, end, &self.waits.receipts[&(no, end, call)].clone(), is_named),
+        };
+        match &verdict {
+            Verdict::Replicated => self.end_wait(call, Notice::Replicated(call)),
+            Verdict::Lost => self.end_wait(call, Notice::Expired(call)),
+            Verdict::AfterGap => self.end_wait(call, Notice::Retired(call)),
+            Verdict::Doubtful(subject) => {
+                self.waits
+                    .questions
+                    .entry(call)
+                    .or_insert_with(|| Question::new(subject.clone()))
+                    .start_asking();
+            }
+            Verdict::Moved(to, subject) => {
+                // A key that is rewritten faster than it is acknowledged would move the wait for ever.
+                let question = self.waits.questions.entry(call);
+                question.and_modify(Question::start_asking).or_insert_with(|| Question::new(subject.clone()));
+                let receipt = self.waits.remove(call).expect("it has a place");
+                self.waits.insert(call, (to.run, to.end), receipt);
+            }
+            Verdict::Open | Verdict::Unconfirmed => {}
+        }
+        verdict
     }
 
     /// The nodes that can end a wait that has a place.
@@ -372,6 +399,11 @@ enum Verdict {
 fn needs_confirmation(store: &Store, no: RunNo, end: u64) -> bool {
     store.given_up(no).is_forfeit(end)
         || !store.is_of_this_boot(no, end) && !store.known_replicated(no).contains(&(end - 1))
+}
+
+/// How far the waits on a run can be judged.
+fn judged_end(store: &Store, no: RunNo) -> u64 {
+    replicated(store, no).min(store[no].durable())
 }
 
 /// How far the waits on an own run may be over. With no keeper left, all are.
