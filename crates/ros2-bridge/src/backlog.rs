@@ -151,7 +151,13 @@ impl Delivery<'_> {
             if *greeted == present {
                 return Ok(());
             }
-            if greeted.is_empty() && self.backlog.route.subscribers.is_none() {
+            // A best-effort subscriber cannot be greeted, so it gets the same time to find the bridge.
+            let is_best_effort = |&reader: &_| !self.topic.ros.is_reliable(reader);
+            let must_wait = match self.backlog.route.subscribers {
+                Some(_) => present.difference(greeted).any(is_best_effort),
+                None => greeted.is_empty(),
+            };
+            if must_wait {
                 sleep(GATHERING).await;
             }
             let present = self.topic.subscribers();
