@@ -56,6 +56,8 @@ pub struct Delivery<'a> {
     pub needs_proof: Cell<bool>,
     /// Keeps that across restarts.
     pub proof: StateFile,
+    /// Where it last moved the cursor to.
+    pub passed: RefCell<Option<Token>>,
 }
 
 /// Some of an origin's records.
@@ -85,7 +87,7 @@ impl Delivery<'_> {
         let is_behind = arrears.is_some();
         let mut events = match arrears.clone() {
             Some(place) => client.replay([&route.kind], Start::Token(place)).await?,
-            None => self.backlog.follow().await?,
+            None => self.follow().await?,
         };
         while is_behind == arrears.is_some() {
             let batch = self.backlog.next_batch(&mut events).await?;
@@ -98,7 +100,8 @@ impl Delivery<'_> {
             let _turn = self.turn.read().await;
             let has_skipped = !batch.messages.is_empty()
                 && self.patiently(arrears, self.hand_over(&batch.messages, greeted)).await?;
-            self.backlog.pass(&events).await?;
+            self.passed.replace(Some(events.token().clone()));
+            self.backlog.pass(events.token()).await?;
             if arrears.is_some() {
                 self.note(arrears, (has_skipped || !batch.is_last).then(|| events.token().clone())).await;
             }
@@ -111,6 +114,15 @@ impl Delivery<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The cursor goes with the node's disk, so it is first put back.
+    async fn follow(&self) -> Result<Subscription> {
+        let passed = self.passed.borrow().clone();
+        if let Some(passed) = passed {
+            self.backlog.pass(&passed).await?;
+        }
+        self.backlog.follow().await
     }
 
     /// Returns once the messages have been acknowledged, with no subscriber leaving meanwhile.
@@ -197,7 +209,7 @@ impl Delivery<'_> {
         }
         self.topic.ros.look_again();
         if arrears.is_none() {
-            self.note(arrears, Some(self.backlog.follow().await?.token().clone())).await;
+            self.note(arrears, Some(self.follow().await?.token().clone())).await;
         }
         tokio::select! {
             result = wait => result?,
@@ -219,7 +231,7 @@ impl Backlog<'_> {
         loop {
             let began = Instant::now();
             let batch = self.next_batch(&mut events).await?;
-            self.pass(&events).await?;
+            self.pass(events.token()).await?;
             if batch.has_room() {
                 sleep_until(began + ACKNOWLEDGE_AFTER).await;
             }
@@ -234,9 +246,9 @@ impl Backlog<'_> {
         Ok(self.client.subscribe([&self.route.kind], Start::Cursor(self.cursor())).await?)
     }
 
-    /// Moves the origin's part of the cursor past what `events` has handed over.
-    async fn pass(&self, events: &Subscription) -> Result<()> {
-        let mut place = proto::Token::from(events.token());
+    /// Moves the origin's part of the cursor to where a subscription has got.
+    async fn pass(&self, token: &Token) -> Result<()> {
+        let mut place = proto::Token::from(token);
         place.marks.retain(|mark| mark.origin == self.origin);
         Ok(self.client.acknowledge(&self.cursor(), &place.into()).await?)
     }

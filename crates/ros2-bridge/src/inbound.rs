@@ -96,6 +96,7 @@ async fn carry_route(
             turn: &bridge.turn,
             served: &bridge.served,
             needs_proof: false.into(),
+            passed: None.into(),
         }
         .run()
         .await
