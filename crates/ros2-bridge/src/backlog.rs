@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use rille_client::{Client, Event, Record, RecordId, Start, Subscription, Token, proto};
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::matches::Subscribers;
 use crate::ros::DEPTH;
 use crate::routes::Route;
-use crate::state::StateFile;
+use crate::state::{State, StateFile};
 use crate::topic::Topic;
 
 /// Where the file does not say how many subscribers to wait for, this lets those that start together share the backlog.
@@ -28,6 +28,26 @@ const GATHERING: Duration = Duration::from_secs(3);
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_secs(1);
 /// A batch ends once it has this much.
 const BATCH_BYTES: usize = 16 << 20;
+
+fn cursor(route: &Route) -> String {
+    format!("ros2:{}", route.topic)
+}
+
+/// Refuses a topic whose cursor is of another type, which it would keep from being pruned for good. `cursors` are the node's.
+pub async fn check_type(route: &Route, cursors: &[String], state: &State) -> Result<()> {
+    let (file, cursor) = (state.file(&route.topic, "type"), cursor(route));
+    match file.load::<Option<String>>() {
+        Some(kind) if kind == route.kind => {}
+        Some(kind) if cursors.contains(&cursor) => bail!(
+            "{} had the type {kind:?}, whose messages may still wait for subscribers. Put that type back, or give them up with \
+             `rille sub --delete-cursor {cursor}`",
+            route.topic
+        ),
+        _ if route.has_backlog() => file.store(&Some(&route.kind)).await,
+        _ => {}
+    }
+    Ok(())
+}
 
 /// The subscribers that have acknowledged a record which the cursor has yet to pass.
 pub type Served = RefCell<HashMap<RecordId, Subscribers>>;
@@ -238,19 +258,15 @@ impl Backlog<'_> {
         }
     }
 
-    fn cursor(&self) -> String {
-        format!("ros2:{}", self.route.topic)
-    }
-
     async fn follow(&self) -> Result<Subscription> {
-        Ok(self.client.subscribe([&self.route.kind], Start::Cursor(self.cursor())).await?)
+        Ok(self.client.subscribe([&self.route.kind], Start::Cursor(cursor(self.route))).await?)
     }
 
     /// Moves the origin's part of the cursor to where a subscription has got.
     async fn pass(&self, token: &Token) -> Result<()> {
         let mut place = proto::Token::from(token);
         place.marks.retain(|mark| mark.origin == self.origin);
-        Ok(self.client.acknowledge(&self.cursor(), &place.into()).await?)
+        Ok(self.client.acknowledge(&cursor(self.route), &place.into()).await?)
     }
 
     /// Waits for a record of the origin, and takes the messages that are there by then.

@@ -103,6 +103,10 @@ async fn run(args: Args) -> Result<()> {
         needed <= limit,
         "these topics need {needed} open files, and the limit is {limit}; raise it with `ulimit -Hn` or LimitNOFILE"
     );
+    let state = State::new(args.state, &args.node)?;
+    for route in &routes {
+        backlog::check_type(route, &status.cursors, &state).await?;
+    }
 
     tracing::info!("bridging {} topics of {} in ROS domain {}", routes.len(), status.node, args.domain);
     let bridge = Bridge {
@@ -110,7 +114,7 @@ async fn run(args: Args) -> Result<()> {
         me: status.node,
         file: text,
         routes,
-        state: State::new(args.state, &args.node)?,
+        state,
         domain: args.domain,
         distro: args.distro,
         patience: args.patience.0,
