@@ -24,6 +24,7 @@ TRIES = 3
 # Further ways to play a script, which must hold.
 VARIANTS = [
     "bad-block-loses-neighbours --once",
+    "bridge-ends-on-older-latch-after-outage --restart",
     "bridge-erases-latch-after-catching-up --wipe",
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-publisher-exit-loses-waiting --latest",

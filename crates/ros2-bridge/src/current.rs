@@ -10,6 +10,7 @@ use rille_client::{Client, Deletion, Event, Policy, Record, Start, clock};
 use tokio::time::timeout;
 
 use crate::latches;
+use crate::matches::Subscribers;
 use crate::ros::Ros;
 use crate::routes::Route;
 use crate::topic::Topic;
@@ -45,8 +46,9 @@ pub async fn publish(
         // It is made first, so that a match during the releases is not missed.
         let matched = ros.next_match();
         let is_discovery = std::mem::replace(&mut discoveries, ros.discoveries()) != discoveries;
-        for outlet in outlets.values_mut() {
-            outlet.release(is_discovery).await?;
+        for (origin, _) in teammates {
+            let places = outlets.range_mut((origin.as_str(), 0)..=(origin.as_str(), usize::MAX));
+            release_in_order(places.map(|(_, outlet)| outlet).collect(), is_discovery).await?;
         }
         let event = tokio::select! {
             event = events.next() => event?,
@@ -78,6 +80,27 @@ pub async fn publish(
             _ => {}
         }
     }
+}
+
+/// Releases one origin's messages from the oldest on. A new writer must not be passed while DDS is still matching it.
+async fn release_in_order(mut outlets: Vec<&mut Outlet<'_>>, is_discovery: bool) -> Result<()> {
+    let is_new = |outlet: &Outlet| outlet.is_held && !outlet.is_used;
+    let must_wait = outlets.len() > 1 && outlets.iter().any(|outlet| is_new(outlet));
+    let audience: Subscribers =
+        outlets.iter().filter(|_| must_wait).flat_map(|it| it.topic.subscribers()).collect();
+    outlets.sort_by_key(|outlet| outlet.version);
+    for outlet in outlets {
+        let is_awaited = is_new(outlet) && !audience.is_empty();
+        if is_awaited {
+            let _ =
+                timeout(GREETING, outlet.topic.subscribers_become(|all| all.is_superset(&audience))).await;
+        }
+        outlet.release(is_discovery).await?;
+        if is_awaited {
+            timeout(GREETING, outlet.topic.flush()).await.unwrap_or(Ok(()))?;
+        }
+    }
+    Ok(())
 }
 
 impl<'a> Outlet<'a> {
