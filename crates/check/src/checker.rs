@@ -9,13 +9,14 @@ use crate::figures::{self, Air, Shares, Tally, Usage};
 use crate::history::{Call, Entry, Match};
 use crate::promises::needless::{self, Refusals};
 use crate::promises::over_rate::Rates;
+use crate::promises::p2_skipped::Skips;
 use crate::promises::p3_order::{Order, Start};
 use crate::promises::p4_holdings::Holdings;
 use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
 use crate::promises::starvation::Starvation;
-use crate::promises::{p1_batches, p2_replicated, p5_expiry};
+use crate::promises::{p1_batches, p1_saved, p2_replicated, p5_expiry};
 use crate::report::Timeline;
 use crate::violation::Violations;
 use crate::{
@@ -30,6 +31,7 @@ pub struct Checker {
     order: Order,
     /// The subscriptions that started during the run.
     joiners: Order,
+    skips: Skips,
     latest: Latest,
     holdings: Holdings,
     starvation: Starvation,
@@ -52,6 +54,7 @@ impl Checker {
             order: Order::new(&facts, Start::Beginning),
             joiners: Order::new(&facts, Start::Never),
             starvation: Starvation::default(),
+            skips: Skips::default(),
             latest: Latest::default(),
             holdings: Holdings::default(),
             deadline: Deadline::default(),
@@ -101,21 +104,11 @@ impl Checker {
                     }
                 }
             }
-            Observation::NotReceived(id, node)
-                if self
-                    .facts
-                    .history
-                    .find(id)
-                    .is_some_and(|entry| p2_replicated::may_skip_pruned(&self.facts, &entry, node)) => {}
-            Observation::Expired(id) | Observation::NotReceived(id, _) => {
-                if let Some(entry) = self.facts.history.find(id) {
-                    p2_replicated::expired(&self.facts, &mut self.violations, at, &entry);
-                    let acquaintances = self.deadline.acquaintances(&self.facts, &entry);
-                    needless::expired(&self.facts, &mut self.violations, at, &entry, acquaintances);
-                }
-            }
+            Observation::Expired(id) => self.expired(at, id, None),
+            Observation::NotReceived(id, node) => self.expired(at, id, Some(node)),
             Observation::Delivered { node, record } => {
                 if let Some(entry) = self.handed_over(at, node, &record) {
+                    self.skips.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
                     self.delivered(at, node, &entry, record.version);
                 }
             }
@@ -192,6 +185,22 @@ impl Checker {
             Observation::Failure(node, evidence) => {
                 self.violations.add(Promise::Service, at, node, || evidence)
             }
+        }
+    }
+
+    /// `named`: the node that the wait was for, if it was for one.
+    fn expired(&mut self, at: Time, id: RecordId, named: Option<NodeId>) {
+        let Some(entry) = self.facts.history.find(id) else { return };
+        let acquaintances = self.deadline.acquaintances(&self.facts, &entry);
+        // A record that is lost may return with a backup, so only a gap is held against later deliveries.
+        let is_skipped = named.is_some_and(|node| {
+            !p1_saved::left_origin(&self.facts, &entry)
+                && self.order.may_be_pruned(&self.facts, at, node, &entry)
+                && self.skips.denied(&self.facts, at, (node, id), &entry)
+        });
+        if !is_skipped {
+            p2_replicated::expired(&self.facts, &mut self.violations, at, &entry);
+            needless::expired(&self.facts, &mut self.violations, at, &entry, acquaintances);
         }
     }
 
@@ -364,6 +373,7 @@ impl Checker {
         let Facts { setup, history, world } = &mut self.facts;
         history.conditions.disk_fault(setup, world, at, node, fault);
         history.lose_disk(node);
+        self.skips.lose_disk(node);
     }
 
     /// Whether all that is owed has arrived and every call is answered. Cheap enough to ask every 100 ms.

@@ -5,6 +5,7 @@ pub mod over_rate;
 pub mod p1_batches;
 pub mod p1_saved;
 pub mod p2_replicated;
+pub mod p2_skipped;
 pub mod p3_order;
 pub mod p4_deletions;
 pub mod p4_holdings;

@@ -81,17 +81,6 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
     }
 }
 
-/// Whether a node may have only a gap where its teammates have pruned a record: it was added, or has lost its disk, since that was written.
-pub fn may_skip_pruned(facts: &Facts, entry: &Entry, node: NodeId) -> bool {
-    let (team, kind, written) = (&facts.setup.team, entry.kind, entry.write.called);
-    let is_newcomer =
-        node.index() + team.newcomers >= team.nodes.len() && facts.world.added[node.index()] >= written;
-    facts.setup.may_prune
-        && facts.def(kind).policy == Policy::All
-        && facts.expiry(kind).is_none()
-        && (is_newcomer || facts.world.last_loss(node).is_some_and(|lost| lost >= written))
-}
-
 /// Whether the replication of `entry` stands for the writes before it. After a disk fault, those may be a gap.
 pub fn vouches_for_earlier(facts: &Facts, entry: &Entry) -> bool {
     facts.def(entry.kind).policy == Policy::All && entry.rank.life == facts.history.life(entry.origin)

@@ -130,6 +130,12 @@ impl Order {
         reader.cursors.get(entry.run).is_some_and(|cursor| cursor.next > entry.write.seq)
     }
 
+    /// Whether `entry` may have been pruned before `node` had it on its present disk.
+    pub fn may_be_pruned(&self, facts: &Facts, at: Time, node: NodeId, entry: &Entry) -> bool {
+        let readers = &self.readers[facts.history.stream_index(entry.origin, entry.kind)];
+        pruning::may_be_pruned(facts, at, node, entry, progress(facts, readers, entry, false))
+    }
+
     fn step<'a>(
         &'a mut self,
         facts: &'a Facts,
@@ -302,20 +308,7 @@ impl Step<'_> {
         if is_late && self.facts.setup.team.disk_budget.is_some() {
             return true;
         }
-        let those = |test: &dyn Fn(Cursor) -> bool| {
-            let cursor = |node: NodeId| self.readers[node.index()].cursors.get(entry.run).copied();
-            self.facts
-                .setup
-                .team
-                .everyone()
-                .iter()
-                .filter(|&node| test(cursor(node).unwrap_or_default()))
-                .collect()
-        };
-        let progress = Progress {
-            begun: those(&|cursor| cursor.had_record),
-            passed: those(&|cursor| is_late || cursor.next > entry.write.seq),
-        };
+        let progress = progress(self.facts, self.readers, entry, is_late);
         pruning::may_be_pruned(self.facts, self.at, self.node, entry, progress)
     }
 
@@ -363,6 +356,18 @@ impl Step<'_> {
         let what =
             if told { "was told of a needless gap in place of" } else { "was not told that it skipped" };
         object(facts, self.violations, at, (node, start), unexcused.into_iter(), what);
+    }
+}
+
+/// Where `readers` stand with `entry`. `is_late`: they began during the run, and so count as past it.
+fn progress(facts: &Facts, readers: &[Reader], entry: &Entry, is_late: bool) -> Progress {
+    let those = |test: &dyn Fn(Cursor) -> bool| {
+        let cursor = |node: NodeId| readers[node.index()].cursors.get(entry.run).copied();
+        facts.setup.team.everyone().iter().filter(|&node| test(cursor(node).unwrap_or_default())).collect()
+    };
+    Progress {
+        begun: those(&|cursor| cursor.had_record),
+        passed: those(&|cursor| is_late || cursor.next > entry.write.seq),
     }
 }
 

@@ -1,5 +1,7 @@
-use rille_check::{NodeChange, Observation, Promise, Record, RecordId};
-use rille_types::Time;
+use std::time::Duration;
+
+use rille_check::{NodeChange, Observation, Promise, Record, RecordId, Setup};
+use rille_types::{NodeId, Time};
 
 use crate::story::*;
 
@@ -88,4 +90,22 @@ fn objects_to_an_expired_wait_for_a_node_that_cannot_have_skipped_the_record() {
     let record = story.at(1.0).write(A, FINDING);
     story.at(2.0).observe(Observation::NotReceived(record.id, B));
     story.breaks(Promise::P2, "neither time-sensitive nor lost");
+}
+
+#[test]
+fn a_wait_for_an_emptied_node_expires_only_for_a_gap_over_what_everybody_had() {
+    let with = |readers: &[NodeId], [before, after]: [bool; 2]| {
+        let mut story = Story::with(Setup { may_prune: true, settle: Duration::ZERO, ..setup() });
+        let record = story.at(1.0).write(A, FINDING);
+        story.deliver(&record, readers);
+        story.at(2.0).wipe(B);
+        story.at(4.0).deliver(&record, before.then_some(B).as_slice());
+        story.at(5.0).observe(Observation::NotReceived(record.id, B));
+        story.at(6.0).deliver(&record, after.then_some(B).as_slice());
+        story
+    };
+    with(&[A, B, C], [false, false]).keeps_all();
+    with(&[A, B], [false, false]).breaks(Promise::P2, "neither time-sensitive nor lost");
+    with(&[A, B, C], [true, false]).breaks(Promise::P2, "neither time-sensitive nor lost");
+    with(&[A, B, C], [false, true]).breaks(Promise::P2, "though a wait for that expired");
 }
