@@ -328,7 +328,7 @@ impl Checker {
     }
 
     fn read(&mut self, at: Time, read: &Read, records: &[Record]) {
-        self.refusals.caught_up(read.node, read.kind);
+        self.refusals.caught_up(at, read.node, read.kind);
         let mut values = Vec::new();
         for record in records {
             if (record.id.kind, record.key.as_str()) != (read.kind, read.key) {
@@ -348,7 +348,7 @@ impl Checker {
         if matches!(change, NodeChange::PowerOff | NodeChange::Retire) {
             self.facts.history.power_off(node);
             self.claims.cut_off_all(at, node);
-            self.refusals.power_off(node);
+            self.refusals.power_off(&self.facts, at, node);
         }
         match change {
             NodeChange::Wipe | NodeChange::NewLog => {

@@ -395,8 +395,9 @@ impl Machine {
             self.may_reuse_first_log = true;
             Node::format(&self.team, self.me, self.storage.disk()).expect("an empty disk is sound");
         } else if now == Time::ZERO && self.me.index() >= self.team.founders().len() {
-            // A node that has yet to join gets the log of a first start.
-            Node::format_newcomer(&self.team, self.me, self.storage.disk()).expect("an empty disk is sound");
+            // A node that has yet to join gets the log of a first start. It has lost nothing, so the checker is not told.
+            return Node::format_newcomer(&self.team, self.me, self.storage.disk())
+                .expect("an empty disk is sound");
         }
         self.recorder.count(if is_new { Path::NewLog } else { Path::Wipe });
         self.tell(if is_new { NodeChange::NewLog } else { NodeChange::Wipe }, now);

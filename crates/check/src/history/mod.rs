@@ -66,6 +66,7 @@ pub struct History {
     cut_off: Vec<(u64, Call)>,
     /// How many disks each node has lost.
     lives: Vec<u32>,
+    founders: usize,
     /// The life in which each boot began. Damage starts a new life in the middle of a boot.
     boots: FxHashMap<(NodeId, BootId), u32>,
     /// Further identities of `latest` values, each with the first identity and its own version.
@@ -87,6 +88,7 @@ impl History {
             open: BTreeMap::new(),
             cut_off: Vec::new(),
             lives: vec![0; team.nodes.len()],
+            founders: team.founders().len(),
             boots: FxHashMap::default(),
             copies: FxHashMap::default(),
             conditions: Conditions::default(),
@@ -275,10 +277,15 @@ impl History {
         Ok(Match { entry, first_sight: None })
     }
 
-    /// Any node may repeat a `latest` value as it is. Only an origin that has lost a disk may give it a higher version.
+    /// Any node may repeat a `latest` value as it is. Only an origin that has had to hold it may give it a higher version.
     fn may_copy(&self, id: RecordId, written: u64, copied: u64) -> bool {
         self.policies[id.kind.index()] == Policy::Latest
-            && (copied == written || copied > written && self.life(id.origin) > 0)
+            && (copied == written || copied > written && self.may_change_epoch(id.origin))
+    }
+
+    /// Whether a node has lost a disk, or is a newcomer to a team that has.
+    fn may_change_epoch(&self, node: NodeId) -> bool {
+        self.life(node) > 0 || node.index() >= self.founders && self.conditions.has_had_fault()
     }
 
     /// A record's version never changes, but a time-sensitive one may be lifted above those of a lost disk.

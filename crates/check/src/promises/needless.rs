@@ -22,6 +22,8 @@ const LEAST_LIFE: f64 = 0.99;
 const CLAIM_TIME: Duration = Duration::from_secs(20);
 /// Time enough for it to acknowledge and prune a record.
 const PRUNING_TIME: Duration = Duration::from_secs(10);
+/// Time enough for a newcomer to save that it has caught up with every type. Until then a restart makes it begin again.
+const SAVING_TIME: Duration = Duration::from_secs(10);
 const COUNT_GAP: Duration = Duration::from_secs(1);
 /// A budget also holds reserves and partly used segments. With less than this share in records, it is not full.
 const SPARE_BUDGET_DIVISOR: u64 = 4;
@@ -33,6 +35,8 @@ const RECORD_OVERHEAD_BYTES: u64 = 64;
 pub struct Refusals {
     /// For each type that a running node refuses to read, since when.
     catching_up: BTreeMap<(NodeId, TypeId), Time>,
+    /// When each node first read each type without refusing. A newcomer catches up until then.
+    answered: BTreeMap<(NodeId, TypeId), Time>,
     /// The nodes that a client has given cause to think that they are behind.
     misled: NodeSet,
     /// When a bulk `all` record was last handed over, if it was older than [`PRUNING_TIME`] by then.
@@ -98,12 +102,14 @@ impl Refusals {
         (node, kind): (NodeId, TypeId),
         for_floors: bool,
     ) {
-        if facts.history.life(node) == 0 && !self.misled.contains(node) {
+        let is_new =
+            node.index() >= facts.setup.team.founders().len() && !self.answered.contains_key(&(node, kind));
+        if facts.history.life(node) == 0 && !self.misled.contains(node) && !is_new {
             violations.add(Promise::Service, at, node, || {
                 format!("is catching up on {}, though its disk is intact", facts.def(kind).name)
             });
         } else if for_floors {
-            self.caught_up(node, kind);
+            self.caught_up(at, node, kind);
         } else {
             self.catching_up.entry((node, kind)).or_insert(at);
         }
@@ -113,12 +119,20 @@ impl Refusals {
         self.misled.insert(node);
     }
 
-    pub fn caught_up(&mut self, node: NodeId, kind: TypeId) {
+    pub fn caught_up(&mut self, at: Time, node: NodeId, kind: TypeId) {
+        self.answered.entry((node, kind)).or_insert(at);
         self.catching_up.remove(&(node, kind));
     }
 
     /// Its next boot may never read that type.
-    pub fn power_off(&mut self, node: NodeId) {
+    pub fn power_off(&mut self, facts: &Facts, at: Time, node: NodeId) {
+        let is_lasting =
+            |kind: &TypeId| facts.def(*kind).policy == Policy::Latest && facts.expiry(*kind).is_none();
+        let is_saved =
+            |kind| self.answered.get(&(node, kind)).is_some_and(|since| *since + SAVING_TIME <= at);
+        if !facts.setup.team.type_ids().filter(is_lasting).all(is_saved) {
+            self.answered.retain(|(other, _), _| *other != node);
+        }
         self.catching_up.retain(|(refuser, _), _| *refuser != node);
     }
 

@@ -61,7 +61,9 @@ pub fn prepare(scenario: &Scenario, judge: &mut Judge) -> Result<Vec<Prepared>, 
     let prepare = |((me, storage), mut recorder): ((NodeId, Storage), Recorder)| {
         let mut bench = Bench::open(scenario, scenario.first_team(me), me, &storage, "first boot")?;
         let token = bench.end_of_log(&scenario.team)?;
-        bench.save(scenario.backlog(me), Some((Phase::Backlog, &mut recorder, judge)))?;
+        if me.index() < scenario.team.founders().len() {
+            bench.save(scenario.backlog(me), Some((Phase::Backlog, &mut recorder, judge)))?;
+        }
         let awake = bench.now + WAKE_UP;
         while bench.now < awake {
             bench.idle()?;
