@@ -19,6 +19,9 @@ pub use stream::{Entry, Rank, Run, Stream, Write};
 
 use crate::{Digest, Phase, Record, RecordId};
 
+/// How many versions an epoch has. Those of later epochs belong to a team that has had a disk fault.
+pub const EPOCH: u64 = 1 << 43;
+
 /// A call to `write` that has no receipt.
 #[derive(Clone)]
 pub struct Call {
@@ -246,11 +249,19 @@ impl History {
                 Ok(Match { entry, first_sight: None })
             };
         }
-        // A node may delete a key several times, and a copy of such a deletion is known by its version.
-        let is_twin = |entry: &Entry| (entry.write.content, entry.write.version) == (content, record.version);
-        let deletions =
-            (record.payload == Digest::DELETION).then(|| self.stream(id.origin, id.kind).entries());
-        let twin = deletions.into_iter().flatten().find(is_twin);
+        // A node may delete a key several times, and a copy of such a deletion is known by its version. The end of a hold
+        // changes only the epoch of that.
+        let twin_below = |modulus: u64| {
+            let deletions =
+                (record.payload == Digest::DELETION).then(|| self.stream(id.origin, id.kind).entries());
+            deletions.into_iter().flatten().find(|Entry { write, .. }| {
+                write.content == content
+                    && write.version <= record.version
+                    && write.version % modulus == record.version % modulus
+            })
+        };
+        let twin =
+            twin_below(u64::MAX).or_else(|| twin_below(EPOCH).filter(|_| self.may_change_epoch(id.origin)));
         let is_its_call = |call: &&mut Call| {
             twin.is_none()
                 && (call.origin, call.kind, call.write.content, call.turned_up)

@@ -16,12 +16,10 @@ use rustc_hash::FxHashMap;
 use super::p4_deletions::Deletions;
 use super::{blame, may_be_lost};
 use crate::facts::Facts;
-use crate::history::{Call, Entry};
+use crate::history::{Call, EPOCH, Entry};
 use crate::violation::{Violations, seconds};
 use crate::{LatestFigures, NodeChange, Phase, Promise};
 
-/// Versions from here on belong to a team that has had a disk fault.
-const FIRST_EPOCH: u64 = 1 << 43;
 /// Outside the conditions, the team gets this long to put the newer value on top before it counts as having failed to.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Only the last values of a key can be its final winner, so only the last replies to them are kept.
@@ -194,7 +192,7 @@ impl Latest {
                 replies.push_back(Reply { seen, slot, write });
             }
         }
-        if lasting && write.version >= FIRST_EPOCH && !facts.history.conditions.has_had_fault() {
+        if lasting && write.version >= EPOCH && !facts.history.conditions.has_had_fault() {
             violations.add(Promise::P4, at, entry.origin, || {
                 format!("{} is in a later epoch, though no disk has had a fault", facts.describe(entry))
             });

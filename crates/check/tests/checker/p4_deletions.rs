@@ -146,3 +146,19 @@ fn a_deletion_may_repeat_only_once_for_each_fault_and_each_resume_that_may_rewin
         }
     }
 }
+
+#[test]
+fn the_copy_of_a_held_deletion_is_not_taken_for_a_later_one_that_was_cut_off() {
+    let mut story = Story::unsettled();
+    story.wipe(B);
+    let deletion = story.at(1.0).begin(B, TILE, "key", Digest::DELETION, Phase::Run);
+    story.save(&deletion);
+    let value = story.at(2.0).write(B, TILE);
+    story.at(3.0).begin(B, TILE, "key", Digest::DELETION, Phase::Run);
+    story.at(4.0).restart(B, None);
+    for record in [deletion, value] {
+        let id = RecordId { boot: BootId::from_u64(9), ..record.id };
+        story.at(5.0).deliver(&Record { id, version: record.version + (1 << 43), ..record }, &[A]);
+    }
+    story.keeps_all();
+}
