@@ -7,17 +7,14 @@ use crate::application::Versions;
 use crate::crew::Crew;
 use crate::recorder::Path;
 
-/// A subscriber that has read all its events ends with what a scan has.
-pub fn with_mirror(crew: &mut Crew, scenario: &Scenario, node: NodeId, now: Time) {
+/// How a mirror differs from its node's scan. One that has read all its events does not.
+pub fn with_mirror(crew: &mut Crew, scenario: &Scenario, node: NodeId, now: Time) -> Option<String> {
+    let mut found = None;
     crew.with(node, |machine| {
-        let Some(mirrored) = machine.application.mirror.as_ref().map(|mirror| mirror.versions.clone()) else {
-            return;
-        };
-        let Some(held) = machine.versions(now) else { return };
-        if let Some(difference) = difference(scenario, &held, &mirrored) {
-            machine.recorder.fail(now, node, format!("differs from its mirror in {difference}"));
-        }
+        let mirrored = machine.application.mirror.as_ref().map(|mirror| mirror.versions.clone());
+        found = mirrored.and_then(|mirrored| difference(scenario, &machine.versions(now)?, &mirrored));
     });
+    found
 }
 
 /// Nodes that stay connected end with the same values, whoever else is away. The scenario says when they have had time.

@@ -204,7 +204,7 @@ impl Simulation {
         let deadline = end + self.scenario.settle;
         while self.now < deadline {
             let step = match self.is_settled() {
-                true if self.holdings_agree() => break,
+                true if self.holdings_agree() && self.lagging_mirrors().is_empty() => break,
                 true => HOLDINGS_STEP,
                 false => SETTLE_STEP,
             };
@@ -212,12 +212,20 @@ impl Simulation {
         }
         if !self.scenario.settle.is_zero() {
             self.demand_waits();
-            self.alive()
-                .iter()
-                .for_each(|node| comparison::with_mirror(&mut self.crew, &self.scenario, node, self.now));
+            for (node, difference) in self.lagging_mirrors() {
+                let evidence = format!("differs from its mirror in {difference}");
+                self.crew.with(node, |machine| machine.recorder.fail(self.now, node, evidence));
+            }
         }
         self.record_counters();
         Outcome { paths: self.paths(), report: self.judge.finish(self.now) }
+    }
+
+    fn lagging_mirrors(&mut self) -> Vec<(NodeId, String)> {
+        let alive = self.alive();
+        let lag =
+            |node| Some((node, comparison::with_mirror(&mut self.crew, &self.scenario, node, self.now)?));
+        alive.iter().filter_map(lag).collect()
     }
 
     fn demand_waits(&mut self) {
