@@ -1,7 +1,6 @@
 //! The radio channel, steered by the scenario and watched by the checker.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
@@ -18,12 +17,6 @@ pub type Frame = rille_radio::Frame<FrameBytes>;
 /// A frame, and who gets it.
 pub type Arrival = (Arc<Frame>, NodeSet);
 
-/// The seconds over which the channel's bulk is averaged, and the share of its rate from which it is busy with that.
-const BULK_MEMORY: f64 = 5.0;
-const BUSY_SHARE: f64 = 0.2;
-/// How long the last holes of a backlog, and then the repair of skipped values, may take.
-const AFTERMATH: Duration = Duration::from_secs(30);
-
 pub struct Air {
     pub channel: Channel<FrameBytes>,
     pub queue_drops: u64,
@@ -37,9 +30,6 @@ pub struct Air {
     reach_recorded: bool,
     real_mtu: usize,
     block_broadcast: bool,
-    /// A fading sum of the bytes of bulk that have been sent, and when the last were.
-    bulk: (f64, Time),
-    busy_until: Time,
     rng: Pcg64Mcg,
 }
 
@@ -61,8 +51,6 @@ impl Air {
             reach_recorded: false,
             real_mtu: radio.mtu,
             block_broadcast: false,
-            bulk: (0.0, Time::ZERO),
-            busy_until: Time::ZERO,
             rng,
         }
     }
@@ -122,7 +110,6 @@ impl Air {
             Event::Sent(sent) => sent,
             Event::Straggler { to, frame } => return Some((frame, NodeSet::of(to))),
         };
-        self.count_bulk(now, sent.frame.tag.bulk as usize);
         let frame = rille_check::Frame {
             ip_bytes: sent.frame.ip_bytes() as u32,
             airtime: sent.airtime,
@@ -134,19 +121,6 @@ impl Air {
         };
         judge.show(sent.end - sent.airtime, Observation::Frame(frame));
         Some((sent.frame, sent.delivered))
-    }
-
-    fn count_bulk(&mut self, now: Time, bytes: usize) {
-        self.bulk =
-            (self.bulk.0 * (-(now - self.bulk.1).as_secs_f64() / BULK_MEMORY).exp() + bytes as f64, now);
-        if self.bulk.0 * 8.0 / BULK_MEMORY >= BUSY_SHARE * self.radio.rate_bps as f64 {
-            self.busy_until = now + AFTERMATH;
-        }
-    }
-
-    /// Whether backlogs are crossing at a good share of the radio's rate, or have just done so.
-    pub fn is_busy(&self, now: Time) -> bool {
-        now < self.busy_until
     }
 
     /// What [`poll`](Self::poll) will give at `time`, if no machine can change that and every listener gets it intact.

@@ -1,11 +1,20 @@
 //! Compares what a node's reads give with a mirror of it, and with its neighbours.
 
-use rille_scenario::Scenario;
+use std::time::Duration;
+
+use rille_scenario::{FaultKind, Scenario, Trouble};
 use rille_types::{NodeId, NodeSet, Time};
 
 use crate::application::Versions;
 use crate::crew::Crew;
 use crate::recorder::Path;
+
+/// How long the last holes of a backlog, and then the repair of skipped values, may take.
+const AFTERMATH: Duration = Duration::from_secs(30);
+/// A backlog is crossing if useful bytes have taken this share of the radio's rate in that time.
+const BUSY_SHARE: f64 = 0.1;
+/// No backlog puts a comparison off for longer.
+const LONGEST_WAIT: Duration = Duration::from_secs(240);
 
 /// How a mirror differs from its node's scan. One that has read all its events does not.
 pub fn with_mirror(crew: &mut Crew, scenario: &Scenario, node: NodeId, now: Time) -> Option<String> {
@@ -17,13 +26,87 @@ pub fn with_mirror(crew: &mut Crew, scenario: &Scenario, node: NodeId, now: Time
     found
 }
 
-/// Nodes that stay connected end with the same values, whoever else is away. The scenario says when they have had time.
-pub fn with_neighbours(crew: &mut Crew, scenario: &Scenario, node: NodeId, now: Time) {
-    let Some(links) = scenario.topology.iter().rfind(|entry| entry.at <= now) else { return };
+/// The comparisons of neighbours. Nodes that stay connected end with the same values, whoever else is away.
+///
+/// The scenario says when they have had time. Only a backlog that is still crossing puts off the verdict on a difference,
+/// and the rest of the scenario with it.
+pub struct Comparisons {
+    /// When to count the useful bytes, ahead of each comparison. The last comes first.
+    counts: Vec<Time>,
+    /// For each node, those at the last count, and when that was.
+    counted: (Vec<u64>, Time),
+    /// The nodes whose comparisons are open, since when, and when they are made next.
+    open: NodeSet,
+    since: Time,
+    due: Time,
+}
+
+impl Comparisons {
+    pub fn new(scenario: &Scenario) -> Self {
+        let compares =
+            scenario.faults.iter().filter(|fault| fault.kind == FaultKind::Trouble(Trouble::Compare));
+        let mut counts: Vec<_> = compares.map(|fault| fault.at - AFTERMATH).collect();
+        counts.sort_unstable_by(|a, b| b.cmp(a));
+        counts.dedup();
+        Self {
+            counts,
+            counted: (Vec::new(), Time::ZERO),
+            open: NodeSet::EMPTY,
+            since: Time::ZERO,
+            due: Time::NEVER,
+        }
+    }
+
+    pub fn due(&self) -> Time {
+        if self.are_open() { self.due } else { self.counts.last().copied().unwrap_or(Time::NEVER) }
+    }
+
+    pub fn are_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn begin(&mut self, node: NodeId, now: Time) {
+        self.open.insert(node);
+        (self.since, self.due) = (now, now);
+    }
+
+    /// Does what is [`due`](Self::due).
+    pub fn run(&mut self, crew: &mut Crew, scenario: &Scenario, now: Time) {
+        let useful: Vec<_> = scenario.node_ids().map(|node| crew.look(node).useful_bytes()).collect();
+        let (before, then) = std::mem::replace(&mut self.counted, (useful, now));
+        if !self.are_open() {
+            self.counts.pop();
+            return;
+        }
+        let gains = self.counted.0.iter().zip(before).map(|(after, before)| after.saturating_sub(before));
+        // With broadcast, one frame serves every listener.
+        let crossed = if scenario.team.radio.broadcast { gains.max().unwrap_or(0) } else { gains.sum() };
+        let least = BUSY_SHARE * scenario.radio.rate_bps as f64 / 8.0 * (now - then).as_secs_f64();
+        let may_wait = crossed as f64 > least && now < self.since + LONGEST_WAIT;
+        for node in std::mem::take(&mut self.open).iter() {
+            match with_neighbours(crew, scenario, node, (self.since, now)) {
+                Some(_) if may_wait => self.open.insert(node),
+                Some(evidence) => crew.with(node, |machine| machine.recorder.fail(now, node, evidence)),
+                None => {}
+            }
+        }
+        self.due = now + AFTERMATH;
+    }
+}
+
+/// How a node differs from one that was its neighbour at `since`.
+fn with_neighbours(
+    crew: &mut Crew,
+    scenario: &Scenario,
+    node: NodeId,
+    (since, now): (Time, Time),
+) -> Option<String> {
+    let links = scenario.topology.iter().rfind(|entry| entry.at <= since)?;
     let hears = |from: NodeId, to: NodeId| links.loss[from.index()][to.index()].is_some();
-    for other in scenario.node_ids().filter(|&other| other > node && hears(node, other) && hears(other, node))
-    {
-        let [Some(own), Some(theirs)] = [node, other].map(|each| {
+    let mut neighbours =
+        scenario.node_ids().filter(|&other| other > node && hears(node, other) && hears(other, node));
+    neighbours.find_map(|other| {
+        let [own, theirs] = [node, other].map(|each| {
             let mut versions = None;
             crew.with(each, |machine| versions = machine.versions(now));
             let is_for_both = |to: NodeSet| to.contains(node) && to.contains(other);
@@ -31,21 +114,12 @@ pub fn with_neighbours(crew: &mut Crew, scenario: &Scenario, node: NodeId, now: 
                 .as_mut()?
                 .retain(|(kind, ..), _| scenario.team.types[kind.index()].to.is_none_or(is_for_both));
             versions
-        }) else {
-            continue;
-        };
-        crew.with(node, |machine| {
-            machine.recorder.count(Path::NeighboursCompared);
-            if let Some(difference) = difference(scenario, &own, &theirs) {
-                let other = &scenario.team.nodes[other.index()];
-                machine.recorder.fail(
-                    now,
-                    node,
-                    format!("differs from its neighbour {other} in {difference}"),
-                );
-            }
         });
-    }
+        let (own, theirs) = own.zip(theirs)?;
+        crew.with(node, |machine| machine.recorder.count(Path::NeighboursCompared));
+        let difference = difference(scenario, &own, &theirs)?;
+        Some(format!("differs from its neighbour {} in {difference}", scenario.team.nodes[other.index()]))
+    })
 }
 
 fn difference(scenario: &Scenario, own: &Versions, other: &Versions) -> Option<String> {

@@ -113,6 +113,11 @@ impl Machine {
         self.process.as_ref().map(|process| process.node.status(self.clock.monotonic(now)))
     }
 
+    /// The bytes of bulk that this boot has received and needed.
+    pub fn useful_bytes(&self) -> u64 {
+        self.process.as_ref().map_or(0, |process| process.node.counters().bulk_useful)
+    }
+
     /// The tasks that the node has heard of, if it is running.
     pub fn tasks(&self) -> Vec<TaskView> {
         self.process.as_ref().map(|process| process.node.tasks()).unwrap_or_default()

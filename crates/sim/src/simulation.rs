@@ -11,6 +11,7 @@ use rille_scenario::{Change, FaultKind, Scenario, Timeline, Trouble};
 use rille_types::{NodeId, NodeSet, Team, Time};
 
 use crate::air::{Air, Arrival, Frame};
+use crate::comparison::Comparisons;
 use crate::crew::Crew;
 use crate::judge::Judge;
 use crate::machine::{Machine, Stint};
@@ -70,6 +71,7 @@ pub struct Simulation {
     crew: Crew,
     air: Air,
     judge: Judge,
+    comparisons: Comparisons,
     /// Who has been given the frame that is on the air, if it has been handed out before its end.
     foreseen: Option<NodeSet>,
     now: Time,
@@ -83,8 +85,16 @@ impl Simulation {
         let nodes = scenario.node_ids().zip(prepare(scenario, &mut judge)?);
         let crew = Crew::new(nodes.map(|(me, prepared)| Machine::new(scenario, me, prepared)));
         let (air, timeline) = (Air::new(scenario), scenario.timeline().peekable());
-        let mut simulation =
-            Self { scenario: scenario.clone(), timeline, crew, air, judge, foreseen: None, now: Time::ZERO };
+        let mut simulation = Self {
+            scenario: scenario.clone(),
+            timeline,
+            crew,
+            air,
+            judge,
+            comparisons: Comparisons::new(scenario),
+            foreseen: None,
+            now: Time::ZERO,
+        };
         simulation.pass_on_effects();
         Ok(simulation)
     }
@@ -132,7 +142,9 @@ impl Simulation {
     /// Plays everything that happens before `end`.
     pub fn run_until(&mut self, end: Time) {
         loop {
-            let change_due = self.timeline.peek().map_or(Time::NEVER, |(at, _)| *at);
+            let next = self.timeline.peek().filter(|_| !self.comparisons.are_open());
+            let next = next.map_or(Time::NEVER, |(at, _)| self.now.max(*at));
+            let change_due = next.min(self.comparisons.due().max(self.now));
             let frame_due = self.air.channel.poll_at();
             let now = change_due.min(frame_due).min(self.crew.next_due());
             if now >= end {
@@ -141,8 +153,11 @@ impl Simulation {
                 return;
             }
             self.now = now;
-            if frame_due != now && change_due == now {
-                while let Some((_, change)) = self.timeline.next_if(|(at, _)| *at == now) {
+            if frame_due != now && self.comparisons.due() <= now {
+                self.comparisons.run(&mut self.crew, &self.scenario, now);
+                self.pass_on_effects();
+            } else if frame_due != now && change_due == now {
+                while let Some((_, change)) = self.timeline.next_if(|(at, _)| *at <= now) {
                     self.apply(change);
                     self.pass_on_effects();
                 }
@@ -201,7 +216,10 @@ impl Simulation {
         let end = self.scenario.end();
         self.run_until(end);
         self.record_counters();
-        let deadline = end + self.scenario.settle;
+        while self.comparisons.are_open() {
+            self.run_until(self.comparisons.due() + INSTANT);
+        }
+        let deadline = self.now + self.scenario.settle;
         while self.now < deadline {
             let step = match self.is_settled() {
                 true if self.holdings_agree() && self.lagging_mirrors().is_empty() => break,
@@ -321,10 +339,7 @@ impl Simulation {
                     machine.nudge(now);
                 });
             }
-            Change::Trouble(_, Trouble::Compare) if self.air.is_busy(now) => {}
-            Change::Trouble(node, Trouble::Compare) => {
-                comparison::with_neighbours(crew, &self.scenario, node, now)
-            }
+            Change::Trouble(node, Trouble::Compare) => self.comparisons.begin(node, now),
             Change::Trouble(node, trouble) => crew.with(node, |machine| machine.start_trouble(trouble, now)),
             Change::TroubleOver(node, trouble) => {
                 crew.with(node, |machine| machine.end_trouble(trouble, now))
