@@ -41,9 +41,11 @@ impl Store {
             false => self.is_own_work(loser.run) && loser.start >= self.acked_by_any(loser.run),
         } || loser.start >= self.held_from(loser.run);
         if is_unsent {
-            // No teammate is to get the loser, so the record that waited for it now waits for the winner.
-            let key = table::place_key(table::REPLACED, loser);
-            if let Some((_, earlier)) = table::load::<(Current, Current)>(&self.log, &key) {
+            // No teammate is to get the loser, so the records that waited for it now wait for the winner.
+            let prefix = table::place_key(table::REPLACED, loser);
+            while let Some((key, _, earlier)) =
+                self.first_replaced(&prefix).filter(|(key, ..)| key.starts_with(&prefix))
+            {
                 self.log.delete(&key);
                 self.keep_stale(earlier, winner);
             }
@@ -57,8 +59,10 @@ impl Store {
     }
 
     fn keep_stale(&mut self, loser: Current, winner: Current) {
-        let key = table::place_key(table::REPLACED, winner);
-        if self.is_of_this_boot(winner.run, winner.end) && self.log.get(&key).is_none() {
+        if self.is_of_this_boot(winner.run, winner.end) {
+            // A tombstone supersedes the one before it, and a value of each origin.
+            let key = [table::place_key(table::REPLACED, winner), table::encode(&(loser.run, loser.start))]
+                .concat();
             table::save(&mut self.log, &key, &(winner, loser));
         } else {
             self.keep_for_all(loser);
@@ -78,9 +82,9 @@ impl Store {
     /// Voids the superseded own records whose successors a teammate has acknowledged.
     pub fn drop_replaced(&mut self) {
         let mut from = vec![table::REPLACED];
-        while let Some((winner, loser)) = self.first_replaced(&from) {
+        while let Some((key, winner, loser)) = self.first_replaced(&from) {
             if self.get(winner.run).is_some() && self.acked_by_any(winner.run) >= winner.end {
-                self.log.delete(&table::place_key(table::REPLACED, winner));
+                self.log.delete(&key);
                 // A teammate acknowledges a void too.
                 let is_held = self.holds(winner.run, &(winner.start..winner.end));
                 match is_held && !self.may_be_skipped(winner.run, winner.end) {
@@ -95,9 +99,11 @@ impl Store {
         }
     }
 
-    fn first_replaced(&self, from: &[u8]) -> Option<(Current, Current)> {
-        let (key, value) = self.log.entries_from(from).next()?;
-        (key[0] == table::REPLACED).then(|| table::decode(value))
+    /// The first such entry from a key on: its own key, the winner and the loser.
+    fn first_replaced(&self, from: &[u8]) -> Option<(Vec<u8>, Current, Current)> {
+        let (key, value) = self.log.entries_from(from).next().filter(|(key, _)| key[0] == table::REPLACED)?;
+        let (winner, loser) = table::decode(value);
+        Some((key.to_vec(), winner, loser))
     }
 
     /// Voids the superseded own records that every teammate has acknowledged by now, and the copies of superseded values.

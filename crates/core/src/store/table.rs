@@ -74,7 +74,7 @@ pub const OUTCOME: u8 = b'M';
 pub const INQUIRING: u8 = b'Y';
 /// Type number, key, a zero byte, origin: [`Current`].
 pub const CURRENT: u8 = b'L';
-/// Run number and start of an own value: that value and the one it replaced, which is kept until a peer has this one.
+/// Run number and start of an own value, and of a record that it replaced: both. That is kept until a peer has the value.
 pub const REPLACED: u8 = b'r';
 /// Run number and start: the end of a superseded own record that is kept until every peer has it.
 pub const STALE: u8 = b'S';

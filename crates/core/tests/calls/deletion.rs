@@ -299,3 +299,18 @@ fn a_wait_for_a_lost_deletion_is_not_answered_for_a_later_write() {
     team.run(10);
     assert_eq!(team.notices[0], [Notice::Expired(call)]);
 }
+
+#[test]
+fn all_that_a_deletion_supersedes_goes_once_one_teammate_has_it() {
+    let mut team = Script::new(3, None);
+    team.run(5);
+    team.group(&[0, 1]);
+    for _ in 0..3 {
+        (0..2).for_each(|node| _ = team.write(node, LATEST, "key", b"tile"));
+        team.run(2);
+        delete(&mut team, 0, "key");
+        team.run(2);
+    }
+    team.run(10);
+    assert_eq!(team.export(0, LATEST), [None], "only the last tombstone is left");
+}
