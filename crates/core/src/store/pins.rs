@@ -4,10 +4,11 @@
 //! becomes void with the last of its deltas. If damage takes a base for good, its deltas become void with it.
 //!
 //! A value that another node has deleted stays too, because its origin goes on building on it until it hears of that.
+//! Where room is short it goes at once.
 //!
 //! Invariant: no base of a pinning delta is void.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rille_log::RunNo;
@@ -19,8 +20,9 @@ use super::{Current, Store, table};
 pub struct Pins {
     /// For each base, by run and start: its end, and how many deltas pin it.
     bases: BTreeMap<(RunNo, u64), (u64, u32)>,
-    /// The deleted values that seemed free to go at the last look.
-    unneeded: BTreeSet<Place>,
+    /// The deleted values on which their origins built no more at the last look. From the second such look on, each has the
+    /// end that its run had at that look.
+    abandoned: BTreeMap<Place, Option<u64>>,
 }
 
 impl Pins {
@@ -124,28 +126,48 @@ impl Store {
         is_kept
     }
 
-    /// Drops the deleted values on which their origins will build no more, once all that those wrote is entered.
+    /// Drops the deleted values on which their origins will build no more, once all that those wrote until then is entered.
     ///
-    /// An acknowledgement may come a little before the news of the last deltas, so this must hold at two calls in a row.
+    /// An acknowledgement may come a little before the news of the last deltas, so that is counted at the second call.
     /// A delta that is later still is void here and noted as skipped, and a copy brings its value.
     pub fn drop_deleted(&mut self) {
-        let is_unneeded = |(value, tombstone): &(Place, Place)| {
-            let Some(run) = self.get(value.run) else { return !self.is_left_out(value.run) };
-            let origin = run.name.origin;
+        let before = std::mem::take(&mut self.pins.abandoned);
+        for (value, tombstone) in self.deleted() {
+            let Some(run) = self.get(value.run) else {
+                self.forget_deleted(value);
+                continue;
+            };
+            let (origin, boot_end) = (run.name.origin, run.span_at(value.start).end);
             let knows =
                 self.get(tombstone.run).is_some_and(|deleter| deleter.acked[origin.index()] >= tombstone.end);
-            run.applied >= run.span_at(value.start).end
-                || run.applied >= run.end && (knows || self.retired.contains(origin))
-        };
-        let deleted = table::tagged(&self.log, table::DELETED).map(|(_, entry)| table::decode(entry));
-        let unneeded: BTreeSet<_> = deleted.filter(is_unneeded).map(|(value, _)| value).collect();
-        for Place { run, start, end } in &unneeded & &self.pins.unneeded {
-            self.log.delete(&key(table::DELETED, run, start));
-            if self.get(run).is_some() {
-                self.drop_superseded(run, start..end);
+            if knows || self.retired.contains(origin) || run.applied >= boot_end {
+                let end = before.get(&value).map(|end| end.unwrap_or(run.end.min(boot_end)));
+                match end.is_some_and(|end| run.applied >= end) {
+                    true => self.forget_deleted(value),
+                    false => _ = self.pins.abandoned.insert(value, end),
+                }
             }
         }
-        self.pins.unneeded = unneeded;
+    }
+
+    /// Drops them all if room is short. A full node could not take the rest of their runs, for which they wait.
+    pub(super) fn drop_deleted_for_room(&mut self) {
+        if !self.has_room_to_spare() {
+            self.deleted().into_iter().for_each(|(value, _)| self.forget_deleted(value));
+        }
+    }
+
+    /// Each deleted value that is kept, with its tombstone.
+    fn deleted(&self) -> Vec<(Place, Place)> {
+        let deleted = table::tagged(&self.log, table::DELETED).map(|(_, entry)| table::decode(entry));
+        deleted.filter(|(value, _): &(Place, Place)| !self.is_left_out(value.run)).collect()
+    }
+
+    fn forget_deleted(&mut self, Place { run, start, end }: Place) {
+        self.log.delete(&key(table::DELETED, run, start));
+        if self.get(run).is_some() {
+            self.drop_superseded(run, start..end);
+        }
     }
 
     /// Voids the deltas whose bases a new void has cut. Only damage lets that happen.

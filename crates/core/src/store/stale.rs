@@ -108,6 +108,7 @@ impl Store {
 
     /// Voids the superseded own records that every teammate has acknowledged by now, and the copies of superseded values.
     pub fn drop_stale(&mut self) {
+        self.drop_deleted_for_room();
         let stale: Vec<_> = table::tagged(&self.log, table::STALE)
             .filter_map(|(key, value)| {
                 let (run, start) = key.split_first_chunk()?;

@@ -342,3 +342,35 @@ fn a_streams_last_record_is_pruned_if_it_is_too_large_to_be_a_base() {
     team.run(5);
     assert!(!team.history(1, ALL).contains(&Some(map)));
 }
+
+/// Node 0 writes tiles under new keys, so many steps apart, and node 1 deletes each once it has the next.
+fn roll(team: &mut Script, tiles: usize, tile: &[u8], steps: usize) {
+    let (key, mut oldest) = (|number: usize| format!("{number:06}"), 0);
+    for number in 0..tiles {
+        _ = team.call_write(0, LATEST, &[(&key(number), tile)]);
+        (0..steps).for_each(|_| team.step());
+        while team.get(1, LATEST, &key(oldest + 1)).is_some()
+            && team.nodes[1].delete(team.now, team.wall_ms, LATEST, &key(oldest), 0).is_ok()
+        {
+            oldest += 1;
+        }
+    }
+}
+
+#[test]
+fn values_that_a_teammate_has_deleted_go_while_their_origin_keeps_writing() {
+    let mut team = coding_team(3, None);
+    roll(&mut team, 12_000, &[7; 2000], 7);
+    let kept = team.export(2, LATEST).iter().flatten().count();
+    assert!(kept < 7000, "{kept}");
+}
+
+#[test]
+fn values_that_a_teammate_has_deleted_never_fill_the_budget() {
+    let mut team = coding_team(3, BUDGET);
+    let tile: Vec<_> = noise(16_000).iter().map(|byte| byte & 15).collect();
+    roll(&mut team, 600, &tile, 24);
+    team.run(5);
+    team.write(1, ALL, "", b"finding");
+    assert!((0..3).all(|node| team.get(node, LATEST, "000599").is_some()));
+}
