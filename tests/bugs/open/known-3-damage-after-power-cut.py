@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A value is rewritten and replicated. A power cut takes the two unsynced proofs of that commit, all of the commit is
+"""A value is rewritten and replicated. A power cut takes that commit's unsynced proofs and stamp, all of the commit is
 then zeroed, and the node starts alone.
 
 Expected (D1, B4): the node notices the damage, so a read gives the saved value or says "catching up".
@@ -17,6 +17,8 @@ import lab
 rover, lander = (node.start() for node in lab.team(2))
 client, log = rille.Client(rover.dir), rover.dir / "log"
 client.wait_replicated(client.write("map.coarse", "3/4", b"old value"), timeout=60)
+[stamp] = log.glob("stamp-*")
+older_time = stamp.stat().st_mtime_ns
 older_proof = (log / "synced").read_bytes()
 client.wait_replicated(client.write("map.coarse", "3/4", b"new value"), timeout=60)
 rover.kill()
@@ -29,6 +31,7 @@ with segment.open("r+b") as file:
 if "--control" not in sys.argv:
     with (log / "synced").open("r+b") as file:
         file.write(older_proof)
+    os.utime(stamp, ns=(older_time, older_time))
 
 try:
     record = rille.Client(rover.start().dir).get("map.coarse", "3/4").record
