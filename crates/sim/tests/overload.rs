@@ -175,3 +175,26 @@ fn under_one_in_200_is_late_of_floods_without_broadcast() {
     }
     assert!(count > 5000 && late * 200 < count, "{late} of {count}");
 }
+
+#[test]
+fn a_record_is_refused_if_it_could_not_be_in_time() {
+    for (radio, fitting, too_large) in [
+        ("loss = 0.0", 24_000, [45_000, 80_000]),
+        ("loss = 0.1", 16_000, [36_000, 50_000]),
+        ("broadcast = false", 6000, [20_000, 30_000]),
+    ] {
+        let written = |bytes: u64| {
+            let text = format!(
+                r#"name = "large"
+                duration = "12s"
+                node = [{{ name = "a" }}, {{ name = "b" }}, {{ name = "c" }}, {{ name = "d" }}]
+                radio = {{ {radio} }}
+                type = [{{ name = "flood", policy = "all", urgency = "time-sensitive", expiry = "2s", max_bytes = 80000 }}]
+                load = [{{ type = "flood", nodes = ["a"], from = "3s", every = "3s", arrivals = "periodic", bytes = {bytes} }}]"#
+            );
+            written(&play(&rille_scenario::Scenario::parse(&text).unwrap()))
+        };
+        assert_eq!(written(fitting), 3 * fitting, "{radio}");
+        assert_eq!(too_large.map(written), [0, 0], "{radio}");
+    }
+}

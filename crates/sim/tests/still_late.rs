@@ -27,7 +27,6 @@ fn records_are_still_late() {
         "hidden-nodes-with-jitter",
         "large-team-meets",
         "loss-bursts-without-broadcast",
-        "record-longer-than-deadline",
         "slow-disk",
     ] {
         assert_still_breaks(Promise::P6, name);

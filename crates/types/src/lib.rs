@@ -17,7 +17,8 @@ pub use ids::{BootId, MAX_NODES, NodeId, NodeSet, TypeId};
 pub use newcomers::NewcomerFile;
 pub use node_dir::NodeDir;
 pub use team::{
-    DEADLINE, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey, TypeDef, Urgency, UrgentLimits,
+    DEADLINE, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey, TypeDef, Urgency,
+    UrgentLimits,
 };
 pub use team_checks::{MAX_NAME_BYTES, check_nodes, check_radio, default_disk_faults};
 pub use team_file::{

@@ -12,6 +12,8 @@ pub const MAX_RECORD_BYTES: usize = 16 << 20;
 pub const MAX_KEY_BYTES: usize = 255;
 /// The time within which a time-sensitive record reaches a neighbour (P6).
 pub const DEADLINE: Duration = Duration::from_millis(500);
+/// The most air that a large time-sensitive record may take. It may also wait 150 ms to be announced, and for its fsync.
+pub const LONGEST_AIR: Duration = Duration::from_millis(300);
 
 /// A checked team file.
 #[derive(Clone, Debug, PartialEq)]
@@ -64,10 +66,11 @@ impl Team {
         self.types.iter().filter(|def| def.policy != Policy::None).filter_map(move |def| {
             let (name, max_bytes) = (&def.name, def.limits?.max_bytes);
             let seconds = max_bytes as f64 / bytes_a_second;
-            (seconds > DEADLINE.as_secs_f64()).then(|| {
+            let is_raised = max_bytes > UrgentLimits::new(DEADLINE, None, None, &self.radio).max_bytes;
+            (seconds > if is_raised { LONGEST_AIR } else { DEADLINE }.as_secs_f64()).then(|| {
                 format!(
-                    "a {name:?} record of {max_bytes} bytes takes {seconds:.1} s at the radio's rate, so it cannot \
-                     arrive within {DEADLINE:?} and makes other records late: lower the type's `max_bytes`, or \
+                    "a {name:?} record of {max_bytes} bytes takes {seconds:.2} s at the radio's rate, so it cannot \
+                     arrive within {DEADLINE:?} and is refused, unless it compresses: lower the type's `max_bytes`, or \
                      send such records as mission-critical"
                 )
             })

@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{DEADLINE, NodeSet, Policy, Time, TypeId, UrgentLimits};
+use rille_types::{DEADLINE, LONGEST_AIR, NodeSet, Policy, Time, TypeId, UrgentLimits};
 
 use super::announcements::{Announcements, Ticket};
 use super::budget::Channel;
@@ -149,6 +149,7 @@ impl Load {
         records: Measured,
         is_behind: bool,
     ) -> Result<Option<Ticket>, Refusal> {
+        records.shared().try_for_each(|(record, size)| self.check_size(cx.schema, record, size))?;
         self.note_offer(cx, records);
         let Bill { charges, is_unannounced } = self.bill(cx, records, Flow::wanted)?;
         let must_wait = is_behind || is_unannounced;
@@ -178,6 +179,32 @@ impl Load {
         self.flows.iter_mut().filter(|(kind, _)| has_none(**kind)).for_each(|(_, flow)| flow.wanted = None);
     }
 
+    /// Refuses a record that would be late even if it had the channel to itself.
+    fn check_size(
+        &self,
+        schema: &Schema,
+        Write { kind, key, .. }: &Write,
+        size: usize,
+    ) -> Result<(), Refusal> {
+        // One of the usual size waits for no announcement.
+        let longest = if size > key.len() + self.usual_bytes { LONGEST_AIR } else { DEADLINE };
+        let (least, air) = (self.tempo.bytes_time(size), self.air(size).mul_f64(self.tries));
+        let why = |air: Duration, how| {
+            format!(
+                "this {:?} record would take {} ms of air {how}, and may take {} ms if it is to arrive within {DEADLINE:?}; \
+                 write smaller records, or send such ones as mission-critical",
+                schema[*kind].name,
+                air.as_millis(),
+                longest.as_millis()
+            )
+        };
+        match () {
+            () if least > longest => Err(Refusal::TooLarge(why(least, "at the radio's rate"))),
+            () if air > longest => Err(Refusal::OverRate(why(air, "to reach the present neighbours"))),
+            () => Ok(()),
+        }
+    }
+
     /// Opens the flows of a new write, and notes what it asks of them.
     fn note_offer(&mut self, cx: Context, records: Measured) {
         let Context { now, schema, .. } = cx;
@@ -200,7 +227,7 @@ impl Load {
     /// Adds `records` to the `usage` of their flows.
     ///
     /// No share is too small for a record: a flow that has used under half of its limit takes one of the usual size.
-    /// The one flow that may have most of the air then takes a record of any size. That is a debt, which all of the node's
+    /// The one flow that may have most of the air then takes any that can be in time. That is a debt, which all of the node's
     /// flows of one priority share. It is paid when the meter has fallen so far that the flow keeps to its limit on average.
     fn bill<'a>(
         &mut self,

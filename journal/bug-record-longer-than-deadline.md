@@ -1,0 +1,26 @@
+# A record that could not be in time was accepted (known 49)
+
+**Found by** the project's own records, which named it as a limit.
+
+**How it showed.** With `max_bytes = 80000` at 1 Mbps, every such record was confirmed and then late. `rille init` only warned, and only above 62,500 bytes.
+
+**Cause.** The one flow that may have most of the air took a record of any size. Late deliveries beside a backlog, on four seeds:
+
+| bytes | two nodes, no loss | four nodes, 10% loss | three nodes without broadcast |
+| --- | --- | --- | --- |
+| 20,000 | 0 of 23 | 0 of 69 | 36 of 46 |
+| 30,000 | 0 | 15 | 46 |
+| 36,000 | 0 | 44 | 46 |
+| 42,000 | 3 | 68 | 46 |
+| 50,000 | 23 | 69 | 46 |
+
+So the limit is about 300 ms of air, with copies and retransmissions. The rest of the deadline goes to the announcement and the fsync.
+
+**Fix.** The write is refused: with `TooLarge` if one copy takes longer at the declared rate, and with `OverRate` if the present neighbours and losses make it so.
+A record of the default size waits for no announcement, and may take 500 ms. The size that counts is the compressed one.
+
+Refusing the team file was weighed and dropped. It would stop an upgraded node, and all its other types, for a limit that its records may never reach.
+
+**Cost.** A program that wrote such records, and took their lateness, must write them to a mission-critical type.
+
+**Test.** `a_record_is_refused_if_it_could_not_be_in_time` in `crates/sim/tests/overload.rs`. It replaces the expected failure `late/record-longer-than-deadline.toml`.
