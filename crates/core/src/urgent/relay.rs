@@ -176,7 +176,9 @@ impl Urgent {
     /// How many neighbours that have a part come before this node in passing it on to `listener`. Those with good links
     /// come first, in an order that changes with the part.
     fn rank(&self, links: &Links, feed: &Feed, seq: u64, listener: NodeId) -> usize {
+        // A node relays only to its neighbours, which takes both directions.
         let others = (links.neighbours & links.session(listener).hears) - NodeSet::of(feed.origin);
+        let others: NodeSet = others.iter().filter(|node| links.are_linked(*node, listener)).collect();
         let good = helpers(links, others | NodeSet::of(self.me), listener);
         let place = |node: NodeId| (!good.contains(node), (u64::from(node.0) + seq) % feed.acks.len() as u64);
         others.iter().filter(|node| !feed.is_needed(seq, *node) && place(*node) < place(self.me)).count()

@@ -18,3 +18,16 @@ fn a_listener_that_its_origin_does_not_hear_is_relayed_to_without_broadcast() {
         }
     }
 }
+
+#[test]
+fn a_relay_does_not_leave_a_listener_to_relays_that_do_not_hear_it() {
+    let (mut team, kind) = team(5, true, Policy::All, 60);
+    let links = |from, to, _: &[u8]| !matches!((from, to), (0, 4) | (4, 0..=2));
+    play(&mut team, 10_000, links);
+    for tick in 0..20 {
+        team.call_write(0, kind, &[("", &[tick])]).unwrap();
+        play(&mut team, 200, links);
+    }
+    play(&mut team, 2000, links);
+    assert_eq!(team.history(4, kind).len(), 20);
+}
