@@ -3,7 +3,8 @@
 //!
 //! - A neighbour of the origin is *helped* once it has said that it lacks a record, and may not speak again in time
 //!   (P6). The helpers' tries cross other links than the origin's, and so fail independently.
-//! - A node beyond the origin's range gets every record of a stream, and a version of a busy key now and then.
+//! - A node beyond the origin's range gets every record of a stream, and a version of a busy key now and then. So does
+//!   one that the origin may not hear, once a record is too old for help.
 //! - Those with the best links to the listener go first.
 
 use std::time::Duration;
@@ -33,6 +34,8 @@ const RELAYED_VERSION_GAP: Duration = ms(380);
 const MOST_RELAYS: usize = 2;
 /// A stream is not passed on for this long after its origin or the listener has come into range.
 const MEETING_TIME: Duration = ms(300);
+/// A link that has worked only one way for this long after a meeting is taken to stay so.
+const ONE_WAY_TIME: Duration = ms(1000);
 /// Of each feed, this many parts are offered to one neighbour at a time.
 const WINDOW: usize = 48;
 
@@ -63,12 +66,19 @@ impl Urgent {
                     continue;
                 }
                 // A node that has just come into range may not have heard the origin yet.
-                if !self.is_in_reach(links, feed.origin, node)
-                    && now >= session.since + self.tempo.fast_beacon.max(self.tempo.greeting_gap)
-                {
+                let has_met = now >= session.since + self.tempo.fast_beacon.max(self.tempo.greeting_gap);
+                if !self.is_in_reach(links, feed.origin, node) && has_met {
                     self.pick_far(now, links, index, node, pick);
                 } else if self.schema.team.radio.broadcast {
                     self.pick_help(now, links, index, node, pick);
+                    // An origin that does not hear the listener never learns what it has missed.
+                    let is_heard = links.heard.contains(feed.origin) && links.are_linked(feed.origin, node);
+                    if !is_heard && now >= session.since + ONE_WAY_TIME {
+                        let is_old = |old: &Pick| !feed.parts[old.part].is_young(now);
+                        self.pick_far(now, links, index, node, &mut |old| {
+                            Some(old).filter(is_old).into_iter().for_each(&mut *pick)
+                        });
+                    }
                 }
             }
         }

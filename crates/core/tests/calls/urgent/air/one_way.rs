@@ -31,3 +31,19 @@ fn a_relay_does_not_leave_a_listener_to_relays_that_do_not_hear_it() {
     play(&mut team, 2000, links);
     assert_eq!(team.history(4, kind).len(), 20);
 }
+
+#[test]
+fn a_listener_that_its_origin_does_not_hear_gets_what_it_has_missed_with_broadcast() {
+    for policy in [Policy::All, Policy::Latest] {
+        let (mut team, kind) = team(3, true, policy, 60);
+        let links = |from, to, _: &[u8]| (from, to) != (2, 0);
+        play(&mut team, 10_000, links);
+        for key in ["a", "b", "c", "d", "e"] {
+            team.call_write(0, kind, &[(key, b"")]).unwrap();
+            play(&mut team, 100, |from, to, frame| to != 2 && links(from, to, frame));
+        }
+        play(&mut team, 600, |from, to, frame| to != 2 && links(from, to, frame));
+        play(&mut team, 4000, links);
+        assert_eq!(team.history(2, kind).len(), 5, "{policy:?}");
+    }
+}
