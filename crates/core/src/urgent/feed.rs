@@ -14,6 +14,7 @@ use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 use super::bases::Bases;
 use super::feedback::NEAR_TIME;
 use super::{DEADLINE, LAST_CALL, coding};
+use crate::link::Links;
 use crate::schema::Schema;
 use crate::wire::Coding;
 use crate::{Record, RecordId};
@@ -29,7 +30,7 @@ pub struct Feed {
     pub origin: NodeId,
     pub boot: BootId,
     pub is_latest: bool,
-    /// Whether it is of its origin's youngest boot, which alone is acknowledged and relayed.
+    /// Whether it is of the youngest boot of its origin that has written to it, as far as this node knows.
     pub is_current: bool,
     expiry_margin: Duration,
     /// In order. Superseded parts stay a moment, because they show how long a neighbour has gone without.
@@ -170,6 +171,21 @@ impl Feed {
         );
     }
 
+    /// Whether it is acknowledged and sent. A stream's earlier boot is not, since its records would come out of order.
+    pub fn is_active(&self) -> bool {
+        (self.is_current || self.is_latest) && !self.parts.is_empty()
+    }
+
+    /// Whether its origin has restarted, and so will not send it any more.
+    pub fn is_outlived(&self, links: &Links) -> bool {
+        !self.is_current || links.heard.contains(self.origin) && links.session(self.origin).boot != self.boot
+    }
+
+    /// What stands for its boot in a frontier.
+    pub fn boot_bits(&self) -> u16 {
+        self.boot.to_u64() as u16
+    }
+
     /// One more than the newest part.
     pub fn top(&self) -> u64 {
         self.done.last().map_or(0, |range| range.end)
@@ -303,6 +319,13 @@ impl Feed {
     /// The highest version of a key that is here, and its first part.
     pub fn newest(&self, key: &str) -> Option<(u64, u64)> {
         self.newest.get(key).copied()
+    }
+
+    /// Notes that another feed has this version of a key.
+    pub fn supersede_until(&mut self, key: &str, version: u64) {
+        if let Some((_, first)) = self.newest(key).filter(|(newest, _)| *newest <= version) {
+            self.supersede(first, first);
+        }
     }
 
     fn supersede(&mut self, first: u64, heir: u64) {

@@ -22,6 +22,8 @@ const NEAR_SPAN: u64 = 32;
 const NEAR_STEP: Duration = ms(500);
 /// So it tells of no part that came longer ago than this.
 pub const NEAR_TIME: Duration = NEAR_STEP.saturating_mul(NEAR_SPAN as u32);
+/// An origin out of range may have restarted, if none of its parts has come for this long.
+const UNHEARD_TIME: Duration = ms(2500);
 /// How long a question may take to reach its listener.
 const ANSWER_PATIENCE: Duration = ms(200);
 /// The most islands that a holding lists, for an origin that has asked and otherwise.
@@ -158,16 +160,23 @@ impl Urgent {
         }
         for feeds in self.feeds.chunk_by_mut(|a, b| a.kind == b.kind) {
             let kind = Some(feeds[0].kind);
-            let told = feedback.clone().find_map(|item| match item {
+            let told = feedback.clone().filter_map(|item| match item {
                 Feedback::Has { kind: theirs, holdings } => {
                     (session.kinds.ours(&self.schema, *theirs) == kind).then_some(&holdings[..])
                 }
                 _ => None,
             });
-            let holdings = told.unwrap_or_default();
-            for feed in feeds.iter_mut().filter(|feed| feed.is_current) {
-                let place = holdings.binary_search_by_key(&feed.origin, |holding| holding.origin);
-                let (holding, is_own) = (place.ok().map(|place| &holdings[place]), feed.origin == self.me);
+            let told: Vec<_> = told.collect();
+            for feed in feeds.iter_mut().filter(|feed| feed.is_current || feed.is_active()) {
+                let mut of_origin = told.iter().filter_map(|holdings| {
+                    let place = holdings.binary_search_by_key(&feed.origin, |holding| holding.origin);
+                    Some(&holdings[place.ok()?])
+                });
+                let is_its = |holding: &&Holding| match holding.frontier {
+                    Frontier::OfBoot(boot, _) => boot == feed.boot_bits(),
+                    _ => !feed.is_outlived(links) || feed.is_current && !session.hears.contains(feed.origin),
+                };
+                let (holding, is_own) = (of_origin.find(is_its), feed.origin == self.me);
                 // An answer leaves out nothing that its sender has of the node that asked.
                 if holding.is_some() || is_whole || is_own && is_answer {
                     if !acknowledge(feed, from, holding, is_own, covers) {
@@ -183,18 +192,22 @@ impl Urgent {
 
     /// What this node has of each origin and type. The origins in `audience` that have asked come first.
     pub(super) fn holdings(&self, now: Time, links: &Links, audience: NodeSet) -> Holdings {
-        // A node that is heard would take an acknowledgement for its present boot.
-        let is_outlived =
-            |feed: &Feed| links.heard.contains(feed.origin) && links.session(feed.origin).boot != feed.boot;
+        // An acknowledgement that names no boot is taken for the origin's present one.
+        let may_be_past = |feed: &Feed| {
+            feed.is_outlived(links) || !links.heard.contains(feed.origin) && now > feed.updated + UNHEARD_TIME
+        };
         let askers = self.questions.askers(audience);
         let asked_islands = (self.tempo.frame_bytes / 8).min(ASKED_ISLANDS);
         let feeds = self.active_feeds().map(|(_, feed)| feed);
         let holding = |feed: &Feed| {
             let islands = if askers.contains(feed.origin) { asked_islands } else { USUAL_ISLANDS };
-            (feed.kind, holding(now, feed, islands, !(self.questions.unsure & audience).is_empty()))
+            let mut holding = holding(now, feed, islands, !(self.questions.unsure & audience).is_empty());
+            if may_be_past(feed) {
+                holding.frontier = Frontier::OfBoot(feed.boot_bits(), feed.frontier());
+            }
+            (feed.kind, holding)
         };
-        let mut list: Vec<_> =
-            feeds.filter(|feed| feed.origin != self.me && !is_outlived(feed)).map(holding).collect();
+        let mut list: Vec<_> = feeds.filter(|feed| feed.origin != self.me).map(holding).collect();
         let rotation = self.questions.rotation % list.len().max(1);
         list.rotate_left(rotation);
         list.sort_by_key(
@@ -212,13 +225,14 @@ impl Urgent {
         draft: &mut Draft,
     ) {
         let (askers, room) = (self.questions.askers(audience), draft.room().saturating_sub(spare + 1));
-        let (mut bytes, mut kinds, mut answered) = (0, Vec::new(), NodeSet::EMPTY);
+        let (mut bytes, mut told, mut answered) = (0, Vec::<(TypeId, NodeId)>::new(), NodeSet::EMPTY);
         let fits = |(kind, holding): &&(TypeId, Holding)| {
             bytes += holding.bytes();
-            if !kinds.contains(kind) {
-                kinds.push(*kind);
+            // Each further boot of an origin may take an item of its own.
+            if told.iter().all(|(other, _)| other != kind) || told.contains(&(*kind, holding.origin)) {
                 bytes += Feedback::HAS_BYTES;
             }
+            told.push((*kind, holding.origin));
             if askers.contains(holding.origin) && !answered.contains(holding.origin) {
                 answered.insert(holding.origin);
                 bytes += Feedback::ANSWER_BYTES;
@@ -235,7 +249,7 @@ impl Urgent {
             self.questions.unsure -= audience;
         }
         holdings.sort_by_key(|(kind, holding)| (*kind, holding.origin));
-        for holdings in holdings.chunk_by(|a, b| a.0 == b.0) {
+        for holdings in holdings.chunk_by(|a, b| a.0 == b.0 && a.1.origin != b.1.origin) {
             let (kind, holdings) =
                 (holdings[0].0, holdings.iter().map(|(_, holding)| holding.clone()).collect());
             draft.push(&Item::Feedback(Feedback::Has { kind, holdings }));
@@ -285,7 +299,7 @@ fn acknowledge(feed: &mut Feed, from: NodeId, holding: Option<&Holding>, is_own:
     let mut is_sure = true;
     ack.frontier = match holding.map(|holding| holding.frontier) {
         None => 0,
-        Some(Frontier::Exact(seq)) => seq,
+        Some(Frontier::Exact(seq) | Frontier::OfBoot(_, seq)) => seq,
         Some(Frontier::Near(low)) => {
             let most = highest.saturating_sub(highest.wrapping_sub(low.into()) & NEAR_MASK);
             let is_unchanged = ack.frontier > 0 && ack.frontier & NEAR_MASK == u64::from(low);

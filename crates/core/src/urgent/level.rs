@@ -109,11 +109,10 @@ impl Urgent {
             return true;
         }
         // A later boot's feed has the values that have survived.
-        let is_its = |feed: &&Feed| feed.is_current && (feed.kind, feed.origin) == (kind, id.origin);
-        let Some(feed) = self.feeds.iter().find(is_its) else { return false };
-        let Some((_, newest)) = feed.newest(&owed.key).filter(|(version, _)| *version >= owed.version) else {
-            return false;
-        };
+        let feeds = self.feeds.iter().filter(|feed| (feed.kind, feed.origin) == (kind, id.origin));
+        let holders = feeds.filter_map(|feed| Some((feed, feed.newest(&owed.key)?)));
+        let holders = holders.filter(|(_, (version, _))| *version >= owed.version);
+        let Some((feed, (_, newest))) = holders.max_by_key(|(feed, _)| feed.is_current) else { return false };
         if id.origin == node {
             return feed.boot == session.boot;
         }

@@ -192,7 +192,7 @@ impl Urgent {
 
     /// The feeds that are acknowledged and sent.
     fn active_feeds(&self) -> impl Iterator<Item = (usize, &Feed)> {
-        self.feeds.iter().enumerate().filter(|(_, feed)| feed.is_current && !feed.parts.is_empty())
+        self.feeds.iter().enumerate().filter(|(_, feed)| feed.is_active())
     }
 
     fn own_feeds(&self) -> impl Iterator<Item = (usize, &Feed)> {

@@ -150,12 +150,13 @@ impl Urgent {
         }
         self.note_version(now, origin, boot, record.version);
         if self.schema[kind].policy == Policy::All {
-            if !self.is_outdated_survivor(feed, &record) {
+            if !self.is_outdated(feed, &record) {
                 self.feeds[feed].waiting.insert(part.first(), (record.id, record.version));
             }
             return;
         }
         self.feeds[feed].note_version(&record, part.first());
+        self.supersede_past(&record);
         if self.limits(kind).expiry > BRIEF {
             self.save_floor(store, &record);
             self.staged.push(record);
@@ -175,19 +176,30 @@ impl Urgent {
         }
     }
 
+    /// Ends the relaying of a key's values from earlier boots, if the current one has replaced them.
+    fn supersede_past(&mut self, Record { id, key, .. }: &Record) {
+        let of_stream = |feed: &Feed| (feed.kind, feed.origin) == (id.kind, id.origin);
+        let current = self.feeds.iter().find(|feed| of_stream(feed) && feed.is_current);
+        if let Some((version, _)) = current.and_then(|feed| feed.newest(key)) {
+            let past = self.feeds.iter_mut().filter(|feed| of_stream(feed) && !feed.is_current);
+            past.for_each(|feed| feed.supersede_until(key, version));
+        }
+    }
+
     /// Stops acknowledging the values that were of no use from a relay, once their origin can send them.
     pub(super) fn ask_origins_again(&mut self, links: &Links) {
         let feeds = self.feeds.iter_mut().filter(|feed| links.neighbours.contains(feed.origin));
         feeds.filter(|feed| links.session(feed.origin).boot == feed.boot).for_each(Feed::forget_unshown);
     }
 
-    /// Whether a record of an earlier boot than its feed's has been posted, or one after it has.
-    fn is_outdated_survivor(&self, feed: usize, Record { id, version, .. }: &Record) -> bool {
+    /// Whether a record is of an earlier boot than its stream's current feed, and has been posted, or one after it has.
+    fn is_outdated(&self, feed: usize, Record { id, version, .. }: &Record) -> bool {
         let is_later = |(last, last_version): &(RecordId, u64)| match last.boot == id.boot {
             true => last.seq >= id.seq,
             false => last_version >= version,
         };
-        id.boot != self.feeds[feed].boot && self.board.newest.get(&(id.kind, id.origin)).is_some_and(is_later)
+        (id.boot != self.feeds[feed].boot || !self.feeds[feed].is_current)
+            && self.board.newest.get(&(id.kind, id.origin)).is_some_and(is_later)
     }
 
     /// Takes a feed's next `all` record. One that directly follows the last post does not wait for the parts before it,
@@ -210,7 +222,7 @@ impl Urgent {
         while let Some(first) = self.next_in_order(now, feed) {
             let Some(mut record) = assemble(&self.feeds[feed], first) else { continue };
             if record.id.boot != self.feeds[feed].boot {
-                if !self.is_outdated_survivor(feed, &record) {
+                if !self.is_outdated(feed, &record) {
                     self.post(now, record);
                 }
                 continue;

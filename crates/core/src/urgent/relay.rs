@@ -67,7 +67,7 @@ impl Urgent {
                 }
                 // A node that has just come into range may not have heard the origin yet.
                 let has_met = now >= session.since + self.tempo.fast_beacon.max(self.tempo.greeting_gap);
-                if !self.is_in_reach(links, feed.origin, node) && has_met {
+                if (!self.is_in_reach(links, feed.origin, node) || feed.is_outlived(links)) && has_met {
                     self.pick_far(now, links, index, node, pick);
                 } else if self.schema.team.radio.broadcast {
                     self.pick_help(now, links, index, node, pick);

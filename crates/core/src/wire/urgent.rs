@@ -216,7 +216,7 @@ impl<'a> Part<'a> {
 /// What listeners and senders of parts tell each other.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Feedback {
-    /// What the sender has of a type, in order of origin. It has nothing of the origins and types that it leaves out.
+    /// What the sender has of a type, in order of origin. It has nothing of the feeds that all such items leave out.
     Has {
         kind: TypeId,
         holdings: Vec<Holding>,
@@ -357,9 +357,12 @@ pub enum Frontier {
     /// The low 7 bits of a number that is near the newest.
     Near(u8),
     Exact(u64),
+    /// All of the number, in the feed of the boot with these low bits. The other forms are of the origin's present boot.
+    OfBoot(u16, u64),
 }
 
 const EXACT_FRONTIER: u8 = 0x80;
+const BOOTS_FRONTIER: u8 = 0x81;
 
 impl Feedback {
     /// The most that [`Self::Has`] takes beside its holdings, and that an answer takes.
@@ -444,6 +447,11 @@ impl Holding {
                 out.push(EXACT_FRONTIER);
                 out.put_varint(seq);
             }
+            Frontier::OfBoot(boot, seq) => {
+                out.push(BOOTS_FRONTIER);
+                out.extend(boot.to_le_bytes());
+                out.put_varint(seq);
+            }
         }
         if with_islands {
             out.push(self.islands.len() as u8);
@@ -457,7 +465,9 @@ impl Holding {
     fn decode(input: &mut Take, origin: NodeId, with_islands: bool) -> Option<Self> {
         let frontier = match input.byte()? {
             low @ ..EXACT_FRONTIER => Frontier::Near(low),
-            _ => Frontier::Exact(input.varint()?),
+            BOOTS_FRONTIER => Frontier::OfBoot(u16::from_le_bytes(input.array()?), input.varint()?),
+            EXACT_FRONTIER => Frontier::Exact(input.varint()?),
+            _ => return None,
         };
         let mut islands = Vec::<Range<u64>>::new();
         for _ in 0..if with_islands { input.byte()? } else { 0 } {

@@ -15,3 +15,48 @@ fn a_value_that_a_relay_offered_first_still_comes_from_its_origin() {
         assert_eq!(team.get(2, kind, "mode"), Some(b"reversing".into()), "{broadcast}");
     }
 }
+
+#[test]
+fn a_node_two_hops_away_gets_the_records_of_every_boot() {
+    for (broadcast, policy) in [(false, Policy::All), (true, Policy::All), (true, Policy::Latest)] {
+        let (mut team, kind) = team(3, broadcast, policy, 600);
+        play(&mut team, 10_000, chain);
+        for boot in 0..6 {
+            // Each boot numbers its parts from a little further on, so its predecessor's frontier lies beyond them.
+            let keys: Vec<_> = (0..40 - boot * 6).map(|key| format!("{boot} {key}")).collect();
+            let records: Vec<_> = keys.iter().map(|key| (key.as_str(), &b""[..])).collect();
+            team.call_write(0, kind, &records).unwrap();
+            play(&mut team, 6000, chain);
+            assert_eq!(
+                team.history(2, kind).len(),
+                team.history(1, kind).len(),
+                "{broadcast} {policy:?} {boot}"
+            );
+            team.restart(0);
+            play(&mut team, 1000, chain);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_was_away_gets_the_living_records_of_an_origin_that_has_lost_power_since() {
+    for (broadcast, policy) in
+        [false, true].into_iter().flat_map(|on| [(on, Policy::All), (on, Policy::Latest)])
+    {
+        for links in [chain, everybody] {
+            let (mut team, kind) = team(3, broadcast, policy, 60);
+            team.group(&[0, 1]);
+            team.run(10);
+            team.write(0, kind, "mode", b"stuck");
+            team.run(1);
+            team.restart(0);
+            if policy == Policy::Latest {
+                team.write(0, kind, "light", b"on");
+            }
+            team.run(1);
+            play(&mut team, 6000, links);
+            assert!(team.history(2, kind).contains(&Some(b"stuck".into())), "{broadcast} {policy:?}");
+            assert_eq!(team.nodes[1].status(team.now).peers[1].owed_time_sensitive, 0);
+        }
+    }
+}
