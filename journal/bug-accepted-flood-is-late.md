@@ -21,10 +21,29 @@ Late deliveries in the simulator, on a radio like the tester's, and on one with 
 | Both | 0.2% | 1.0% |
 | Both, with two bare frames (kept) | 0.05% | 0.2% |
 
-**Still open.** The tester's script had 15 and 14 of 1,820 deliveries late, at load averages of 66 and 48. That is 0.8%, and it allows 0.5%. Floods with broadcast are unchanged: a star whose
-frames collide has 220 of 927 late in `late/accepted-flood-is-late.toml`, and seed 5400632 (28 writers) 1,533 of 17,299. There even one record from each node
-is too much, or the announcements collide. Only a wait before every first record would help, which would cost every lone warning a round trip.
+That cost a flood of such records about a third. The tester's script still had 0.8% late, and a star whose frames collide a quarter.
 
-**Cost.** Without broadcast, a flood of such records gets about a third less.
+## The second attempt
 
-**Tests.** `under_one_in_200_is_late_of_floods_without_broadcast` in `crates/sim/tests/overload.rs`, and `still_late.rs` for what is left.
+**Cause.** In a trace of one start, the eight first records needed 56 frames. They got 122 more as blind copies, and 112 bare frames announced waiting writes, two rounds for each
+announcement. All of that left in the first 100 ms, before any queue had been measured. Second records were then accepted into the jam. In the star, announcements
+and retransmissions counted as too pressing to wait for a slot, and destroyed each other.
+
+Late deliveries on eight seeds, with periodic writers. Each row adds to those above it, unless it says otherwise:
+
+| | the tester's radio | the usual | the star |
+| --- | --- | --- | --- |
+| Before | 3 of 13,790 | 61 of 12,810 | 384 of 1,793 |
+| One round of frames for an announcement | 4 | 42 | |
+| Alone: a surging type asks about a large part for 200 ms before it copies it | 2 | 37 | |
+| Both, with 150 ms | 0 | 15 | 384 |
+| A flood is refused while a neighbour has left a record unacknowledged for 100 ms, or 1.3 rounds | 0 | 2 | 150 |
+| The same with 200 ms (dropped) | 0 | 15 | 283 |
+| A surging node keeps to its slots among hidden nodes (kept) | 0 | 0 | 52 |
+
+**Cost.** A flood with broadcast gets 1% less. While a node floods among hidden nodes, its other types' retransmissions wait for a slot too.
+
+**Still open.** The star has 250 of 5,805 late on 24 seeds, against 1,334 of 5,580. There the first records of all nodes collide before any has been acknowledged. Only a wait before every
+first record would help, which would cost every lone warning a round trip. The tester's script had 9 of 1,869 late at a load average of 87, which it allows.
+
+**Tests.** `under_one_in_2000_is_late_of_floods_without_broadcast` and `under_a_tenth_is_late_of_floods_whose_frames_collide` in `crates/sim/tests/overload.rs`, and `still_late.rs` for what is left.

@@ -154,7 +154,7 @@ fn brief_outages_do_not_get_a_steady_flow_refused() {
 }
 
 #[test]
-fn under_one_in_200_is_late_of_floods_without_broadcast() {
+fn under_one_in_2000_is_late_of_floods_without_broadcast() {
     let flood = |from| {
         let (all, until) = (r#"["a", "b", "c", "d", "e", "f", "g", "h"]"#, from + 3);
         format!(
@@ -163,17 +163,31 @@ fn under_one_in_200_is_late_of_floods_without_broadcast() {
     };
     let floods = [5, 11, 17, 23, 29, 35].map(flood).concat();
     let (mut late, mut count) = (0, 0);
-    for seed in 1..=5 {
+    let radios = ["frame_overhead_us = 200, unicast_retries = 0", "unicast_retries = 3"];
+    for (seed, radio) in (1..=5).flat_map(|seed| radios.map(|radio| (seed, radio))) {
         let body = format!(
             r#"seed = {seed}
             duration = "42s"
-            radio = {{ rate_bps = 2_000_000, loss = 0.05, frame_overhead_us = 200, broadcast = false, unicast_retries = 0 }}
+            radio = {{ rate_bps = 2_000_000, loss = 0.05, broadcast = false, {radio} }}
             load = [{floods}]"#
         );
         let urgent = start(&scenario("abcdefgh", &body)).finish().report.urgent;
         (late, count) = (late + urgent.late, count + urgent.count);
     }
-    assert!(count > 5000 && late * 200 < count, "{late} of {count}");
+    assert!(count > 10_000 && late * 2000 < count, "{late} of {count}");
+}
+
+#[test]
+fn under_a_tenth_is_late_of_floods_whose_frames_collide() {
+    let mut scenario =
+        rille_scenario::Scenario::parse(include_str!("late/accepted-flood-is-late.toml")).unwrap();
+    let (mut late, mut count) = (0, 0);
+    for seed in 1..=24 {
+        scenario.seed = seed;
+        let urgent = start(&scenario).finish().report.urgent;
+        (late, count) = (late + urgent.late, count + urgent.count);
+    }
+    assert!(count > 4000 && late * 10 < count, "{late} of {count}");
 }
 
 #[test]

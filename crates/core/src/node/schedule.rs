@@ -193,6 +193,7 @@ impl Node {
             report,
             bulk,
             is_asked: urgent.is_asked,
+            is_surging: self.urgent.is_surging(now),
             unacknowledged: to.and_then(|node| self.urgent.unacknowledged(now, &self.links, node)),
         }
     }

@@ -25,6 +25,8 @@ pub struct Demand {
     pub bulk: Time,
     /// Whether a listener waits to be told what this node has.
     pub is_asked: bool,
+    /// Whether this node floods, or begins to. Hasty frames would then destroy those of hidden nodes that do the same.
+    pub is_surging: bool,
     /// Only without broadcast.
     pub unacknowledged: Option<Unacknowledged>,
 }

@@ -233,7 +233,10 @@ impl Asking<'_> {
         let least_air = if slots.is_guarded() { least_air } else { least_air.min(tempo.full_frame / 2) };
         let pressing = self.pressing().map(|(due, reason)| match reason {
             Reason::Record | Reason::Repeat if due >= held_until => (Time::NEVER, reason),
-            _ if reason == Reason::LastCall || !slots.has_hidden_rivals() || now < scheduler.serial_until => {
+            _ if reason == Reason::LastCall && !demand.is_surging
+                || !slots.has_hidden_rivals()
+                || now < scheduler.serial_until =>
+            {
                 (due, reason)
             }
             Reason::Overflow => (fit(due, least_air, false), reason),

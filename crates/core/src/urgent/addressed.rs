@@ -3,6 +3,8 @@
 //! A part is *needed* until it is sent, and again once the teammate denies it. It then asks for a frame at once. In
 //! between it is [`Unacknowledged`], and the scheduler says when to try it again.
 
+use std::time::Duration;
+
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::feed::{Feed, Held};
@@ -10,12 +12,15 @@ use super::pick::{Pick, Reason};
 use super::{DEADLINE, Urgent};
 use crate::link::Links;
 use crate::scheduler::Unacknowledged;
+use crate::tempo::ms;
 use crate::wire::{Draft, Feedback, Item};
 
 /// A replaced version is finished if at most one in this many of its parts is missing.
 const NEARLY_WHOLE: u64 = 4;
 /// A node cannot see its radio's queue, and new records would wait behind any more frames of a backlog than this.
 const FLIGHT_FRAMES: usize = 8;
+/// How long a frame may wait for the channel when teammates begin to flood together.
+const FLOOD_QUEUE: Duration = ms(150);
 /// Of each feed, this many parts are offered at a time.
 const WINDOW: usize = 256;
 
@@ -55,6 +60,16 @@ impl Urgent {
     /// Tells the addressee of a frame that bulk should make way, unless it has done so too often.
     pub fn ask_for_way(&self, now: Time, draft: &mut Draft) -> bool {
         self.budget.may_pause(now) && draft.push(&Item::Feedback(Feedback::More))
+    }
+
+    /// Whether a large part that is in doubt is more likely to wait in a flood's queue than to be lost. Its frame then only
+    /// asks, which takes a fraction of the air.
+    pub(super) fn is_queued(&self, now: Time, pick: &Pick) -> bool {
+        let feed = &self.feeds[pick.feed];
+        pick.reason == Reason::Guess
+            && now < pick.waits_since + FLOOD_QUEUE
+            && feed.parts[pick.part].bytes.len() > self.tempo.frame_bytes / 4
+            && self.load.is_surging(now, feed.kind)
     }
 
     /// This node's feeds of the types that `node` has, or may have.

@@ -25,6 +25,8 @@ pub struct Announcements {
     /// The last ticket that is worth a frame of its own, and from when the next such frame may leave.
     pressing: Ticket,
     next_at: Time,
+    /// Whether the last one tells of a pressing ticket. If not, it is worth no frames, and gives way to one that does.
+    is_news: bool,
 }
 
 struct Announcement {
@@ -77,7 +79,7 @@ impl Announcements {
         match () {
             () if listeners.is_empty() || self.known_at(self.pressing) < Time::NEVER => Time::NEVER,
             () if self.pressing == Ticket::default() => Time::NEVER,
-            () if self.untold.is_empty() => self.next_at,
+            () if self.untold.is_empty() || !self.is_news => self.next_at,
             () if (self.untold & listeners).is_empty() => Time::NEVER,
             () => Time::ZERO,
         }
@@ -93,14 +95,22 @@ impl Announcements {
         needs: impl Iterator<Item = (TypeId, f64)>,
     ) -> bool {
         let mut is_news = false;
-        if self.made.back().is_none_or(|last| last.known_at < Time::NEVER) {
+        if !self.is_news && now >= self.next_at {
+            self.made.pop_back_if(|last| last.known_at == Time::NEVER && last.covers < self.pressing);
+        }
+        // Without broadcast each takes a frame for every neighbour.
+        let is_too_soon = now < self.next_at && !audience.covers(neighbours);
+        if !is_too_soon && self.made.back().is_none_or(|last| last.known_at < Time::NEVER) {
             is_news = self.pressing > self.made.back().map_or(Ticket::default(), |last| last.covers);
             let (needs, covers) = (needs.collect(), self.last_ticket);
             self.made.push_back(Announcement { needs, covers, told_at: Time::NEVER, known_at: Time::NEVER });
+            self.is_news = is_news;
             (self.untold, self.next_at) = (neighbours, if is_news { now + round_trip / 2 } else { now });
         }
         self.untold = (self.untold & neighbours) - audience;
-        if let Some(last) = self.made.back_mut().filter(|_| self.untold.is_empty()) {
+        if let Some(last) =
+            self.made.back_mut().filter(|last| self.untold.is_empty() && last.told_at == Time::NEVER)
+        {
             (last.told_at, last.known_at) = (now, now + round_trip);
         }
         while self.made.get(1).is_some_and(|next| next.known_at <= now) {

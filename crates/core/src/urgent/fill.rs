@@ -43,8 +43,12 @@ impl Urgent {
         self.ask_origins_again(links);
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
-        let is_due =
-            |pick: &Pick| pick.at <= now || insists && matches!(pick.reason, Reason::Guess | Reason::Repeat);
+        let is_due = |pick: &Pick| {
+            pick.at <= now
+                || insists
+                    && matches!(pick.reason, Reason::Guess | Reason::Repeat)
+                    && !self.is_queued(now, pick)
+        };
         let mut keep = |pick| picks.extend(Some(pick).filter(is_due));
         self.pick_own(now, links, audience, &mut keep);
         self.pick_relays(now, links, audience, &mut keep);

@@ -17,6 +17,8 @@ const LEAST_WRITES: u64 = 3;
 pub struct Flow {
     pub priority: i32,
     pub offer: Offer,
+    /// Whether it floods, and a neighbour is slow to acknowledge its records.
+    pub is_in_arrears: bool,
     pub accepted: Usage,
     /// While writes wait: what that would be with them.
     pub wanted: Option<Usage>,

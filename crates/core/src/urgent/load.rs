@@ -174,6 +174,11 @@ impl Load {
         Ok(is_accepted)
     }
 
+    /// Stops a flood while a neighbour `is_slow`. Acknowledgements show a jam before any report of it has got through.
+    pub fn note_arrears(&mut self, now: Time, kind: TypeId, is_slow: impl FnOnce() -> bool) {
+        self.flows.entry(kind).and_modify(|flow| flow.is_in_arrears = flow.offer.is_flood(now) && is_slow());
+    }
+
     /// Notes the types of which no write waits.
     pub fn end_waits(&mut self, has_none: impl Fn(TypeId) -> bool) {
         self.flows.iter_mut().filter(|(kind, _)| has_none(**kind)).for_each(|(_, flow)| flow.wanted = None);
@@ -349,6 +354,11 @@ impl Load {
         demands
     }
 
+    /// Whether a type asks for more air than it is given, or than neighbours know of.
+    pub fn is_surging(&self, now: Time, kind: TypeId) -> bool {
+        self.flows.get(&kind).is_some_and(|flow| flow.wanted.is_some() || flow.offer.is_flood(now))
+    }
+
     /// When each type was last thinned for lack of air.
     pub fn thinned(&self) -> impl Iterator<Item = (TypeId, Time)> {
         self.flows.iter().filter_map(|(kind, flow)| Some((*kind, flow.thinned_at?)))
@@ -373,6 +383,7 @@ impl Load {
     /// copies again are sent blindly, and it leaves room for those.
     fn refusal_limit(&self, cx: Context, kind: TypeId) -> f64 {
         match self.flows[&kind].offer.is_flood(cx.now) {
+            true if self.flows[&kind].is_in_arrears => 0.0,
             true => self.need_allowance(cx, kind, self.congestion.limit(cx.now)) * self.copies / self.tries,
             false => self.need_allowance(cx, kind, MOST_SHARE),
         }

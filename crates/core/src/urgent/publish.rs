@@ -1,5 +1,6 @@
 //! Takes this node's own records: admits them, thins them, and cuts them into the parts of its feeds.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,9 @@ const FRAME_RESERVE_BYTES: usize = 24;
 const SMALL_FRAME_BYTES: usize = 1000;
 /// So many parts in a row are seldom lost to every neighbour, so if none has them they are still in the radio.
 const UNHEARD_PARTS: usize = 4;
+/// A neighbour is slow if it has not acknowledged a part in this time, and with broadcast in this many rounds.
+const ARREARS_TIME: Duration = Duration::from_millis(100);
+const ARREARS_ROUNDS: f64 = 1.3;
 /// A delta is made for the listeners of one frame, on the node's thread. This keeps it to about 10 µs.
 const MOST_DELTA_BYTES: usize = 4096;
 /// The memory for the living records of one type. Every node holds all of a shared type's, so each writer has a part of it.
@@ -56,6 +60,7 @@ impl Urgent {
         records: Measured,
         is_behind: bool,
     ) -> Result<Option<Ticket>, Refusal> {
+        self.note_arrears(now, links, records);
         self.load.admit(
             Context { now, schema: &self.schema, links, reports: &self.reports },
             records,
@@ -72,8 +77,27 @@ impl Urgent {
         records: Measured,
         is_due: bool,
     ) -> Result<bool, Refusal> {
+        self.note_arrears(now, links, records);
         let cx = Context { now, schema: &self.schema, links, reports: &self.reports };
         self.load.admit_waiting(cx, records, is_due)
+    }
+
+    /// Tells each flood among a write's types whether a neighbour is slow to acknowledge its earlier records.
+    fn note_arrears(&mut self, now: Time, links: &Links, records: Measured) {
+        let rounds = if self.schema.team.radio.broadcast { ARREARS_ROUNDS } else { 0.0 };
+        let overdue = now - ARREARS_TIME.max(self.budget.channel.round.mul_f64(rounds));
+        for kind in records.shared().map(|(record, _)| record.kind).collect::<BTreeSet<_>>() {
+            let Ok(own) = self.find_feed(kind, self.me, self.boot).map(|index| &self.feeds[index]) else {
+                continue;
+            };
+            let is_slow = |node| {
+                let (session, lacking) = (links.session(node), own.lacking(node).map(|(_, part)| part));
+                let mut young = lacking.rev().take_while(|part| part.is_young(now));
+                session.kinds.shares(kind)
+                    && young.any(|part| part.is_live(now) && (session.since..overdue).contains(&part.arrived))
+            };
+            self.load.note_arrears(now, kind, || links.neighbours.iter().any(is_slow));
+        }
     }
 
     /// When neighbours will know of a waiting write, as far as that can be said yet.

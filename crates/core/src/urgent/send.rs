@@ -104,6 +104,11 @@ impl Urgent {
         self.own_feeds().any(|(_, own)| own.parts.back().is_some_and(|part| part.is_young(now)))
     }
 
+    /// Whether a type of this node's asks for more air than it is given, or than neighbours know of.
+    pub fn is_surging(&self, now: Time) -> bool {
+        self.schema.ids().any(|kind| self.load.is_surging(now, kind))
+    }
+
     /// When this node's newest living record was written.
     pub fn last_written(&self) -> Option<Time> {
         self.own_feeds().filter_map(|(_, own)| own.parts.back()).map(Held::born_at).max()
