@@ -23,6 +23,8 @@ const OVERLAP: f64 = 0.5;
 const PATIENCE: f64 = 0.06;
 /// A teammate is *near* for this many seconds after it was heard. Its silence is then as likely a burst of loss.
 const NEAR_TIME: f64 = 0.6;
+/// A teammate that has been silent for no more seconds than these keeps its turn for first copies.
+const USUAL_SILENCE: f64 = 0.15;
 /// How much a probe counts, beside one for a record of this node's and a teammate that is not near.
 const NEAR_WEIGHT: f64 = 2.0;
 const LISTENER_WEIGHT: f64 = 0.3;
@@ -211,7 +213,8 @@ impl Asking<'_> {
             // A check costs two frames, so the teammates that need none go first for a while.
             Reason::Bulk if !self.is_fresh() => self.outlet.last_bulk + DEADLINE,
             Reason::Bulk => self.outlet.last_bulk,
-            Reason::Record => self.peer.last_record,
+            // A copy for a teammate that has left holds up those behind it, so the longest silent go last.
+            Reason::Record => self.peer.last_record + self.silence().saturating_sub(seconds(USUAL_SILENCE)),
             _ => last_sent,
         };
         Timer { at, reason, last_turn, outlet: self.index, is_home: false }
@@ -304,14 +307,13 @@ impl Asking<'_> {
             _ if is_likely => self.tries().in_burst().gap(),
             Awaited::No => seconds(tuning.idle_probe_gap),
             _ => {
-                let silence = self.now - links.last_heard(self.node).unwrap_or(links.born);
                 // More tries than the known losses call for are made while they cost next to nothing.
                 let absent = (scheduler.outlets.len() - links.neighbours.len()).max(1) as f64;
                 let probers = unicast.writers.expected() * unicast.writers.own_duty().max(LEAST_DUTY);
                 let cheap = outlet.own_air.mul_f64(VAIN_TRIES * absent * probers / tuning.spare_share);
                 tries
                     .gap()
-                    .mul_f64(1.0 + FAR_STRETCH * (silence.as_secs_f64() / FAR_TIME).min(1.0))
+                    .mul_f64(1.0 + FAR_STRETCH * (self.silence().as_secs_f64() / FAR_TIME).min(1.0))
                     .min(cheap.max(tries.most().gap()))
             }
         };
@@ -345,6 +347,10 @@ impl Asking<'_> {
             Awaited::There => LISTENER_WEIGHT,
             Awaited::No => IDLE_WEIGHT,
         }
+    }
+
+    fn silence(&self) -> Duration {
+        self.now - self.links.last_heard(self.node).unwrap_or(self.links.born)
     }
 
     fn is_heard_within(&self, time: Duration) -> bool {
