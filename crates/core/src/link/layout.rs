@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::Links;
+use super::{Links, Session};
 
 /// A teammate that has not been heard for this long is not expected back soon.
 const USUAL_ABSENCE: Duration = Duration::from_secs(20);
@@ -49,6 +49,18 @@ impl Links {
             .iter()
             .filter(|node| now < self.last_heard(*node).unwrap_or(self.born) + USUAL_ABSENCE)
             .collect()
+    }
+
+    /// Whether a teammate has been silent for `silence` beyond its promise, while a neighbour speaks on and says that it hears
+    /// that one. It has left or has become hidden, and it takes far longer to know which.
+    pub fn may_have_hidden(&self, now: Time, silence: Duration) -> bool {
+        (self.heard | self.layout.beyond).iter().any(|node| {
+            let Some(Session { expected_by, .. }) = self.peer(node).session else { return false };
+            let mut others = self.neighbours.iter().map(|other| self.session(other));
+            now > expected_by + silence
+                && self.last_heard(node) < Some(expected_by)
+                && others.any(|other| other.heard_at > expected_by && other.hears.contains(node))
+        })
     }
 
     /// Whether a neighbour hears a node of which no frame has come here lately. A team that is still exchanging
