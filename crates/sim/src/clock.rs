@@ -35,6 +35,11 @@ impl Clock {
         (self.started, self.first_reading) = (now, reading);
     }
 
+    /// Changes whenever the monotonic clock starts again.
+    pub fn name(&self) -> u64 {
+        self.started.0 ^ self.first_reading.0 << 44
+    }
+
     pub fn step_wall(&mut self, now: Time, by_ms: i64) {
         self.wall_zero_ms += by_ms;
         if self.follows_wall {

@@ -262,8 +262,13 @@ impl Machine {
 
     fn open(&mut self, now: Time) {
         let boot = BootId::from_u64(self.rng.random());
-        let config =
-            Config { team: self.team.clone(), key: self.key.clone(), me: self.me, boot, clock: None };
+        let config = Config {
+            team: self.team.clone(),
+            key: self.key.clone(),
+            me: self.me,
+            boot,
+            clock: Some(self.clock.name()),
+        };
         match Node::open(config, self.storage.disk(), self.clock.monotonic(now)) {
             Ok(node) => {
                 tracing::debug!("boot {boot}");
