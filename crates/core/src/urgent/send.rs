@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeSet, Time};
+use rille_types::{NodeId, NodeSet, Time};
 
 use super::feed::Held;
 use super::pick::{Pick, Reason};
@@ -22,6 +22,8 @@ const ANSWER_BYTES: usize = 100;
 const FRESH_PATIENCE: Duration = ms(180);
 /// From this long after its first copy, a part that may not be needed gets room beyond a frame's slot.
 const GUESS_ROOM_AGE: Duration = ms(150);
+/// The most of records that a frame repeats for teammates that have left. It about fits a home slot.
+const RETURNER_BYTES: usize = 128;
 
 /// From when a frame is needed.
 pub struct Due {
@@ -154,6 +156,26 @@ impl Urgent {
             for node in audience.iter().filter(|node| links.may_be_near(now, *node)) {
                 if own.acks[node.index()].frontier < own.top() {
                     self.pick_repeats(now, links, feed, node, pick);
+                }
+            }
+        }
+        self.pick_for_returners(now, links, pick);
+    }
+
+    /// Finds the small young records that ride in each home frame while a teammate has lately left. P6 counts from the moment
+    /// that its link is back, and this node may not hear of that in time.
+    fn pick_for_returners(&self, now: Time, links: &Links, pick: &mut impl FnMut(Pick)) {
+        let has_left = |node: &NodeId| links.peer(*node).session.is_some() && !links.may_be_near(now, *node);
+        let Some(node) = links.usual(now).iter().find(has_left) else { return };
+        let (mut room, open_at) = (RETURNER_BYTES, self.budget.open_at(Reason::Guess));
+        for (feed, own) in self.own_feeds() {
+            let young = own.parts.iter().enumerate().rev().take_while(|(_, part)| part.is_young(now));
+            for (index, part) in young.filter(|(_, part)| part.count == 1 && part.is_live(now)) {
+                let sent = part.sent[node.index()];
+                if let Some(left) = room.checked_sub(part.bytes.len()).filter(|_| sent > Time::ZERO) {
+                    room = left;
+                    let at = open_at.max(sent + self.budget.channel.round * 9 / 10);
+                    pick(Pick { waits_since: now, ..Pick::new(Reason::Guess, feed, index, at) });
                 }
             }
         }

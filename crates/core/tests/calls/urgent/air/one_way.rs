@@ -47,3 +47,16 @@ fn a_listener_that_its_origin_does_not_hear_gets_what_it_has_missed_with_broadca
         assert_eq!(team.history(2, kind).len(), 5, "{policy:?}");
     }
 }
+
+#[test]
+fn a_teammate_that_is_back_gets_a_record_before_its_origin_has_heard_of_that() {
+    for policy in [Policy::All, Policy::Latest] {
+        let (mut team, kind) = team(2, true, policy, 2);
+        play(&mut team, 30_000, everybody);
+        play(&mut team, 8000, |_, _, _| false);
+        team.call_write(0, kind, &[("", b"stop")]).unwrap();
+        play(&mut team, 200, |_, _, _| false);
+        play(&mut team, 290, |from, _, _| from == 0);
+        assert_eq!(team.history(1, kind).len(), 1, "{policy:?}");
+    }
+}
