@@ -32,7 +32,30 @@ Keeping the square and steadying the bids instead (`rarest = 12`, `value_gain = 
 ## The first hundred seeds
 
 Their cases that check the deadline were replayed under twelve other seeds, with nearly the final timing. Three runs had a late record: one each of cases 6, 48 and 51.
-So a change of timing still turns that test red about one time in four. That is open: the causes are those of [the late records](late-records-in-0.5.md) that are left.
+So a change of timing turned that test red about one time in four. Later changes did so in cases 53, 18 and 26, and case 51 was late on 2 of 24 other seeds. Each was traced:
+
+| case | cause | fix |
+| --- | --- | --- |
+| 53 | Two nodes lost their link, and both filled open slots for 1.75 s, until each had timed the other out and seen it as hidden. Their frames collided at the third. | Bulk pauses while a teammate is oddly silent and a neighbour still says that it hears it. |
+| 51 | Without broadcast, five of nine neighbours had just left. The copies for the others waited behind the radio's retries for those. | The longest silent get their first copies last. That left 1 of 24 runs late, by 1 ms. |
+| 18, 26 | A link came back, and the origin did not hear the listener for over 500 ms. The listener had a session, and got later frames, but the record had ridden in only the first. | Small young records ride in each home frame for 20 s after a teammate has left. |
+
+For case 53, three cures were compared on three nodes with 20% loss, large warnings and bulk from both ends, whose outer link fails. Late deliveries on 24 or 30 seeds:
+
+| | late |
+| --- | --- |
+| Before | 75 on 24, 90 on 30 |
+| Guarding the slots at once (dropped) | 120 to 142 on 30 |
+| That, and retransmissions wait for slots (dropped) | 110 to 134 on 30 |
+| Bulk makes way only for a record that is at risk (dropped) | 63 on 24 |
+| Bulk pauses (kept) | 45 on 24, and 59 with the other changes |
+
+What is left there are retransmissions for the lost neighbour, which collide too.
+
+**Cost.** Bulk stops for about a second whenever a teammate leaves a team without hidden nodes. With the fixes of relaying and of floods, on seeds 1 to 3, `kestrel-short` went from 80.2 / 70.2 to 79.5 / 67.9, nearly all of it
+for that pause. `patchy-short` went from 86.2 / 76.2 to 86.0 / 75.7, and `tube-short` from 70.1 / 42.0 to 70.0 / 41.6. None had a late record.
+
+**Tests.** `crates/core/tests/calls/urgent/air/departures.rs`, and the last in `one_way.rs` beside it.
 
 ## Brief outages
 

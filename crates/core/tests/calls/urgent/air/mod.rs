@@ -2,6 +2,7 @@
 
 mod acknowledgements;
 mod charges;
+mod departures;
 mod freezes;
 mod level;
 mod memory;
