@@ -6,11 +6,11 @@ use rille_scenario::Scenario;
 #[test]
 fn most_small_records_are_in_time_at_a_third_of_the_declared_rate() {
     let mut scenario = Scenario::parse(include_str!("late/faded-channel-is-late.toml")).unwrap();
-    let (mut late, mut count) = (0, 0);
-    for seed in 1..=6 {
+    let mut shares = [1, 2, 3, 4, 5, 6, 7].map(|seed| {
         scenario.seed = seed;
         let urgent = rille_sim::simulate(&scenario).unwrap().report.urgent;
-        (late, count) = (late + urgent.late, count + urgent.count);
-    }
-    assert!(late * 4 < count, "{late} of {count}");
+        urgent.late as f64 / urgent.count as f64
+    });
+    shares.sort_by(f64::total_cmp);
+    assert!(shares[3] < 0.05 && shares.iter().sum::<f64>() / 7.0 < 0.15, "{shares:?}");
 }
