@@ -44,6 +44,6 @@ Late deliveries on eight seeds, with periodic writers. Each row adds to those ab
 **Cost.** A flood with broadcast gets 1% less. While a node floods among hidden nodes, its other types' retransmissions wait for a slot too.
 
 **Still open.** The star has 250 of 5,805 late on 24 seeds, against 1,334 of 5,580. There the first records of all nodes collide before any has been acknowledged. Only a wait before every
-first record would help, which would cost every lone warning a round trip. The tester's script had 9 of 1,869 late at a load average of 87, which it allows.
+first record would help, which would cost every lone warning a round trip. The tester's script had 9, 3 and 4 of about 1,860 late, at load averages of 87, 36 and 33. It allows 9.
 
 **Tests.** `under_one_in_2000_is_late_of_floods_without_broadcast` and `under_a_tenth_is_late_of_floods_whose_frames_collide` in `crates/sim/tests/overload.rs`, and `still_late.rs` for what is left.

@@ -6,7 +6,8 @@
 take up to 36 s, and the checker allows 20. At 84 kbps they take up to 15 s.
 
 **Cause.** Not established. Control data is nearly half of what is sent, and one round of echoes alone takes 2.2 s of that channel. None of the changes below
-mattered, so claim messages do not seem to lack room in frames. The time probably goes to the meeting itself.
+mattered, so claim messages do not seem to lack room in frames. A trace of one run shows two stages. For the first 15 s control data fills the channel, and next to no
+byte of a claim leaves. After that there is no queue and air to spare, but claim messages get only 0.5 to 2 kB/s for another 20 s. What holds them back then was not found.
 
 | attempt | the slowest claim on seeds 1 to 4, s |
 | --- | --- |

@@ -55,11 +55,19 @@ round comes after 300 ms, and a pair that loses both is late. Late deliveries in
 The last form leaves other teams' frames as they were. `throng` delivers as much as with 0.4.0. Its test is `few_poses_are_late_when_32_writers_start_together`
 in `crates/sim/tests/large_teams.rs`, which counts 234 late with the fix and 799 without.
 
-## Not attempted
+## Later attempts
 
-Nothing was changed for the single late records of `laggy`, `chain`, `roaming` and `patchy-short`, for `faint`, for known 44 beyond the throng, or for known 46 to 49.
-[Late records](late-records.md#what-is-left) and [Unicast probes](unicast-probes.md#still-late) have their causes and the earlier attempts. A record that takes
-longer than the deadline by itself, or waits longer for its disk, cannot be in time.
+The cures for [a teammate that leaves or returns](bug-fault-tests-without-margin.md#the-first-hundred-seeds) also reached the shipped scenarios. On seeds 1 to 5, `laggy` went from 7 late deliveries to 1, `chain` from 2 to 1,
+`patchy-short` from 3 to 0, `roaming` from 2 to 1, `star-wifi` from 2 to 0, and `faint` from 74 to 72. `kestrel-unicast` and `slow` kept 1 each. The others were not played again.
+[Floods](bug-accepted-flood-is-late.md) and [large records](bug-record-longer-than-deadline.md) have files of their own. The rest stay open:
+
+| fault | what a trace showed | attempt |
+| --- | --- | --- |
+| `loss-bursts-without-broadcast` (46) | A late record had 17 tries, and each is lost with a chance of 0.9 after the first. They are priced as four each, since the radio might retransmit. | Twice and four times the air for probes: 28 and 13 late on one seed, against 33. That is more air than a radio which does retransmit has. Help by a third node, whose link fails independently, was not built. |
+| `hidden-nodes-with-jitter` (47) | The halved rate is never measured, because all of the jitter is taken off each wait. So frames outlast their slots, and 22% collide. The jitter alone makes no record late, and the halved rate alone 50 of 19,040. | Taking off only a part of the jitter, from none to 35%: 218 to 274 late on six seeds, against 225. The estimate then reached 1.4 at times, and never 2. Dropped. |
+| `faded-channel-is-late` (28) | Guesses take up to three times the air of first copies, and the queue swings between nothing and 200 ms. | None beyond [the earlier ones](bug-faded-channel-expires-waits.md). The median of twelve seeds has 1.3% late, and the worst 26%. |
+| `large-team-meets` (44) | Not traced again. | None beyond those above. |
+| `slow-disk` (48) | A write waits for the running fsync and then for its own. | None. Refusing such writes would leave a rover with a slow card no poses at all. Sending before the fsync would show records that a crash can take, and give the next boot's stream a false gap. |
 
 Two leads came from swarm cases that other changes played anew. Without broadcast, probes of absent teammates can use up the air for a near one that
 has missed three tries (case 95). And a hidden node can fail to hear a stranger's answer for 480 ms while it retransmits (case 18).
