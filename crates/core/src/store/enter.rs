@@ -40,6 +40,7 @@ impl Store {
                     if self.is_of_this_boot(no, end) {
                         self.versions.forget_pending(self[no].name.kind);
                     }
+                    self.void_fragments(no, start..end);
                     end
                 }
                 Step::Wait { .. } => {

@@ -14,10 +14,12 @@ use super::{Run, Store};
 
 /// The most that one call reads, so that pruning does not hold up the protocol.
 pub(super) const STEP_BYTES: u64 = 4 << 20;
+/// The most of that for the search for fragments, which mostly frees nothing.
+const FRAGMENT_STEP_BYTES: u64 = 256 << 10;
 /// Finding that a value is current takes about as long as reading this much.
 const LOOK_UP_BYTES: u64 = 512;
 
-/// How far this boot has searched a run of a `none` type, whose current values stay.
+/// How far this boot has searched a run whose current values stay.
 #[derive(Default)]
 pub struct Sweep {
     end: u64,
@@ -53,7 +55,28 @@ impl Store {
                 self.note_obstacles(no, passed(self, no));
             }
         }
+        self.sweep_fragments(left.min(FRAGMENT_STEP_BYTES));
         shortened
+    }
+
+    /// Voids what is held of a gap in a bulk `latest` run: the pieces that came before the rest of a value was skipped.
+    pub(super) fn void_fragments(&mut self, no: RunNo, gap: Range<u64>) {
+        if self.schema.is_bulk_latest(self[no].name.kind) && self.log.held(no).overlaps(&gap) {
+            self.log.void(no, gap);
+        }
+    }
+
+    /// Searches the entered values once in a boot for fragments. Damage leaves some there, and so did versions up to 0.4.0.
+    fn sweep_fragments(&mut self, mut left: u64) {
+        let runs = self.runs().filter(|(_, run)| self.schema.is_bulk_latest(run.name.kind));
+        for (no, end) in runs.map(|(no, run)| (no, run.applied)).collect::<Vec<_>>() {
+            let start = self.sweeps.get(&no).map_or(0, |sweep| sweep.end);
+            // A run without voids has none.
+            if !self.log.voids(no).is_empty() {
+                let end = self.walk(no, start..end, &mut left, |_, _, _| Some(0));
+                self.sweeps.entry(no).or_default().end = end;
+            }
+        }
     }
 
     /// The most room that pruning and compaction could free.
@@ -165,7 +188,10 @@ impl Store {
                     end
                 }
                 Step::Gap { end } if end <= range.end => {
-                    self.void_remnant(no, offset..end);
+                    match self.schema.is_bulk_latest(self[no].name.kind) {
+                        true => self.void_fragments(no, offset..end),
+                        false => self.void_remnant(no, offset..end),
+                    }
                     end
                 }
                 _ => break,

@@ -1,5 +1,9 @@
 //! A node can always free what nobody needs.
 
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rille_log::Log;
 use std::time::Duration;
 
 use rille_types::Policy;
@@ -63,4 +67,51 @@ fn a_disk_without_inodes_stops_only_bulk() {
         team.disks[0].set_most_files(usize::MAX);
         assert!(takes_a_write(&mut team, 10));
     }
+}
+
+/// The bytes that node 1 holds of all runs.
+fn held_bytes(team: &Script) -> u64 {
+    let log = Log::open_read_only(Arc::new(team.disks[1].snapshot())).unwrap();
+    log.runs().into_iter().flat_map(|no| log.held(no).iter()).map(|held| held.end - held.start).sum()
+}
+
+#[test]
+fn the_pieces_of_values_that_are_superseded_on_their_way_are_not_kept() {
+    let mut team = Script::new(3, None);
+    team.team.radio.rate_bps = 2_000_000;
+    (0..3).for_each(|node| team.restart(node));
+    team.run(2);
+    let mut random = rand_pcg::Pcg64::seed_from_u64(1);
+    for version in 0..300 {
+        team.write(0, LATEST, "key", &[version as u8; 7000]);
+        for _ in 0..25 {
+            team.in_range[1] = random.random_bool(0.7);
+            team.step();
+        }
+    }
+    team.in_range[1] = true;
+    team.run(20);
+    assert_eq!(team.get(1, LATEST, "key").unwrap(), [43; 7000]);
+    assert!(held_bytes(&team) < 10_000, "{} bytes", held_bytes(&team));
+}
+
+#[test]
+fn the_pieces_that_an_earlier_version_has_kept_go_when_room_is_short() {
+    let mut team = Script::new(2, BUDGET);
+    team.write(0, LATEST, "cut", &[1; 600_000]);
+    team.write(0, LATEST, "whole", b"value");
+    team.run(10);
+    // A value without an entry, of which one byte is void.
+    let disk = team.disks[1].snapshot();
+    let mut log = Log::open(Arc::new(disk.clone()), BUDGET).unwrap();
+    let no = log.runs().into_iter().find(|no| log.held(*no).contains(&500_000)).unwrap();
+    log.void(no, 300_000..300_001);
+    log.commit(0).unwrap();
+    team.in_range[0] = false;
+    team.replace_disk(1, disk);
+    team.prune(1);
+    team.prune(1);
+    team.run(6);
+    assert!(held_bytes(&team) < 10_000, "{} bytes", held_bytes(&team));
+    assert_eq!(team.get(1, LATEST, "whole").unwrap(), b"value");
 }
