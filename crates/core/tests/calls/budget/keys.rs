@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use rille_core::{Keys, Read, Refusal, Start};
+use rille_core::{Keys, Read, Refusal};
+use rille_log::Disk;
 use rille_types::{Policy, TypeId};
 
 use crate::team::*;
@@ -75,18 +76,16 @@ fn own_keys_that_a_smaller_disk_cannot_list_stop_only_their_reads() {
 fn a_value_that_was_shown_is_not_denied_after_a_restart_without_room_to_list_it() {
     let mut team = Script::new(2, None);
     team.run(2);
-    (0..5).for_each(|_| drop(team.write(0, ALL, "", &vec![1; 1_000_000])));
-    team.events(0, ALL, Start::Cursor("unread".into()));
-    team.run(10);
     team.write(1, LATEST, "key", b"shown");
     while team.get(0, LATEST, "key").is_none() {
         team.step();
     }
-    team.team.disk_budget = BUDGET;
+    team.disks[0].remove("reserve").and_then(|()| team.disks[0].sync_names()).unwrap();
+    team.disks[0].set_capacity(Some(team.disks[0].used() + 50_000));
     team.restart(0);
     let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors: Vec::new() };
     assert!(matches!(team.nodes[0].read(team.now, &read), Err(Refusal::CatchingUp(_))));
-    team.team.disk_budget = None;
+    team.disks[0].set_capacity(None);
     team.restart(0);
     assert_eq!(team.get(0, LATEST, "key").unwrap(), b"shown");
 }
