@@ -27,7 +27,8 @@ Such a node's key records go before its teammates' mission-critical ones, for wh
 
 ## What is left
 
-Two nodes that are each too full for one record of the other cannot drain until a budget is raised: nothing that either holds may be dropped.
+Two nodes that were each too full for one record of the other could not drain. A node now [keeps that room](bug-task-names-stop-poses.md) when its budget is lowered, so this
+fix is left with those whose values have taken it.
 
 ## Test
 

@@ -14,7 +14,7 @@ The limit was at first nine tenths. Once outdated checkpoints were rewritten, cl
 nodes, and 7,400 of 250 on empty ones (one run each), so that limit refused far too early.
 
 **What is left.** Each node judges by its own disk. One with a larger budget, or without the records that fill its teammates, can still give them
-more names than they have room for. Names also take the room in which full nodes drain, and then only a larger budget helps. In the tester's script
+more names than they have room for. Names also took the room in which full nodes drain, which [has been fixed](bug-task-names-stop-poses.md). In the tester's script
 the retirement ends, but its first claims come while snapshots cross and the nodes are still full: in three runs some were refused or took over 10 s. Repeated,
 all four were granted within 7 s of the retirement (one run).
 

@@ -164,6 +164,23 @@ impl Log {
         self.usage.files.saturating_sub(unwritten.sum()) + self.usage.reserve
     }
 
+    /// What the files may take.
+    pub fn budget(&self) -> u64 {
+        self.limits.budget
+    }
+
+    /// Changes that. Segments and the reserve keep the sizes of the budget that the log was opened with.
+    pub fn set_budget(&mut self, bytes: u64) {
+        self.limits.budget = bytes;
+    }
+
+    /// The least budget that would leave so much [`room`](Self::room).
+    pub fn budget_with_room(&self, room: u64) -> u64 {
+        let Usage { files, headroom, in_flight, .. } = self.usage;
+        (files + headroom + in_flight + self.checkpoint_growth() + self.staged_bytes() as u64)
+            .saturating_add(room)
+    }
+
     fn room_in_budget(&self) -> u64 {
         self.limits.budget.saturating_sub(self.usage.files + self.usage.headroom)
     }

@@ -151,10 +151,7 @@ impl Node {
         while let Some(output) = self.claims.machine.poll() {
             match output {
                 Output::Save(key, value) => {
-                    match value {
-                        Some(value) => self.store.save_bytes(Section::Claims, &key, &value),
-                        None => self.store.delete(Section::Claims, &key),
-                    }
+                    self.store.save_claims(&key, value.as_deref());
                     if Claims::outlasts_damage(&key) {
                         self.store.repeat(Section::Claims, &key);
                     }

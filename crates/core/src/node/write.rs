@@ -256,7 +256,11 @@ impl Node {
 
     fn check_room(&mut self, records: &[Write]) -> Result<(), Refusal> {
         // A deletion that frees room may take some of the last, or a disk full of values would stay so.
-        let frees_room = |record: &Write| !self.store.values_of_deleted(record.kind, &record.key).is_empty();
+        // So may its repetition, which cannot tell whether the first, or a teammate's, has got here.
+        let frees_room = |Write { kind, key, .. }: &Write| {
+            !self.store.values_of_deleted(*kind, key).is_empty()
+                || deleted_key(key).is_some_and(|key| self.store.tombstone(*kind, key).is_some())
+        };
         let kept = |record: &Write| match self.schema.is_urgent(record.kind) {
             true => self.store.room_kept_from_urgent(),
             false if frees_room(record) => self.store.room_kept_from_deletion(),

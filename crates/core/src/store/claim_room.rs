@@ -6,7 +6,7 @@
 use rille_log::{Log, RunNo};
 use rille_types::NodeSet;
 
-use super::{Run, Section, Store};
+use super::{Run, Section, Store, table};
 use crate::tempo::Class;
 
 impl Store {
@@ -34,10 +34,22 @@ impl Store {
         }
     }
 
+    /// Sets or removes an entry of the claims.
+    pub fn save_claims(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let size = |value: Option<&[u8]>| value.map_or(0, |value| key.len() + value.len());
+        let before = size(self.log.get(&table::key(table::CLAIMS, key)));
+        match value {
+            Some(value) => self.save_bytes(Section::Claims, key, value),
+            None => self.delete(Section::Claims, key),
+        }
+        self.charge_claims(before, size(value));
+    }
+
     /// Whether a task with a new name must be refused. Its entry would stay for good, and take the room in which the
     /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
     pub fn are_tasks_too_many(&self) -> bool {
-        let Some(budget) = self.schema.team.disk_budget.filter(|_| self.is_full(Class::Claims)) else {
+        let is_spent = self.is_overdrawn() || self.is_full(Class::Claims);
+        let Some(budget) = self.schema.team.disk_budget.filter(|_| is_spent) else {
             return false;
         };
         let entries =

@@ -34,6 +34,7 @@ mod left_out;
 mod living;
 mod missing;
 mod open;
+mod overdraft;
 mod pages;
 pub mod payload;
 mod pins;

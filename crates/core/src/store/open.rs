@@ -107,6 +107,7 @@ impl Store {
         store.load_pins();
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));
         store.take_shelved_writes();
+        store.load_overdraft();
         store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();
         Ok(store)
     }

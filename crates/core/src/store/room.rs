@@ -91,6 +91,7 @@ impl Store {
     ///
     /// Without a budget, history is kept until it is in the way.
     pub fn make_room(&mut self, refused: u64) -> bool {
+        self.repay_overdraft();
         self.log.want_room(self.room_kept_from(Class::Key) + refused);
         self.log.room() < self.room_kept_from(Class::Key) + self.headroom().max(refused)
     }

@@ -91,6 +91,8 @@ pub const FLOOR: u8 = b'F';
 pub const INCARNATION: u8 = b'i';
 /// Present while the node has subscriptions, or waits for those of an earlier boot.
 pub const SUBSCRIBED: u8 = b'j';
+/// The budget that the log works to, with its [overdraft](super::overdraft).
+pub const BUDGET: u8 = b'$';
 /// Cursor name: its types and marks.
 pub const CURSOR: u8 = b'U';
 /// A key of the claims state machine: its value.

@@ -1,9 +1,11 @@
 //! Claim messages never use up the room that claims need.
 
+use std::time::Duration;
+
 use rille_claims::{Outcome, Request};
 use rille_core::{Notice, Refusal};
 use rille_log::SimDisk;
-use rille_types::NodeId;
+use rille_types::{NodeId, Policy};
 
 use crate::team::*;
 
@@ -99,4 +101,52 @@ fn new_tasks_are_refused_before_they_take_the_room_for_a_retirement() {
     assert_eq!(ask(&mut team, [Request::Retire(NodeId(3))]), Some(vec![Outcome::Done]));
     team.run(10);
     assert_eq!(ask(&mut team, [Request::Claim(task(count + 20))]), Some(vec![Outcome::Granted { fence: 1 }]));
+}
+
+#[test]
+fn full_nodes_drain_although_task_names_have_taken_the_room_for_that() {
+    let mut team = Script::new(4, BUDGET);
+    team.run(3);
+    team.group(&[]);
+    for node in 0..3 {
+        team.write(node, ALL, "", &[1; 900_000]);
+        team.fill(node);
+    }
+    team.group(&[0, 1, 2]);
+    for first in (0..1000).step_by(20) {
+        ask(&mut team, (first..first + 20).map(|number| Request::Claim(task(number)))).unwrap();
+    }
+    team.in_range.fill(true);
+    team.run(240);
+    let owed =
+        |node: usize| team.nodes[node].status(team.now).peers.iter().map(|peer| peer.owed_key).sum::<u64>();
+    assert_eq!([0, 1, 2, 3].map(owed), [0; 4]);
+}
+
+#[test]
+fn poses_and_deletions_go_on_until_task_names_are_refused_and_afterwards() {
+    let mut team = Script::new(3, BUDGET);
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    team.run(3);
+    team.write(0, LATEST, "key", b"value");
+    let (mut count, mut most) = (0, 0);
+    while let Ok(calls) = (count..count + 50)
+        .map(|number| team.nodes[0].claim(team.now, Request::Claim(task(number))))
+        .collect::<Result<Vec<_>, _>>()
+    {
+        answers(&mut team, calls.len()).unwrap();
+        (0..100).for_each(|_| team.step());
+        (0..3).for_each(|node| drop(team.write(node, pose, "", b"here")));
+        (count, most) = (count + 50, team.disks.iter().map(SimDisk::used).fold(most, u64::max));
+    }
+    assert!(count >= 4000 && most < 6 << 20, "{count} names, {most} bytes");
+    for node in 0..3 {
+        team.restart(node);
+        team.write(node, pose, "", b"here");
+    }
+    for node in 0..3 {
+        team.nodes[node].delete(team.now, 1, LATEST, "key", 0).unwrap();
+        team.run(5);
+    }
+    assert_eq!(team.get(2, LATEST, "key"), None);
 }

@@ -1,8 +1,10 @@
 //! What must go on flowing among nodes whose budgets are full.
 
+use std::time::Duration;
+
 use rille_core::{Keys, Node, Start};
 use rille_log::SimDisk;
-use rille_types::{TypeDef, TypeId, Urgency};
+use rille_types::{Policy, TypeDef, TypeId, Urgency};
 
 use crate::team::*;
 
@@ -185,4 +187,55 @@ fn a_node_whose_budget_was_lowered_below_what_it_owes_drains_first() {
         assert_eq!(owed(&team.nodes[1]), 0, "agreed before: {is_agreed_before}");
         team.write(0, FINDING, "", &[1; 900_000]);
     }
+}
+
+#[test]
+fn two_nodes_that_are_each_too_full_for_a_record_of_the_other_drain() {
+    let mut team = Script::new(2, Some(16 << 20));
+    team.in_range.fill(false);
+    for node in 0..2 {
+        (0..4).for_each(|_| drop(team.write(node, ALL, "", &[1; 900_000])));
+    }
+    team.team.disk_budget = BUDGET;
+    (0..2).for_each(|node| team.restart(node));
+    team.in_range.fill(true);
+    let mut most = 0;
+    for _ in 0..200 {
+        team.run(1);
+        most = most.max(team.disks[0].used()).max(team.disks[1].used());
+    }
+    assert_eq!([0, 1].map(|node| team.nodes[node].status(team.now).peers[0].owed_key), [0, 0]);
+    assert!(most < 6 << 20 && team.disks.iter().all(|disk| Some(disk.used()) < BUDGET), "{most} bytes");
+}
+
+#[test]
+fn a_node_whose_values_fill_its_lowered_budget_takes_poses_and_deletions() {
+    let mut team = Script::new(2, Some(16 << 20));
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    (0..40).for_each(|key| drop(team.write(0, LATEST, &key.to_string(), &[1; 100_000])));
+    team.run(10);
+    team.team.disk_budget = BUDGET;
+    team.restart(0);
+    team.run(12);
+    team.write(0, pose, "", b"here");
+    team.nodes[0].delete(team.now, 1, LATEST, "0", 0).unwrap();
+    (1..40).for_each(|key| _ = team.nodes[1].delete(team.now, 1, LATEST, &key.to_string(), 0).unwrap());
+    team.run(30);
+    assert_eq!(team.read(0, LATEST, Keys::Prefix { prefix: String::new(), from: None }).records.len(), 0);
+    // It is back at its budget.
+    team.in_range[1] = false;
+    assert!((30..50).contains(&fill_up(&mut team, 0, ALL, 50_000)));
+}
+
+#[test]
+fn restarts_and_teammates_values_do_not_make_an_overdraft_grow() {
+    let mut team = Script::new(2, Some(32 << 20));
+    (0..40).for_each(|key| drop(team.write(0, NONE, &key.to_string(), &[1; 100_000])));
+    (0..100).for_each(|key| drop(team.call_write(1, LATEST, &[(&key.to_string(), &[1; 100_000])])));
+    team.team.disk_budget = BUDGET;
+    for _ in 0..5 {
+        team.restart(0);
+        team.run(20);
+    }
+    assert!(team.disks[0].used() < 6 << 20, "{} bytes", team.disks[0].used());
 }
