@@ -92,19 +92,9 @@ impl Store {
         match Reader::default().skim(self, no, void.end) {
             Step::Record { .. } => Some(true),
             Step::Gap { end: next_start } => Some(next_start < end),
-            // The search may wait at bytes that only look like the start of a record, which cannot end by `end`.
-            Step::Wait { .. } => {
-                let (mut reader, searched) = (Reader::default(), self[no].searched.clone());
-                let readable_end = self.readable_until(no, void.end).min(end);
-                let first = if searched.start == void.end { searched.end } else { void.end };
-                for start in first..readable_end {
-                    if let Decoded::Whole(..) = reader.decode(self, no, start, readable_end)? {
-                        return Some(true);
-                    }
-                }
-                (!self.events.contains(&super::Event::Damaged(no)) && !self.has_failed_reads(no))
-                    .then_some(false)
-            }
+            Step::Wait { .. } => (!self.events.contains(&super::Event::Damaged(no))
+                && !self.has_failed_reads(no))
+            .then_some(false),
         }
     }
 }
@@ -146,22 +136,16 @@ impl Reader {
 
     /// Finds the first record after `offset`, which is in the middle of one whose start is gone.
     fn search(&mut self, store: &mut Store, no: RunNo, offset: u64, readable_end: u64) -> Step {
-        let run_end = store[no].end;
         let searched = store[no].searched.clone();
         for start in if searched.start == offset { searched.end } else { offset }..readable_end {
             match self.decode(store, no, start, readable_end) {
                 Some(Decoded::Whole(..) | Decoded::Short { sure: true, .. }) => {
                     return Step::Gap { end: start };
                 }
-                // A short record may start here, and its other bytes are known to exist.
-                Some(Decoded::Short { needed, .. })
-                    if start + needed as u64 <= run_end && store.gone_until(no, readable_end).is_none() =>
-                {
-                    return Step::Wait { needed: readable_end + 1 };
-                }
                 Some(Decoded::Invalid) if store[no].searched == (offset..start) || start == offset => {
                     store[no].searched = offset..start + 1;
                 }
+                // A short record may start here, unless a whole one is found within it.
                 Some(_) => {}
                 None => return Step::Wait { needed: offset + 1 },
             }
@@ -254,6 +238,8 @@ mod tests {
         store.learn_end(no, 1000);
         let staged = store.take_staged();
         store.settle(staged);
+        let step = Reader::default().skim(&mut store, no, 1);
+        assert!(matches!(step, Step::Gap { end } if end == first.len() as u64));
         assert_eq!(store.is_whole(no, first.len() as u64), Some(false));
         assert_eq!(store.is_whole(no, (first.len() + second.len()) as u64), Some(true));
     }
