@@ -21,7 +21,7 @@ Making the reserve's file the next segment was not built, because the seal befor
 
 ## Cost
 
-One `fallocate` for each 512 KiB, or each large commit. On such a disk the node still goes down once that room is used, or if the disk fills in the moment of a seal.
+One `fallocate` for each 512 KiB, or each large commit. On such a disk the node still goes down once that room is used.
 
 ## Test
 

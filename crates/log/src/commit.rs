@@ -45,10 +45,15 @@ impl Log {
     /// # Panics
     /// If a commit is running or has failed, if the log is read-only, or if 2 GiB are staged.
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
-        let mut writer = self.writer.take().expect("the log is writable, and its last commit succeeded");
-        if u64::from(self.store.tail.end) + self.staged_bytes() as u64 >= self.limits.segment {
+        let fills_tail = u64::from(self.store.tail.end) + self.staged_bytes() as u64 >= self.limits.segment;
+        if fills_tail {
             self.count_files();
         }
+        // A seal or a move must not spend that room if others have filled the disk since the last look.
+        if self.usage.ahead > 0 && (fills_tail || self.wants_upkeep()) {
+            self.refresh_room();
+        }
+        let mut writer = self.writer.take().expect("the log is writable, and its last commit succeeded");
         let compaction = self.compact();
         if let Some(tag) = self.run_tag {
             for moved in &compaction.moved {

@@ -41,8 +41,9 @@ enum Step {
 }
 
 impl Log {
-    fn next_step(&self) -> Option<(Step, &Segment)> {
-        let (room, (in_budget, on_disk)) = (self.room(), self.room_for_upkeep());
+    /// The next step, if the reserve gave back `released` bytes.
+    fn next_step(&self, released: u64) -> Option<(Step, &Segment)> {
+        let (room, (in_budget, on_disk)) = (self.room(), self.room_for_upkeep(released));
         let is_wanting = room < self.limits.wanted.max(self.reserve());
         let share = match () {
             () if room < 2 * self.reserve() => SHARE_KEPT_WHEN_SHORT,
@@ -70,12 +71,17 @@ impl Log {
     }
 
     pub(crate) fn wants_compaction(&self) -> bool {
-        self.next_step().is_some()
+        self.next_step(self.spare_reserve()).is_some()
+    }
+
+    /// Whether compaction can go on only once the reserve has shrunk.
+    pub(crate) fn wants_room_of_reserve(&self) -> bool {
+        self.wants_compaction() && self.next_step(0).is_none()
     }
 
     /// A step that meets damage or an error changes nothing, and a later commit tries again.
     pub(crate) fn compact(&mut self) -> Compaction {
-        let Some((step, segment)) = self.next_step() else { return Compaction::default() };
+        let Some((step, segment)) = self.next_step(0) else { return Compaction::default() };
         let segment = segment.clone();
         let compaction = match step {
             Step::Measure => self.measure(&segment).map(|()| Compaction::default()),

@@ -66,7 +66,7 @@ pub struct Usage {
     reserve: u64,
     /// The disk's free space, and the room that the tail has beyond its length.
     free: u64,
-    ahead: u64,
+    pub ahead: u64,
     /// Whether the free space was looked at while the running commit had an older figure.
     pub free_is_stale: bool,
     /// The part of the budget that compaction and checkpoints need, and that callers are not offered.
@@ -206,9 +206,14 @@ impl Log {
         }
     }
 
-    /// The room that compaction may fill before it removes a segment: within the budget, and on the disk.
-    pub(crate) fn room_for_upkeep(&self) -> (u64, u64) {
-        let on_disk = self.usage.free.saturating_add(self.usage.reserve / 2);
+    /// The room that compaction may fill before it removes a segment: within the budget, and on the disk. `released` is
+    /// what the reserve would give back first.
+    ///
+    /// The tail's room ahead is for small commits. A log that has some counts only what the disk shows as free, since
+    /// what the reserve gives back may go to root's share.
+    pub(crate) fn room_for_upkeep(&self, released: u64) -> (u64, u64) {
+        let Usage { free, ahead, reserve, .. } = self.usage;
+        let on_disk = (free - ahead).saturating_add(if ahead > 0 { released } else { reserve / 2 });
         let in_budget = self.limits.budget.saturating_sub(self.usage.files).min(on_disk);
         [in_budget, on_disk].map(|room| room.saturating_sub(self.staged_bytes() as u64)).into()
     }
@@ -216,7 +221,13 @@ impl Log {
     /// The reserve is a part of the budget, so it shrinks as the last of the budget is used.
     pub(crate) fn reserve_after(&self, commit_bytes: u64) -> u64 {
         let step = (self.limits.reserve / 4).next_multiple_of(BLOCK).max(BLOCK);
-        self.room_in_budget().saturating_sub(commit_bytes).min(4 * step) / step * step
+        let size = self.room_in_budget().saturating_sub(commit_bytes).min(4 * step) / step * step;
+        if self.wants_room_of_reserve() { size.min(self.limits.reserve / 2) } else { size }
+    }
+
+    /// What the reserve has beyond the half that compaction never gets.
+    pub(crate) fn spare_reserve(&self) -> u64 {
+        self.usage.reserve.saturating_sub(self.limits.reserve / 2)
     }
 
     /// The same for the room that the tail keeps ahead, which is half as much at most.

@@ -131,10 +131,10 @@ impl Writer {
         if was_sealing || !plan.removed.is_empty() || self.footprint() + self.reserve.size() != before {
             self.refresh_free();
         }
-        if self.reserve.grow_to(&*self.disk, plan.reserve, self.free) {
+        if self.tail.as_mut().is_some_and(|tail| tail.set_aside(plan.ahead, self.free)) {
             self.refresh_free();
         }
-        if self.tail.as_mut().is_some_and(|tail| tail.set_aside(plan.ahead, self.free)) {
+        if self.reserve.grow_to(&*self.disk, plan.reserve, self.free) {
             self.refresh_free();
         }
         Ok(indexed)
@@ -183,19 +183,43 @@ impl Writer {
     }
 
     fn write(&mut self, plan: &Plan) -> io::Result<()> {
+        let zeros_ahead = self.zeros_ahead;
         let tail = match &mut self.tail {
             Some(tail) => tail,
-            None => self.tail.insert(create_segment(&*self.disk, plan.segment)?),
+            None => self.create_tail(plan.segment, plan.ahead)?,
         };
         tail.file.write_at(plan.position.into(), &plan.bytes)?;
         let end = u64::from(plan.position) + plan.bytes.len() as u64;
         if end > tail.size {
             tail.size = end;
             if plan.bytes.len() < SMALL_COMMIT && plan.seal.is_none() {
-                tail.lay_zeros(self.zeros_ahead);
+                tail.lay_zeros(zeros_ahead);
             }
         }
         Ok(())
+    }
+
+    /// Takes the room `ahead` at once. If others have filled the disk since the seal, the reserve's file is the tail.
+    fn create_tail(&mut self, name: SegmentName, ahead: u64) -> io::Result<&mut TailFile> {
+        let (disk, name) = (&*self.disk, &name.file());
+        let mut file = disk.create(name)?;
+        let capacity = match file.set_aside(0..ahead) {
+            Ok(()) => ahead,
+            Err(error)
+                if is_lack_of_room(&error)
+                    && self.reserve.size() > ahead / 2
+                    && disk.rename(RESERVE, name).is_ok() =>
+            {
+                disk.create(RESERVE).ok();
+                let reserve = std::mem::replace(&mut self.reserve, Reserve::open(disk));
+                file = disk.open(name)?;
+                reserve.size()
+            }
+            Err(_) => 0,
+        };
+        let file = fill_file(disk, name, file, &format::header())?;
+        disk.sync_names()?;
+        Ok(self.tail.insert(TailFile::new(file, FIRST_FRAME.into(), capacity)))
     }
 
     fn close_tail(&mut self, plan: &Plan) {
@@ -205,15 +229,17 @@ impl Writer {
     }
 }
 
-fn create_segment(disk: &dyn Disk, name: SegmentName) -> io::Result<TailFile> {
-    let file = write_file(disk, &name.file(), &format::header())?;
-    disk.sync_names()?;
-    Ok(TailFile::new(file, FIRST_FRAME.into()))
-}
-
 /// Makes a file with durable contents, or none.
 fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn DiskFile>> {
-    let file = disk.create(name)?;
+    fill_file(disk, name, disk.create(name)?, bytes)
+}
+
+fn fill_file(
+    disk: &dyn Disk,
+    name: &str,
+    file: Arc<dyn DiskFile>,
+    bytes: &[u8],
+) -> io::Result<Arc<dyn DiskFile>> {
     let written = file.write_at(0, bytes).and_then(|()| file.sync());
     written.map(|()| file).inspect_err(|_| drop(disk.remove(name)))
 }

@@ -3,7 +3,7 @@
 //! It takes up to seven syncs, and on a busy disk a pose cannot wait for them all. So it is done in steps of at
 //! most two, by the commits that follow. A crash between two steps leaves the next open more to replay.
 
-use super::{Plan, Snapshot, Writer, create_segment, write_file};
+use super::{Plan, Snapshot, Writer, write_file};
 use crate::format::SegmentName;
 
 /// A seal that has steps left.
@@ -36,7 +36,7 @@ impl Writer {
     /// Takes the next step of the seal, if there is one. Adds to `indexed` the segments whose indexes it wrote.
     pub(super) fn advance_seal(&mut self, plan: &Plan, indexed: &mut Vec<SegmentName>) {
         let Some(seal) = self.seal.take() else { return };
-        let disk = &*self.disk;
+        let disk = &*self.disk.clone();
         let next_step = match seal.step {
             Step::WriteIndexes => {
                 let indexes = plan.indexes.iter();
@@ -49,7 +49,7 @@ impl Writer {
                 let named = match self.tail {
                     // A commit needed it sooner. The indexes' names have yet to be synced.
                     Some(_) => disk.sync_names(),
-                    None => create_segment(disk, seal.next).map(|tail| self.tail = Some(tail)),
+                    None => self.create_tail(seal.next, plan.ahead).map(drop),
                 };
                 named
                     .inspect_err(|error| self.checkpoint.skip(disk, &seal.snapshot, error))

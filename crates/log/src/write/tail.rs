@@ -14,26 +14,26 @@ pub const ROOM_FOR_SEAL: u64 = 256 << 10;
 
 pub struct TailFile {
     pub file: Arc<dyn DiskFile>,
-    /// Its length, zeros included.
+    /// Its length, with the zeros that this boot has laid.
     pub size: u64,
     /// The length that it has room for.
     capacity: u64,
 }
 
 impl TailFile {
-    pub fn new(file: Arc<dyn DiskFile>, size: u64) -> Self {
-        Self { file, size, capacity: 0 }
+    pub fn new(file: Arc<dyn DiskFile>, size: u64, capacity: u64) -> Self {
+        Self { file, size, capacity }
     }
 
     /// Removes all behind `end`. Cutting the file would give up its room, so on a full disk that is overwritten instead.
     pub fn cut(file: Arc<dyn DiskFile>, end: u64, free: u64) -> io::Result<Self> {
         let (size, capacity) = (file.size()?, file.capacity()?);
         let erase = || file.write_at(end, &vec![0; (size - end) as usize]);
-        if free < ROOM_FOR_SEAL && (end..capacity).contains(&size) && erase().is_ok() {
-            return Ok(Self { file, size, capacity });
+        if free < ROOM_FOR_SEAL && (end..=capacity).contains(&size) && erase().is_ok() {
+            return Ok(Self::new(file, end, capacity));
         }
         file.truncate(end)?;
-        Ok(Self::new(file, end))
+        Ok(Self::new(file, end, 0))
     }
 
     /// The room that it has beyond its length.
@@ -41,10 +41,11 @@ impl TailFile {
         self.capacity.saturating_sub(format::in_blocks(self.size))
     }
 
-    /// Tops that up to `bytes` once a quarter is used, if the disk has them to spare. Returns whether it did.
+    /// Tops that up to `bytes` once a quarter is used, as far as the disk has them to spare. Returns whether it did.
     pub fn set_aside(&mut self, bytes: u64, free: u64) -> bool {
-        let goal = format::in_blocks(self.size + bytes);
-        let is_due = self.room() < bytes / 4 * 3 && free > bytes + ROOM_FOR_SEAL;
+        let spare = free.saturating_sub(ROOM_FOR_SEAL) / BLOCK * BLOCK;
+        let goal = format::in_blocks(self.size + bytes.min(self.room() + spare));
+        let is_due = self.room() < bytes / 4 * 3 && spare > 0;
         let has_grown = is_due && self.file.set_aside(self.size..goal).is_ok();
         if has_grown {
             self.capacity = goal;
