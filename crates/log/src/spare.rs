@@ -3,6 +3,7 @@
 
 use std::io;
 
+use crate::format::RESERVE;
 use crate::write::Reserve;
 use crate::{Disk, witness};
 
@@ -24,7 +25,16 @@ pub fn release_room(disk: &dyn Disk) -> io::Result<bool> {
             return disk.remove(spare).map(|()| true);
         }
     }
-    Ok(Reserve::open(disk).release(STEP))
+    let mut reserve = Reserve::open(disk);
+    if reserve.release(STEP) {
+        return Ok(true);
+    } else if reserve.size() < STEP as u64 {
+        return Ok(false);
+    }
+    // Btrfs needs room to cut a file short, and none to remove it.
+    drop(reserve);
+    witness::void_witnesses_if_handled(disk, &disk.list()?)?;
+    disk.remove(RESERVE).and_then(|()| disk.sync_names()).map(|()| true)
 }
 
 /// Makes the spare files that are missing among `files`, on a disk whose inodes can run out.
