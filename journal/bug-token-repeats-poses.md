@@ -20,3 +20,6 @@ again. Each event looks through its stream's marks.
 **Tests.** `a_token_that_is_resumed_often_keeps_its_newest_keys_and_drops_the_dead`,
 `a_token_or_a_cursor_gets_no_living_value_again_and_misses_none` and `a_token_keeps_few_marks_of_time_sensitive_keys`
 in `crates/core/tests/calls/subscribers.rs`.
+
+**Cursors.** With 4,000 living keys, an acknowledgement writes 74 kB. That counts against the budget, but is never refused. On a full node with 4 MiB, one, two and four such cursors
+at 10 acknowledgements a second took the files to 2.8, 3.0 and 3.6 MB, and no pose was refused (one run each in the core). Each acknowledgement cost the device about 200 kB.
