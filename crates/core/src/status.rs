@@ -26,8 +26,8 @@ pub struct Status {
     pub disk_used: u64,
     /// Bytes that it may still grow by.
     pub disk_room: u64,
-    /// The largest payload of a shared bulk record that the disk or its budget allows.
-    pub largest_record: u64,
+    /// The largest payload of a shared bulk record that the budget allows. Without one, it changes with the free space.
+    pub largest_record: Option<u64>,
     /// The share of the nominal channel that this node allows itself.
     pub channel_share: f64,
     /// How long frames have lately waited for the channel.

@@ -37,7 +37,7 @@ impl Node {
             cursors: cursors::names(&self.store).into_iter().filter(|name| name != cursors::CLAIMS).collect(),
             disk_used: self.store.disk_used(),
             disk_room: self.store.disk_room(),
-            largest_record: self.store.largest_record(),
+            largest_record: self.schema.team.disk_budget.map(|_| self.store.largest_record()),
             channel_share: self.scheduler.share(),
             queue_delay: self.scheduler.queue(now),
             counters: self.counters(),

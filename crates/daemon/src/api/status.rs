@@ -56,7 +56,8 @@ fn micros(duration: Duration) -> u64 {
 
 fn record_type(team: &Team, kind: TypeId, status: &Status) -> proto::RecordType {
     let (def, bytes) = (&team.types[kind.index()], status.type_bytes[kind.index()]);
-    let largest = if def.policy == Policy::None { MAX_RECORD_BYTES as u64 } else { status.largest_record };
+    let largest =
+        status.largest_record.filter(|_| def.policy != Policy::None).unwrap_or(MAX_RECORD_BYTES as u64);
     let urgency = match def.urgency {
         Urgency::TimeSensitive => proto::Urgency::TimeSensitive,
         Urgency::MissionCritical => proto::Urgency::MissionCritical,
