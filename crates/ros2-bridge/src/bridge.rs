@@ -22,7 +22,9 @@ use crate::state::State;
 const GRACE: Duration = Duration::from_secs(5);
 /// How long a participant that must go waits for subscribers to acknowledge. It is short, as a program goes unheard meanwhile.
 const PARTING: Duration = Duration::from_millis(500);
-/// After a pause this long, programs may have given the bridge up. It announces itself every 10 s, with a lease of 50.
+/// The bridge announces itself whenever it has run for so long, with a lease of 50 s.
+const ANNOUNCEMENT: Duration = Duration::from_secs(10);
+/// After pauses this long between two announcements, programs may have given the bridge up.
 const LEASE_AT_RISK: Duration = Duration::from_secs(35);
 
 pub struct Bridge {
@@ -122,6 +124,6 @@ async fn listen(ros: &Ros, outbound: &[&Outbound<'_>], arrivals: &Arrivals) -> R
 async fn given_up(ros: &Ros, arrivals: &Arrivals) -> Result<&'static str> {
     tokio::select! {
         found = ros.watch() => found.map(|()| "a ROS program was silent for longer than its lease"),
-        () = arrivals.paused_for(LEASE_AT_RISK) => Ok("the bridge was paused for most of its lease"),
+        () = arrivals.paused_for(LEASE_AT_RISK, ANNOUNCEMENT) => Ok("the bridge was paused for most of its lease"),
     }
 }

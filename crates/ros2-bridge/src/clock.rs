@@ -1,6 +1,7 @@
 //! Notices pauses of the bridge, and steps of the wall clock.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
 use rille_client::clock::now;
@@ -8,7 +9,7 @@ use tokio::time::sleep;
 
 const TICK: Duration = Duration::from_millis(25);
 /// A longer time between two ticks is a pause.
-const PAUSE: Duration = Duration::from_millis(200);
+pub const PAUSE: Duration = Duration::from_millis(200);
 /// Ample time for DDS to work off what has piled up in its sockets during a pause.
 const RECOVERY: Duration = Duration::from_millis(500);
 /// Two pauses count as one if DDS had less time than this between them.
@@ -39,13 +40,18 @@ impl Arrivals {
         if now < ended + RECOVERY { began } else { now }
     }
 
-    /// Keeps watch, and returns after a pause of at least `length`.
-    pub async fn paused_for(&self, length: Duration) {
+    /// Keeps watch, and returns once pauses have added up to `length` while the bridge ran for at most `span`.
+    pub async fn paused_for(&self, length: Duration, span: Duration) {
+        let (mut pauses, mut running) = (VecDeque::new(), Duration::ZERO);
         loop {
             let before = now();
             sleep(TICK).await;
             self.earliest();
-            if now() - before >= length {
+            let step = now() - before;
+            running += step.min(PAUSE);
+            pauses.extend((step > PAUSE).then_some((running, step)));
+            pauses.retain(|(at, _)| running - *at <= span);
+            if pauses.iter().map(|(_, step)| *step).sum::<Duration>() >= length {
                 return;
             }
         }

@@ -6,15 +6,12 @@
 
 #![allow(unsafe_code)]
 
-use std::cell::Cell;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex, PoisonError};
+use std::time::Duration;
 
-use libc::{CLOCK_MONOTONIC, PR_GET_NAME, RTLD_NEXT, c_int, c_void, clockid_t, time_t, timespec};
+use libc::{CLOCK_MONOTONIC, PR_GET_NAME, RTLD_NEXT, c_int, c_void, clockid_t, timespec};
 
-/// The discovery thread reads its clock at least every two seconds. Whatever is beyond this many is a pause.
-const LONGEST_STEP: time_t = 3;
-/// As the kernel cuts it.
-const DISCOVERY_THREAD: &[u8; 16] = b"RustDDS discove\0";
+use crate::clock::PAUSE;
 
 type ClockGettime = unsafe extern "C" fn(clockid_t, *mut timespec) -> c_int;
 
@@ -23,9 +20,16 @@ static LIBRARY: LazyLock<ClockGettime> = LazyLock::new(|| unsafe {
     std::mem::transmute::<*mut c_void, ClockGettime>(libc::dlsym(RTLD_NEXT, c"clock_gettime".as_ptr()))
 });
 
+/// The last reading of any thread, and the same without pauses. The bridge's own ticks keep the readings frequent.
+static READINGS: Mutex<Option<(Duration, Duration)>> = Mutex::new(None);
+
 thread_local! {
-    /// The whole seconds of this thread's last reading, and how many are left out.
-    static SECONDS: Cell<Option<(time_t, time_t)>> = const { Cell::new(None) };
+    static IS_DISCOVERY: bool = {
+        let mut name = [0; 16];
+        // SAFETY: The kernel cuts a thread's name to 16 bytes.
+        unsafe { libc::prctl(PR_GET_NAME, name.as_mut_ptr()) };
+        name == *b"RustDDS discove\0"
+    };
 }
 
 /// # Safety
@@ -36,20 +40,19 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_i
     let result = unsafe { LIBRARY(clock, time) };
     if result == 0 && clock == CLOCK_MONOTONIC {
         // SAFETY: The library has just filled it in.
-        let seconds = unsafe { &mut (*time).tv_sec };
-        let (last, mut left_out) = SECONDS.get().unwrap_or((*seconds, 0));
-        if *seconds - last > LONGEST_STEP && is_discovery() {
-            left_out += *seconds - last - LONGEST_STEP;
+        let time = unsafe { &mut *time };
+        let running = without_pauses(Duration::new(time.tv_sec as u64, time.tv_nsec as u32));
+        if IS_DISCOVERY.with(|it| *it) {
+            (time.tv_sec, time.tv_nsec) = (running.as_secs() as _, running.subsec_nanos() as _);
         }
-        SECONDS.set(Some((*seconds, left_out)));
-        *seconds -= left_out;
     }
     result
 }
 
-fn is_discovery() -> bool {
-    let mut name = [0; 16];
-    // SAFETY: A thread's name has at most 16 bytes.
-    unsafe { libc::prctl(PR_GET_NAME, name.as_mut_ptr()) };
-    name == *DISCOVERY_THREAD
+fn without_pauses(now: Duration) -> Duration {
+    let mut readings = READINGS.lock().unwrap_or_else(PoisonError::into_inner);
+    let (last, running) = readings.get_or_insert((now, now));
+    *running += now.saturating_sub(*last).min(PAUSE);
+    *last = now.max(*last);
+    *running
 }
