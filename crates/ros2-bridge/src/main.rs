@@ -17,6 +17,7 @@ mod opaque;
 mod outbound;
 mod outbox;
 mod panics;
+mod ports;
 mod positions;
 mod ros;
 mod routes;

@@ -20,7 +20,7 @@ use crate::matches::{Matches, Readers, Subscribers};
 use crate::opaque::{Message, Opaque};
 use crate::positions::PublisherId;
 use crate::routes::{Qos, Route};
-use crate::{graph, leases};
+use crate::{graph, leases, ports};
 
 pub type Writer = DataWriter<Message, Opaque>;
 pub type Sample = ReadResult<DeserializedCacheChange<Message>>;
@@ -45,7 +45,7 @@ pub struct Ros {
 
 impl Ros {
     pub fn join(domain: u16, distro: &str) -> Result<Self> {
-        let (participant, qos) = (DomainParticipant::new(domain)?, QosPolicies::qos_none());
+        let (participant, qos) = (ports::participant(domain)?, QosPolicies::qos_none());
         let publisher = participant.create_publisher(&qos)?;
         Ok(Self {
             _announcement: graph::announce(&participant, &publisher, distro)?,
