@@ -5,6 +5,9 @@
 //!
 //! Without broadcast, holders do not hear each other send, and disagree for longer on who holds what. There the run's
 //! origin goes first, wherever it reaches the listener.
+//!
+//! A summary does not tell bytes that are held from those that are void. So the lottery leaves a [spared](crate::store) record
+//! only to its origin, and a relay does not void what a listener is in the middle of getting from others.
 
 use std::time::Duration;
 
@@ -48,6 +51,7 @@ impl Duties {
 /// The lottery of one run.
 pub struct Lottery<'a> {
     cx: &'a Context<'a>,
+    no: RunNo,
     view: &'a View,
     seed: u64,
     /// The node that goes before all others, if any.
@@ -70,7 +74,7 @@ impl<'a> Lottery<'a> {
         let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
         let first = Some(run.name.origin)
             .filter(|origin| !cx.store.schema.team.radio.broadcast && !cx.store.retired.contains(*origin));
-        Self { cx, view, seed, first, unsent, patience, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
+        Self { cx, no, view, seed, first, unsent, patience, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
     }
 
     /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
@@ -80,7 +84,11 @@ impl<'a> Lottery<'a> {
         }
         let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.links);
         let pruned = self.pruners.iter().filter(|node| self.view.nodes[node.index()].pruned > offset);
-        let holders = (holders & links.heard) - pruned.collect() - self.cx.store.retired;
+        let mut holders = (holders & links.heard) - pruned.collect() - self.cx.store.retired;
+        let (mut first, origin) = (self.first, self.cx.store[self.no].name.origin);
+        if self.cx.store.is_spared(self.no, offset) {
+            (holders, first) = (holders & NodeSet::of(origin), Some(origin));
+        }
         // The air goes to those who reach the most, so only nodes that are placed alike draw lots.
         let winners = (winners | links.layout.better_placed) - links.layout.worse_placed;
         let mut duties = Duties::default();
@@ -88,9 +96,9 @@ impl<'a> Lottery<'a> {
             // Over a faint link this node goes after all who reach the listener well.
             let near = links.well_heard(node);
             let rivals = if near.contains(self.cx.store.me) { winners & near } else { near };
-            if self.first == Some(self.cx.store.me) {
+            if first == Some(self.cx.store.me) {
                 duties.mine.insert(node);
-            } else if self.first.is_some_and(|first| holders.contains(first) && links.are_linked(first, node))
+            } else if first.is_some_and(|first| holders.contains(first) && links.are_linked(first, node))
                 && !self.is_stalled(node, span, offset, self.patience * ORIGIN_PATIENCE)
             {
                 duties.theirs.insert(node);
@@ -105,6 +113,23 @@ impl<'a> Lottery<'a> {
             }
         }
         duties
+    }
+
+    /// Those of `want` to which this node should send the void at `offset`.
+    pub fn draw_void(&mut self, span: &Span, holders: NodeSet, want: NodeSet, offset: u64) -> NodeSet {
+        let (Context { now, store, links }, no) = (self.cx, self.no);
+        let is_busy = *now < self.view.growing.end + self.patience;
+        let is_amid = |node: &NodeId| {
+            let listener = &self.view.nodes[node.index()];
+            is_busy && *now < listener.moved_at + self.patience && store.may_be_spared(no, listener.prefix)
+        };
+        let amid: NodeSet = want.iter().filter(is_amid).collect();
+        let drawn = want - self.draw(span, holders, want, offset).theirs;
+        if store[no].name.origin == store.me {
+            return drawn | amid;
+        }
+        let is_fed = |node: &NodeId| !(holders & links.heard & links.well_heard(*node)).is_empty();
+        drawn - amid.iter().filter(is_fed).collect()
     }
 
     /// The nodes that go before this one in a stripe.

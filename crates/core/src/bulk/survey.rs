@@ -158,8 +158,10 @@ impl Surveyor<'_> {
             } else if next >= end {
                 at = next;
             } else if void.start < bytes.start {
-                at = void.end.min(end);
-                self.offer_void(span, want, void.start..at);
+                // A slow listener has many holes in a large value. One at a time, they take longer than the next value does.
+                let is_large = store.may_be_spared(self.no, void.start);
+                let range = void.start..void.end.min(if is_large { top } else { end });
+                at = if self.offer_void(span, want, range.clone()) { range.end } else { void.end.min(end) };
             } else if ((want - self.full(span)) & open).is_empty() {
                 at = void.start.min(end);
                 continue;
@@ -241,12 +243,15 @@ impl Surveyor<'_> {
         }
     }
 
-    fn offer_void(&mut self, span: &Span, want: NodeSet, range: Range<u64>) {
-        let theirs = self.draw(span, want, range.start).theirs;
-        if theirs != want {
-            self.count_lead(want - theirs);
+    /// Returns whether it falls to this node.
+    fn offer_void(&mut self, span: &Span, want: NodeSet, range: Range<u64>) -> bool {
+        let holders = self.holders(span);
+        let drawn = self.lottery.draw_void(span, holders, want, range.start);
+        if !drawn.is_empty() {
+            self.count_lead(drawn);
             self.survey.offers.voids.push((self.no, range));
         }
+        !drawn.is_empty()
     }
 
     /// Offers `range`, if a listener is short of such offers. Its first stripe ends at `stripe_end`.

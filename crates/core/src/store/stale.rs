@@ -4,7 +4,7 @@
 //! successor. The successor's origin does so if nobody has been sent the record, or everybody has it. Otherwise it waits until a
 //! teammate has the successor, so that one absent node does not make it keep every version.
 //!
-//! A large record is *spared* while a neighbour is in the middle of it. One that is slower than the writer would otherwise
+//! A large record is *spared* while it is the next that a neighbour needs. One that is slower than the writer would otherwise
 //! never finish any version.
 //!
 //! A record of an earlier boot counts as unsent if nobody has acknowledged any of it. If a teammate has it after all, that
@@ -141,13 +141,28 @@ impl Store {
         }
     }
 
+    /// Whether the byte at `offset` is of a record that is being spared.
+    pub fn is_spared(&self, no: RunNo, offset: u64) -> bool {
+        self[no].spared.iter().any(|spared| spared.range.contains(&offset))
+    }
+
+    /// Whether `offset` may lie in a record that is void here, and large enough for others to spare it.
+    pub fn may_be_spared(&self, no: RunNo, offset: u64) -> bool {
+        let is_large = |void: &Range<u64>| void.end - void.start >= LEAST_SPARED_BYTES;
+        !self.is_ordered(no) && self.log.voids(no).get(&offset).is_some_and(is_large)
+    }
+
+    /// Whether a large record that has begun to cross is the next that a neighbour needs. Its acknowledgement may not show yet
+    /// that it is in the middle of it.
     fn is_awaited(&self, no: RunNo, range: &Range<u64>) -> bool {
         let run = &self[no];
+        let void_before = range.start.checked_sub(1).and_then(|last| self.log.voids(no).get(&last));
+        let from = match self.is_current(no) && run.sent <= range.start {
+            true => range.start + 1,
+            false => void_before.map_or(range.start, |void| void.start),
+        };
         range.end - range.start >= LEAST_SPARED_BYTES
-            && run
-                .listeners
-                .iter()
-                .any(|node| (range.start + 1..range.end).contains(&run.acked[node.index()]))
+            && run.listeners.iter().any(|node| (from..range.end).contains(&run.acked[node.index()]))
             && self.holds(no, range)
     }
 

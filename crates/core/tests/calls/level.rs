@@ -160,6 +160,33 @@ fn values_that_are_rewritten_between_sleeps_out_of_range_cross_once() {
 }
 
 #[test]
+fn two_slow_neighbours_both_go_on_getting_versions_of_a_large_busy_key() {
+    for is_relayed in [false, true] {
+        let (mut team, mut rng) = (Script::new(4, None), rand_pcg::Pcg64::seed_from_u64(1));
+        team.team.radio.rate_bps = 1_000_000;
+        (0..4).for_each(|node| team.restart(node));
+        if is_relayed {
+            team.cut = vec![(0, 2), (0, 3), (2, 0), (3, 0)];
+        }
+        let mut versions = [BTreeSet::new(), BTreeSet::new()];
+        for version in 0..80 {
+            team.call_write(0, LATEST, &[("key", &[version; 100_000])]).unwrap();
+            for _ in 0..750 {
+                (2..4).for_each(|node| team.in_range[node] = rng.random());
+                team.step();
+            }
+            for (node, versions) in (2..).zip(&mut versions) {
+                versions.extend(team.get(node, LATEST, "key").map(|value| value[0]));
+            }
+        }
+        assert!(
+            versions.iter().all(|versions| versions.range(20..).count() >= 6),
+            "{is_relayed}: {versions:?}"
+        );
+    }
+}
+
+#[test]
 fn a_node_that_is_slower_than_the_writer_gets_versions_of_a_large_busy_key() {
     let (mut team, mut rng) = (Script::new(3, None), rand_pcg::Pcg64::seed_from_u64(1));
     team.team.radio.rate_bps = 1_000_000;
