@@ -1,7 +1,5 @@
 # Two values of one version were never repaired
 
-Open. It is narrowed: it now takes that no node ever enters both values.
-
 ## Who found it
 The design of [epochs](epochs.md) named it. It is known 17b.
 
@@ -10,18 +8,20 @@ In a scripted team, a silently restored node wrote a key under a version that it
 earlier value kept the later, and its neighbour the earlier, for good.
 
 ## Cause
-The payload breaks such a tie, and digests cover only keys and versions.
+The payload breaks such a tie, and digests covered only keys and versions.
 
 ## Fix
-A node that enters the second of two such values sends a copy of the winner, which reaches every node like any record.
+Each entry of the table has a 16-bit checksum of its payload, which digests cover. A search that finds one version with two checksums has both sides
+send their values, and each node then picks the same winner. That also mends a tie that a read error has made a node decide wrongly.
 
-If each of the two values was skipped by all who have the other, for successors that are lost or stay away, nobody sees the tie. That takes a
-silent restore, a repeated version, and two such successors. A checksum of the payload in each digest would end it. It was
-not built: the upgrade would have to read every value, and one that is damaged then would differ from all its copies.
+An upgraded node adds the checksums while it runs, 256 KiB of values or 500 keys of each type at a time, twice a second. Until a stream has them
+all, it is not compared.
+
+The first fix had a node that entered both values send a copy of the winner. It missed the ties that no one node sees, and has been removed.
 
 ## Cost
-One copy from each node that sees such a tie.
+Two bytes in each entry. After an upgrade a node reads its current values once, and repair waits for that. One
+tie in 65,535 has equal checksums, and stays.
 
 ## Test
-`nodes_agree_on_two_values_of_one_version_though_one_has_skipped_the_winner` in `crates/core/tests/calls/level.rs`. What is left is
-expected to fail in `nodes_agree_on_two_values_of_one_version_though_each_has_skipped_the_other`. It has no script, since it takes a disk image.
+The two tests `nodes_agree_on_two_values_of_one_version_*` in `crates/core/tests/calls/level.rs`. There is no script, since it takes a disk image.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crate::store::digest::fingerprint;
+use crate::store::digest::{fingerprint, is_same_key};
 use crate::wire::{Contents, FAN_OUT, LIST_KEYS};
 
 pub const ROOT: u64 = 1;
@@ -53,13 +53,13 @@ impl Bisection {
             Contents::List { keys, is_last } => {
                 let places = self.places(bucket);
                 let is_lacked = |Value { hash, version, is_taken, .. }: &Value| {
-                    !is_taken && !keys.iter().any(|theirs| theirs.0 == *hash && theirs.1 >= *version)
+                    !is_taken && !keys.iter().any(|theirs| covers(*theirs, (*hash, *version)))
                 };
                 self.lacked.extend(places.clone().filter(|place| is_lacked(&self.values[*place])));
                 let is_here = |&(hash, version): &(u64, u64)| {
                     self.values[places.clone()]
                         .iter()
-                        .any(|ours| ours.hash == hash && ours.version >= version)
+                        .any(|ours| covers((ours.hash, ours.version), (hash, version)))
                 };
                 (!is_last && !keys.iter().all(is_here))
                     .then(|| self.describe(bucket, true))
@@ -103,6 +103,11 @@ impl Bisection {
         let start = self.values.partition_point(|value| bucket_of(value) < bucket);
         start..self.values.partition_point(|value| bucket_of(value) <= bucket)
     }
+}
+
+/// Whether a node with the first hash and version has no use for the second. Two values of one version go both ways.
+fn covers(held: (u64, u64), other: (u64, u64)) -> bool {
+    held == other || is_same_key(held.0, other.0) && held.1 > other.1
 }
 
 fn children(bucket: u64) -> Range<u64> {

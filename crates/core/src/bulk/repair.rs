@@ -19,7 +19,6 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 use super::bisect::Bisection;
 use super::holes::PATIENCE;
 use super::{Bulk, Context};
-use crate::store::digest::key_hash;
 use crate::store::{Current, Store};
 use crate::wire::{Contents, Draft, Item, ValueItem};
 
@@ -112,6 +111,9 @@ impl Bulk {
     /// Tells the digests that are due, and writes the copies that a search has asked for.
     pub(super) fn tend_repair(&mut self, cx: &mut Context) {
         self.write_copies(cx);
+        let kinds: Vec<_> =
+            cx.store.schema.ids().filter(|kind| cx.store.schema.is_bulk_latest(*kind)).collect();
+        kinds.iter().for_each(|kind| cx.store.add_checksums(*kind));
         if cx.now < self.repair.round_at || cx.links.neighbours.is_empty() {
             return;
         } else if !self.repair.outbox.is_empty() {
@@ -122,7 +124,7 @@ impl Bulk {
         let has_stayed = |node: &NodeId| cx.links.session(*node).since + STREAM_GAP <= cx.now;
         let stayed: NodeSet =
             (cx.links.neighbours & cx.store.teammates()).iter().filter(has_stayed).collect();
-        for kind in cx.store.schema.ids().filter(|kind| cx.store.schema.is_bulk_latest(*kind)) {
+        for kind in kinds {
             // Of two nodes that have the same bytes and other values, at least one has skipped some.
             let skipped = cx.store.runs_of(kind).filter(|(no, _)| !cx.store.voids(*no).is_empty());
             for origin in skipped.map(|(_, run)| run.name.origin).collect::<NodeSet>().iter() {
@@ -160,7 +162,7 @@ impl Bulk {
         if let Some(&Plan { stream: stream @ (kind, origin), peer, ref places }) = last.as_ref()
             && starved.contains(&(stream, peer))
             && places.iter().all(|&(no, end)| self.prefix_of(peer, no).min(cx.store[no].durable()) >= end)
-            && cx.store.hold_stage().is_none()
+            && has_digest(cx.store, stream)
         {
             let (digest, asked) = (cx.store.digests.of(kind, origin), NodeSet::of(peer));
             self.repair.insisted = Some((peer, stream, digest));
@@ -185,8 +187,7 @@ impl Bulk {
     fn comparable(&self, cx: &Context, (kind, origin): Stream) -> NodeSet {
         // The rest may be with a node that stays away for hours.
         let is_at_rest = |no| cx.store[no].durable() >= cx.store[no].end || self.holes.stands(cx.now, no);
-        // During a hold, some records are kept out of the table.
-        if cx.store.hold_stage().is_some() || !cx.store.stream(kind, origin).all(is_at_rest) {
+        if !has_digest(cx.store, (kind, origin)) || !cx.store.stream(kind, origin).all(is_at_rest) {
             return NodeSet::EMPTY;
         }
         places(cx.store, (kind, origin))
@@ -246,13 +247,12 @@ impl Bulk {
         insists: bool,
     ) -> bool {
         let is_fit = match insists {
-            true => cx.store.hold_stage().is_none() && cx.store.teammates().contains(peer),
+            true => has_digest(cx.store, stream) && cx.store.teammates().contains(peer),
             false => self.comparable(cx, stream).contains(peer),
         };
         let may_begin = self.repair.search.is_none() && is_fit;
         if may_begin {
-            let values = cx.store.values_of(stream.0, stream.1);
-            let bisection = Bisection::new(values.map(|(key, value)| (key_hash(key), key, value.version)));
+            let bisection = Bisection::new(cx.store.hashed_values(stream.0, stream.1));
             self.repair.compared(cx.store, stream).tell_at = Time::ZERO;
             let acked = |no| (no, cx.store[no].acked[peer.index()]);
             let passed = insists.then(|| cx.store.stream(stream.0, stream.1).map(acked).collect());
@@ -314,6 +314,11 @@ impl Bulk {
             self.send_copy(cx, value);
         }
     }
+}
+
+/// Whether the table can be compared. A hold keeps some records out of it, and after an upgrade it lacks checksums.
+fn has_digest(store: &Store, (kind, origin): Stream) -> bool {
+    store.hold_stage().is_none() && store.digests.is_complete(kind, origin)
 }
 
 /// How far a node must be in each run to have all that bears on this node's digest of a stream.

@@ -6,7 +6,7 @@ use rille_types::{NodeId, TypeId};
 
 use super::Store;
 use super::record::{Content, Decoded};
-use super::table::{self, Current};
+use super::table::{self, Checksum, Current};
 use super::tombstone::{deleted_key, plain_key};
 use crate::wire::ShortKey;
 
@@ -36,24 +36,30 @@ impl Store {
         self.get(value.run).map(|_| value)
     }
 
-    /// Replaces the entry `old`.
+    /// Replaces or removes an entry.
     pub(super) fn set_current(
         &mut self,
         kind: TypeId,
         key: &str,
         origin: NodeId,
-        old: Option<Current>,
-        new: Option<Current>,
+        new: Option<(Current, Checksum)>,
     ) {
-        let entry = self.current_key(kind, key, origin);
+        let (entry, is_bulk) = (self.current_key(kind, key, origin), self.schema.is_bulk(kind));
+        if is_bulk {
+            let old = self.log.get(&entry).map(table::decode_extended::<Current, _>);
+            new.into_iter().for_each(|(new, _)| self.digests.note_place(key, new));
+            self.digests.replace(
+                kind,
+                origin,
+                key,
+                [old.filter(|(old, _)| self.get(old.run).is_some()), new],
+            );
+        }
         match new {
-            Some(new) => table::save(&mut self.log, &entry, &new),
+            Some(new) if is_bulk => table::save(&mut self.log, &entry, &new),
+            Some((new, _)) => table::save(&mut self.log, &entry, &new),
             None => self.log.delete(&entry),
         }
-        new.filter(|_| self.schema.is_bulk(kind))
-            .into_iter()
-            .for_each(|new| self.digests.note_place(key, new));
-        self.digests.replace(kind, origin, key, [old, new].map(|value| value.map(|value| value.version)));
     }
 
     /// The keys, origins and values from the key `first` on.

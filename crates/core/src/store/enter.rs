@@ -13,7 +13,6 @@ use super::reader::{Reader, Step};
 use super::record::{Content, is_obsolete};
 use super::table::Current;
 use super::tombstone::{deleted_key, plain_key};
-use crate::tempo::Class;
 use crate::wire::{Ancestry, RunName};
 
 impl Store {
@@ -91,12 +90,7 @@ impl Store {
         }
         let order = old.map(|old| (old, self.compare(content, old)));
         if order.is_none_or(|(_, order)| order.is_none_or(Ordering::is_gt)) {
-            self.set_current(kind, key, origin, old, Some(new));
-        }
-        if let Some((old, Some(order @ (Ordering::Greater | Ordering::Less)))) = order
-            && old.version == new.version
-        {
-            self.spread_tie(if order.is_gt() { new } else { old }, new.run);
+            self.set_current(kind, key, origin, Some((new, content.payload.checksum())));
         }
         match order {
             Some((old, Some(Ordering::Greater))) => self.give_way(key, old, new, again),
@@ -110,25 +104,12 @@ impl Store {
             let below =
                 self.entries_of_key(kind, deleted).filter(|(key, value)| self.deletes(new, key, *value));
             for (key, value) in below.map(|(key, value)| (key.to_owned(), value)).collect::<Vec<_>>() {
-                self.set_current(kind, &key, self[value.run].name.origin, Some(value), None);
+                self.set_current(kind, &key, self[value.run].name.origin, None);
                 self.give_way(&key, value, new, again);
             }
         } else if let Some(tombstone) = tombstone.filter(|_| old.is_none()) {
             // The key is back. If a value from a lost past has done that, the deletion has lost.
             again.extend(self.weigh_own_loss(key, tombstone, new));
-        }
-    }
-
-    /// Sends a copy of the winner of two values that have one version. Digests cannot tell them apart, so repair would not
-    /// reach a node that has skipped it. A tie that a copy has `brought` about is being mended already.
-    fn spread_tie(&mut self, winner: Current, brought: RunNo) {
-        let kind = self[brought].name.kind;
-        let may_leave = self.schema.is_bulk(kind) && winner.start < self.held_from(winner.run);
-        if may_leave
-            && self[brought].ancestry != Ancestry::Proxy
-            && self.has_room(Class::of(&self.schema, kind))
-        {
-            self.copy_to_proxy(winner);
         }
     }
 

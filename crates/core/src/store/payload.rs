@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use rille_types::MAX_RECORD_BYTES;
 
+use super::table::Checksum;
 use crate::codec::{Put, Take};
 
 /// With the bits of a window added, and then a payload of the codec's.
@@ -103,6 +104,12 @@ impl Payload {
     /// The plain payload, if this is a longer chain than any node would read. Versions up to 0.4.0 let chains grow so.
     pub(super) fn flattened(&self) -> Option<Self> {
         self.is_oversized(MAX_RECORD_BYTES).then(|| self.clone().open().map(Self::plain))?
+    }
+
+    /// Never zero, and the same for a copy.
+    pub(super) fn checksum(&self) -> Checksum {
+        let flat = self.flattened();
+        (xxhash_rust::xxh3::xxh3_64(&flat.as_ref().unwrap_or(self).bytes) as u16).max(1).to_le_bytes()
     }
 
     fn tag(&self) -> Option<u8> {

@@ -17,7 +17,7 @@ use crate::wire::RunName;
 /// Pruning starts when a quarter of a budget is left, or this much, so that writes seldom have to wait for it.
 const MOST_HEADROOM: u64 = 256 << 20;
 
-/// What a value's table entry takes beside its key. In a run of gigabytes it takes 3 more, which the margin of a
+/// What a value's table entry takes beside its key. A checksum and a long run add a few, which the margin of a
 /// record's own charge covers.
 const ENTRY_BYTES: usize = 26;
 

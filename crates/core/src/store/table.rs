@@ -72,7 +72,7 @@ pub const GIVEN_UP: u8 = b'Z';
 pub const OUTCOME: u8 = b'M';
 /// The first boot that inquired into a hole, since this disk last turned out to be behind.
 pub const INQUIRING: u8 = b'Y';
-/// Type number, key, a zero byte, origin: [`Current`].
+/// Type number, key, a zero byte, origin: [`Current`], and for a bulk type its payload's [`Checksum`].
 pub const CURRENT: u8 = b'L';
 /// Run number and start of an own value, and of a record that it replaced: both. That is kept until a peer has the value.
 pub const REPLACED: u8 = b'r';
@@ -132,6 +132,9 @@ pub struct Current {
     pub end: u64,
 }
 
+/// Tells two values of one version apart. It is zero in entries that have yet to be given one, after an upgrade.
+pub type Checksum = [u8; 2];
+
 pub fn key(tag: u8, rest: &[u8]) -> Vec<u8> {
     [&[tag], rest].concat()
 }
@@ -176,12 +179,21 @@ pub fn delete_tagged(log: &mut Log, tag: u8) {
 /// The keys, origins and [`CURRENT`] values of the type with this prefix, from the key `first` on.
 pub fn values<'a>(
     log: &'a Log,
-    [high, low]: [u8; 2],
+    prefix: [u8; 2],
     first: &str,
 ) -> impl Iterator<Item = (&'a str, NodeId, Current)> + use<'a> {
+    checked_values(log, prefix, first).map(|(key, origin, (value, _))| (key, origin, value))
+}
+
+/// The same, with their checksums.
+pub fn checked_values<'a>(
+    log: &'a Log,
+    [high, low]: [u8; 2],
+    first: &str,
+) -> impl Iterator<Item = (&'a str, NodeId, (Current, Checksum))> + use<'a> {
     let tag = [CURRENT, high, low];
     log.entries_from(&[&tag, first.as_bytes()].concat()).map_while(move |(entry, value)| {
         let (key, [_, origin]) = entry.strip_prefix(&tag)?.split_last_chunk()?;
-        Some((str::from_utf8(key).ok()?, NodeId(*origin), decode(value)))
+        Some((str::from_utf8(key).ok()?, NodeId(*origin), decode_extended(value)))
     })
 }

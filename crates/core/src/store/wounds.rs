@@ -36,14 +36,16 @@ impl Store {
         }
         for kind in self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)).collect::<Vec<_>>() {
             let (mut dead, mut damaged) = (Vec::new(), Vec::new());
-            for (key, origin, value) in table::values(&self.log, self.type_prefix(kind), "") {
+            for (key, origin, (value, checksum)) in
+                table::checked_values(&self.log, self.type_prefix(kind), "")
+            {
                 self.versions.hear(origin, value.version);
                 if is_obsolete(key) || self.get(value.run).is_none() || self.is_void(value) {
                     dead.push(self.current_key(kind, key, origin));
                     continue;
                 }
                 self.digests.note_place(key, value);
-                self.digests.replace(kind, origin, key, [None, Some(value.version)]);
+                self.digests.replace(kind, origin, key, [None, Some((value, checksum))]);
                 if !self.is_intact(value) {
                     damaged.push((key.to_owned(), value));
                 }
@@ -93,7 +95,7 @@ impl Store {
                 self.wounds.values.insert((no, value.start), (key, value));
                 continue;
             }
-            self.set_current(kind, &key, origin, Some(value), None);
+            self.set_current(kind, &key, origin, None);
             self.wounds.lost.push((key, value));
             self.events.insert(Event::ValuesLost);
             if origin == self.me {

@@ -328,9 +328,8 @@ fn a_retired_node_puts_no_emptied_node_in_step_that_has_yet_to_hear_of_the_retir
     assert_eq!(first_in_step(&mut team, 0, |_| ()).unwrap(), b"value");
 }
 
-/// Known issue: digests cover only keys and versions, and here no node ever has both values.
+/// Here no node ever enters both values.
 #[test]
-#[should_panic(expected = "the neighbours disagree")]
 fn nodes_agree_on_two_values_of_one_version_though_each_has_skipped_the_other() {
     let mut team = Script::new(5, None);
     team.write(0, LATEST, "before", b"the backup");
