@@ -14,10 +14,7 @@ A newcomer skipped what its neighbours had pruned, and acknowledged it. The orig
 delta's reach behind it, asks that node, and ends `expired` if it has a gap. So does a named wait for an earlier boot's record in a
 run with losses, which took any neighbour's word.
 
-The newcomer still gives the bytes up after 30 s although their origin, which is away, may hold them. Waiting for the origin would
-block the stream, and every node's pruning of it, for as long as the origin is away. In a chain it would never end, because
-neighbours do not pass on what they have pruned. That stays open, and `tests/bugs/open/newcomer-skips-what-absent-origin-holds.py`
-is expected to fail. The newcomer cannot tell an origin that holds the bytes from one that has pruned them too and stays away for hours.
+Whether the newcomer should give those bytes up at all is [another matter](bug-newcomer-skips-what-absent-origin-holds.md).
 
 ## Cost
 A named wait for a node that has lost its disk now ends `expired` too, if it has skipped the record since.

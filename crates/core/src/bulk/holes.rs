@@ -14,6 +14,8 @@ use crate::wire::Ancestry;
 pub const PATIENCE: Duration = Duration::from_secs(4);
 /// How long a teammate that is out of range is waited for, if it may hold what the neighbours have pruned.
 const ABSENCE: Duration = Duration::from_secs(30);
+/// By then no neighbour believes in a way to a node that has left.
+const FORGOTTEN: Duration = Duration::from_secs(300);
 /// The holes of one run that are inquired about at once.
 const AT_ONCE: usize = 8;
 
@@ -98,6 +100,7 @@ impl Bulk {
         let pruned = holders.iter().map(|node| view.nodes[node.index()].pruned).min().unwrap_or(0);
         let gone = run.prefix()..pruned;
         let skips = !gone.is_empty() && view.known.covers(awaited) && run.ancestry != Ancestry::Unknown;
+        let skips = skips && (is_patient || !is_worth_waiting(cx, no, pruned, self.holes.stuck[&no].since));
         if skips {
             cx.store.note_skipped(no, gone.clone());
             self.give_up(cx, no, gone, "the neighbours have pruned these bytes");
@@ -119,4 +122,17 @@ impl Bulk {
         let holders = self.views[no as usize].spread.at(offset).done & cx.suppliers(no);
         holders.is_empty() && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
+}
+
+/// Whether the origin may yet bring a newcomer what the neighbours have pruned of an `all` run up to `end`, and nothing waits behind that.
+/// An origin that is in reach through others may never be a neighbour, and needs the acknowledgement.
+fn is_worth_waiting(cx: &Context, no: RunNo, end: u64, since: Time) -> bool {
+    let (run, origin) = (&cx.store[no], cx.store[no].name.origin);
+    cx.store.me.index() >= cx.store.schema.team.founders().len()
+        && cx.store.is_ordered(no)
+        && run.name.kind != cx.store.schema.claims
+        && end >= run.end
+        && run.children.is_empty()
+        && (cx.store.teammates() - cx.links.neighbours).contains(origin)
+        && (cx.now < since + FORGOTTEN || cx.links.nearer_to(cx.now, origin).is_none())
 }

@@ -301,3 +301,33 @@ fn wiped_founders_without_a_list_listen_for_newcomers_before_they_grant() {
     team.run(10);
     assert!(!team.notices[2].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
 }
+
+#[test]
+fn a_newcomer_waits_for_an_absent_origin_while_the_gap_would_release_nothing() {
+    for is_followed in [false, true] {
+        let mut team = Script::new(3, BUDGET);
+        let finding = rille_types::TypeId(team.team.types.len() as u8);
+        let def = rille_types::TypeDef { name: "finding".into(), ..team.team.types[ALL.index()].clone() };
+        team.team.types.push(def);
+        (0..3).for_each(|node| team.restart(node));
+        team.subscribe(0, finding, rille_core::Start::Cursor("archive".into()));
+        team.write(0, finding, "", b"basalt");
+        while (1..3).any(|node| team.history(node, finding) != [None]) {
+            team.fill(1);
+            team.run(5);
+        }
+        if is_followed {
+            team.write(0, finding, "", b"later");
+        }
+        grow(&mut team);
+        team.group(&[1, 2, 3]);
+        team.run(400);
+        team.group(&[0, 1, 2, 3]);
+        let meanwhile = team.history(3, finding);
+        team.run(20);
+        match is_followed {
+            false => assert_eq!(team.history(3, finding), records(["basalt"])),
+            true => assert_eq!(meanwhile, [None, Some(b"later".to_vec())]),
+        }
+    }
+}

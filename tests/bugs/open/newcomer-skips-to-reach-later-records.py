@@ -1,0 +1,79 @@
+#!/usr/bin/env python3
+"""A newcomer gets every record that has not been pruned everywhere (C9).
+
+Three nodes with a disk budget. n0 saves a finding, and later tiles make n1 and n2 prune it. n0 keeps it, for a named cursor.
+n0 saves a second finding, which n1 keeps. n3 is added, and started beside n1 and n2 while n0 is out of range.
+Then n0 comes back and waits until n3 has the first finding.
+
+Expected: n3 gets the first finding. `--control` writes no tiles, so nothing is pruned.
+"""
+
+import os
+import subprocess
+import sys
+import time
+
+import rille
+
+from history_lab import Team
+
+control = "--control" in sys.argv
+types = {"finding": dict(policy="all", urgency="mission-critical"), "tile": dict(policy="all", urgency="key")}
+team = Team(3, types, rate=10_000_000, top='disk_budget = "4 MiB"\ndisk_faults = 0')
+
+
+def findings(n):
+    with rille.Client(team.dir(n), patience=30) as client:
+        return [getattr(event, "payload", "gap") for event in client.subscribe("finding", follow=False)]
+
+
+try:
+    team.start(*team.names)
+    n0 = rille.Client(team.dir("n0"), patience=30)
+    n0.subscribe("finding", cursor="archive").close()
+    receipt = n0.write("finding", "skylight", b"basalt")
+    assert n0.wait_received(receipt, "n1", timeout=30) and n0.wait_received(receipt, "n2", timeout=30)
+    while not control and not findings("n1") == findings("n2") == ["gap"]:
+        try:
+            n0.wait_replicated(n0.write("tile", "", os.urandom(50_000)), timeout=30)
+        except rille.DiskFull:
+            time.sleep(0.5)
+    with rille.Client(team.dir("n1"), patience=30) as n1:
+        n1.subscribe("finding", cursor="archive").close()
+    assert n0.wait_received(n0.write("finding", "pit", b"later"), "n1", timeout=30)
+    subprocess.run(
+        [
+            team.rille,
+            "team",
+            "change",
+            "--add",
+            "n3",
+            "--into",
+            team.folder / "team",
+            "-n",
+            team.dir("n1"),
+            "--timeout",
+            "40s",
+        ],
+        check=True,
+        capture_output=True,
+    )
+    team.groups(["n1", "n2", "n3"])
+    team.start("n3")
+    began = time.time()
+    while not findings("n3") and time.time() < began + 50:
+        time.sleep(1)
+    team.groups(["n0", "n1", "n2", "n3"])
+    while len(n0.status().peers) < 3:
+        time.sleep(0.2)
+    try:
+        received = n0.wait_received(receipt, "n3", timeout=30)
+    except TimeoutError:
+        received = None
+    time.sleep(5)
+    got, kept = findings("n3"), findings("n0")
+except Exception as error:
+    team.verdict(2, f"set-up failed: {error!r}")
+team.verdict(
+    int(b"basalt" not in got), f"wait_received(finding, n3) gave {received}; n3 has {got}; n0 has {kept}"
+)
