@@ -18,6 +18,7 @@ use rille_types::{NodeSet, Policy};
 use super::Store;
 use super::record::Content;
 use super::table::{self, Current};
+use super::tombstone::plain_key;
 
 /// A smaller record takes a few frames, and is not worth sparing.
 const LEAST_SPARED_BYTES: u64 = 8 << 10;
@@ -91,12 +92,22 @@ impl Store {
                     // Damage has taken its run's name, and the bytes went with that.
                     _ if self.get(loser.run).is_none() => {}
                     true => self.drop_superseded(loser.run, loser.start..loser.end),
-                    false => self.keep_for_all(loser),
+                    false => self.keep_unless_deleted(loser),
                 }
             } else {
                 from = table::key(table::REPLACED, &(winner.run + 1).to_be_bytes());
             }
         }
+    }
+
+    /// Keeps a record for all, or until a teammate's tombstone supersedes it. That is on two disks.
+    fn keep_unless_deleted(&mut self, loser: Current) {
+        let Some(Content { key, version, .. }) = self.fetch(loser) else { return self.keep_for_all(loser) };
+        table::save(
+            &mut self.log,
+            &stale_key(loser.run, loser.start),
+            &(loser.end, Some((key, version)), true),
+        );
     }
 
     /// The first such entry from a key on: its own key, the winner and the loser.
@@ -115,8 +126,15 @@ impl Store {
                 let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
                 let (end, copied): (u64, Option<(String, u64)>) = table::decode_extended(value);
                 let name = self.get(no)?.name;
+                let is_original = || table::decode_extended::<(u64, Option<(String, u64)>), bool>(value).1;
                 let may_go = match copied {
                     None => self.acked_by_all(no) >= end,
+                    Some((key, version)) if is_original() => {
+                        let is_theirs =
+                            |it: Current| it.version > version && self[it.run].name.origin != self.me;
+                        self.acked_by_all(no) >= end
+                            || self.tombstone(name.kind, plain_key(&key)).is_some_and(is_theirs)
+                    }
                     Some((key, version)) => self.is_superseded(name.kind, &key, name.origin, version),
                 };
                 may_go.then(|| (table::key(table::STALE, key), no, start..end))

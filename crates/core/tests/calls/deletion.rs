@@ -314,3 +314,23 @@ fn all_that_a_deletion_supersedes_goes_once_one_teammate_has_it() {
     team.run(10);
     assert_eq!(team.export(0, LATEST), [None], "only the last tombstone is left");
 }
+
+#[test]
+fn a_version_goes_if_a_teammate_deletes_its_successor_at_once() {
+    let mut team = Script::new(3, None);
+    team.team.types[LATEST.index()].urgency = rille_types::Urgency::MissionCritical;
+    (0..3).for_each(|node| team.restart(node));
+    team.run(5);
+    team.group(&[0, 1]);
+    for key in (0..20).map(|key| key.to_string()) {
+        team.write(0, LATEST, &key, b"draft");
+        team.run(1);
+        team.write(0, LATEST, &key, b"final");
+        while team.get(1, LATEST, &key).unwrap() != b"final" {
+            team.step();
+        }
+        delete(&mut team, 1, &key);
+    }
+    team.run(40);
+    assert_eq!(team.export(0, LATEST).iter().flatten().count(), 0);
+}
