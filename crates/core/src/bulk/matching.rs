@@ -20,8 +20,11 @@ use crate::store::digest::key_hash;
 use crate::store::tombstone::deleted_key;
 use crate::wire::{Ancestry, Contents, Draft, Item, ValueItem};
 
-/// How many buckets of a type are asked about at once, and when a question is repeated.
-const OPEN_BUCKETS: usize = 8;
+/// One bucket of a type is asked about at once for each so many bits a second of the radio, within these bounds.
+const RATE_BPS: u64 = 25_000;
+const LEAST_OPEN: u64 = 8;
+const MOST_OPEN: u64 = 128;
+/// When a question is repeated.
 const ASK_GAP: Duration = Duration::from_secs(1);
 /// How often the table is searched for the versions that are lacking.
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -33,7 +36,9 @@ const MOST_STALLS: u8 = 3;
 /// How long a tree is kept for further questions.
 const TREE_LIFETIME: Duration = Duration::from_secs(5);
 /// The most items that wait for a frame. Questions are repeated, so others may be dropped.
-const MOST_ITEMS: usize = 64;
+const MOST_ITEMS: usize = 256;
+/// More than this do not fit in a frame that only reports.
+const FEW_ITEMS: usize = 2;
 
 #[derive(Default)]
 pub struct Matching {
@@ -107,7 +112,8 @@ impl Matching {
         let node = walk.peer;
         if !walk.open.is_empty() {
             // The deepest go first, which keeps the open ones few.
-            let due = walk.open.iter_mut().rev().take(OPEN_BUCKETS).filter(|(_, at)| **at <= cx.now);
+            let most = (cx.store.schema.team.radio.rate_bps / RATE_BPS).clamp(LEAST_OPEN, MOST_OPEN);
+            let due = walk.open.iter_mut().rev().take(most as usize).filter(|(_, at)| **at <= cx.now);
             for (&bucket, at) in due {
                 *at = cx.now + ASK_GAP;
                 push(&mut self.outbox, node, ValueItem::AskBucket { node, kind, bucket });
@@ -165,6 +171,11 @@ impl Matching {
     /// The neighbours for which items wait.
     pub(super) fn addressees(&self) -> NodeSet {
         self.outbox.iter().map(|(node, _)| *node).collect()
+    }
+
+    /// Whether enough waits for `nodes` to be worth full frames.
+    pub(super) fn has_backlog(&self, nodes: NodeSet) -> bool {
+        self.outbox.iter().filter(|(node, _)| nodes.contains(*node)).nth(FEW_ITEMS).is_some()
     }
 
     pub(super) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {

@@ -348,9 +348,11 @@ impl Bulk {
 
     /// When news for the outlet is worth a frame, and when news of claims is.
     pub fn due(&self, outlet: usize) -> (Time, Time) {
-        match self.lineage.has_news(self.teller.audience(outlet) & self.neighbours) {
+        let listeners = self.teller.audience(outlet) & self.neighbours;
+        match self.lineage.has_news(listeners) {
             // Every item about the run waits for it, claim messages too.
             true => (Time::ZERO, Time::ZERO),
+            false if self.level.matching.has_backlog(listeners) => (Time::ZERO, self.teller.due(outlet).1),
             false => self.teller.due(outlet),
         }
     }

@@ -143,6 +143,25 @@ fn an_emptied_disk_catches_up_while_values_are_rewritten_faster_than_the_radio()
 }
 
 #[test]
+fn an_emptied_disk_catches_up_soon_while_some_of_many_keys_are_rewritten() {
+    let (mut team, mut rng) = (Script::new(3, None), rand_pcg::Pcg64::seed_from_u64(1));
+    team.team.radio.rate_bps = 3_000_000;
+    (0..3).for_each(|node| team.restart(node));
+    let keys: Vec<_> = (0..30_000).map(|key| key.to_string()).collect();
+    team.write_all(1, LATEST, &keys.iter().map(|key| (&**key, &b"x"[..])).collect::<Vec<_>>()).unwrap();
+    team.run(10);
+    // A void for a deletion does not say where its successor lies.
+    team.nodes[2].delete(team.now, team.wall_ms, LATEST, "0", 0).unwrap();
+    team.run(2);
+    team.replace_disk(0, SimDisk::new(9));
+    let began = team.now;
+    first_in_step(&mut team, 0, |team| {
+        team.call_write(1, LATEST, &[(&keys[rng.random_range(1..keys.len())], b"y")]).unwrap();
+    });
+    assert!(team.now - began < Duration::from_secs(45), "{:?}", team.now - began);
+}
+
+#[test]
 fn values_that_are_rewritten_between_sleeps_out_of_range_cross_once() {
     let mut team = Script::new(2, None);
     team.write(0, LATEST, "key", b"home");
