@@ -21,4 +21,5 @@ provoke that.
 That 0.5% of the air while figures change out of somebody's hearing, and 30 bytes of memory for each run and node while a teammate is away.
 
 ## Test
+A model tester of long workloads found the loss of one frame in a chain too (`far-ack-lost-for-minutes`), whose script now passes.
 The four tests in `crates/core/tests/calls/hearsay.rs`, and `tests/bugs/fixed/mule-returns-acks-slowly.py`.
