@@ -24,5 +24,5 @@ The earlier ranges found [a stale bid](bug-stale-bid-starves-neighbours.md), [a 
 | --- | --- |
 | disks 13004759 | With one of five nodes dead and another on a new log, a newcomer's `Mine` is never answered, and the case never settles. Not traced. |
 | disks 13008512 | A wait for an emptied node ends `expired`, since that node has skipped what was pruned. The manual allows it, and [the checker now does](test-corrections.md). |
-| contacts 13000662 | The case ends while a subscriber still waits for an earlier run, so its mirror lags. Played on, it has the value 0.5 s later. |
-| contacts 13002255 | A hold's end copies a deletion and the value that followed it, in that order. The checker seems to take the copy for a later deletion, which a crash had cut off. |
+| contacts 13000662 | The case ends while a subscriber still waits for an earlier run, so its mirror lags. Played on, it has the value 0.5 s later. [Corrected](test-corrections.md). |
+| contacts 13002255 | A hold's end copies a deletion and the value that followed it, in that order. The checker took the copy for a later deletion, which a crash had cut off. [Corrected](test-corrections.md). |

@@ -82,14 +82,16 @@ there. The audit now allows it for a bulk `all` record, if the named node has lo
 
 `--focus contacts` demands equal values of neighbours after 120 quiet seconds. At 100 kbps it can draw more than crosses in that time:
 seed 11002544 had 1.1 MB, and its radio was still full of mission-critical records. So were 1464, 11000745, 11002037 and 11002507. The
-comparison is now left out if bulk has taken a fifth of the radio's rate within the last 30 s. The final meeting still demands every value.
-The five seeds of [the crawl](bug-stale-bid-starves-neighbours.md) sent under 3% of the rate, so they would fail as before.
+comparison was first left out while bulk took a fifth of the radio's rate, which a reviewer found too loose. Now it is always made. A difference is looked at again 30 s later
+only if useful bytes took a tenth of the rate in the last 30 s, and fails after four minutes. The links stay as they are meanwhile. All five seeds pass.
 
 ## A wait for a node that has only a gap
 
 Contact seed 12002068 restored a node whose teammate had pruned a record. The wait for that node ended `expired`,
 [as it should](bug-received-by-newcomer-as-gap.md), and the checker took it for the origin's word that the record was lost. It is now told which
-node such a wait named. It allows the answer only for a bulk `all` record, where nodes may prune, and a node that is new or has lost a disk.
+node such a wait named. It allows the answer only for a bulk `all` record, where nodes may prune, and a node that was added or has lost a disk since the write. Every
+teammate must have had the record, as for any gap of pruning, and the named node's application must not get it from that disk, before or after. The checker sees no disks,
+so it cannot tell that the neighbours did prune it.
 Disk seed 13008512 is such a case without a budget.
 
 ## The audit's subscribers below a lost deletion
@@ -116,17 +118,24 @@ to the time for which a call has waited, in case the host's clock was slowed. Th
 
 Its set-up gave a newcomer the log of a first start, but a scenario wipes a node that has yet to join, so each still started as on a lost disk and began an
 epoch. Once noticed faults were counted, that and one real fault were more than `disk_faults` (disk seed 13004759). The wipe at time 0 now leaves the log
-that the product makes. The checker is still told of a wipe. `rille run` refuses a scenario with a `join`, so it starts no newcomer.
+that the product makes. The checker is told of no wipe either, and a newcomer has no backlog to lose. `rille run` plays no newcomers.
+
+That showed the two excuses which a newcomer does need, in 12 of the first 400 disk seeds. It may be catching up until it has answered a read of the type. That holds anew after
+a restart, unless it had answered for every type 10 s before (contact seeds 208 and 299). And in a team that has had a disk fault, its held writes are copied into the present epoch.
+No fault of the product showed.
+
+## Two contact seeds that were the checker's mistakes
+
+Both are in `crates/sim/tests/regressions`.
+
+| seed | mistake | now |
+| --- | --- | --- |
+| 13000662 | The case ended as soon as the first subscribers were served, and a mirror lagged by 0.5 s. | The team has settled only when the mirrors agree. They must within `settle`. |
+| 13002255 | The end of a hold copied a deletion. The checker took the copy for a later deletion that a crash had cut off, so the value between them seemed to beat that. | A copy is known by its version without the epoch. |
 
 ## Corrections of 0.5.0 that their reviewers found too loose
 
 Models that had not written them read every correction. These remarks were acted on: a39917e, faabcdc, c5848d4, c463b54, a9b4d32, ab2a975, b7b6d49,
-the excuses for `CatchingUp` in 601ea08, the simulated operator's `resume` in a6ac77e, and the time of the record in 09c044c. These are still to do:
-
-| commit | what the check must still assert |
-| --- | --- |
-| 5292a13, 09c044c | That the named node has a gap over the record, and that its neighbours had pruned it. |
-| 27d0931 | A comparison of neighbours is dropped while bulk crosses. It must be put off, count only useful bytes, and fail after a bound. |
-| 05947ac | The checker is still told that a newcomer was wiped, and gives it the excuses of a lost disk. |
+the excuses for `CatchingUp` in 601ea08, the simulated operator's `resume` in a6ac77e, and the time of the record in 09c044c. So were 5292a13, 27d0931 and 05947ac, as the sections above say.
 
 Nobody has read 56a1d88 or the adapted script of f81b0ab.
