@@ -51,6 +51,7 @@ impl Survey {
 #[derive(Clone, Copy, Default)]
 struct Search {
     steps: u64,
+    reached: u64,
     /// The steps that gave an offer that leads.
     leads: u64,
     /// The bytes offered that are this node's duty, and those that are not.
@@ -131,7 +132,7 @@ impl Bulk {
             survey: Survey { offers, served: NodeSet::EMPTY, setting, expires: cx.now + flight_time / 4 },
         };
         let reached = surveyor.walk(top);
-        surveyor.survey.offers.unsurveyed = if surveyor.was_busy() { top.saturating_sub(reached) } else { 0 };
+        surveyor.survey.offers.unsurveyed = surveyor.unsurveyed(reached, top);
         self.views[no as usize].survey = surveyor.survey;
     }
 }
@@ -170,15 +171,22 @@ impl Surveyor<'_> {
                 at = range.end.min(duty::stripe_end(range.start));
                 self.offer_bytes(span, want - self.full(span), range, at);
             }
-            self.count_step(want);
+            self.count_step(want, at);
         }
         at
     }
 
-    /// Whether a search has ended among offers of this node's. Those may be slivers, with much more behind them.
-    fn was_busy(&self) -> bool {
-        let mut ended = (self.audience - self.open).iter().map(|node| &self.searches[node.index()]);
-        ended.any(|search| search.leads * 2 >= search.steps)
+    /// The bytes behind the searches that have ended among offers of this node's. Those may be slivers, with much more to come.
+    fn unsurveyed(&self, reached: u64, top: u64) -> u64 {
+        let ended = (self.audience - self.open).iter().map(|node| &self.searches[node.index()]);
+        // The search for a listener that is far ahead must not hide the slivers that rewrites have left for another.
+        let has_slivers = !self.cx.store.is_ordered(self.no);
+        let behind = |search: &Search| match has_slivers && search.mine * 2 < self.enough {
+            true => top.saturating_sub(search.reached).min(ENOUGH_ALONE),
+            false => 0,
+        };
+        let busy = ended.filter(|search| search.leads * 2 >= search.steps);
+        busy.map(|search| behind(search).max(top.saturating_sub(reached))).max().unwrap_or(0)
     }
 
     /// Counts an offer that is worth air of its own to `nodes`.
@@ -233,10 +241,10 @@ impl Surveyor<'_> {
         is_ahead
     }
 
-    fn count_step(&mut self, nodes: NodeSet) {
+    fn count_step(&mut self, nodes: NodeSet, reached: u64) {
         for node in (nodes & self.open).iter() {
             let search = &mut self.searches[node.index()];
-            search.steps += 1;
+            (search.steps, search.reached) = (search.steps + 1, reached);
             if search.steps * STEP_BYTES >= self.enough || search.mine >= self.enough {
                 self.open.remove(node);
             }

@@ -158,7 +158,7 @@ fn an_emptied_disk_catches_up_soon_while_some_of_many_keys_are_rewritten() {
     first_in_step(&mut team, 0, |team| {
         team.call_write(1, LATEST, &[(&keys[rng.random_range(1..keys.len())], b"y")]).unwrap();
     });
-    assert!(team.now - began < Duration::from_secs(45), "{:?}", team.now - began);
+    assert!(team.now - began < Duration::from_secs(27), "{:?}", team.now - began);
 }
 
 #[test]
