@@ -167,8 +167,9 @@ impl Driver {
         self.shared.with_boot(take).expect("only the driver ends a boot")
     }
 
-    /// Lets the writes that were accepted before a stop be saved and answered.
+    /// Lets the writes that were accepted before a stop be saved and answered, and saves the acknowledgements that the node carries.
     async fn finish_commits(&mut self) -> io::Result<()> {
+        let _ = self.shared.with_boot(|boot, now| boot.node.flush(now));
         for _ in 0..COMMITS_WHILE_STOPPING {
             self.turn();
             if self.commits.is_running() {

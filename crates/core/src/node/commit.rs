@@ -91,6 +91,14 @@ impl Node {
         Some(self.store.begin_commit(wall_ms))
     }
 
+    /// Has the next commit start at once, and save what would otherwise wait. The driver calls this before it stops.
+    pub fn flush(&mut self, now: Time) {
+        self.store.save_acks();
+        if self.store.has_uncommitted() {
+            self.commits.within(now, Duration::ZERO);
+        }
+    }
+
     /// The coding that the running commit's time-sensitive records need. What is left when it ends is done on this thread.
     pub fn coders(&self) -> Coders {
         self.commits.running.iter().flat_map(|running| &running.writes).flat_map(Accepted::coders).collect()

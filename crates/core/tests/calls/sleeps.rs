@@ -59,3 +59,21 @@ fn a_carrier_that_sleeps_soon_after_a_contact_still_brings_the_acknowledgement_b
     team.run(60);
     assert_eq!(team.notices[0], [Notice::Replicated(call)]);
 }
+
+#[test]
+fn a_carrier_that_is_stopped_during_a_contact_still_brings_the_acknowledgement_back() {
+    let mut team = Script::new(3, None);
+    team.run(5);
+    team.group(&[0, 1]);
+    let receipt = team.write(0, ALL, "", b"finding");
+    let call = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+    team.run(27);
+    team.group(&[1, 2]);
+    team.run(5);
+    team.nodes[1].flush(team.now);
+    team.step();
+    team.restart(1);
+    team.group(&[0, 1]);
+    team.run(20);
+    assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+}
