@@ -182,13 +182,17 @@ fn a_write_after_damage_does_not_build_on_it() {
 #[test]
 fn a_record_whose_base_is_lost_is_a_gap_and_is_not_called_replicated() {
     let (versions, mut team) = (versions(2), coding_team(2, None));
-    team.in_range[1] = false;
     write_slowly(&mut team, ALL, &versions[..1]);
     // This keeps the delta out of the damaged frame.
     team.write(0, ALL, "", &noise(9000));
+    team.run(2);
+    team.in_range[1] = false;
     let receipt = team.write(0, ALL, "tile", &versions[1]);
     team.write(0, ALL, "", b"after");
-    team.damage_first(0, &stored(&versions[0]).1);
+    for node in 0..2 {
+        team.damage_first(node, &stored(&versions[0]).1);
+        assert_eq!(team.history(node, ALL), [], "the read finds the damage");
+    }
     let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
     team.in_range[1] = true;
     team.run(30);
