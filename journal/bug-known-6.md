@@ -1,25 +1,28 @@
-# Damage to the only copy of a record also loses the deltas on it
-
-Open. The record itself cannot be kept. A way to keep its deltas was measured, and not taken.
+# Damage to the only copy of a record also lost the deltas on it
 
 ## Who found it
 The design of [deltas](deltas.md) named it. It is known 6.
 
-## How it shows
-A flipped bit in a record that no teammate has yet costs up to 7 or 15 later versions of its key. They are a gap, and their waits
-end `expired`. A `latest` key goes back to the value before.
+## How it showed
+A flipped bit in a record that no teammate had yet cost up to 7 or 15 later versions of its key. They were a gap, and their waits
+ended `expired`. A `latest` key went back to the value before.
 
-## Why it stays
-One disk holds the only copy, so nothing can bring the damaged record back. No confirmed copy is lost with it: a delta counts as
-replicated only on a node that can read it, since [that fix](bug-delta-on-deleted-base.md) too.
+## Cause
+A delta built on any saved `all` record, and on any `latest` version that had been sent.
 
-Building only on acknowledged records would spare the deltas. It would leave a rover that is out of range without deltas for `all`
-types, just when its backlog grows, and fill its budget sooner. A `latest` delta already builds only on a version that has been sent.
+## Fix
+It builds only on a record that a teammate has acknowledged, from which a damaged base is fetched again. The damaged record itself cannot be kept.
 
-That was tried on the first six minutes of `survey`, seed 1, once each. `map.fine` took 3.5 MB as sent in place of 1.8 MB, and `map.medium` 1.4 MB
-in place of 1.3 MB. The delivered share stayed at 0.800. So it doubles the largest type, for records that were never replicated and that the
-same disk fault may take anyway. The whole shift was not measured, and the tests of deltas would have to change.
+## Cost
+It is high, and at first the fix was not taken for that. A rover that is out of range has no deltas for new keys just when its backlog grows, and fills its budget sooner. These are the
+first 40 minutes of each scenario, seed 1, once each, before and after:
+
+| | `map.fine` as sent, MB | air busy, % | picture share | delivered share |
+| --- | --- | --- | --- | --- |
+| `survey` | 10.0, 19.3 | 40.5, 53.6 | 0.841, 0.839 | 0.890, 0.887 |
+| `survey-tube` | 10.0, 20.2 | 59.3, 78.5 | 0.827, 0.817 | 0.879, 0.817 |
+
+Whole shifts were not measured. A second local copy of each unreplicated base would keep the deltas and spare the air. It needs room, pruning and repair of its own, and was not built.
 
 ## Test
-`a_record_whose_base_is_lost_is_a_gap_and_is_not_called_replicated` in `crates/core/tests/calls/deltas.rs` holds the limit in place.
-`tests/bugs/open/known-6-deltas-lost-with-base.py` is expected to fail.
+`damage_to_a_record_that_no_teammate_has_costs_no_later_version` in `crates/core/tests/calls/deltas.rs`, and `tests/bugs/fixed/known-6-deltas-lost-with-base.py`.

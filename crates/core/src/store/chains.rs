@@ -67,12 +67,11 @@ impl Store {
     pub fn base_for(&mut self, kind: TypeId, key: &str, len: usize, ahead: u64) -> Option<Base> {
         let chain = self.chains.by_kind.get(&kind)?.get(key).filter(|chain| chain.payload_len == len)?;
         let (places, last_end, no) = (chain.places.clone(), chain.last_end, self.own_run(kind));
-        let (rule, is_latest) = if self.is_ordered(no) { (ALL, false) } else { (LATEST, true) };
-        // A `latest` version that has not been sent will be cancelled, which it could not be as a base.
-        let is_fit = |place: &Range<u64>| match is_latest {
-            true => place.start < self[no].sent.min(self.held_from(no)),
-            false => self[no].settled.contains(&(place.end - 1)),
-        };
+        let rule = if self.is_ordered(no) { ALL } else { LATEST };
+        // Damage to a base that only this disk has would take its deltas too. And a `latest` version that has not been sent
+        // will be cancelled, which it could not be as a base.
+        let replicated = self.acked_by_any(no).min(self.held_from(no));
+        let is_fit = |place: &Range<u64>| place.end <= replicated;
         let (depth, whole_bytes) = (places.iter().rposition(is_fit)?, places[0].end - places[0].start);
         if depth >= rule.deltas || self[no].end + ahead + whole_bytes > last_end {
             return None;

@@ -180,6 +180,20 @@ fn a_write_after_damage_does_not_build_on_it() {
 }
 
 #[test]
+fn damage_to_a_record_that_no_teammate_has_costs_no_later_version() {
+    let (versions, mut team) = (versions(2), coding_team(2, None));
+    team.in_range[1] = false;
+    write_slowly(&mut team, ALL, &versions[..1]);
+    // This keeps the next version out of the damaged frame.
+    team.write(0, ALL, "", &noise(9000));
+    write_slowly(&mut team, ALL, &versions[1..]);
+    team.damage_first(0, &stored(&versions[0]).1);
+    team.in_range[1] = true;
+    team.run(30);
+    assert!(team.history(1, ALL).last() == some(&versions).last());
+}
+
+#[test]
 fn a_record_whose_base_is_lost_is_a_gap_and_is_not_called_replicated() {
     let (versions, mut team) = (versions(2), coding_team(2, None));
     write_slowly(&mut team, ALL, &versions[..1]);
