@@ -50,6 +50,9 @@ For case 53, three cures were compared on three nodes with 20% loss, large warni
 | Bulk makes way only for a record that is at risk (dropped) | 63 on 24 |
 | Bulk pauses (kept) | 45 on 24, and 59 with the other changes |
 
+The pause first went by the whole radio's losses. A teammate that lost nine frames in ten was then oddly silent most of the time, and a backlog that takes 15 minutes did not cross in an hour
+(`a_peer_that_loses_nine_frames_in_ten`, found by a model fixer). It now goes by that link's losses, and not at all where they are over 56%.
+
 What is left there are retransmissions for the lost neighbour, which collide too.
 
 With all of that, the 41 cases that have time-sensitive records and check the deadline were replayed under six other seeds, and none of the 246 runs was late. Before, 1 of 410 was, so that

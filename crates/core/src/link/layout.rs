@@ -10,6 +10,11 @@ use super::{Links, Session};
 
 /// A teammate that has not been heard for this long is not expected back soon.
 const USUAL_ABSENCE: Duration = Duration::from_secs(20);
+/// A silence is odd if losses cause it this seldom, and it lasts this many rounds beyond the promise.
+const ODD_SILENCE_CHANCE: f64 = 0.01;
+const ODD_SILENCE_ROUNDS: f64 = 2.0;
+/// A link that loses more frames in a row so often is too poor for its silence to show anything.
+const MOST_ODD_LOSSES: f64 = 8.0;
 
 #[derive(Default)]
 pub struct Layout {
@@ -51,13 +56,15 @@ impl Links {
             .collect()
     }
 
-    /// Whether a teammate has been silent for `silence` beyond its promise, while a neighbour speaks on and says that it hears
+    /// Whether a teammate has been silent for longer than its losses explain, while a neighbour speaks on and says that it hears
     /// that one. It has left or has become hidden, and it takes far longer to know which.
-    pub fn may_have_hidden(&self, now: Time, silence: Duration) -> bool {
+    pub fn may_have_hidden(&self, now: Time, round: Duration) -> bool {
         (self.heard | self.layout.beyond).iter().any(|node| {
             let Some(Session { expected_by, .. }) = self.peer(node).session else { return false };
             let mut others = self.neighbours.iter().map(|other| self.session(other));
-            now > expected_by + silence
+            let losses = ODD_SILENCE_CHANCE.log(self.losses.risk(node).max(ODD_SILENCE_CHANCE));
+            losses <= MOST_ODD_LOSSES
+                && now > expected_by + round.mul_f64((losses - 1.0).max(ODD_SILENCE_ROUNDS))
                 && self.last_heard(node) < Some(expected_by)
                 && others.any(|other| other.heard_at > expected_by && other.hears.contains(node))
         })

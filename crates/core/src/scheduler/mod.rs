@@ -56,10 +56,7 @@ use crate::wire::Bid;
 const QUEUE_UNIT: [f64; 2] = [0.012, 0.014];
 /// A queue of this share of its target does not arise between guarded slots on a radio with collisions.
 const SERIAL_QUEUE: f64 = 0.7;
-/// A neighbour's silence is odd if losses cause it this seldom, and it lasts this many rounds beyond its promise.
-const ODD_SILENCE_CHANCE: f64 = 0.01;
-const ODD_SILENCE_ROUNDS: f64 = 2.0;
-/// Between open slots, bulk would destroy that node's frames if it has become hidden. It pauses for these seconds at a time.
+/// Between open slots, bulk would destroy the frames of a silent neighbour that has become hidden. It pauses for these seconds at a time.
 const DOUBT_PAUSE: f64 = 0.02;
 /// Bulk stays back this long after a backlog of warnings has left, while its losses are denied and repeated.
 const WAY_MARGIN: Duration = ms(80);
@@ -178,7 +175,7 @@ impl Scheduler {
                 self.serial_until = now + Duration::from_secs_f64(self.tuning.serial_for);
             }
             self.slots.advance(now, links, self.slowdown.step(now), self.delay.jitter());
-            if self.has_writers && !self.is_guarded() && links.may_have_hidden(now, self.odd_silence(links)) {
+            if self.has_writers && !self.is_guarded() && links.may_have_hidden(now, self.round()) {
                 self.pacer.pause(now, DOUBT_PAUSE);
             }
         }
@@ -213,12 +210,6 @@ impl Scheduler {
             },
         );
         self.delay.note_starved(starved);
-    }
-
-    /// How long after its promise a neighbour has seldom still not been heard, if only losses are the cause.
-    fn odd_silence(&self, links: &Links) -> Duration {
-        let losses = ODD_SILENCE_CHANCE.log(links.losses.radio_risk().max(ODD_SILENCE_CHANCE));
-        self.round().mul_f64((losses - 1.0).max(ODD_SILENCE_ROUNDS))
     }
 
     /// Whether home frames leave out what only bulk needs. They take most of a slow channel, so its pause is not enough.
