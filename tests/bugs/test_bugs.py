@@ -26,6 +26,7 @@ VARIANTS = [
     "bad-block-loses-neighbours --once",
     "bridge-ends-on-older-latch-after-outage --restart",
     "bridge-erases-latch-after-catching-up --wipe",
+    "bridge-leaves-cursor-lost --afterwards",
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-publisher-exit-loses-waiting --latest",
     "bridge-rejoin-repeats-to-healthy-subscriber --latched",

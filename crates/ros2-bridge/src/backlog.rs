@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use rille_client::{Client, Event, Record, RecordId, Start, Subscription, Token, proto};
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::matches::Subscribers;
@@ -58,6 +58,8 @@ pub struct Backlog<'a> {
     pub client: &'a Client,
     pub route: &'a Route,
     pub origin: &'a str,
+    /// Where the cursor stands.
+    pub passed: &'a RefCell<Option<Token>>,
 }
 
 /// A backlog on its way to a topic.
@@ -76,8 +78,6 @@ pub struct Delivery<'a> {
     pub needs_proof: Cell<bool>,
     /// Keeps that across restarts.
     pub proof: StateFile,
-    /// Where it last moved the cursor to.
-    pub passed: RefCell<Option<Token>>,
 }
 
 /// Some of an origin's records.
@@ -107,7 +107,7 @@ impl Delivery<'_> {
         let is_behind = arrears.is_some();
         let mut events = match arrears.clone() {
             Some(place) => client.replay([&route.kind], Start::Token(place)).await?,
-            None => self.follow().await?,
+            None => self.backlog.follow().await?,
         };
         while is_behind == arrears.is_some() {
             let batch = self.backlog.next_batch(&mut events).await?;
@@ -120,7 +120,6 @@ impl Delivery<'_> {
             let _turn = self.turn.read().await;
             let has_skipped = !batch.messages.is_empty()
                 && self.patiently(arrears, self.hand_over(&batch.messages, greeted)).await?;
-            self.passed.replace(Some(events.token().clone()));
             self.backlog.pass(events.token()).await?;
             if arrears.is_some() {
                 self.note(arrears, (has_skipped || !batch.is_last).then(|| events.token().clone())).await;
@@ -134,15 +133,6 @@ impl Delivery<'_> {
             }
         }
         Ok(())
-    }
-
-    /// The cursor goes with the node's disk, so it is first put back.
-    async fn follow(&self) -> Result<Subscription> {
-        let passed = self.passed.borrow().clone();
-        if let Some(passed) = passed {
-            self.backlog.pass(&passed).await?;
-        }
-        self.backlog.follow().await
     }
 
     /// Returns once the messages have been acknowledged, with no subscriber leaving meanwhile.
@@ -229,7 +219,7 @@ impl Delivery<'_> {
         }
         self.topic.ros.look_again();
         if arrears.is_none() {
-            self.note(arrears, Some(self.follow().await?.token().clone())).await;
+            self.note(arrears, Some(self.backlog.follow().await?.token().clone())).await;
         }
         tokio::select! {
             result = wait => result?,
@@ -258,12 +248,28 @@ impl Backlog<'_> {
         }
     }
 
+    /// Has the cursor stand in each of the node's `boots`. Returns only with an error.
+    pub async fn keep(self, mut boots: watch::Receiver<u64>) -> Result<()> {
+        loop {
+            self.follow().await?;
+            boots.changed().await?;
+        }
+    }
+
+    /// The cursor goes with the node's disk, so it is first put back.
     async fn follow(&self) -> Result<Subscription> {
-        Ok(self.client.subscribe([&self.route.kind], Start::Cursor(cursor(self.route))).await?)
+        let passed = self.passed.borrow().clone();
+        if let Some(passed) = passed {
+            self.pass(&passed).await?;
+        }
+        let events = self.client.subscribe([&self.route.kind], Start::Cursor(cursor(self.route))).await?;
+        self.passed.borrow_mut().get_or_insert_with(|| events.token().clone());
+        Ok(events)
     }
 
     /// Moves the origin's part of the cursor to where a subscription has got.
     async fn pass(&self, token: &Token) -> Result<()> {
+        self.passed.replace(Some(token.clone()));
         let mut place = proto::Token::from(token);
         place.marks.retain(|mark| mark.origin == self.origin);
         Ok(self.client.acknowledge(&cursor(self.route), &place.into()).await?)

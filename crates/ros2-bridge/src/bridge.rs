@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join, try_join_all};
 use rille_client::Client;
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, watch};
 use tokio::time::timeout;
 
 use crate::backlog::Served;
@@ -42,6 +42,8 @@ pub struct Bridge {
     /// Whoever holds it for writing knows that no backlog is in the middle of a batch.
     pub turn: RwLock<()>,
     pub served: Served,
+    /// The node's last known boot.
+    pub boots: watch::Sender<u64>,
 }
 
 impl Bridge {

@@ -18,13 +18,16 @@ use crate::ros::Ros;
 use crate::routes::{self, Route};
 use crate::topic::Topic;
 
-/// How often the node is asked whether the team has grown.
+/// How often the node is asked whether it has restarted, or the team has grown.
 const ROLL_CALL: Duration = Duration::from_secs(2);
 
 /// Publishes each teammate's records of each topic. Returns only with an error.
 pub async fn carry(bridge: &Bridge, ros: &Ros) -> Result<()> {
     let backlogs = bridge.routes.iter().filter(|route| route.has_backlog());
-    let own = backlogs.map(|route| Backlog { client: &bridge.client, route, origin: &bridge.me }.skip());
+    let own = backlogs.map(async |route| {
+        let backlog = Backlog { client: &bridge.client, route, origin: &bridge.me, passed: &None.into() };
+        try_join(backlog.skip(), backlog.keep(bridge.boots.subscribe())).await
+    });
     try_join(try_join_all(own), carry_teammates(bridge, ros)).await.map(drop)
 }
 
@@ -54,6 +57,7 @@ async fn newcomers(bridge: &Bridge, known: &mut BTreeSet<String>) -> Vec<Route> 
     loop {
         sleep(ROLL_CALL).await;
         let Ok(status) = bridge.client.status().await else { continue };
+        bridge.boots.send_if_modified(|boot| std::mem::replace(boot, status.boot) != status.boot);
         if status.peers.len() == refused || status.peers.iter().all(|peer| known.contains(&peer.node)) {
             continue;
         }
@@ -85,9 +89,10 @@ async fn carry_route(
         return current::publish(ros, client, route, &teammates).await;
     }
     let deliveries = teammates.iter().map(async |(origin, name)| {
-        let (backlog, topic) = (Backlog { client, route, origin }, Topic::advertise(ros, name, route)?);
+        let backlog = Backlog { client, route, origin, passed: &None.into() };
+        let topic = Topic::advertise(ros, name, route)?;
         let [arrears, proof] = ["arrears", "proof"].map(|what| bridge.state.file(name, what));
-        Delivery {
+        let delivery = Delivery {
             backlog,
             topic,
             arrears,
@@ -96,10 +101,8 @@ async fn carry_route(
             turn: &bridge.turn,
             served: &bridge.served,
             needs_proof: false.into(),
-            passed: None.into(),
-        }
-        .run()
-        .await
+        };
+        try_join(delivery.run(), backlog.keep(bridge.boots.subscribe())).await
     });
     try_join_all(deliveries).await.map(drop)
 }

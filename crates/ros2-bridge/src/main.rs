@@ -33,7 +33,7 @@ use clap::Parser;
 use rille_client::Client;
 use rille_program::{interruption, logging};
 use rille_types::{DurationText, NodeDir, read_text_file};
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, watch};
 use tracing_subscriber::filter::Targets;
 
 use crate::bridge::Bridge;
@@ -121,6 +121,7 @@ async fn run(args: Args) -> Result<()> {
         patience: args.patience.0,
         turn: RwLock::default(),
         served: Default::default(),
+        boots: watch::Sender::new(status.boot),
     };
     bridge.run(interruption()?).await
 }
