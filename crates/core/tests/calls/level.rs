@@ -30,7 +30,7 @@ fn first_in_step(team: &mut Script, node: usize, mut meanwhile: impl FnMut(&mut 
 }
 
 /// Node 2 has node 0's "first". Node 3 has skipped it for a value that lies behind a backlog, and has yet to get that.
-fn skipped_for_a_successor(is_emptied: bool) -> Script {
+pub fn skipped_for_a_successor(is_emptied: bool) -> Script {
     let mut team = Script::new(4, None);
     team.run(5);
     team.group(&[0, 1, 2]);

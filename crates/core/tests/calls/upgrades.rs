@@ -91,3 +91,24 @@ fn a_log_that_has_never_run_waits_for_no_subscriber() {
     team.prune(0);
     assert_eq!(team.history(0, ALL), [None]);
 }
+
+#[test]
+fn values_are_repaired_once_an_upgraded_table_has_its_checksums() {
+    let mut team = crate::level::skipped_for_a_successor(false);
+    let disk = team.disks[2].snapshot();
+    let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
+    let values = log.entries_from(b"L").take_while(|(key, _)| key[0] == b'L');
+    let bare: Vec<_> = values.map(|(key, value)| (key.to_vec(), value[..value.len() - 2].to_vec())).collect();
+    bare.iter().for_each(|(key, value)| log.put(key, value));
+    log.commit(0).unwrap();
+    drop(log);
+    team.disks[2] = disk;
+    restart_from_format(&mut team, 2, 2);
+    team.group(&[2, 3]);
+    team.run(30);
+    assert_eq!(team.get(3, LATEST, "key").unwrap(), b"first");
+    let sent = |team: &Script| [2, 3].map(|node| team.nodes[node].counters().sent.bulk);
+    let before = sent(&team);
+    team.run(60);
+    assert_eq!(sent(&team), before, "the digests agree, so no more copies are sent");
+}
