@@ -260,6 +260,27 @@ fn a_cursor_that_has_read_nothing_keeps_its_records_if_an_upgrade_adds_recipient
     assert_cursor_keeps_unread_record(false);
 }
 
+/// Known issue: a node that was a recipient until the upgrade has the same disk.
+#[test]
+#[should_panic(expected = "the carrier delivers")]
+fn an_upgraded_carrier_shows_nothing_that_came_after_it_was_a_recipient() {
+    let mut team = Script::new(3, None);
+    let cursor = || Start::Cursor("reader".into());
+    team.in_range[2] = false;
+    let (subscription, mut token) = team.subscribe(1, ALL, cursor());
+    team.write(0, ALL, "", b"read");
+    team.run(5);
+    team.drain(1, subscription).iter().for_each(|event| token.advance(event));
+    team.nodes[1].set_cursor(team.now, "reader", Some(&token)).unwrap();
+    team.run(1);
+    readdress(&mut team, &[2]);
+    team.write(0, ALL, "", b"carried");
+    team.run(40);
+    assert_eq!(team.events(1, ALL, cursor()), []);
+    upgrade(&mut team, 2, Some(&[2]));
+    assert_eq!(team.events(1, ALL, cursor()), [], "the carrier delivers");
+}
+
 #[test]
 fn an_upgraded_carrier_shows_nothing_and_lets_go_of_what_it_has_delivered() {
     let mut team = addressed(None);
