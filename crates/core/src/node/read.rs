@@ -81,7 +81,10 @@ impl Node {
                 None => records.push(record.clone()),
             }
         }
-        Values { records, deletions: Vec::new(), next, in_step: self.urgent.is_level(now, read.kind) }
+        let found = records.len();
+        records.retain(|record| read.each_origin || !self.urgent.may_have_lost(now, record));
+        let in_step = records.len() == found && self.urgent.is_level(now, read.kind);
+        Values { records, deletions: Vec::new(), next, in_step }
     }
 
     fn read_table(

@@ -288,9 +288,10 @@ impl Node {
         )))
     }
 
-    /// The most room that records take in the table of current values.
+    /// The most room that records take in the table, as current values or as floors.
     fn table_bytes(&self, records: &[Write]) -> u64 {
-        let tabled = records.iter().filter(|record| self.schema.is_tabled(record.kind));
+        let has_entry = |kind| self.schema.is_tabled(kind) || self.urgent.has_floors(kind);
+        let tabled = records.iter().filter(|record| has_entry(record.kind));
         let keys: BTreeSet<_> = tabled.map(|record| (record.kind, &*record.key)).collect();
         keys.into_iter().map(|(_, key)| Store::room_for_key(key)).sum()
     }
@@ -351,6 +352,9 @@ impl Node {
                 store.note_birth(now, id, (*no, place.end - (write.encoded.len() - before) as u64), born);
                 let expires = Some(self.urgent.expires(kind, born.0 as i64));
                 let record = Record { id, key: content.key.clone(), version, payload, expires };
+                if self.urgent.has_floors(kind) {
+                    self.urgent.save_floor(store, &record);
+                }
                 let coder = stamp.map(|stamp| Coder::new(def, &record, stamp.is_ahead));
                 write.urgent.push((write.receipts.len(), record, coder));
             }

@@ -84,6 +84,15 @@ impl Board {
         self.slots.get(&(record.id.kind, record.key.clone(), record.id.origin)).map_or(0, |slot| slot.version)
     }
 
+    /// Whether an earlier boot has shown a value that beats this one, and that may still live.
+    pub fn was_beaten(&self, now: Time, Record { id, key, version, .. }: &Record, expiry: Duration) -> bool {
+        let of = |origin| (id.kind, key.clone(), NodeId(origin));
+        let beats = |((.., origin), slot): (&(_, _, NodeId), &Slot)| {
+            slot.post.is_none() && (slot.version, *origin) > (*version, id.origin)
+        };
+        now < self.born + expiry && self.slots.range(of(0)..=of(u8::MAX)).any(beats)
+    }
+
     /// Adds a record, unless a newer version is known.
     pub fn post(&mut self, now: Time, record: Record, policy: Policy, expiry: Duration) {
         let id = record.id;

@@ -1,6 +1,6 @@
 //! Keeps long-lived `latest` values from regressing across a crash (P4), by storing the highest version shown.
 
-use rille_types::{NodeId, Time, TypeId};
+use rille_types::{NodeId, Policy, Time, TypeId};
 
 use super::{BRIEF, Urgent};
 use crate::Record;
@@ -11,7 +11,25 @@ fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> 
 }
 
 impl Urgent {
-    pub(super) fn save_floor(&self, store: &mut Store, record: &Record) {
+    /// Whether the versions of a type's values are stored.
+    pub fn has_floors(&self, kind: TypeId) -> bool {
+        let def = &self.schema[kind];
+        def.policy == Policy::Latest && def.limits.is_some_and(|limits| limits.expiry > BRIEF)
+    }
+
+    /// Whether the best value here of its key may have lost to another origin's before the restart. Without floors that
+    /// holds for any own survivor.
+    pub fn may_have_lost(&self, now: Time, record: &Record) -> bool {
+        let id = record.id;
+        match self.has_floors(id.kind) {
+            true => self.board.was_beaten(now, record, self.limits(id.kind).expiry),
+            false => {
+                self.schema[id.kind].policy == Policy::Latest && id.origin == self.me && id.boot != self.boot
+            }
+        }
+    }
+
+    pub fn save_floor(&self, store: &mut Store, record: &Record) {
         let key = floor_key(store, record.id.kind, &record.key, record.id.origin);
         let floor = store
             .load(Section::UrgentFloors, &key)
@@ -38,7 +56,7 @@ impl Urgent {
     pub(super) fn sweep_board(&mut self, now: Time, store: &mut Store) {
         let schema = &self.schema;
         self.board.sweep(now, |kind, key, origin| {
-            if schema[kind].limits.is_some_and(|limits| limits.expiry > BRIEF) && origin != store.me {
+            if schema[kind].limits.is_some_and(|limits| limits.expiry > BRIEF) {
                 store.delete(Section::UrgentFloors, &floor_key(store, kind, key, origin));
             }
         });

@@ -134,7 +134,11 @@ impl Urgent {
         (mut record, coder): (Record, Option<Coder>),
         born: Time,
     ) -> RecordId {
+        let saved_version = record.version;
         self.versions.raise(store, &mut record);
+        if record.version != saved_version && self.has_floors(record.id.kind) {
+            self.save_floor(store, &record);
+        }
         let def = &self.schema[record.id.kind];
         if def.policy == Policy::Latest {
             record.id.seq = record.version;

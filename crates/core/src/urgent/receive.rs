@@ -7,7 +7,7 @@ use rille_types::{Policy, Time};
 
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
-use super::{BRIEF, DEADLINE, Urgent, Whole, assemble, assemble_whole, coding, seq_after};
+use super::{DEADLINE, Urgent, Whole, assemble, assemble_whole, coding, seq_after};
 use crate::link::{Links, Session};
 use crate::store::Store;
 use crate::store::clock::Stamp;
@@ -157,7 +157,7 @@ impl Urgent {
         }
         self.feeds[feed].note_version(&record, part.first());
         self.supersede_past(&record);
-        if self.limits(kind).expiry > BRIEF {
+        if self.has_floors(kind) {
             self.save_floor(store, &record);
             self.staged.push(record);
         } else {

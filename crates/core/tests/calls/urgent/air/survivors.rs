@@ -144,3 +144,26 @@ fn pruning_spares_survivors() {
     team.restart_process(0);
     assert_eq!(team.history(0, kind), records(["steep"]));
 }
+
+#[test]
+fn no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken() {
+    for (expiry, restarted) in [(8, 0), (60, 0), (60, 1)] {
+        let (mut team, kind) = team(2, true, Policy::Latest, expiry);
+        for (node, payload) in [(0, "go"), (1, "stop")] {
+            team.write(node, kind, "drill", payload.as_bytes());
+            team.run(1);
+        }
+        assert_eq!(team.get(restarted, kind, "drill").unwrap(), b"stop");
+        if restarted == 0 {
+            team.group(&[]);
+            team.restart_process(0);
+        } else {
+            team.restart(1);
+        }
+        team.run(3);
+        let values = team.read(restarted, kind, Keys::One("drill".into()));
+        assert!(values.records.is_empty() && !values.in_step, "{expiry} {restarted}");
+        team.write(restarted, kind, "drill", b"wait");
+        assert_eq!(team.get(restarted, kind, "drill").unwrap(), b"wait");
+    }
+}
