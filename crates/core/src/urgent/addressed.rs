@@ -85,7 +85,7 @@ impl Urgent {
             let lack = Lack { urgent: self, now, links, node, index, feed };
             match feed.is_latest {
                 true => lack.pick_values(pick),
-                false => feed.starts(node).for_each(|start| lack.pick_stream(start, pick)),
+                false => feed.starts(now, node).for_each(|start| lack.pick_stream(start, pick)),
             }
         }
     }

@@ -24,6 +24,9 @@ use crate::{Record, RecordId};
 const EXPIRY_MARGIN_DIVISOR: u32 = 4;
 /// A version that a relay has begun is given up when none of it has been sent for this long.
 const RELAY_PATIENCE: Duration = Duration::from_secs(2);
+/// The first stretch of survivors has this many parts, and none has more than this share of them.
+const FIRST_STRETCH_PARTS: u64 = 4;
+const STRETCH_DIVISOR: u64 = 4;
 
 pub struct Feed {
     pub kind: TypeId,
@@ -422,8 +425,16 @@ impl Feed {
 
     /// The parts from which on a stream may be owed to `node` in order. It may have had the survivors from an earlier
     /// boot, and then takes this boot's records without them.
-    pub fn starts(&self, node: NodeId) -> impl Iterator<Item = u64> + use<> {
-        [0].into_iter().chain(Some(self.survivors_end).filter(|end| self.acks[node.index()].frontier < *end))
+    pub fn starts(&self, now: Time, node: NodeId) -> impl Iterator<Item = u64> + use<> {
+        let own = Some(self.survivors_end).filter(|end| self.acks[node.index()].frontier < *end);
+        [own.and_then(|end| self.stretch_start(now, node, end)).unwrap_or(0)].into_iter().chain(own)
+    }
+
+    /// A node that has missed any survivors has missed the last. So those go first, in stretches that double.
+    fn stretch_start(&self, now: Time, node: NodeId, end: u64) -> Option<u64> {
+        let (_, last) = self.lacking(node).rfind(|(_, part)| part.seq < end && part.is_live(now))?;
+        let length = (end - last.seq).next_power_of_two().max(FIRST_STRETCH_PARTS);
+        (length <= (end - self.parts.front()?.seq) / STRETCH_DIVISOR).then(|| end - length)
     }
 
     /// The living parts from `start` on that `node` has not acknowledged.

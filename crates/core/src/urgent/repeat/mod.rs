@@ -119,7 +119,7 @@ impl Urgent {
         };
         match feed.is_latest {
             true => need.pick_values(pick),
-            false => feed.starts(node).for_each(|start| need.pick_stream(start, pick)),
+            false => feed.starts(now, node).for_each(|start| need.pick_stream(start, pick)),
         }
     }
 }

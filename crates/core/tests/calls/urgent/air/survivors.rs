@@ -167,3 +167,33 @@ fn no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken() {
         assert_eq!(team.get(restarted, kind, "drill").unwrap(), b"wait");
     }
 }
+
+#[test]
+fn a_new_record_waits_only_for_the_survivors_that_were_missed() {
+    for (broadcast, missed) in [(false, 1), (true, 1), (false, 20), (true, 20)] {
+        let (mut team, kind) = team_with_history(broadcast);
+        team.group(&[]);
+        for _ in 0..missed {
+            team.write(0, kind, "", b"missed");
+            play(&mut team, 100, |_, _, _| false);
+        }
+        team.restart_process(0);
+        team.group(&[0, 1]);
+        play(&mut team, 1000, everybody);
+        team.write(0, kind, "", b"new");
+        play(&mut team, 490, everybody);
+        assert_eq!(team.history(1, kind).len(), HISTORY + missed + 1, "{broadcast} {missed}");
+    }
+}
+
+const HISTORY: usize = 400;
+
+/// Two nodes that both have more living records than can cross in a few seconds.
+fn team_with_history(broadcast: bool) -> (Script, TypeId) {
+    let (mut team, kind) = team(2, broadcast, Policy::All, 600);
+    for seed in 0..HISTORY {
+        team.write(0, kind, "", &noise(seed as _, 1000));
+        play(&mut team, 100, everybody);
+    }
+    (team, kind)
+}
