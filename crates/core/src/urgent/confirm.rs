@@ -7,17 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
-use super::feed::Held;
-use super::{Urgent, assemble};
+use super::feed::{Feed, Held};
+use super::{BRIEF, Urgent, assemble};
 use crate::link::Links;
 use crate::store::Store;
 use crate::store::payload::Payload;
 use crate::store::record::Content;
 use crate::tempo::ms;
 use crate::wire::{Draft, Envelope, Item, RunName};
-use crate::{CallId, Notice, Receipt};
+use crate::{CallId, Notice, Receipt, Record, RecordId};
 
 /// How long an answer may take before the question is put again.
 const ASK_GAP: Duration = ms(100);
@@ -31,6 +31,15 @@ pub struct Confirmations {
     pub(super) staged: Vec<Save>,
     /// Not yet reported, each with the time at which it became durable.
     pub(super) saved: Vec<(Save, Time)>,
+    /// The last record that was logged of each boot's stream, or of each key of a `latest` type.
+    logged: BTreeMap<(TypeId, NodeId, BootId, String), Logged>,
+}
+
+#[derive(Default)]
+struct Logged {
+    rank: (u64, u64),
+    /// By when it has expired, with a margin for the doubt about its age.
+    until: Time,
 }
 
 #[derive(PartialEq)]
@@ -52,6 +61,10 @@ struct Wait {
 }
 
 impl Confirmations {
+    pub(super) fn sweep(&mut self, now: Time) {
+        self.logged.retain(|_, logged| now < logged.until);
+    }
+
     /// Whether a frame for `listeners` should carry the questions.
     ///
     /// Without broadcast each neighbour costs two frames. So one is asked at first, and all if it gives no answer.
@@ -177,26 +190,58 @@ impl Urgent {
         let (origin, boot) = (envelope.sender, envelope.boot);
         let Some(kind) = links.session(origin).kinds.ours(&self.schema, kind) else { return };
         let Ok(index) = self.find_feed(kind, origin, boot) else { return };
-        let feed = &mut self.feeds[index];
-        if assemble(feed, seq).is_none() || !feed.is_latest && feed.frontier() <= seq {
-            return;
-        }
-        let start = if feed.is_latest { feed.position(seq) } else { 0 };
-        for position in start..feed.position(seq + 1) {
-            let part = &feed.parts[position];
-            if !part.saved
-                && let Some(record) = assemble(feed, part.seq)
-            {
-                let run = store.guest_run(RunName { kind, origin, boot: record.id.boot });
-                let payload = Payload::plain(record.payload);
-                store.append(run, &Content { key: record.key, version: record.version, payload });
-                feed.parts[position].saved = true;
+        let feed = &self.feeds[index];
+        let Some(asked) = assemble(feed, seq) else { return };
+        let mut records = Vec::new();
+        if !feed.is_latest && feed.frontier() <= seq {
+            if feed.waiting.contains_key(&seq) || !self.has_posted(index, &asked) {
+                return;
+            }
+            // It has not waited for the survivors, which are in the feeds of earlier boots.
+            for earlier in self.feeds.iter_mut().filter(|feed| (feed.kind, feed.origin) == (kind, origin)) {
+                if earlier.boot != boot {
+                    records.extend(take_unsaved(earlier, 0..u64::MAX, |record| rank(record) < rank(&asked)));
+                }
             }
         }
+        let feed = &mut self.feeds[index];
+        let (start, has_earlier) = (if feed.is_latest { seq } else { 0 }, !records.is_empty());
+        records.extend(take_unsaved(feed, start..seq + 1, |_| true));
+        if has_earlier {
+            records.sort_by_key(rank);
+        }
+        records.into_iter().for_each(|record| self.log_once(store, boot, record));
         // Questions are repeated faster than many can be answered.
         let save = Save { kind, origin, boot, seq };
         if !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save) {
             self.confirmations.staged.push(save);
+        }
+    }
+
+    /// Whether an `all` record of a feed has been posted, and so all living ones before it.
+    fn has_posted(&self, feed: usize, Record { id, version, .. }: &Record) -> bool {
+        self.board.newest.get(&(id.kind, id.origin)).is_some_and(|(last, last_version)| {
+            let is_later =
+                if last.boot == id.boot { last.seq >= id.seq } else { id.boot != self.feeds[feed].boot };
+            is_later && last_version >= version
+        })
+    }
+
+    /// Logs a record, unless it is a survivor that was logged from another boot's feed.
+    fn log_once(&mut self, store: &mut Store, running: BootId, record: Record) {
+        let RecordId { kind, origin, boot, .. } = record.id;
+        let key = if self.schema[kind].policy == Policy::Latest { &record.key[..] } else { "" };
+        let logged = self.confirmations.logged.entry((kind, origin, boot, key.to_owned())).or_default();
+        let is_repeat = match self.schema[kind].policy {
+            Policy::Latest => logged.rank == rank(&record),
+            _ => logged.rank >= rank(&record),
+        };
+        if boot == running || !is_repeat {
+            logged.rank = rank(&record);
+            logged.until = logged.until.max(record.expires.unwrap_or(Time::ZERO) + BRIEF);
+            let (run, payload) =
+                (store.guest_run(RunName { kind, origin, boot }), Payload::plain(record.payload));
+            store.append(run, &Content { key: record.key, version: record.version, payload });
         }
     }
 
@@ -212,4 +257,21 @@ impl Urgent {
             !answered
         });
     }
+}
+
+/// Orders the records of a stream.
+fn rank(record: &Record) -> (u64, u64) {
+    (record.version, record.id.seq)
+}
+
+/// The wanted whole records among `parts` that are not marked as saved, which they then are.
+fn take_unsaved(feed: &mut Feed, parts: Range<u64>, is_wanted: impl Fn(&Record) -> bool) -> Vec<Record> {
+    let take = |position: usize| {
+        let first = Some(&feed.parts[position]).filter(|part| !part.saved)?.seq;
+        let record = assemble(feed, first).filter(&is_wanted)?;
+        Some((position, record))
+    };
+    let taken: Vec<_> = (feed.position(parts.start)..feed.position(parts.end)).filter_map(take).collect();
+    taken.iter().for_each(|(position, _)| feed.parts[*position].saved = true);
+    taken.into_iter().map(|(_, record)| record).collect()
 }

@@ -222,6 +222,7 @@ impl Urgent {
     pub fn sweep(&mut self, now: Time, store: &mut Store) {
         self.sweep_board(now, store);
         self.load.sweep(now);
+        self.confirmations.sweep(now);
         self.reports.forget(store.retired);
         self.thinning.values_mut().for_each(|thinning| thinning.sweep(now));
         for feed in &mut self.feeds {

@@ -197,3 +197,37 @@ fn team_with_history(broadcast: bool) -> (Script, TypeId) {
     }
     (team, kind)
 }
+
+#[test]
+fn a_teammate_logs_each_record_once_however_often_it_survives() {
+    for policy in [Policy::All, Policy::Latest] {
+        let (mut team, kind) = team(2, true, policy, 60);
+        let mut receipts = Vec::new();
+        for key in ["a", "b", "c"] {
+            receipts.push(team.write(0, kind, key, key.as_bytes()));
+            for receipt in &receipts {
+                team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
+            }
+            team.run(2);
+            assert_eq!(team.notices[0].len(), receipts.len());
+            team.restart_process(0);
+            team.run(2);
+        }
+        assert_eq!(team.export(1, kind), records(["a", "b", "c"]), "{policy:?}");
+    }
+}
+
+#[test]
+fn a_wait_is_not_held_up_by_survivors_that_the_teammate_has_had() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = team_with_history(broadcast);
+        team.restart_process(0);
+        play(&mut team, 1000, everybody);
+        let receipt = team.write(0, kind, "", b"new");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        play(&mut team, 1000, everybody);
+        assert!(matches!(team.notices[0][..], [Notice::Replicated(done)] if done == call), "{broadcast}");
+        let written: Vec<_> = team.history(0, kind);
+        assert!(written.len() == HISTORY + 1 && team.export(1, kind) == written, "{broadcast}");
+    }
+}
