@@ -10,8 +10,8 @@ use crate::token::entry;
 /// Fewer entries than this are not worth a pruning.
 const FEW: usize = 1024;
 
-/// For each type, origin and key, the boot and sequence of a record.
-type Records = BTreeMap<String, BTreeMap<String, BTreeMap<Box<str>, (u64, u64)>>>;
+/// For each type, origin and key, the version, boot and sequence of a record.
+type Records = BTreeMap<String, BTreeMap<String, BTreeMap<Box<str>, (u64, u64, u64)>>>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Given {
@@ -24,9 +24,9 @@ pub(crate) struct Given {
 
 impl Given {
     /// Notes a record. Returns false if it is the last that was noted of its key and origin.
-    pub fn is_news(&mut self, id: &RecordId, key: &str, is_deletion: bool) -> bool {
+    pub fn is_news(&mut self, id: &RecordId, key: &str, version: u64, is_deletion: bool) -> bool {
         let records = if is_deletion { &mut self.deletions } else { &mut self.values };
-        let (keys, new) = (entry(entry(records, &id.kind), &id.origin), (id.boot, id.seq));
+        let (keys, new) = (entry(entry(records, &id.kind), &id.origin), (version, id.boot, id.seq));
         match keys.get_mut(key) {
             Some(last) if *last == new => return false,
             Some(last) => *last = new,
@@ -38,6 +38,13 @@ impl Given {
         if is_deletion {
             // The values that survive it are due again.
             entry(&mut self.values, &id.kind).values_mut().for_each(|keys| _ = keys.remove(key));
+        } else {
+            // So are the deletions that remove this value.
+            for keys in entry(&mut self.deletions, &id.kind).values_mut() {
+                if keys.get(key).is_some_and(|(deleted, ..)| *deleted >= version) {
+                    keys.remove(key);
+                }
+            }
         }
         true
     }
@@ -71,8 +78,18 @@ mod tests {
         let mut given = Given::default();
         let (value, deletion) = ((id("a", 1), false), (id("b", 1), true));
         let events = [&value, &value, &deletion, &value, &deletion, &value];
-        let news = events.map(|(id, is_deletion)| given.is_news(id, "k", *is_deletion));
+        let news = events
+            .map(|(id, is_deletion)| given.is_news(id, "k", if *is_deletion { 1 } else { 2 }, *is_deletion));
         assert_eq!(news, [true, false, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_deletion_is_news_again_after_a_value_that_it_removes() {
+        let mut given = Given::default();
+        let (value, deletion) = ((id("a", 1), 1, false), (id("b", 1), 2, true));
+        let events = [&value, &deletion, &value, &deletion, &deletion];
+        let news = events.map(|(id, version, is_deletion)| given.is_news(id, "k", *version, *is_deletion));
+        assert_eq!(news, [true, true, true, true, false]);
     }
 
     #[test]
@@ -80,9 +97,9 @@ mod tests {
         let (mut given, mut floors) = (Given::default(), Floors::default());
         floors.raise("tile", "0", "a", 1);
         for number in 0..=FEW {
-            given.is_news(&id("a", 1), &number.to_string(), false);
+            given.is_news(&id("a", 1), &number.to_string(), 1, false);
             given.prune(|| &floors);
         }
-        assert_eq!(["0", "1"].map(|key| given.is_news(&id("a", 1), key, false)), [false, true]);
+        assert_eq!(["0", "1"].map(|key| given.is_news(&id("a", 1), key, 1, false)), [false, true]);
     }
 }

@@ -168,7 +168,7 @@ impl Subscription {
                     &place.origin,
                     deletion.version,
                 );
-                if self.given.is_news(&deletion.id, &deletion.key, true) {
+                if self.given.is_news(&deletion.id, &deletion.key, deletion.version, true) {
                     return Ok(Some(Event::Deletion(deletion)));
                 }
                 continue;
@@ -185,7 +185,10 @@ impl Subscription {
                             self.skipped.insert(slot);
                         }
                     }
-                    if is_current && !record.is_expired() && self.given.is_news(id, key, false) {
+                    if is_current
+                        && !record.is_expired()
+                        && self.given.is_news(id, key, record.version, false)
+                    {
                         return Ok(Some(Event::Record(record)));
                     }
                 }

@@ -194,16 +194,16 @@ class Given:
 
     def __init__(self, floors: Floors) -> None:
         self._floors = floors
-        # By type and whether they are deletions, origin and key: a record's boot and sequence.
+        # By type and whether they are deletions, origin and key: a record's version, boot and sequence.
         self._records: defaultdict[tuple[str, bool], defaultdict[str, dict[str, int]]] = defaultdict(
             lambda: defaultdict(dict)
         )
         self._adds_until_pruning = self._FEW
 
-    def is_news(self, record: RecordId, key: str, *, is_deletion: bool = False) -> bool:
+    def is_news(self, record: RecordId, key: str, version: int, *, is_deletion: bool = False) -> bool:
         """Notes a record. Returns False if it is the last that was noted of its key and origin."""
         kind, origin, boot, seq = record
-        keys, new = self._records[kind, is_deletion][origin], boot << 64 | seq
+        keys, new = self._records[kind, is_deletion][origin], version << 128 | boot << 64 | seq
         last, keys[key] = keys.get(key), new
         if last == new:
             return False
@@ -211,6 +211,11 @@ class Given:
             # The values that survive it are due again.
             for values in self._records[kind, False].values():
                 values.pop(key, None)
+        else:
+            # So are the deletions that remove this value.
+            for deletions in self._records[kind, True].values():
+                if deletions.get(key, -1) >> 128 >= version:
+                    del deletions[key]
         if last is None:
             self._adds_until_pruning -= 1
             if self._adds_until_pruning < 0:

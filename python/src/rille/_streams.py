@@ -168,7 +168,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                 deletion = deletion_from(event.deletion)
                 # Even below its origin's floor it removes the values of others.
                 self._floors.note_deletion(place.kind, deletion.key, place.origin, deletion.version)
-                if self._given.is_news(deletion.place, deletion.key, is_deletion=True):
+                if self._given.is_news(deletion.place, deletion.key, deletion.version, is_deletion=True):
                     return deletion
                 continue
             if version == 0:
@@ -179,7 +179,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
             slot = (record.id.kind, record.key, record.id.origin)
             if self._floors.lift(*slot, record.version):
                 self._skipped.discard(slot)
-                if not record.is_expired() and self._given.is_news(record.id, record.key):
+                if not record.is_expired() and self._given.is_news(record.id, record.key, record.version):
                     return record
             elif self._finite and not self._is_second_pass:
                 self._skipped.add(slot)
