@@ -6,35 +6,37 @@ use rille_types::Time;
 
 /// A turn that is this late shows a pause.
 const LATE: Duration = Duration::from_millis(250);
-/// How long the node may take after a pause to read what has waited in its sockets.
+/// How long the node may have to run after a pause to read what has waited in its sockets.
 const BACKLOG: Duration = Duration::from_millis(250);
+/// Meanwhile it takes turns this often, which show that it is running.
+const TURN_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Pauses {
     /// When the node was last seen running, and by when it was to run again.
     running: Option<(Time, Time)>,
-    /// The earliest that the last pause can have begun, and until when requests may be from then.
-    last: (Time, Time),
+    /// For each recent pause, the earliest that it can have begun, and until when requests may be from then.
+    recent: Vec<(Time, Time)>,
 }
 
 impl Pauses {
-    /// Notes the end of a turn of the driver.
-    pub fn end_turn(&mut self, now: Time, wake_at: Time) {
-        self.earliest_arrival(now);
+    /// Notes the end of a turn of the driver. Returns when the next is due.
+    pub fn end_turn(&mut self, now: Time, wake_at: Time) -> Time {
+        let has_backlog = self.earliest_arrival(now) < now;
+        let wake_at = if has_backlog { wake_at.min(now + TURN_GAP) } else { wake_at };
         self.running = Some((now, wake_at.max(now)));
+        wake_at
     }
 
     /// The earliest time at which a request that is read now can have reached the node.
     pub fn earliest_arrival(&mut self, now: Time) -> Time {
         if let Some((seen, _)) = self.running.filter(|(_, due)| now - *due > LATE) {
-            self.last = (self.arrival_at(seen), now + BACKLOG);
+            self.recent.retain(|(_, until)| seen < *until);
+            self.recent.iter_mut().for_each(|(_, until)| *until += now - seen);
+            self.recent.push((seen, now + BACKLOG));
             self.running = Some((now, now));
         }
-        self.arrival_at(now)
-    }
-
-    fn arrival_at(&self, read: Time) -> Time {
-        if read < self.last.1 { self.last.0 } else { read }
+        self.recent.iter().find(|(_, until)| now < *until).map_or(now, |(began, _)| *began)
     }
 }
 
@@ -61,6 +63,18 @@ mod tests {
             }
             pauses.end_turn(at(20_100), at(20_500));
             assert_eq!(pauses.earliest_arrival(at(20_300)), at(20_300));
+        }
+    }
+
+    #[test]
+    fn a_pause_stops_counting_once_the_node_has_run_long_enough_between_later_ones() {
+        let mut pauses = Pauses::default();
+        for second in 0..20 {
+            let mut now = at(second * 1000);
+            assert!(now - pauses.earliest_arrival(now) <= Duration::from_secs(3));
+            while now < at(second * 1000 + 100) {
+                now = pauses.end_turn(now, now + Duration::from_millis(500));
+            }
         }
     }
 }
