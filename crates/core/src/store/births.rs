@@ -143,7 +143,12 @@ impl Store {
         let lives = |(record, note): &(Record, &Note)| {
             note.expires > now.0 && newest.get(&record.key).is_none_or(|version| *version == record.version)
         };
-        found.into_iter().filter(lives).map(|(record, note)| (record, Time(note.born))).collect()
+        // Every node reckons from the birth, so that is put back by as much as the type's lifetime has been raised.
+        let expiry = self.schema[kind].limits.map_or(0, |limits| limits.expiry.as_micros() as u64);
+        let dated = |(record, note): (Record, &Note)| {
+            Some((record, Time(note.expires.checked_sub(expiry)?.min(note.born))))
+        };
+        found.into_iter().filter(lives).filter_map(dated).collect()
     }
 
     fn save_note(&mut self, kind: TypeId, note: &Note) {

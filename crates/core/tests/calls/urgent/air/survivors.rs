@@ -231,3 +231,17 @@ fn a_wait_is_not_held_up_by_survivors_that_the_teammate_has_had() {
         assert!(written.len() == HISTORY + 1 && team.export(1, kind) == written, "{broadcast}");
     }
 }
+
+#[test]
+fn a_raised_expiry_gives_a_survivor_no_longer_life() {
+    for (uptime, survivors) in [(0, 0), (30, 1)] {
+        let (mut team, kind) = team(1, true, Policy::All, 5);
+        team.run(uptime);
+        team.write(0, kind, "", b"steep");
+        team.team.types[kind.index()].limits.as_mut().unwrap().expiry = Duration::from_secs(30);
+        team.restart_process(0);
+        assert_eq!(team.history(0, kind).len(), survivors);
+        team.run(5);
+        assert_eq!(team.history(0, kind), []);
+    }
+}
