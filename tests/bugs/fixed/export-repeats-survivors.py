@@ -20,7 +20,9 @@ for key in "12345":
         a.kill()
         a.start()
         time.sleep(2)
-    writer.wait_replicated(writer.write("alert", key, b"rockfall"), timeout=20) or lab.setup_failed("not replicated")
+    writer.wait_replicated(writer.write("alert", key, b"rockfall"), timeout=20) or lab.setup_failed(
+        "not replicated"
+    )
 b.stop()
 lines = subprocess.check_output([lab.RILLE, "export", b.dir, "--type", "alert"]).splitlines()
 keys = "".join(json.loads(line).get("key", "-") for line in lines)

@@ -5,9 +5,13 @@ n1 mirrors tiles, and calls `forget_floors` for each key that is deleted, as doc
 meets n0. Expected (L6): the mirror ends as `scan` does, without the key. `--control` keeps the floors.
 """
 
-import sys, threading, time
-from history_lab import Team, now
+import sys
+import threading
+import time
+
 import rille
+
+from history_lab import Team, now
 
 team = Team(2, {"tile": dict(policy="latest", urgency="mission-critical")})
 client = lambda n: rille.Client(team.dir(n), patience=30)
@@ -52,4 +56,6 @@ try:
     assert keys == ["new"], keys
 except Exception as error:
     team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(int(sorted(mirror) != keys), f"n1's scan has {keys}, and its mirror {sorted(mirror)}, after {events}")
+team.verdict(
+    int(sorted(mirror) != keys), f"n1's scan has {keys}, and its mirror {sorted(mirror)}, after {events}"
+)

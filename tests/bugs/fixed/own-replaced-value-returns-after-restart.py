@@ -20,7 +20,9 @@ a, b, c = team.start()
 old, other = a.client(), b.client()
 old.write("order", "drill", b"go")
 lab.need(lambda: (it := other.get("order", "drill").record) and it.payload == b"go", 10, "b lacks go")
-other.wait_received(other.write("order", "drill", b"stop"), "a", timeout=10) or lab.setup_failed("not received")
+other.wait_received(other.write("order", "drill", b"stop"), "a", timeout=10) or lab.setup_failed(
+    "not received"
+)
 lab.need(lambda: (it := old.get("order", "drill").record) and it.payload == b"stop", 10, "a lacks stop")
 time.sleep(1)
 team.groups()
@@ -39,4 +41,7 @@ def read(client):
 
 
 same, new = read(old), read(a.client())
-lab.verdict(b"go" not in (same[0], new[0]), f"(value, in step) for the client that has read stop: {same}; for a new one: {new}")
+lab.verdict(
+    b"go" not in (same[0], new[0]),
+    f"(value, in step) for the client that has read stop: {same}; for a new one: {new}",
+)

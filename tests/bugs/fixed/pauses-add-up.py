@@ -5,10 +5,16 @@ n0 is stopped for 0.9 s and runs for 0.1 s, 20 times. In each run a client witho
 Warnings live 10 s. Expected: n1 gets them all. `--control`: the client gives `called_us`.
 """
 
-import signal, sys, threading, time
-from history_lab import Team, now
-import grpc, rille
+import signal
+import sys
+import threading
+import time
+
+import grpc
+import rille
 from rille import rille_pb2 as proto
+
+from history_lab import Team, now
 
 team = Team(2, {"warning": dict(policy="all", urgency="time-sensitive", expiry="10s")})
 got, took = [], []
@@ -25,15 +31,25 @@ try:
     n0 = rille.Client(team.dir("n0"))
     assert n0.wait_replicated(n0.write("warning", "", b"hello"), timeout=20)
     events = rille.Client(team.dir("n1")).subscribe("warning")
-    threading.Thread(target=lambda: [got.append(it.payload) for it in events if isinstance(it, rille.Record)], daemon=True).start()
-    channel = grpc.insecure_channel(f"unix:{team.dir('n0')}/rille.sock", options=[("grpc.default_authority", "localhost")])
-    write = channel.unary_unary(f"/{proto.DESCRIPTOR.services_by_name['Node'].full_name}/Write", proto.WriteRequest.SerializeToString)
+    threading.Thread(
+        target=lambda: [got.append(it.payload) for it in events if isinstance(it, rille.Record)], daemon=True
+    ).start()
+    channel = grpc.insecure_channel(
+        f"unix:{team.dir('n0')}/rille.sock", options=[("grpc.default_authority", "localhost")]
+    )
+    write = channel.unary_unary(
+        f"/{proto.DESCRIPTOR.services_by_name['Node'].full_name}/Write", proto.WriteRequest.SerializeToString
+    )
     grpc.channel_ready_future(channel).result(10)
     (thread := threading.Thread(target=stutter)).start()
     while thread.is_alive():
         called = now()
         record = proto.NewRecord(kind="warning", payload=b"%d" % len(took))
-        write(proto.WriteRequest(records=[record], called_us=int(called * 1e6) if "--control" in sys.argv else None))
+        write(
+            proto.WriteRequest(
+                records=[record], called_us=int(called * 1e6) if "--control" in sys.argv else None
+            )
+        )
         took.append(now() - called)
         time.sleep(0.5)
     time.sleep(4)
@@ -41,4 +57,7 @@ try:
 except Exception as error:
     team.verdict(2, f"set-up failed: {error!r}")
 lost = [n for n in range(len(took)) if b"%d" % n not in got]
-team.verdict(int(bool(lost)), f"{len(took)} warnings were saved, each within {max(took):.1f} s of its call; n1 never got {lost}")
+team.verdict(
+    int(bool(lost)),
+    f"{len(took)} warnings were saved, each within {max(took):.1f} s of its call; n1 never got {lost}",
+)

@@ -28,7 +28,9 @@ if time.monotonic() - written > 4:
 time.sleep(written + 10 - time.monotonic())
 b.start()
 given = {
-    node.name: [it.key for it in lab.drain(node.client().subscribe("warning"), 3) if isinstance(it, rille.Record)]
+    node.name: [
+        it.key for it in lab.drain(node.client().subscribe("warning"), 3) if isinstance(it, rille.Record)
+    ]
     for node in (a, b)
 }
 lab.verdict(not any(given.values()), f"over 10 s after the write, subscribers are given {given}")

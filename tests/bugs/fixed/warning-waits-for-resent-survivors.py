@@ -7,7 +7,6 @@ Two seconds after they have met, a writes an alert every half second. b lacks on
 """
 
 import os
-import struct
 import sys
 import threading
 import time
