@@ -14,7 +14,13 @@
 | 42,000 | 3 | 68 | 46 |
 | 50,000 | 23 | 69 | 46 |
 
-So the limit is about 300 ms of air, with copies and retransmissions. The rest of the deadline goes to the announcement and the fsync.
+So a record is safe up to about 300 ms of air, with copies and retransmissions. The rest of the deadline goes to the announcement and the fsync.
+
+That was the first limit. It refused records that 0.4.0 delivers in time on a free channel: 0 of 38 were late at 46,000 bytes, and all at 50,000. It also refused the
+warning of 20,000 bytes in the test and the script of `stale-flood-report-refuses-poses`, which is late in 7 of 38 deliveries there. The limit is now 375 ms, above which most are
+late even on a free channel. That test has its old workload again, and the new one's refused sizes rose with the limit.
+
+**Left.** **Open** between 300 and 375 ms: `late/large-record-is-late.toml`.
 
 **Fix.** The write is refused: with `TooLarge` if one copy takes longer at the declared rate, and with `OverRate` if the present neighbours and losses make it so.
 A record of the default size waits for no announcement, and may take 500 ms. The size that counts is the compressed one.

@@ -97,5 +97,5 @@ fn a_limit_that_the_radio_cannot_meet_is_accepted_with_a_warning() {
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap().contains("cannot arrive within 500ms")
     };
-    assert_eq!([warns("all", 37_500), warns("all", 37_501), warns("none", 37_501)], [false, true, false]);
+    assert_eq!([warns("all", 46_875), warns("all", 46_876), warns("none", 46_876)], [false, true, false]);
 }

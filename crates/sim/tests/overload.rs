@@ -193,8 +193,8 @@ fn under_a_tenth_is_late_of_floods_whose_frames_collide() {
 #[test]
 fn a_record_is_refused_if_it_could_not_be_in_time() {
     for (radio, fitting, too_large) in [
-        ("loss = 0.0", 24_000, [45_000, 80_000]),
-        ("loss = 0.1", 16_000, [36_000, 50_000]),
+        ("loss = 0.0", 24_000, [50_000, 80_000]),
+        ("loss = 0.1", 16_000, [42_000, 50_000]),
         ("broadcast = false", 6000, [20_000, 30_000]),
     ] {
         let written = |bytes: u64| {

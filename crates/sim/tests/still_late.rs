@@ -28,6 +28,7 @@ fn records_are_still_late() {
         "large-team-meets",
         "loss-bursts-without-broadcast",
         "slow-disk",
+        "large-record-is-late",
     ] {
         assert_still_breaks(Promise::P6, name);
     }

@@ -12,8 +12,8 @@ pub const MAX_RECORD_BYTES: usize = 16 << 20;
 pub const MAX_KEY_BYTES: usize = 255;
 /// The time within which a time-sensitive record reaches a neighbour (P6).
 pub const DEADLINE: Duration = Duration::from_millis(500);
-/// The most air that a large time-sensitive record may take. It may also wait 150 ms to be announced, and for its fsync.
-pub const LONGEST_AIR: Duration = Duration::from_millis(300);
+/// The most air that a large time-sensitive record may take. It also waits to be announced, and for its fsync.
+pub const LONGEST_AIR: Duration = Duration::from_millis(375);
 
 /// A checked team file.
 #[derive(Clone, Debug, PartialEq)]

@@ -15,7 +15,7 @@ fn a_teammate_that_is_lost_after_a_large_warning_does_not_have_poses_refused() {
     (0..8).for_each(|node| team.restart(node));
     (3..8).for_each(|node| team.in_range[node] = false);
     team.run(4);
-    team.write(0, warning, "", &noise(0, 16_000));
+    team.write(0, warning, "", &noise(0, 20_000));
     team.in_range[0] = false;
     team.run(3);
     for tick in 0..50 {
