@@ -14,4 +14,4 @@ next start fails as before. On plain Btrfs, freed data gives no metadata.
 **Why it stays.** Nothing that a program can set aside on Btrfs is sure to give metadata back. A socket on another file system, as under `/run`, would not need any. That changes how every
 client finds its node, and there was no time for it.
 
-**Test.** None in the project, which does not require `mkfs.btrfs`. The tester's script was played by hand: it failed after the first sleep, and now fails after the second.
+**Test.** `tests/bugs/open/full-btrfs-keeps-node-from-waking.py`, expected to fail. It failed after the first sleep, and now fails after the second.

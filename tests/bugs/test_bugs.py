@@ -91,6 +91,8 @@ def test_fixed(case: str, tmp_path: Path) -> None:
 @pytest.mark.xfail(raises=BugShown, reason="see the README's known issues")
 @pytest.mark.parametrize("case", names("open"))
 def test_open(case: str, tmp_path: Path) -> None:
+    if "btrfs" in case and "btrfs" not in Path("/proc/filesystems").read_text():
+        pytest.skip("the kernel has no Btrfs")
     for _ in range(TRIES):
         play(case, tmp_path)
 
