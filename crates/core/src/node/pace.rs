@@ -26,27 +26,41 @@ const SAVED_LEAD: Duration = ms(20);
 /// The receipts that may wait for the clock. Nothing else holds back writers that do not wait for their answers.
 const MOST_RECEIPTS: usize = 1 << 17;
 
+#[derive(Default)]
 pub struct Pace {
     /// For each key that is ahead, when the clock reaches its last version.
     level_at: FxHashMap<(TypeId, String), Time>,
     /// By then it has reached those that the last boot gave out.
-    inherited: Time,
-    /// By then it has reached the lead that is saved, if one is.
-    saved: Option<Time>,
+    inherited: BTreeMap<Group, Time>,
+    /// By then it has reached the leads that are saved, and those of the write that is being accepted.
+    saved: BTreeMap<Group, Time>,
+    unsaved: BTreeMap<Group, Time>,
     answers: BTreeMap<(Time, CallId), Vec<Receipt>>,
     receipts: usize,
 }
 
+/// What has one lead across a restart: a time-sensitive type, or all the others.
+type Group = Option<TypeId>;
+
+fn group(schema: &Schema, kind: TypeId) -> Group {
+    schema.is_urgent(kind).then_some(kind)
+}
+
+fn lead_key(store: &Store, group: Group) -> Vec<u8> {
+    group.map_or_else(Vec::new, |kind| store.type_prefix(kind).into())
+}
+
 /// What a write shares its lead with.
-pub fn paced(schema: &Schema, kind: TypeId, key: &str) -> (TypeId, String) {
+fn paced(schema: &Schema, kind: TypeId, key: &str) -> (TypeId, String) {
     (kind, if schema.is_urgent(kind) { "" } else { plain_key(key) }.to_owned())
 }
 
 impl Pace {
     pub fn new(store: &Store, now: Time) -> Self {
-        let saved = store.load(Section::Lead, &[]).map(|millis| now + ms(millis));
-        let inherited = saved.unwrap_or(Time::ZERO);
-        Self { level_at: FxHashMap::default(), inherited, saved, answers: BTreeMap::new(), receipts: 0 }
+        let load = |group| Some((group, now + ms(store.load(Section::Lead, &lead_key(store, group))?)));
+        let saved: BTreeMap<_, _> =
+            store.schema.ids().map(|kind| group(&store.schema, kind)).filter_map(load).collect();
+        Self { inherited: saved.clone(), saved, ..Self::default() }
     }
 
     /// Refuses a write that would have to wait, while too many do.
@@ -71,20 +85,26 @@ impl Pace {
     }
 
     /// Notes a write whose version is `lead` steps ahead of the clock. Returns from when its call may be answered.
-    pub fn count(&mut self, now: Time, key: (TypeId, String), lead: u64) -> Time {
+    pub fn count(&mut self, now: Time, schema: &Schema, kind: TypeId, key: &str, lead: u64) -> Time {
         if lead == 0 {
             return Time::ZERO;
         }
-        let level_at = self.level_at.entry(key).or_insert(self.inherited);
+        let group = group(schema, kind);
+        let inherited = self.inherited.get(&group).copied().unwrap_or(Time::ZERO);
+        let level_at = self.level_at.entry(paced(schema, kind, key)).or_insert(inherited);
         *level_at = now + ms(lead).min(*level_at - now + STEP);
-        *level_at - STEP
+        let due = *level_at - STEP;
+        if due > now + SAVED_LEAD && self.saved.get(&group) < Some(&due) {
+            self.saved.insert(group, due);
+            self.unsaved.insert(group, due);
+        }
+        due
     }
 
-    /// Stages what the next boot must know of a write that is to be answered at `due`.
-    pub fn save(&mut self, store: &mut Store, now: Time, due: Time) {
-        if due > now + SAVED_LEAD && self.saved < Some(due) {
-            self.saved = Some(due);
-            store.save(Section::Lead, &[], &((due - now).as_millis() as u64));
+    /// Stages what the next boot must know of the writes that have been counted.
+    pub fn save(&mut self, store: &mut Store, now: Time) {
+        for (group, due) in std::mem::take(&mut self.unsaved) {
+            store.save(Section::Lead, &lead_key(store, group), &((due - now).as_millis() as u64));
         }
     }
 
@@ -111,8 +131,8 @@ impl Pace {
     pub fn sweep(&mut self, store: &mut Store, now: Time) {
         self.level_at.retain(|_, level_at| now < *level_at);
         self.level_at.shrink_to_fit();
-        if self.saved.take_if(|saved| *saved <= now).is_some() {
-            store.delete(Section::Lead, &[]);
+        for (group, _) in self.saved.extract_if(.., |_, saved| *saved <= now) {
+            store.delete(Section::Lead, &lead_key(store, group));
         }
     }
 }

@@ -9,7 +9,6 @@ use rille_log::RunNo;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId};
 
 use super::Node;
-use super::pace::paced;
 use crate::store::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
 use crate::store::tombstone::{deleted_key, tombstone_key};
@@ -329,7 +328,7 @@ impl Node {
                 stamp.map_or(0, |stamp| stamp.version)
             };
             if def.policy == Policy::Latest {
-                let due = self.pace.count(now, paced(&self.schema, kind, &key), store.lead(version, wall_ms));
+                let due = self.pace.count(now, &self.schema, kind, &key, store.lead(version, wall_ms));
                 write.answer_at = write.answer_at.max(due);
             }
             let (bytes, before) = (&mut self.writer.type_bytes[kind.index()], write.encoded.len());
@@ -361,7 +360,7 @@ impl Node {
             let key = deleted_key(&content.key).map(str::to_owned).unwrap_or(content.key);
             write.receipts.push(Receipt { id, key, version });
         }
-        self.pace.save(&mut self.store, now, write.answer_at);
+        self.pace.save(&mut self.store, now);
         self.writer.queue.push_back(write);
         self.commits.within(now, Duration::ZERO);
     }

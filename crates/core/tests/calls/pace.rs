@@ -165,3 +165,16 @@ fn a_wrong_floor_stays_with_its_time_sensitive_key_and_a_listener_still_beats_th
         assert_eq!([0, 1, 2].map(|node| team.get(node, kind, "other").unwrap()), [b"new"; 3]);
     }
 }
+
+#[test]
+fn a_restart_passes_a_lead_on_to_no_other_time_sensitive_type() {
+    for burst in [None, Some(0), Some(1)] {
+        let (mut team, kinds) = trio();
+        team.call_write(0, burst.map_or(LATEST, |burst| kinds[burst]), &vec![("order", &b"go"[..]); 1000])
+            .unwrap();
+        (0..100).for_each(|_| step(&mut team));
+        team.restart(0);
+        let call = team.call_write(0, kinds[0], &[("order", b"go")]).unwrap();
+        assert_eq!(answer(&mut team, call) > Duration::from_millis(500), burst == Some(0), "{burst:?}");
+    }
+}
