@@ -23,6 +23,8 @@ use crate::{CallId, Notice, Receipt, Refusal, Write};
 const STEP: Duration = ms(1);
 /// A longer lead is saved, since a restart may take less than that.
 const SAVED_LEAD: Duration = ms(20);
+/// A time-sensitive type is written too fast once its answers wait for longer than this.
+const PATIENCE: Duration = ms(1000);
 /// The receipts that may wait for the clock. Nothing else holds back writers that do not wait for their answers.
 const MOST_RECEIPTS: usize = 1 << 17;
 
@@ -112,6 +114,22 @@ impl Pace {
     pub fn answer_at(&mut self, due: Time, call: CallId, receipts: Vec<Receipt>) {
         self.receipts += receipts.len();
         self.answers.insert((due, call), receipts);
+    }
+
+    /// Refuses the records of a time-sensitive type whose answers have fallen behind.
+    pub fn check_lead(&self, now: Time, schema: &Schema, records: &[Write]) -> Result<(), Refusal> {
+        let is_behind = |record: &&Write| {
+            schema.is_urgent(record.kind)
+                && self.level_at.get(&paced(schema, record.kind, "")) > Some(&(now + PATIENCE))
+        };
+        match records.iter().find(is_behind) {
+            Some(record) => Err(Refusal::OverRate(format!(
+                "a node answers 1,000 writes a second of one time-sensitive `latest` type, and this stream is far ahead of \
+                 that; write {:?} less often, or divide its keys among several types",
+                schema[record.kind].name
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// When the next answer is due.

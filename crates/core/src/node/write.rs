@@ -187,6 +187,11 @@ impl Node {
         self.admit(now, wall_ms, batch)
     }
 
+    /// Refuses a batch whose answer would wait long for the clock, for a caller that can hold no more unanswered ones.
+    pub fn check_pace(&self, now: Time, batch: &Batch) -> Result<(), Refusal> {
+        self.pace.check_lead(now, &self.schema, batch.records())
+    }
+
     /// Deletes every origin's values of a key, up to the version `after` at least. Answered by
     /// [`Notice::Saved`](crate::Notice::Saved).
     pub fn delete(

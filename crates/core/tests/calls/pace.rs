@@ -178,3 +178,17 @@ fn a_restart_passes_a_lead_on_to_no_other_time_sensitive_type() {
         assert_eq!(answer(&mut team, call) > Duration::from_millis(500), burst == Some(0), "{burst:?}");
     }
 }
+
+#[test]
+fn a_caller_can_have_a_time_sensitive_type_refused_while_it_is_far_ahead() {
+    let (mut team, kinds) = trio();
+    let passes = |team: &Script, kind| {
+        let write = Write { kind, key: "other".into(), payload: "go".into(), after: 0 };
+        team.nodes[0].check_pace(team.now, &rille_core::Batch::new(&team.team, vec![write])).is_ok()
+    };
+    team.call_write(0, kinds[0], &vec![("order", &b"go"[..]); 1500]).unwrap();
+    (0..100).for_each(|_| step(&mut team));
+    assert_eq!(kinds.map(|kind| passes(&team, kind)), [false, true, true]);
+    (0..500).for_each(|_| step(&mut team));
+    assert!(passes(&team, kinds[0]));
+}
