@@ -54,7 +54,7 @@ pub struct Versions {
     pending: Vec<FxHashMap<String, u64>>,
     /// The highest own version that a client has shown, and that this disk had not given out.
     shown: u64,
-    /// The last version of a time-sensitive `none` type. No such record outlives its boot.
+    /// The last version of a time-sensitive `none` type. A boot starts above those of its survivors.
     last_local: u64,
 }
 
@@ -108,6 +108,11 @@ impl Versions {
 
     pub fn tops(&self) -> &[u64] {
         &self.tops
+    }
+
+    /// Makes every later write of a time-sensitive `none` type outrank `version`.
+    pub fn raise_local(&mut self, version: u64) {
+        self.last_local = self.last_local.max(version);
     }
 
     /// Returns whether the version is above the origin's top.

@@ -20,7 +20,9 @@ impl Urgent {
                 if record.expires <= Some(now) {
                     continue;
                 }
-                if schema[kind].policy != Policy::None {
+                if schema[kind].policy == Policy::None {
+                    store.versions.raise_local(record.version);
+                } else {
                     let coder = Coder::of_survivor(&schema[kind], &record, now - born);
                     // They are a backlog, which is sent as far as it is asked for and there is air.
                     self.add_to_feed(

@@ -245,3 +245,15 @@ fn a_raised_expiry_gives_a_survivor_no_longer_life() {
         assert_eq!(team.history(0, kind), []);
     }
 }
+
+#[test]
+fn a_new_local_value_replaces_a_survivor_though_the_wall_clock_has_gone_back() {
+    let (mut team, kind) = team(1, true, Policy::None, 60);
+    team.wall_ms = 1_000_000;
+    team.write(0, kind, "mode", b"driving");
+    team.wall_ms = 1;
+    team.restart_process(0);
+    team.write(0, kind, "mode", b"stuck");
+    assert_eq!(team.get(0, kind, "mode").unwrap(), b"stuck");
+    assert_eq!(team.history(0, kind), records(["driving", "stuck"]));
+}
