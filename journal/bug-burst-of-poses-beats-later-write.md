@@ -26,6 +26,7 @@ What was weighed, and what failed:
 ## Cost
 A node answers at most 1,000 writes a second of one time-sensitive `latest` type: a batch of 200 keys is sent at once, and answered after 0.2 s. Keys of
 64 to 127 bytes take a byte more. A [restart](bug-known-23.md) during the lead still passes it on to all keys.
+Types with a `max_rate` above 1,000 have since [gone back to waiting by the key](bug-paced-stream-falls-behind.md).
 
 ## Test
 `a_burst_of_time_sensitive_records_helps_no_write_of_its_node_or_a_listener_to_win` in `crates/core/tests/calls/pace.rs`, and

@@ -10,4 +10,4 @@
 
 **Cost.** Such a pose is answered while its version is still ahead, which is the open part of [known 23](bug-known-23.md).
 
-**Tests.** `a_restart_passes_a_lead_on_to_no_other_time_sensitive_type`, and `tests/bugs/fixed/restart-in-burst-stops-poses.py`.
+**Tests.** `a_restart_passes_a_lead_on_to_no_other_time_sensitive_type`, `tests/bugs/fixed/restart-in-burst-stops-poses.py` and `poses-wait-for-other-keys-lead.py`.

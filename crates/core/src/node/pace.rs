@@ -2,7 +2,8 @@
 //!
 //! Versions count milliseconds, and each write of a key needs its own. A writer that is faster than that runs ahead, and
 //! would beat what other nodes write after it has finished. So its call is answered only when the clock has caught up.
-//! The keys of a time-sensitive type count as one, because no two of its records share a version.
+//! The keys of a time-sensitive type count as one, because no two of its records share a version. Where its `max_rate` is
+//! more than that could ever answer they do not, and the type's versions can stay ahead.
 //!
 //! Only the lead that this node's own writes have made is waited for, on the monotonic clock. One that comes from a wrong
 //! clock or a wrong `after` holds nobody up.
@@ -54,7 +55,8 @@ fn lead_key(store: &Store, group: Group) -> Vec<u8> {
 
 /// What a write shares its lead with.
 fn paced(schema: &Schema, kind: TypeId, key: &str) -> (TypeId, String) {
-    (kind, if schema.is_urgent(kind) { "" } else { plain_key(key) }.to_owned())
+    let is_one = schema[kind].limits.is_some_and(|limits| limits.max_rate <= 1.0 / STEP.as_secs_f64());
+    (kind, if is_one { "" } else { plain_key(key) }.to_owned())
 }
 
 impl Pace {
@@ -120,13 +122,13 @@ impl Pace {
     pub fn check_lead(&self, now: Time, schema: &Schema, records: &[Write]) -> Result<(), Refusal> {
         let is_behind = |record: &&Write| {
             schema.is_urgent(record.kind)
-                && self.level_at.get(&paced(schema, record.kind, "")) > Some(&(now + PATIENCE))
+                && self.level_at.get(&paced(schema, record.kind, &record.key)) > Some(&(now + PATIENCE))
         };
         match records.iter().find(is_behind) {
             Some(record) => Err(Refusal::OverRate(format!(
-                "a node answers 1,000 writes a second of one time-sensitive `latest` type, and this stream is far ahead of \
-                 that; write {:?} less often, or divide its keys among several types",
-                schema[record.kind].name
+                "a node answers 1,000 writes a second of one key, or of a time-sensitive type whose `max_rate` is no higher, and \
+                 this stream is far ahead of that; write {:?} of {:?} less often",
+                record.key, schema[record.kind].name
             ))),
             None => Ok(()),
         }

@@ -192,3 +192,50 @@ fn a_caller_can_have_a_time_sensitive_type_refused_while_it_is_far_ahead() {
     (0..500).for_each(|_| step(&mut team));
     assert!(passes(&team, kinds[0]));
 }
+
+/// Two nodes apart, with a time-sensitive `latest` type of which the first may write 4,000 records a second.
+fn with_fast_type() -> (Script, TypeId) {
+    let mut team = apart();
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    team.team.types[kind.index()].limits.as_mut().unwrap().max_rate = 4000.0;
+    team.restart(0);
+    (0..5000).for_each(|_| step(&mut team));
+    (team, kind)
+}
+
+#[test]
+fn the_answers_keep_up_with_many_time_sensitive_keys_within_max_rate() {
+    let (mut team, kind) = with_fast_type();
+    let keys: Vec<_> = (0..200).map(|number| number.to_string()).collect();
+    let records: Vec<_> = keys.iter().map(|key| (key.as_str(), &b""[..])).collect();
+    for _ in 0..30 {
+        let call = team.call_write(0, kind, &records).unwrap();
+        assert!(answer(&mut team, call) < Duration::from_millis(20));
+        (0..50).for_each(|_| step(&mut team));
+    }
+}
+
+/// Known issue: the type's versions are ahead, and no answer can wait for that.
+#[test]
+#[should_panic(expected = "the earlier write wins")]
+fn a_later_write_beats_one_that_has_followed_a_burst_of_its_fast_type() {
+    let (mut team, kind) = with_fast_type();
+    let keys: Vec<_> = (0..1000).map(|number| number.to_string()).collect();
+    let records: Vec<_> = keys.iter().map(|key| (key.as_str(), &b""[..])).collect();
+    team.call_write(0, kind, &records).unwrap();
+    let earlier = team.write(0, kind, "order", b"go").version;
+    (0..3).for_each(|_| step(&mut team));
+    assert!(team.write(1, kind, "order", b"stop").version > earlier, "the earlier write wins");
+}
+
+#[test]
+fn of_a_fast_type_only_the_key_that_is_far_ahead_is_refused() {
+    let (mut team, kind) = with_fast_type();
+    team.call_write(0, kind, &vec![("order", &b"go"[..]); 1500]).unwrap();
+    (0..100).for_each(|_| step(&mut team));
+    let passes = |key: &str| {
+        let write = Write { kind, key: key.into(), payload: "go".into(), after: 0 };
+        team.nodes[0].check_pace(team.now, &rille_core::Batch::new(&team.team, vec![write])).is_ok()
+    };
+    assert_eq!(["order", "other"].map(passes), [false, true]);
+}
