@@ -149,7 +149,7 @@ impl Load {
         records: Measured,
         is_behind: bool,
     ) -> Result<Option<Ticket>, Refusal> {
-        records.shared().try_for_each(|(record, size)| self.check_size(cx.schema, record, size))?;
+        records.shared().try_for_each(|(record, size)| self.check_size(cx, record, size))?;
         self.note_offer(cx, records);
         let Bill { charges, is_unannounced } = self.bill(cx, records, Flow::wanted)?;
         let must_wait = is_behind || is_unannounced;
@@ -187,7 +187,7 @@ impl Load {
     /// Refuses a record that would be late even if it had the channel to itself.
     fn check_size(
         &self,
-        schema: &Schema,
+        Context { schema, links, .. }: Context,
         Write { kind, key, .. }: &Write,
         size: usize,
     ) -> Result<(), Refusal> {
@@ -205,7 +205,9 @@ impl Load {
         };
         match () {
             () if least > longest => Err(Refusal::TooLarge(why(least, "at the radio's rate"))),
-            () if air > longest => Err(Refusal::OverRate(why(air, "to reach the present neighbours"))),
+            () if air > longest && !links.neighbours.is_empty() => {
+                Err(Refusal::OverRate(why(air, "to reach the present neighbours")))
+            }
             () => Ok(()),
         }
     }
