@@ -139,3 +139,10 @@ Models that had not written them read every correction. These remarks were acted
 the excuses for `CatchingUp` in 601ea08, the simulated operator's `resume` in a6ac77e, and the time of the record in 09c044c. So were 5292a13, 27d0931 and 05947ac, as the sections above say.
 
 Nobody has read 56a1d88 or the adapted script of f81b0ab.
+
+## A newcomer that the team had yet to add
+
+In contact seed 22000799 the checker said that a newcomer had waited 118 s for its neighbour's value. The team of three was split from the call
+to add it until the run's end, so it was nobody's teammate for that time. The rule against starvation had been off in every case with a newcomer, while its first start
+counted as a lost disk. A newcomer's wait, and one for its records, now counts from when a caller is told that it has been added. If no caller is ever told, that rule leaves it out.
+The case is in `crates/sim/tests/regressions`.

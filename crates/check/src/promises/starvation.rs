@@ -62,6 +62,10 @@ impl Starvation {
         {
             return;
         }
+        // A newcomer that runs before the team could add it is nobody's teammate yet.
+        let newcomers =
+            [entry.origin, node].into_iter().filter(|it| it.index() >= setup.team.founders().len());
+        let since = newcomers.map(|it| world.added[it.index()].min(at)).fold(since, Time::max);
         let spans = world.spans(at, |moment| moment.places[entry.origin.index()].neighbours.contains(node));
         if let Some(&(from, until)) = spans.iter().find(|&&(from, until)| from.max(since) + limit <= until) {
             violations.add(Promise::Service, until, node, || {
