@@ -38,3 +38,8 @@ fn records_are_still_late() {
 fn claims_are_still_slow_in_a_large_team_on_a_slow_radio() {
     assert_still_breaks(Promise::Service, "slow-claims-in-large-team");
 }
+
+#[test]
+fn backlogs_still_stall_in_a_large_team_on_a_slow_radio() {
+    assert_still_breaks(Promise::Service, "slow-backlog-in-large-team");
+}

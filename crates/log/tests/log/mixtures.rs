@@ -69,3 +69,20 @@ fn crashes_at_starts_and_during_seals_are_no_mixture() {
         }
     }
 }
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn a_damaged_seal_after_a_crashed_start_is_still_refused() {
+    let is_shown = (0..300).any(|seed| {
+        let disk = SimDisk::new(seed);
+        boot(&disk, 200, &mut random(seed));
+        let [.., sealed, _] = &files(&disk, ".log")[..] else { return false };
+        let last = contents(&disk, sealed).iter().rposition(|byte| *byte != 0).unwrap();
+        disk.flip_bits(sealed, last as u64, 0x55).unwrap();
+        // The damage alone does not stop it.
+        open(&disk.snapshot(), SMALL_BUDGET);
+        disk.create("witness-of-a-start-that-crashed").unwrap();
+        matches!(Log::open(Arc::new(disk), SMALL_BUDGET), Err(OpenError::Mixed(..)))
+    });
+    assert!(is_shown, "the fault no longer shows");
+}
