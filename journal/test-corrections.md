@@ -138,7 +138,13 @@ Both are in `crates/sim/tests/regressions`.
 Models that had not written them read every correction. These remarks were acted on: a39917e, faabcdc, c5848d4, c463b54, a9b4d32, ab2a975, b7b6d49,
 the excuses for `CatchingUp` in 601ea08, the simulated operator's `resume` in a6ac77e, and the time of the record in 09c044c. So were 5292a13, 27d0931 and 05947ac, as the sections above say.
 
-Nobody has read 56a1d88 or the adapted script of f81b0ab.
+The later corrections were read in the same way, and all but these were found strict enough:
+
+| commit | what the check must still assert |
+| --- | --- |
+| ac5236f | The audit lets any unreplicated bulk record of a retired node expire. It must ask for evidence that the record was given up. |
+| a6aef294 | A comparison of neighbours is still dropped if either node gives no versions. |
+| aff7fdc | The audit still lets any restart expire a time-sensitive wait, although only a reboot may now. |
 
 ## A newcomer that the team had yet to add
 

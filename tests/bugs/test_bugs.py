@@ -43,6 +43,12 @@ VARIANTS = [
     "sleeper-ignores-fresh-newcomer --edited",
     "wiped-founders-grant-again --two",
 ]
+# Further ways to play a fixed script, which still show a bug.
+OPEN_VARIANTS = [
+    "bridge-ends-on-older-latch-after-outage --freeze",
+    "bridge-pause-loses-messages --long",
+    "bridge-repeats-history-after-new-disk --restart",
+]
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")
 
@@ -89,7 +95,7 @@ def test_fixed(case: str, tmp_path: Path) -> None:
 
 
 @pytest.mark.xfail(raises=BugShown, reason="see the README's known issues")
-@pytest.mark.parametrize("case", names("open"))
+@pytest.mark.parametrize("case", names("open") + OPEN_VARIANTS)
 def test_open(case: str, tmp_path: Path) -> None:
     if "btrfs" in case and "btrfs" not in Path("/proc/filesystems").read_text():
         pytest.skip("the kernel has no Btrfs")
@@ -99,4 +105,4 @@ def test_open(case: str, tmp_path: Path) -> None:
 
 def test_the_readme_lists_each_open_bug() -> None:
     readme = (HERE.parents[1] / "README.md").read_text()
-    assert [name for name in names("open") if f"`{name}`" not in readme] == []
+    assert [name for name in names("open") + OPEN_VARIANTS if f"`{name}`" not in readme] == []

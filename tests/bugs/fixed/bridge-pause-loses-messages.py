@@ -3,9 +3,11 @@
 
 The sending bridge is stopped for 5 s longer than the ROS program's lease (15 s on Cyclone, 25 s on Fast DDS). A healthy
 reliable KEEP_ALL publisher goes on at 10 Hz. Expected: every message arrives. With --control the pause is 5 s.
+With --long it is 60 s, which is beyond the bridge's own lease.
 """
 
 import signal
+import sys
 import time
 
 from connectors_lab import CONTROL, DDS, LEASE, need, robots, spans, until, verdict
@@ -15,7 +17,7 @@ lander.start_bridge(), rover.start_bridge()
 notes, heard = rover.program().publisher("/notes"), lander.program().subscriber("/n1/notes")
 need(lambda: notes.matched and heard.matched, "discovery")
 time.sleep(1)
-sent, pause = 0, 5 if CONTROL else LEASE + 5
+sent, pause = 0, 5 if CONTROL else 60 if "--long" in sys.argv else LEASE + 5
 
 
 def publish(seconds: float) -> None:
