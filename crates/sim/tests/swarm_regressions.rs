@@ -45,10 +45,31 @@ fn the_first_forty_cases_of_little_room_and_failing_reads_give_no_wrong_answer()
 /// An expected failure, listed in the README's known issues.
 #[test]
 fn a_burst_after_a_restart_is_still_refused() {
-    let failures =
-        rille_sim::swarm(Focus::Contacts, 11001568..=11001568, NonZeroUsize::MIN, |_, _| {}).failures;
+    assert_still_shows(Focus::Contacts, 11001568, "refused a write for want of room");
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn full_nodes_can_still_jam() {
+    assert_still_shows(Focus::Contacts, 23005019, "never got");
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn a_growing_team_can_still_leave_a_finding_waiting() {
+    assert_still_shows(Focus::Contacts, 23002210, "while nothing of its urgency moved");
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn a_claim_after_disk_faults_on_a_slow_radio_is_still_slow() {
+    assert_still_shows(Focus::Disks, 23004365, "has had no answer to Claim");
+}
+
+fn assert_still_shows(focus: Focus, seed: u64, fault: &str) {
+    let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;
     let mut evidence = failures.iter().flat_map(|failure| &failure.evidence);
-    assert!(evidence.any(|it| it.contains("refused a write for want of room")), "the fault no longer shows");
+    assert!(evidence.any(|it| it.contains(fault)), "the fault no longer shows");
 }
 
 fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: bool) {
