@@ -245,4 +245,20 @@ class History:
 
     def cursor_passed(self, node: str, write: Write, by: float) -> bool:
         """Whether the node's named cursor may have stopped keeping a record from being pruned."""
-        return self._acknowledged.get((node, write.name), math.inf) <= by
+        return self._acknowledged.get((node, write.name), math.inf) <= by or self.lacked_cursor(node, write)
+
+    def lacked_cursor(self, node: str, write: Write) -> bool:
+        """Whether a record was written between the loss of the node's cursor with a disk and its return."""
+        return any(since <= write.called <= until for since, until in self._without_cursor[node])
+
+    @cached_property
+    def _without_cursor(self) -> defaultdict[str, list[tuple[float, float]]]:
+        spans: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)
+        since: dict[str, float] = {}
+        for event in self.events:
+            is_cursor = event["what"] in ("subscribe", "acknowledge") and event.get("subscriber") == "cursor"
+            if event["what"] == "disk" and event["action"] in ("wipe", "remade"):
+                since.setdefault(event["node"], event["t"])
+            elif is_cursor and event["node"] in since:
+                spans[event["node"]].append((since.pop(event["node"]), event["t"]))
+        return spans

@@ -152,3 +152,9 @@ In contact seed 22000799 the checker said that a newcomer had waited 118 s for i
 to add it until the run's end, so it was nobody's teammate for that time. The rule against starvation had been off in every case with a newcomer, while its first start
 counted as a lost disk. A newcomer's wait, and one for its records, now counts from when a caller is told that it has been added. If no caller is ever told, that rule leaves it out.
 The case is in `crates/sim/tests/regressions`.
+
+## The audit's cursor on a new disk
+
+One run of the audit said that a node had lost 23 local records. Its directory had been made anew a second before they were written, and the cursor had gone with it. The
+cursor's subscriber was stalling, and acknowledged again a second after the write. In between the node had no cursor and was short of room, so it rightly pruned them. The audit
+took the cursor to be there always. It now excuses just the records that were written between a wipe and the cursor's next subscription or acknowledgement.

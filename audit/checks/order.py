@@ -195,6 +195,8 @@ class _Subscriber:
                 continue
             if gap and by_token and history.cursor_passed(node, write, gap["t"]):
                 continue
+            if gap and history.lacked_cursor(node, write):
+                continue
             promise = "P2" if write.name in history.replicated and history.lost_disk(write.origin) else "P3"
             told = f"a gap at {gap['t']:.3f}" if gap else "nothing"
             yield Finding(promise, f"{self._who} got {told} in place of {write}", pending)

@@ -162,6 +162,20 @@ def test_nothing_is_pruned_before_the_cursor_has_passed_it(story: Story, passed:
     assert story.broken() == (set() if passed else {"P3"})
 
 
+@pytest.mark.parametrize("is_back", [True, False])
+def test_a_cursor_that_went_with_the_disk_protects_again_once_it_is_back(story: Story, is_back: bool) -> None:
+    story.wipe("a")
+    story.now += 1
+    if is_back:
+        story.acknowledge("a")
+    story.now += 1
+    story.write("a", ALL)
+    story.now += 1
+    story.acknowledge("a")
+    story.inspect("a")
+    assert ("P1" in story.broken()) == is_back
+
+
 @pytest.mark.parametrize("told", [True, False])
 def test_an_expired_record_leaves_a_gap(story: Story, told: bool) -> None:
     first, second = story.write("a", WARNING), story.write("a", WARNING)
