@@ -8,7 +8,12 @@
 
 **Fix.** The bridge remembers where it has moved the cursor to, and acknowledges that before it follows it.
 
-**Left.** A bridge that starts after the loss has nothing to go by, like any program that relies on a cursor. A copy in the state directory would outlive a
-team, and undo `--delete-cursor`.
+That left a bridge that starts after the loss with nothing to go by. A copy of the token in the state directory would outlive a team, and a foreign
+token makes a cursor wait for every teammate. So the directory has the last acknowledged `seq` of each boot (`delivered.rs`), and the bridge leaves those records out
+itself. Boots are random, so another team's never match. It is stored before the cursor moves, which also covers a bridge that stops while its node is down.
 
-**Test.** `tests/bugs/fixed/bridge-repeats-history-after-new-disk.py`.
+**Cost.** Two more fsyncs for each batch. `--delete-cursor` alone no longer publishes a backlog again.
+
+**Left.** If the state directory was on the lost disk, nothing says what was delivered.
+
+**Test.** `tests/bugs/fixed/bridge-repeats-history-after-new-disk.py`, also with `--restart`.

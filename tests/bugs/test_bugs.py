@@ -30,6 +30,7 @@ VARIANTS = [
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-publisher-exit-loses-waiting --latest",
     "bridge-rejoin-repeats-to-healthy-subscriber --latched",
+    "bridge-repeats-history-after-new-disk --restart",
     "bridge-restart-beside-other-subscriber-loses --echo",
     "bridge-restart-revives-deleted-value --move",
     "bridge-retyped-latch-never-sent --new-team",
@@ -47,7 +48,6 @@ VARIANTS = [
 OPEN_VARIANTS = [
     "bridge-ends-on-older-latch-after-outage --freeze",
     "bridge-pause-loses-messages --long",
-    "bridge-repeats-history-after-new-disk --restart",
 ]
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")

@@ -16,6 +16,7 @@ use rille_client::{Client, Event, Record, RecordId, Start, Subscription, Token, 
 use tokio::sync::{RwLock, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::delivered::Delivered;
 use crate::matches::Subscribers;
 use crate::ros::DEPTH;
 use crate::routes::Route;
@@ -90,19 +91,24 @@ struct Batch {
 
 impl Delivery<'_> {
     /// Publishes the records. Returns only with an error.
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self, mut delivered: Delivered) -> Result<()> {
         let stored = self.arrears.load::<Option<Vec<u8>>>();
         let mut arrears = stored.and_then(|bytes| Token::from_bytes(&bytes).ok());
         let mut greeted = Subscribers::new();
         self.needs_proof.set(self.proof.load());
         loop {
             self.patiently(&mut arrears, self.gather(&mut greeted)).await?;
-            self.relay(&mut arrears, &mut greeted).await?;
+            self.relay(&mut arrears, &mut greeted, &mut delivered).await?;
         }
     }
 
     /// Returns when subscribers are lacking, or arrears begin, grow or end.
-    async fn relay(&self, arrears: &mut Option<Token>, greeted: &mut Subscribers) -> Result<()> {
+    async fn relay(
+        &self,
+        arrears: &mut Option<Token>,
+        greeted: &mut Subscribers,
+        delivered: &mut Delivered,
+    ) -> Result<()> {
         let Backlog { client, route, .. } = self.backlog;
         let is_behind = arrears.is_some();
         let mut events = match arrears.clone() {
@@ -110,7 +116,8 @@ impl Delivery<'_> {
             None => self.backlog.follow().await?,
         };
         while is_behind == arrears.is_some() {
-            let batch = self.backlog.next_batch(&mut events).await?;
+            let mut batch = self.backlog.next_batch(&mut events).await?;
+            batch.messages.retain(|message| !delivered.contains(&message.id));
             if !self.is_enough(&self.topic.subscribers()) {
                 break;
             }
@@ -118,8 +125,11 @@ impl Delivery<'_> {
                 self.topic.drops.note(&self.topic.name, "the node has pruned or lost one or more records");
             }
             let _turn = self.turn.read().await;
-            let has_skipped = !batch.messages.is_empty()
-                && self.patiently(arrears, self.hand_over(&batch.messages, greeted)).await?;
+            let mut has_skipped = false;
+            if !batch.messages.is_empty() {
+                has_skipped = self.patiently(arrears, self.hand_over(&batch.messages, greeted)).await?;
+                delivered.extend(&batch.messages).await;
+            }
             self.backlog.pass(events.token()).await?;
             if arrears.is_some() {
                 self.note(arrears, (has_skipped || !batch.is_last).then(|| events.token().clone())).await;

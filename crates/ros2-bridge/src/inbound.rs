@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::backlog::{Backlog, Delivery};
 use crate::bridge::Bridge;
 use crate::current;
+use crate::delivered::Delivered;
 use crate::ros::Ros;
 use crate::routes::{self, Route};
 use crate::topic::Topic;
@@ -102,7 +103,8 @@ async fn carry_route(
             served: &bridge.served,
             needs_proof: false.into(),
         };
-        try_join(delivery.run(), backlog.keep(bridge.boots.subscribe())).await
+        let delivered = Delivered::open(bridge.state.file_of_type(name, &route.kind, "delivered"));
+        try_join(delivery.run(delivered), backlog.keep(bridge.boots.subscribe())).await
     });
     try_join_all(deliveries).await.map(drop)
 }

@@ -44,9 +44,7 @@ struct Attempt {
 impl<'a> Ledger<'a> {
     pub async fn open(client: &Client, route: &'a Route, me: &'a str, state: &State) -> Self {
         let has_history = route.qos == Qos::TransientLocal && !route.is_urgent;
-        let file = has_history.then(|| {
-            state.file(&route.topic, &format!("{:08x}.saved", crc32fast::hash(route.kind.as_bytes())))
-        });
+        let file = has_history.then(|| state.file_of_type(&route.topic, &route.kind, "saved"));
         let entries = file.as_ref().map(StateFile::load).unwrap_or_default();
         let mut ledger = Self { client: client.clone(), route, me, file, entries };
         ledger.settle().await;

@@ -4,6 +4,7 @@ mod backlog;
 mod bridge;
 mod clock;
 mod current;
+mod delivered;
 mod drops;
 mod graph;
 mod inbound;

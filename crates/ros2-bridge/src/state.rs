@@ -26,6 +26,11 @@ impl State {
     pub fn file(&self, topic: &str, extension: &str) -> StateFile {
         StateFile(self.0.join(format!("{}.{extension}", topic[1..].replace('/', "."))))
     }
+
+    /// A file that means nothing once the topic has another type than `kind`.
+    pub fn file_of_type(&self, topic: &str, kind: &str, extension: &str) -> StateFile {
+        self.file(topic, &format!("{:08x}.{extension}", crc32fast::hash(kind.as_bytes())))
+    }
 }
 
 /// One value. A fault of the file is logged, and stops no topic.
