@@ -1,11 +1,13 @@
-# A batch that a crash has cut off hides a living value (open)
+# A batch that a crash had cut off hid a living value
 
 **Found by** a model tester of the fixes for restarts and pacing.
 
-**How it shows.** A node is killed during a batch of a time-sensitive value and 15 MiB of other records. The batch is absent afterwards, but `get` gives no value for that key.
+**How it showed.** A node was killed during a batch of a time-sensitive value and 15 MiB of other records. The batch was absent afterwards, but `get` gave no value for that key.
 
-**Cause.** [The floor of an own value](bug-replaced-value-returns-after-restart.md) is saved with the batch's first commit. It belongs in the last.
+**Cause.** The broken invariant: *nothing of a batch counts before its last commit.* [The floor of an own value](bug-replaced-value-returns-after-restart.md) was saved with the first.
+So was the version of a stream's last record, from which the next boot's numbers follow. A cut-off warning so left a gap that stood for nothing.
 
-**Why it stays.** It was found too late to mend. The bug that the floor cures gave a replaced value after any restart, which is worse than none.
+**Fix.** Both are staged with the commit that completes the write. That costs nothing.
 
-**Test.** `tests/bugs/open/cut-off-batch-hides-saved-value.py`, expected to fail.
+**Tests.** `a_batch_that_is_cut_off_hides_no_living_value` and `a_batch_that_is_cut_off_leaves_no_gap_in_a_time_sensitive_stream` in `crates/core/tests/calls/batches.rs`.
+They replace the tester's script, whose kill was a race.

@@ -89,6 +89,10 @@ impl Accepted {
         id
     }
 
+    pub fn urgent_records(&self) -> impl Iterator<Item = &Record> {
+        self.urgent.iter().map(|(_, record, _)| record)
+    }
+
     pub fn coders(&self) -> impl Iterator<Item = Coder> {
         self.urgent.iter().filter_map(|(.., coder)| coder.clone())
     }
@@ -350,15 +354,11 @@ impl Node {
                 if def.policy != Policy::Latest {
                     self.writer.counts[kind.index()] += 1;
                     id.seq = self.writer.counts[kind.index()];
-                    urgent::save_last(store, kind, version);
                 }
                 let (no, place) = write.places.back().expect("the record's place");
                 store.note_birth(now, id, (*no, place.end - (write.encoded.len() - before) as u64), born);
                 let expires = Some(self.urgent.expires(kind, born.0 as i64));
                 let record = Record { id, key: content.key.clone(), version, payload, expires };
-                if self.urgent.has_floors(kind) {
-                    self.urgent.save_floor(store, &record);
-                }
                 let coder = stamp.map(|stamp| Coder::new(def, &record, stamp.is_ahead));
                 write.urgent.push((write.receipts.len(), record, coder));
             }

@@ -29,7 +29,7 @@ impl Urgent {
         }
     }
 
-    pub fn save_floor(&self, store: &mut Store, record: &Record) {
+    pub(super) fn save_floor(&self, store: &mut Store, record: &Record) {
         let key = floor_key(store, record.id.kind, &record.key, record.id.origin);
         let floor = store
             .load(Section::UrgentFloors, &key)

@@ -59,7 +59,7 @@ use self::reports::Reports;
 pub use self::sizes::{Measured, Sizes};
 use self::thinning::Thinning;
 use self::versions::Versions;
-pub use self::versions::{save_last, seq_after};
+pub use self::versions::seq_after;
 use crate::codec::Take;
 use crate::link::Links;
 use crate::link::clock::DRIFT_DIVISOR;

@@ -9,6 +9,7 @@ use rille_types::{DEADLINE, NodeSet, Policy, Time, TypeId};
 use super::feed::Held;
 use super::load::Context;
 use super::thinning::Outgoing;
+use super::versions::save_last;
 use super::{Channel, Coder, Measured, Ticket, Urgent, coding};
 use crate::link::Links;
 use crate::store::Store;
@@ -123,6 +124,16 @@ impl Urgent {
         self.reports.set_demands(now, self.load.demands(now), is_news);
         self.reports.fill_own(now, links, audience, draft);
         self.reports.fill_news(now, links, audience, draft);
+    }
+
+    /// Stages what the next boot must know of an own record. That belongs in the commit which completes its write, since a
+    /// crash before that leaves the record absent.
+    pub fn note_written(&mut self, store: &mut Store, record: &Record) {
+        if self.has_floors(record.id.kind) {
+            self.save_floor(store, record);
+        } else if self.schema[record.id.kind].policy != Policy::Latest {
+            save_last(store, record.id.kind, record.version);
+        }
     }
 
     /// Takes a durable record of this node's, written at `born`, with its coder if that has had time to run. A `latest`

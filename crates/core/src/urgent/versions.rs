@@ -131,6 +131,6 @@ pub fn seq_after(boot: BootId, version: u64) -> u64 {
 }
 
 /// Notes the version of this node's newest record of a type, for the next boot's [`seq_after`].
-pub fn save_last(store: &mut Store, kind: TypeId, version: u64) {
+pub(super) fn save_last(store: &mut Store, kind: TypeId, version: u64) {
     store.save(Section::UrgentLast, &store.type_prefix(kind), &version);
 }

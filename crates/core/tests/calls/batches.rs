@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_core::{Notice, Write};
 use rille_types::{Policy, TypeId};
 
-use crate::team::{ALL, LATEST, NONE, Script};
+use crate::team::{ALL, LATEST, NONE, Script, records};
 
 /// A team whose commits are kept small, because its first node is writing poses.
 fn with_poses() -> (Script, TypeId) {
@@ -78,4 +78,42 @@ fn poses_pass_a_batch_and_outlive_it() {
     script.restart(0);
     assert_eq!(script.export(0, pose).len(), 7);
     assert_eq!(script.export(0, ALL), []);
+}
+
+/// Has a crash cut off a large batch that begins with a time-sensitive record.
+fn cut_off(script: &mut Script, kind: TypeId) {
+    let tile = vec![1; 1 << 20];
+    let write =
+        |kind, payload: &[u8]| Write { kind, key: "".into(), payload: payload.to_vec().into(), after: 0 };
+    let batch = [write(kind, b"stop")].into_iter().chain((0..10).map(|_| write(NONE, &tile)));
+    script.nodes[0].write(script.now, 1, batch.collect()).unwrap();
+    script.step();
+    script.restart_process(0);
+    assert_eq!(script.history(0, NONE), []);
+}
+
+#[test]
+fn a_batch_that_is_cut_off_hides_no_living_value() {
+    for writer in [0, 1] {
+        let mut script = Script::new(2, None);
+        let order = script.add_urgent_type(Policy::Latest, Duration::from_secs(600));
+        script.run(1);
+        script.write(writer, order, "", b"go");
+        script.run(1);
+        cut_off(&mut script, order);
+        script.run(3);
+        assert_eq!(script.get(0, order, "").as_deref(), Some(&b"go"[..]), "{writer}");
+    }
+}
+
+#[test]
+fn a_batch_that_is_cut_off_leaves_no_gap_in_a_time_sensitive_stream() {
+    let mut script = Script::new(2, None);
+    let warning = script.add_urgent_type(Policy::All, Duration::from_secs(600));
+    script.run(1);
+    script.write(0, warning, "", b"before");
+    cut_off(&mut script, warning);
+    script.write(0, warning, "", b"after");
+    script.run(3);
+    assert_eq!(script.history(1, warning), records(["before", "after"]));
 }
