@@ -4,7 +4,7 @@
 //! run falls to one of the holders that it hears, by a lottery that every node can work out alone.
 //!
 //! Without broadcast, holders do not hear each other send, and disagree for longer on who holds what. There the run's
-//! origin goes first, wherever it reaches the listener.
+//! origin goes first, wherever it reaches the listener well.
 //!
 //! A summary does not tell bytes that are held from those that are void. So the lottery leaves a [spared](crate::store) record
 //! only to its origin, and a relay does not void what a listener is in the middle of getting from others.
@@ -96,6 +96,8 @@ impl<'a> Lottery<'a> {
             // Over a faint link this node goes after all who reach the listener well.
             let near = links.well_heard(node);
             let rivals = if near.contains(self.cx.store.me) { winners & near } else { near };
+            // An origin leaves a listener that hears it faintly to the relays.
+            let first = first.filter(|first| near.contains(*first) || *first == self.cx.store.me);
             if first == Some(self.cx.store.me) {
                 duties.mine.insert(node);
             } else if first.is_some_and(|first| holders.contains(first) && links.are_linked(first, node))

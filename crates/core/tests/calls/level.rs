@@ -206,6 +206,25 @@ fn two_slow_neighbours_both_go_on_getting_versions_of_a_large_busy_key() {
 }
 
 #[test]
+fn relays_leave_nothing_to_an_origin_that_the_listener_hears_faintly() {
+    for seed in 0..3 {
+        let (mut team, mut rng) = (Script::new(4, None), rand_pcg::Pcg64::seed_from_u64(seed));
+        team.team.radio.rate_bps = 1_000_000;
+        (0..4).for_each(|node| team.restart(node));
+        for second in 0..35 {
+            if (5..20).contains(&second) {
+                team.call_write(0, LATEST, &[("key", &[second; 100_000])]).unwrap();
+            }
+            for _ in 0..500 {
+                team.cut = if rng.random_bool(0.2) { vec![] } else { vec![(0, 3), (3, 0)] };
+                team.step();
+            }
+        }
+        assert_eq!(team.get(3, LATEST, "key").map(|value| value[0]), Some(19), "{seed}");
+    }
+}
+
+#[test]
 fn a_node_that_is_slower_than_the_writer_gets_versions_of_a_large_busy_key() {
     let (mut team, mut rng) = (Script::new(3, None), rand_pcg::Pcg64::seed_from_u64(1));
     team.team.radio.rate_bps = 1_000_000;
