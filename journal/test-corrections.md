@@ -158,3 +158,10 @@ The case is in `crates/sim/tests/regressions`.
 One run of the audit said that a node had lost 23 local records. Its directory had been made anew a second before they were written, and the cursor had gone with it. The
 cursor's subscriber was stalling, and acknowledged again a second after the write. In between the node had no cursor and was short of room, so it rightly pruned them. The audit
 took the cursor to be there always. It now excuses just the records that were written between a wipe and the cursor's next subscription or acknowledgement.
+
+## Values that wait for room on a disk that others have filled
+
+Room seed 23004411 said that a node was catching up although its disk was intact. Other files had filled that disk just after a teammate's new key had come, and the node was then restarted.
+It [cannot tell whether it had shown that value](bug-shown-value-unlisted-after-restart.md), so it refuses reads of the type until it has room to list it, as `docs/limits.md` says. It answered again within
+a tick of the room's return. The simulator excused this one refusal, "no room to list", only under a lowered budget. It now also does so while the scenario fills the disk. Any other
+"catching up" on an intact disk is still a violation.

@@ -205,7 +205,7 @@ impl Machine {
             self.recorder.fail(now, self.me, format!("takes {used} bytes of a budget of {budget}"));
         }
         let (may_fail_reads, is_cramped) =
-            (self.storage.may_fail_reads(now), self.storage.is_cramped(self.team.disk_budget));
+            (self.storage.may_fail_reads(now), self.storage.is_cramped(now, self.team.disk_budget));
         let (me, team, may_be_full) = (self.me, &*self.team, self.storage.may_be_full(now));
         let recorder = &mut self.recorder;
         let mut cx = Context {

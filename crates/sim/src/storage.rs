@@ -138,9 +138,10 @@ impl Storage {
         self.disk.mend_reads();
     }
 
-    /// Whether its budget has been lowered to about what its files take, or less.
-    pub fn is_cramped(&self, budget: Option<u64>) -> bool {
-        budget.is_some_and(|budget| budget < self.most_bytes && self.disk.used() > budget / 4 * 3)
+    /// Whether other files fill the disk, or its budget has been lowered to about what its own take, or less.
+    pub fn is_cramped(&self, now: Time, budget: Option<u64>) -> bool {
+        now < self.seems_full_until
+            || budget.is_some_and(|budget| budget < self.most_bytes && self.disk.used() > budget / 4 * 3)
     }
 
     /// Whether reads fail, or have so lately that the node has yet to try them again.
