@@ -8,6 +8,8 @@
 | Contacts 23002210 | Five nodes without broadcast, one of which joins. A finding waits 118 s at a neighbour. It may be [the checker's rule for newcomers](test-corrections.md#a-newcomer-that-the-team-had-yet-to-add) again. | It passes, where that rule was off. |
 | Disks 23004365 | Six nodes on 87 kbps without broadcast, after damage, a restore and a wipe. A claim has no answer after 21 s. | It passes. |
 
-**Why they stay.** They were found too late to trace. The first is the worst, since it does not end.
+The first is [traced and fixed](bug-two-transits-of-one-round.md).
 
-**Tests.** Three expected failures in `crates/sim/tests/swarm_regressions.rs`.
+**Why the others stay.** They were found too late to trace.
+
+**Tests.** Expected failures in `crates/sim/tests/swarm_regressions.rs`.

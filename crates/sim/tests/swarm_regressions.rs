@@ -50,12 +50,6 @@ fn a_burst_after_a_restart_is_still_refused() {
 
 /// An expected failure, listed in the README's known issues.
 #[test]
-fn full_nodes_can_still_jam() {
-    assert_still_shows(Focus::Contacts, 23005019, "never got");
-}
-
-/// An expected failure, listed in the README's known issues.
-#[test]
 fn a_growing_team_can_still_leave_a_finding_waiting() {
     assert_still_shows(Focus::Contacts, 23002210, "while nothing of its urgency moved");
 }

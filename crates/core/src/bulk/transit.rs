@@ -2,7 +2,8 @@
 //!
 //! A node without room proposes one when the last is over. Each node keeps, signs and passes on the greatest that it
 //! has heard of. So the greatest proposal of a round collects every signature, and no other can: its proposer signs no
-//! lesser one. A signature is told only once it is fsynced. This needs the whole team, but so does pruning.
+//! lesser one. A signature is told only once it is fsynced. This needs the whole team, but so does pruning. A node that has lost
+//! its disk may propose twice in a round, and whoever sees both starts the next.
 //!
 //! A node does not sign one that a neighbour cannot take part in, or that a cursor here would keep in its room. Nobody has
 //! taken bytes for that one, so it starts the next round with a proposal of its own. A node that has lost its room
@@ -133,6 +134,12 @@ impl Bulk {
                 if (ours.round, ours.proposer, ours.run) == (heard.round, heard.proposer, heard.run) =>
             {
                 Transit { end: ours.end.max(heard.end), signed: ours.signed | heard.signed, ..ours }
+            }
+            // One is from a lost disk, or a signer has moved its end into what is another run here. Neither could win.
+            Some(ours) if rank(&ours) == rank(&heard) && !cx.store.is_agreed(&ours) => {
+                let reaches_further = cx.store.precedes((ours.run, ours.end), (heard.run, heard.end));
+                let Transit { round, run, end, .. } = if reaches_further { heard } else { ours };
+                Transit { round: round + 1, proposer: cx.store.me, run, end, signed: NodeSet::EMPTY }
             }
             Some(ours) if rank(&ours) >= rank(&heard) => ours,
             _ => heard,

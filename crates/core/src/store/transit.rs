@@ -23,7 +23,7 @@ const TRANSIT_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transit {
-    /// A node proposes at most one in each round.
+    /// A disk proposes at most one in each round.
     pub round: u64,
     pub proposer: NodeId,
     pub run: RunNo,

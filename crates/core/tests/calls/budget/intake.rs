@@ -239,3 +239,28 @@ fn restarts_and_teammates_values_do_not_make_an_overdraft_grow() {
     }
     assert!(team.disks[0].used() < 6 << 20, "{} bytes", team.disks[0].used());
 }
+
+#[test]
+fn full_nodes_drain_after_one_has_proposed_a_transit_from_each_of_two_disks() {
+    let mut team = Script::new(3, BUDGET);
+    team.run(2);
+    let fill = |team: &mut Script, node| {
+        team.in_range.fill(false);
+        [900_000, 20_000].into_iter().for_each(|size| _ = fill_up(team, node, ALL, size));
+    };
+    // Each partner signs one of the two, and then fills up.
+    for (partner, next_disk) in [(1, Some(SimDisk::new(9))), (2, None)] {
+        team.in_range.fill(false);
+        team.write(0, ALL, "", b"small");
+        [900_000, 20_000, 2000].into_iter().for_each(|size| _ = fill_up(&mut team, 0, NONE, size));
+        team.group(&[0, partner]);
+        team.run(10);
+        fill(&mut team, partner);
+        next_disk.into_iter().for_each(|disk| team.replace_disk(0, disk));
+    }
+    team.in_range.fill(true);
+    team.run(90);
+    for node in &team.nodes {
+        assert!(node.status(team.now).peers.iter().all(|peer| peer.owed_key == 0));
+    }
+}
