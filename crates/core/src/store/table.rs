@@ -49,7 +49,7 @@ pub const WRITTEN: u8 = b'n';
 /// Run number: where that was when the log was found damaged.
 pub const WRITTEN_BEFORE_DAMAGE: u8 = b'm';
 /// Run number: how much of it was durable before damage was found, until that much is again.
-pub const BEFORE_DAMAGE: u8 = b'd';
+pub const BEFORE_DAMAGE: u8 = b'!';
 /// Type number, origin and boot: a query about a place that a client has presented.
 pub const QUERY: u8 = b'q';
 /// Run number: how long an own run was last heard to be, beyond what this disk had of it.

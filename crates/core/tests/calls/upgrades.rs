@@ -112,3 +112,21 @@ fn values_are_repaired_once_an_upgraded_table_has_its_checksums() {
     team.run(60);
     assert_eq!(sent(&team), before, "the digests agree, so no more copies are sent");
 }
+
+#[test]
+fn a_replay_ends_in_the_boot_that_upgrades_dated_runs_of_format_1() {
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "key", b"value");
+    team.run(7);
+    let disk = team.disks[0].snapshot();
+    let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
+    for no in log.runs() {
+        log.put(&[&b"d"[..], &no.to_be_bytes()].concat(), &[0x80, 0x80, 0x80, 0x80, 0x80, 0x34]);
+    }
+    log.commit(0).unwrap();
+    team.disks[0] = disk;
+    restart_from_format(&mut team, 0, 1);
+    let (reader, _) = team.subscribe(0, LATEST, Start::Token(Default::default()));
+    assert_eq!(team.drain(0, reader).len(), 1);
+    assert!(!team.nodes[0].is_stalled(reader));
+}
