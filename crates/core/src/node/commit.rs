@@ -1,5 +1,6 @@
 //! Group commits, and all that must wait for one (P1).
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -116,7 +117,8 @@ impl Node {
         self.store.note_living(now, &ranges);
         let mut grown = self.store.settle(ranges);
         // The commit may have freed the room that their values wait for.
-        grown.extend(self.store.enterable().filter(|no| !grown.contains(no)).collect::<Vec<_>>());
+        let freed = self.store.contested.take_settled().chain(self.store.enterable());
+        grown.extend(freed.filter(|no| !grown.contains(no)).collect::<BTreeSet<_>>());
         self.urgent.settle(now, urgent);
         for write in writes {
             self.finish_write(now, write);

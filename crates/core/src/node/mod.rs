@@ -252,7 +252,7 @@ impl Node {
         if let Some(class) = self.store.staged_class() {
             self.commits.in_time_for(now, class);
         }
-        if self.urgent.has_staged() || self.store.ceiling.is_low() {
+        if self.urgent.has_staged() || self.store.ceiling.is_low() || self.store.contested.wants_commit() {
             self.commits.within(now, Duration::ZERO);
         }
     }

@@ -56,6 +56,7 @@ impl Store {
         }
         if self[no].applied != before {
             self.save_run(no);
+            self.note_entered(no, before);
         }
         again
     }

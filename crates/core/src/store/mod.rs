@@ -21,6 +21,7 @@ mod chain;
 mod chains;
 mod claim_room;
 pub mod clock;
+mod contested;
 mod current;
 mod deltas;
 pub mod digest;
@@ -125,6 +126,7 @@ pub struct Store {
     waiting_for_room: BTreeSet<RunNo>,
     /// How far an earlier boot may have entered each run that the start could not enter whole.
     unentered_at_start: BTreeMap<RunNo, u64>,
+    pub contested: contested::Contested,
     given_up: GivenUpByRun,
     living: BTreeMap<RunNo, Living>,
     births: births::Births,

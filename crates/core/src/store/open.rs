@@ -52,6 +52,7 @@ impl Store {
             obstacles: Default::default(),
             waiting_for_room: BTreeSet::new(),
             unentered_at_start: BTreeMap::new(),
+            contested: Default::default(),
             given_up: GivenUpByRun::default(),
             living: BTreeMap::new(),
             births: Default::default(),

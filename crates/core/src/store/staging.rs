@@ -186,8 +186,9 @@ impl Store {
             run.before_damage.max(run.durable()).max(if is_wounded { hole + 1 } else { 0 })
         };
         // A delta's base may lie in another run.
-        offset < had(no)
-            && self.runs_of(kind).any(|(no, run)| self.has_failed_reads(no) || run.durable() < had(no))
+        let is_unreadable = offset < had(no)
+            && self.runs_of(kind).any(|(no, run)| self.has_failed_reads(no) || run.durable() < had(no));
+        is_unreadable || self.is_contested(no, offset)
     }
 
     /// Why the disk's reads are failing, if they are.

@@ -211,7 +211,8 @@ impl RunCursor {
             };
             let is_latest = store.schema[store[no].name.kind].policy == Policy::Latest;
             // Until a record is in the table, it cannot be told whether it is current.
-            let is_held = is_latest && offset >= store[no].applied || self.is_unsure(store, no, offset);
+            let is_held = is_latest && (offset >= store[no].applied || store.is_contested(no, offset))
+                || self.is_unsure(store, no, offset);
             let durable = store[no].durable();
             let mut step =
                 if is_held { Step::Wait { needed: offset + 1 } } else { self.reader.next(store, no, offset) };

@@ -118,3 +118,23 @@ fn a_subscription_from_now_that_starts_while_reads_fail_gets_nothing_older() {
         assert_eq!(payloads.collect::<Vec<_>>(), ["after"]);
     }
 }
+
+#[test]
+fn a_token_gets_a_value_once_if_its_copy_overtook_it_just_before_a_crash() {
+    let mut team = Script::new(2, None);
+    team.run(2);
+    let (subscription, mut token) = team.subscribe(0, LATEST, Start::Token(Token::default()));
+    team.fail_reads(0, 16_384..20_480);
+    let receipt = team.write(1, LATEST, "key", &[7; 30_000]);
+    team.nodes[1].wait_replicated(team.now, receipt.clone()).unwrap();
+    let events =
+        (0..5000).map(|_| (team.step(), team.drain(0, subscription)).1).find(|events| !events.is_empty());
+    let [event] = &events.unwrap()[..] else { panic!("one value was written") };
+    assert_ne!(event.place.boot, receipt.id.boot, "the copy comes first");
+    token.advance(event);
+
+    team.disks[0].mend_reads();
+    team.restart(0);
+    team.run(2);
+    assert_eq!(team.events(0, LATEST, Start::Token(token)), []);
+}
