@@ -212,7 +212,7 @@ impl Bulk {
         if let Some((.., value)) = found
             && (value.version > version || store[value.run].acked[node.index()] >= value.end)
         {
-            self.send_copy(cx, value);
+            self.send_copy(cx, value, NodeSet::of(node));
         }
     }
 }

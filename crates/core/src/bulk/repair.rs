@@ -19,7 +19,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 use super::bisect::Bisection;
 use super::holes::PATIENCE;
 use super::{Bulk, Context};
-use crate::store::{Current, Store};
+use crate::store::{Current, Place, Store};
 use crate::wire::{Contents, Draft, Item, ValueItem};
 
 /// The least time between two digests of one stream, so that one which keeps changing costs under a byte a second.
@@ -34,6 +34,8 @@ const INSIST_BEACONS: u32 = 8;
 const MOST_STEPS: usize = 64;
 /// The most that one tick copies, so that poses do not wait for it.
 const COPY_BYTES: u64 = 1 << 20;
+/// For this long a full node writes no copy for a neighbour that has had no room for one.
+const LOAN_GAP: Duration = Duration::from_secs(30);
 
 type Stream = (TypeId, NodeId);
 
@@ -51,6 +53,8 @@ pub struct Repair {
     insist_at: Time,
     /// The last digest on which it has insisted.
     insisted: Option<(NodeId, Stream, u32)>,
+    /// When a copy for each such neighbour may have a loan again.
+    lend_at: BTreeMap<NodeId, Time>,
 }
 
 struct Plan {
@@ -110,6 +114,7 @@ impl Repair {
 impl Bulk {
     /// Tells the digests that are due, and writes the copies that a search has asked for.
     pub(super) fn tend_repair(&mut self, cx: &mut Context) {
+        self.end_loans(cx);
         self.write_copies(cx);
         let kinds: Vec<_> =
             cx.store.schema.ids().filter(|kind| cx.store.schema.is_bulk_latest(*kind)).collect();
@@ -274,9 +279,10 @@ impl Bulk {
         self.repair.outbox.truncate(MOST_STEPS);
     }
 
-    /// Sends a copy of a value in a proxy run. Returns whether it could be read, and there was room.
-    pub fn send_copy(&mut self, cx: &mut Context, value: Current) -> bool {
-        let proxy = cx.store.has_room(cx.class(value.run)).then(|| cx.store.copy_to_proxy(value)).flatten();
+    /// Sends a copy of a value that `nodes` lack in a proxy run. Returns whether it could be read, and there was room.
+    pub fn send_copy(&mut self, cx: &mut Context, value: Current, nodes: NodeSet) -> bool {
+        let may_take = |node| self.repair.lend_at.get(&node).is_none_or(|at| *at <= cx.now);
+        let proxy = cx.store.copy_to_proxy(value, (nodes & cx.sharing(value.run)).iter().any(may_take));
         if let Some(no) = proxy {
             self.add_views(cx);
             self.introduce(cx, no);
@@ -284,8 +290,28 @@ impl Bulk {
         proxy.is_some()
     }
 
+    /// Takes back the room of the lent copies that every neighbour has, or has no room for.
+    fn end_loans(&mut self, cx: &mut Context) {
+        for copy @ Place { run: no, end, .. } in cx.store.loans() {
+            if let Some(run) = cx.store.get(no).filter(|run| run.prefix() >= end) {
+                let neighbours = cx.sharing(no) & cx.store.teammates();
+                let lacking: NodeSet =
+                    neighbours.iter().filter(|node| run.acked[node.index()] < end).collect();
+                let limit = |node: NodeId| self.views[no as usize].nodes[node.index()].limit;
+                if run.applied < end
+                    || lacking.iter().any(|node| limit(node).is_none_or(|limit| limit >= end))
+                {
+                    continue;
+                }
+                self.repair.lend_at.extend(lacking.iter().map(|node| (node, cx.now + LOAN_GAP)));
+            }
+            cx.store.repay(copy);
+        }
+    }
+
     fn write_copies(&mut self, cx: &mut Context) {
-        let Some(Search { stream: (kind, origin), bisection, until, passed, .. }) = &mut self.repair.search
+        let Some(Search { peer, stream: (kind, origin), bisection, until, passed, .. }) =
+            &mut self.repair.search
         else {
             return;
         };
@@ -307,11 +333,12 @@ impl Bulk {
             bytes += value.map_or(0, |value| value.end - value.start);
             values.extend(value);
         }
+        let peer = NodeSet::of(*peer);
         if bytes == 0 && *until < cx.now {
             self.repair.search = None;
         }
         for value in values {
-            self.send_copy(cx, value);
+            self.send_copy(cx, value, peer);
         }
     }
 }

@@ -9,10 +9,12 @@ use rille_log::RunNo;
 use rille_types::BootId;
 
 use super::Store;
+use super::deltas::Place;
 use super::reader::{Reader, Step};
 use super::record::{Content, is_obsolete};
 use super::table::Current;
 use super::tombstone::{deleted_key, plain_key};
+use crate::tempo::Class;
 use crate::wire::{Ancestry, RunName};
 
 impl Store {
@@ -173,12 +175,23 @@ impl Store {
     }
 
     /// Appends a copy of a value to a run of its origin that only this boot writes. Returns that run.
-    pub fn copy_to_proxy(&mut self, value: Current) -> Option<RunNo> {
-        let content = self.fetch(value)?;
+    ///
+    /// Without room it needs a [loan](super::loans), if it `may_borrow`.
+    pub fn copy_to_proxy(&mut self, value: Current, may_borrow: bool) -> Option<RunNo> {
+        let has_room = self.has_room(Class::of(&self.schema, self[value.run].name.kind));
+        let fits = |store: &Self, bytes| has_room || may_borrow && store.may_lend(bytes);
+        let content = fits(self, value.end - value.start).then(|| self.fetch(value))??;
+        if !fits(self, (content.key.len() + content.payload.bytes.len()) as u64) {
+            return None;
+        }
         // Under this boot's own name, a copy of an own value would pass for a new write.
         let boot = BootId(self.boot.0.map(|byte| !byte));
         let no = self.meet(RunName { boot, ..self[value.run].name }, Ancestry::Proxy);
+        let start = self[no].end;
         self.append(no, &content);
+        if !has_room {
+            self.lend(Place { run: no, start, end: self[no].end });
+        }
         Some(no)
     }
 }

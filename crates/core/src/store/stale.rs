@@ -80,6 +80,15 @@ impl Store {
         table::save(&mut self.log, &stale_key(copy.run, copy.start), &(copy.end, Some((key, copy.version))));
     }
 
+    /// Voids a record, if it is kept as such a copy.
+    pub(super) fn drop_copy(&mut self, no: RunNo, range: Range<u64>) {
+        let key = stale_key(no, range.start);
+        if self.log.get(&key).is_some() {
+            self.log.delete(&key);
+            self.drop_superseded(no, range);
+        }
+    }
+
     /// Voids the superseded own records whose successors a teammate has acknowledged.
     pub fn drop_replaced(&mut self) {
         let mut from = vec![table::REPLACED];

@@ -78,6 +78,8 @@ pub const CURRENT: u8 = b'L';
 pub const REPLACED: u8 = b'r';
 /// Run number and start: the end of a superseded own record that is kept until every peer has it.
 pub const STALE: u8 = b'S';
+/// Run number and start: the place of a copy whose room is a [loan](super::loans).
+pub const LOAN: u8 = b'+';
 /// Run number and start of a `latest` delta: its place, and that of its base.
 pub const BASE: u8 = b'a';
 /// Run number and start: present if that record is superseded, and is kept only as a base.

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rille_content::{Content, Source};
 use rille_core::{Batch, Keys, Notice, Refusal, Start, Token, Write};
 use rille_log::SimDisk;
-use rille_types::{Policy, TypeId};
+use rille_types::{Policy, TypeId, Urgency};
 
 use crate::team::*;
 
@@ -391,4 +391,63 @@ fn values_that_a_teammate_has_deleted_never_fill_the_budget() {
     team.run(5);
     team.write(1, ALL, "", b"finding");
     assert!((0..3).all(|node| team.get(node, LATEST, "000599").is_some()));
+}
+
+/// Node 1 has deleted a tile and dropped it for want of room, while node 0 wrote a delta on it and filled up. Node 2 is away.
+fn full_origin_meets_deleter(is_deleter_full: bool) -> (Script, Vec<u8>) {
+    let (mut versions, mut team) = (versions(2), coding_team(3, BUDGET));
+    team.team.types[NONE.index()].urgency = Urgency::MissionCritical;
+    (0..3).for_each(|node| team.restart(node));
+    team.run(2);
+    write_slowly(&mut team, LATEST, &versions[..1]);
+    team.group(&[]);
+    team.run(10);
+    delete(&mut team, 1);
+    team.wall_ms += 10;
+    write_slowly(&mut team, LATEST, &versions[1..]);
+    for node in [0, 1] {
+        for _ in 0..3 {
+            let mut keys = (0..).map(|key: u32| key.to_string());
+            while team.write_all(node, NONE, &[(&keys.next().unwrap(), &noise(20_000))]).is_ok() {}
+            team.run(2);
+        }
+    }
+    if !is_deleter_full {
+        restart_with_room(&mut team, 1);
+    }
+    team.group(&[0, 1]);
+    (team, versions.remove(1))
+}
+
+fn restart_with_room(team: &mut Script, node: usize) {
+    team.team.disk_budget = None;
+    team.restart(node);
+}
+
+#[test]
+fn a_full_origin_replaces_a_dropped_base_and_gets_the_room_back() {
+    let (mut team, tile) = full_origin_meets_deleter(false);
+    team.run(30);
+    assert!(team.get(1, LATEST, "tile") == Some(tile.clone()));
+    assert!(team.get(0, LATEST, "tile") == Some(tile.clone()));
+    let copies = team.export(0, LATEST).into_iter().flatten().filter(|payload| *payload == tile);
+    assert_eq!(copies.count(), 1);
+    team.group(&[0, 2]);
+    team.run(30);
+    assert!(team.get(2, LATEST, "tile") == Some(tile));
+}
+
+#[test]
+fn a_node_that_lacks_a_delta_is_not_in_step_after_a_restart_until_a_full_origin_has_sent_it() {
+    let (mut team, tile) = full_origin_meets_deleter(true);
+    team.restart(1);
+    for _ in 0..60 {
+        team.run(1);
+        let values = team.read(1, LATEST, Keys::One("tile".into()));
+        assert!(!values.in_step || !values.records.is_empty());
+    }
+    restart_with_room(&mut team, 1);
+    team.run(60);
+    let values = team.read(1, LATEST, Keys::One("tile".into()));
+    assert!(values.in_step && values.records[0].payload == tile);
 }

@@ -104,7 +104,7 @@ impl Node {
         };
         if let Some(value) = self.store.current(id.kind, key, id.origin).filter(is_skipped) {
             let (bulk, mut cx) = self.bulk(now);
-            if bulk.send_copy(&mut cx, value) {
+            if bulk.send_copy(&mut cx, value, nodes) {
                 self.change_questions(calls, |question| question.copied = Some(value));
             }
         }
