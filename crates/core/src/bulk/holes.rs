@@ -8,7 +8,7 @@ use rille_log::RunNo;
 use rille_types::Time;
 
 use super::{Bulk, Context};
-use crate::wire::Ancestry;
+use crate::wire::{Ancestry, RunName};
 
 /// How long a hole must stand before anything is said about it.
 pub const PATIENCE: Duration = Duration::from_secs(4);
@@ -100,7 +100,8 @@ impl Bulk {
         let pruned = holders.iter().map(|node| view.nodes[node.index()].pruned).min().unwrap_or(0);
         let gone = run.prefix()..pruned;
         let skips = !gone.is_empty() && view.known.covers(awaited) && run.ancestry != Ancestry::Unknown;
-        let skips = skips && (is_patient || !is_worth_waiting(cx, no, pruned, self.holes.stuck[&no].since));
+        let waits = !gone.is_empty() && is_worth_waiting(cx, no, self.holes.stuck[&no].since);
+        let skips = skips && (is_patient || !waits);
         if skips {
             cx.store.note_skipped(no, gone.clone());
             self.give_up(cx, no, gone, "the neighbours have pruned these bytes");
@@ -124,15 +125,17 @@ impl Bulk {
     }
 }
 
-/// Whether the origin may yet bring a newcomer what the neighbours have pruned of an `all` run up to `end`, and nothing waits behind that.
-/// An origin that is in reach through others may never be a neighbour, and needs the acknowledgement.
-fn is_worth_waiting(cx: &Context, no: RunNo, end: u64, since: Time) -> bool {
-    let (run, origin) = (&cx.store[no], cx.store[no].name.origin);
+/// Whether the origin may yet bring a newcomer what the neighbours have pruned of an `all` run.
+///
+/// An origin that is in reach through others may never be a neighbour, and needs the acknowledgement. So only the records
+/// that the neighbours had at first may wait behind the hole.
+fn is_worth_waiting(cx: &mut Context, no: RunNo, since: Time) -> bool {
+    let RunName { kind, origin, .. } = cx.store[no].name;
     cx.store.me.index() >= cx.store.schema.team.founders().len()
         && cx.store.is_ordered(no)
-        && run.name.kind != cx.store.schema.claims
-        && end >= run.end
-        && run.children.is_empty()
+        && kind != cx.store.schema.claims
+        && cx.store.end_when_found_pruned(no) >= cx.store[no].end
+        && cx.store[no].children.is_empty()
         && (cx.store.teammates() - cx.links.neighbours).contains(origin)
         && (cx.now < since + FORGOTTEN || cx.links.nearer_to(cx.now, origin).is_none())
 }

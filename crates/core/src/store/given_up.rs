@@ -83,6 +83,16 @@ impl Store {
         table::load(&self.log, &successors_key(no)).unwrap_or(0)
     }
 
+    /// How long a run was when this was first asked, which is when its neighbours turn out to have pruned what it lacks.
+    pub fn end_when_found_pruned(&mut self, no: RunNo) -> u64 {
+        let key = [key(no), vec![1]].concat();
+        table::load(&self.log, &key).unwrap_or_else(|| {
+            let end = self[no].end;
+            table::save(&mut self.log, &key, &end);
+            end
+        })
+    }
+
     /// Whether a node that has acknowledged the record that ends at `end` may have skipped it, or its base.
     pub fn may_be_skipped(&self, no: RunNo, end: u64) -> bool {
         let (given_up, reach) = (self.given_up(no), self.reach_of_deltas(no, end));

@@ -302,32 +302,53 @@ fn wiped_founders_without_a_list_listen_for_newcomers_before_they_grant() {
     assert!(!team.notices[2].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
 }
 
+/// Node 3 has been added beside nodes 1 and 2, which have pruned a finding of `origin` that the absent node 0 keeps, and hold `later` ones.
+fn newcomer_beside_pruned_finding(origin: usize, later: &[&str]) -> (Script, rille_types::TypeId) {
+    let mut team = Script::new(3, BUDGET);
+    let finding = rille_types::TypeId(team.team.types.len() as u8);
+    let def = rille_types::TypeDef { name: "finding".into(), ..team.team.types[ALL.index()].clone() };
+    team.team.types.push(def);
+    (0..3).for_each(|node| team.restart(node));
+    team.subscribe(0, finding, rille_core::Start::Cursor("archive".into()));
+    team.write(origin, finding, "", b"basalt");
+    while (1..3).any(|node| team.history(node, finding) != [None]) {
+        team.fill(1);
+        team.run(5);
+    }
+    later.iter().for_each(|payload| drop(team.write(origin, finding, "", payload.as_bytes())));
+    grow(&mut team);
+    team.group(&[1, 2, 3]);
+    (team, finding)
+}
+
 #[test]
-fn a_newcomer_waits_for_an_absent_origin_while_the_gap_would_release_nothing() {
-    for is_followed in [false, true] {
-        let mut team = Script::new(3, BUDGET);
-        let finding = rille_types::TypeId(team.team.types.len() as u8);
-        let def = rille_types::TypeDef { name: "finding".into(), ..team.team.types[ALL.index()].clone() };
-        team.team.types.push(def);
-        (0..3).for_each(|node| team.restart(node));
-        team.subscribe(0, finding, rille_core::Start::Cursor("archive".into()));
-        team.write(0, finding, "", b"basalt");
-        while (1..3).any(|node| team.history(node, finding) != [None]) {
-            team.fill(1);
-            team.run(5);
-        }
-        if is_followed {
-            team.write(0, finding, "", b"later");
-        }
-        grow(&mut team);
-        team.group(&[1, 2, 3]);
+fn a_newcomer_waits_for_an_absent_origin_that_may_hold_what_its_neighbours_have_pruned() {
+    for later in [&[][..], &["later"]] {
+        let (mut team, finding) = newcomer_beside_pruned_finding(0, later);
         team.run(400);
         team.group(&[0, 1, 2, 3]);
-        let meanwhile = team.history(3, finding);
         team.run(20);
-        match is_followed {
-            false => assert_eq!(team.history(3, finding), records(["basalt"])),
-            true => assert_eq!(meanwhile, [None, Some(b"later".to_vec())]),
-        }
+        assert_eq!(team.history(3, finding), records(["basalt", "later"])[..=later.len()]);
     }
+}
+
+#[test]
+fn a_newcomer_holds_up_no_record_that_is_carried_to_it_from_such_an_origin() {
+    let (mut team, finding) = newcomer_beside_pruned_finding(0, &["later"]);
+    team.run(20);
+    team.group(&[0, 1]);
+    team.write(0, finding, "", b"carried");
+    team.run(10);
+    team.restart(3);
+    team.group(&[1, 2, 3]);
+    team.run(45);
+    assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec()), Some(b"carried".to_vec())]);
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn a_newcomer_still_skips_what_only_an_absent_relay_holds() {
+    let (mut team, finding) = newcomer_beside_pruned_finding(1, &[]);
+    team.run(45);
+    assert_eq!([0, 3].map(|node| team.history(node, finding)), [records(["basalt"]), vec![None]]);
 }
