@@ -5,7 +5,7 @@
 | seed | how it shows | on 035b00a |
 | --- | --- | --- |
 | Contacts 23005019 | Four nodes on a perfect link. Budgets are raised and lowered to 4 MiB again, and one disk is wiped. After 26 more minutes findings, images and maps have not crossed, and waits have not ended. | It fails too. |
-| Contacts 23002210 | Five nodes without broadcast, one of which joins. A finding waits 118 s at a neighbour. It may be [the checker's rule for newcomers](test-corrections.md#a-newcomer-that-the-team-had-yet-to-add) again. | It passes, where that rule was off. |
+| Contacts 23002210 | Five nodes without broadcast, one of which joins. A finding waits 118 s at a neighbour. That was [the checker's mistake](test-corrections.md#a-newcomer-that-the-team-had-yet-to-add), and is corrected. | It passes, where that rule was off. |
 | Disks 23004365 | Six nodes on 87 kbps without broadcast, after damage, a restore and a wipe. A claim has no answer after 21 s. | It passes. |
 
 The first is [traced and fixed](bug-two-transits-of-one-round.md).

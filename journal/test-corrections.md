@@ -150,8 +150,9 @@ The later corrections were read in the same way, and all but these were found st
 
 In contact seed 22000799 the checker said that a newcomer had waited 118 s for its neighbour's value. The team of three was split from the call
 to add it until the run's end, so it was nobody's teammate for that time. The rule against starvation had been off in every case with a newcomer, while its first start
-counted as a lost disk. A newcomer's wait, and one for its records, now counts from when a caller is told that it has been added. If no caller is ever told, that rule leaves it out.
-The case is in `crates/sim/tests/regressions`.
+counted as a lost disk. The wait was first counted from when a caller was told of the addition. That left out a newcomer of which no caller was told, and was wrong for contact seed 23002210:
+its newcomer's only neighbour was cut off from the majority, and could not know of it. The wait now counts from when the older node lists the newcomer, as for P6, or at the latest
+when it has been connected for 20 s with a founder that does. Both cases are in `crates/sim/tests/regressions`.
 
 ## The audit's cursor on a new disk
 

@@ -170,7 +170,7 @@ impl Checker {
             }
             Observation::ClaimCutOff { call } => self.claims.cut_off(at, call),
             Observation::Node(node, change) => self.node_changed(at, node, change),
-            Observation::TeamGrew(node, size) => self.deadline.team_grew(at, node, size),
+            Observation::TeamGrew(node, size) => self.facts.world.growths.push((at, node, size)),
             Observation::Links(links) => self.facts.world.set_links(at, links),
             Observation::Frame(frame) => self.air.frame(&self.facts, at, &frame),
             Observation::QueueDrop => self.air.queue_drop(),
@@ -191,7 +191,8 @@ impl Checker {
     /// `named`: the node that the wait was for, if it was for one.
     fn expired(&mut self, at: Time, id: RecordId, named: Option<NodeId>) {
         let Some(entry) = self.facts.history.find(id) else { return };
-        let acquaintances = self.deadline.acquaintances(&self.facts, &entry);
+        let acquaintances =
+            self.facts.world.acquaintances(&self.facts.setup.team, entry.origin, entry.write.called);
         // A record that is lost may return with a backup, so only a gap is held against later deliveries.
         let is_skipped = named.is_some_and(|node| {
             !p1_saved::left_origin(&self.facts, &entry)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet, Team, Time};
 
 use crate::NodeChange;
 
@@ -62,6 +62,8 @@ pub struct World {
     pub retiring: NodeSet,
     /// For each node, when a caller was first told that the team had added it.
     pub added: Vec<Time>,
+    /// When nodes heard of newcomers, and how many nodes each listed from then on.
+    pub growths: Vec<(Time, NodeId, usize)>,
     motions: Vec<Motion>,
     pub moments: Vec<Moment>,
     pub changes: Vec<(Time, NodeId, NodeChange)>,
@@ -80,6 +82,7 @@ impl World {
             retired: NodeSet::EMPTY,
             retiring: NodeSet::EMPTY,
             added: vec![Time::NEVER; size],
+            growths: Vec::new(),
             motions: Vec::new(),
             moments: Vec::new(),
             changes: Vec::new(),
@@ -216,6 +219,21 @@ impl World {
             was_holding = is_holding;
         }
         spans
+    }
+
+    /// When `node` first listed `other` in its team.
+    pub fn listed_since(&self, team: &Team, node: NodeId, other: NodeId) -> Time {
+        if other <= node || other.index() < team.founders().len() {
+            return Time::ZERO;
+        }
+        let growth = self.growths.iter().find(|(_, who, size)| *who == node && other.index() < *size);
+        growth.map_or(Time::NEVER, |(at, ..)| *at)
+    }
+
+    /// The nodes that `node` has heard of by `at`, and that have heard of it. It has no link with any other.
+    pub fn acquaintances(&self, team: &Team, node: NodeId, at: Time) -> NodeSet {
+        let is_listed = |other: &NodeId| self.listed_since(team, node.min(*other), node.max(*other)) <= at;
+        team.everyone().iter().filter(is_listed).collect()
     }
 
     /// When `change` last happened to `node`.

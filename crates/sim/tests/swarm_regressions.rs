@@ -50,12 +50,6 @@ fn a_burst_after_a_restart_is_still_refused() {
 
 /// An expected failure, listed in the README's known issues.
 #[test]
-fn a_growing_team_can_still_leave_a_finding_waiting() {
-    assert_still_shows(Focus::Contacts, 23002210, "while nothing of its urgency moved");
-}
-
-/// An expected failure, listed in the README's known issues.
-#[test]
 fn a_claim_after_disk_faults_on_a_slow_radio_is_still_slow() {
     assert_still_shows(Focus::Disks, 23004365, "has had no answer to Claim");
 }

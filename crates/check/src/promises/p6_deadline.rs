@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 use rustc_hash::FxHashMap;
 
 use crate::Promise;
@@ -54,42 +54,16 @@ type LaneId = (NodeId, TypeId, u32);
 #[derive(Default)]
 pub struct Deadline {
     lanes: FxHashMap<LaneId, Lane>,
-    rosters: Rosters,
     tally: UrgentTally,
 }
 
-/// When nodes heard of newcomers, and how many nodes each listed from then on.
-#[derive(Default)]
-struct Rosters(Vec<(Time, NodeId, usize)>);
-
-impl Rosters {
-    /// The nodes that `node` has heard of by `at`, and that have heard of it. It has no link with any other.
-    fn acquaintances(&self, team: &Team, node: NodeId, at: Time) -> NodeSet {
-        let listed_by = |node: NodeId| {
-            let grown = self.0.iter().filter(|(since, who, _)| *who == node && *since <= at);
-            let first = team.founders().len().max(node.index() + 1);
-            NodeSet::all(grown.map(|(.., size)| *size).fold(first, usize::max))
-        };
-        listed_by(node).iter().filter(|other| listed_by(*other).contains(node)).collect()
-    }
-}
-
 impl Deadline {
-    pub fn team_grew(&mut self, at: Time, node: NodeId, size: usize) {
-        self.rosters.0.push((at, node, size));
-    }
-
-    /// The nodes with which the writer of a record could have a link.
-    pub fn acquaintances(&self, facts: &Facts, entry: &Entry) -> NodeSet {
-        self.rosters.acquaintances(&facts.setup.team, entry.origin, entry.write.called)
-    }
-
     pub fn called(&mut self, facts: &Facts, violations: &mut Violations, call: &Call) {
         let (id, called) = ((call.origin, call.kind, call.write.slot), call.write.called);
         let patience = facts.expiry(call.kind).unwrap_or_default().max(RELAY_WINDOW) + GRACE;
         let lane = self.lanes.entry(id).or_default();
         while let Some(watch) = lane.watches.pop_front_if(|watch| watch.called + patience < called) {
-            judge(facts, violations, &self.rosters, &mut self.tally, (id, &mut lane.overdue), &watch, called);
+            judge(facts, violations, &mut self.tally, (id, &mut lane.overdue), &watch, called);
         }
         let arrivals = vec![Time::NEVER; facts.team_size()];
         lane.watches.push_back(Watch {
@@ -147,7 +121,7 @@ impl Deadline {
         lanes.sort_by_key(|(id, _)| *id);
         for (id, mut lane) in lanes {
             for watch in &lane.watches {
-                judge(facts, violations, &self.rosters, &mut self.tally, (id, &mut lane.overdue), watch, end);
+                judge(facts, violations, &mut self.tally, (id, &mut lane.overdue), watch, end);
             }
             lane.overdue.iter().for_each(|overdue| self.tally.delays(overdue.relayed).add_never(1));
         }
@@ -158,13 +132,12 @@ impl Deadline {
 fn judge(
     facts: &Facts,
     violations: &mut Violations,
-    rosters: &Rosters,
     tally: &mut UrgentTally,
     ((origin, kind, _), overdue): (LaneId, &mut Vec<Overdue>),
     watch: &Watch,
     now: Time,
 ) {
-    let acquaintances = rosters.acquaintances(&facts.setup.team, origin, watch.called);
+    let acquaintances = facts.world.acquaintances(&facts.setup.team, origin, watch.called);
     // A window that the end of the run cuts short counts for nobody.
     let throughout = |window, pick: fn(NodeSet, NodeSet) -> NodeSet| {
         let start = if watch.called + window <= now { acquaintances } else { NodeSet::EMPTY };

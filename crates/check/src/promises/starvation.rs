@@ -62,10 +62,7 @@ impl Starvation {
         {
             return;
         }
-        // A newcomer that runs before the team could add it is nobody's teammate yet.
-        let newcomers =
-            [entry.origin, node].into_iter().filter(|it| it.index() >= setup.team.founders().len());
-        let since = newcomers.map(|it| world.added[it.index()].min(at)).fold(since, Time::max);
+        let since = since.max(teammates_since(facts, at, entry.origin.min(node), entry.origin.max(node)));
         let spans = world.spans(at, |moment| moment.places[entry.origin.index()].neighbours.contains(node));
         if let Some(&(from, until)) = spans.iter().find(|&&(from, until)| from.max(since) + limit <= until) {
             violations.add(Promise::Service, until, node, || {
@@ -76,4 +73,16 @@ impl Starvation {
             });
         }
     }
+}
+
+/// From when `older` lists a newcomer, or must: it has been connected for long with a founder that does. At most `now`.
+fn teammates_since(Facts { setup, world, .. }: &Facts, now: Time, older: NodeId, newer: NodeId) -> Time {
+    let told = setup.team.everyone().iter().take(setup.team.founders().len()).flat_map(|founder| {
+        let knows = world.listed_since(&setup.team, founder, newer).min(now);
+        let spans = world.spans(now, |moment| moment.places[older.index()].group.contains(founder));
+        spans
+            .into_iter()
+            .filter_map(move |(from, until)| Some(from.max(knows) + LEAST_WAIT).filter(|at| *at <= until))
+    });
+    told.fold(world.listed_since(&setup.team, older, newer).min(now), Time::min)
 }

@@ -136,3 +136,21 @@ fn an_overload_excuses_refusals_only_while_it_lasts() {
     refused_at(4.9).keeps_all();
     refused_at(5.0).breaks(Promise::Service, "air to spare");
 }
+
+#[test]
+fn a_newcomer_is_starved_once_its_neighbour_has_heard_of_it_or_must_have() {
+    let wait = |grown: Option<_>, links: &[_]| {
+        let mut setup = Setup { settle: std::time::Duration::ZERO, ..setup() };
+        setup.team.newcomers = 1;
+        let mut story = Story::with(setup);
+        story.link(links);
+        let finding = story.at(1.0).write(A, FINDING);
+        grown.into_iter().for_each(|node| story.observe(Observation::TeamGrew(node, 3)));
+        story.at(50.0).deliver(&finding, &[C]);
+        story
+    };
+    wait(None, &[(A, C), (A, B)]).keeps_all();
+    wait(Some(B), &[(A, C)]).keeps_all();
+    wait(Some(A), &[(A, C)]).breaks(Promise::Service, "since 1.000 s");
+    wait(Some(B), &[(A, C), (A, B)]).breaks(Promise::Service, "since 21.000 s");
+}
