@@ -106,6 +106,16 @@ fn with_neighbours(
     let mut neighbours =
         scenario.node_ids().filter(|&other| other > node && hears(node, other) && hears(other, node));
     neighbours.find_map(|other| {
+        for each in [node, other] {
+            let mut why = None;
+            crew.with(each, |machine| why = machine.withholds_values(now));
+            if let Some(why) = why {
+                return Some(format!(
+                    "cannot be compared: {} gives no values: {why}",
+                    scenario.team.nodes[each.index()]
+                ));
+            }
+        }
         let [own, theirs] = [node, other].map(|each| {
             let mut versions = None;
             crew.with(each, |machine| versions = machine.versions(now));

@@ -320,18 +320,26 @@ impl Machine {
 
     /// Shows the checker all `latest` values that the node holds.
     pub fn record_holdings(&mut self, now: Time) {
-        let records = self.holdings(now).unwrap_or_default();
+        let (records, _) = self.holdings(now).unwrap_or_default();
         self.recorder.observe(now, Observation::Holds { node: self.me, records });
         self.nudge(now);
     }
 
     /// Its lasting `latest` values, without the deletions. `None` while it is not running.
     pub fn versions(&mut self, now: Time) -> Option<Versions> {
-        let values = self.holdings(now)?.into_iter().filter(|record| record.payload != Digest::DELETION);
+        let values = self.holdings(now)?.0.into_iter().filter(|record| record.payload != Digest::DELETION);
         Some(values.map(|record| ((record.id.kind, record.key, record.id.origin), record.version)).collect())
     }
 
-    fn holdings(&mut self, now: Time) -> Option<Vec<Record>> {
+    /// Why it does not give all those values, although it has power.
+    pub fn withholds_values(&mut self, now: Time) -> Option<String> {
+        match self.holdings(now) {
+            Some((_, refusal)) => refusal.map(|refusal| refusal.to_string()),
+            None => self.powered.then(|| "it is not running".to_owned()),
+        }
+    }
+
+    fn holdings(&mut self, now: Time) -> Option<(Vec<Record>, Option<rille_core::Refusal>)> {
         let local = self.clock.monotonic(now);
         self.process.as_mut().map(|process| application::holdings(&mut process.node, &self.team, local))
     }

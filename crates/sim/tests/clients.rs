@@ -91,3 +91,17 @@ fn a_reply_beats_the_value_that_a_node_wrote_after_a_disk_fault() {
         play_seeds("abc", &body, |_| {}, path);
     }
 }
+
+#[test]
+fn neighbours_that_both_refuse_reads_do_not_pass_for_equal() {
+    let body = r#"duration = "20s"
+        topology = [{ at = "0s" }, { at = "5s", groups = [["a", "b"]] }]
+        load = [{ type = "overview", nodes = ["c"], every = "1s", bytes = 100 }]
+        fault = [
+          { at = "6s", node = "a", kind = "wipe", for = "1s" },
+          { at = "6s", node = "b", kind = "wipe", for = "1s" },
+          { at = "19s", node = "a", kind = "compare" },
+        ]"#;
+    let report = start(&scenario("abc", body)).finish().report;
+    assert!(report.to_string().contains("cannot be compared"), "{report}");
+}

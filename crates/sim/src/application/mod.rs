@@ -528,21 +528,23 @@ fn observed(Values { records, deletions, .. }: Values) -> impl Iterator<Item = r
     records.into_iter().map(recorder::record).chain(deletions.into_iter().map(recorder::deletion))
 }
 
-/// Every origin's lasting `latest` values on `node`, as far as it answers.
-pub fn holdings(node: &mut Node, team: &Team, local: Time) -> Vec<rille_check::Record> {
-    let mut records = Vec::new();
+/// Every origin's lasting `latest` values on `node`, as far as it answers, and why it does not.
+pub fn holdings(node: &mut Node, team: &Team, local: Time) -> (Vec<rille_check::Record>, Option<Refusal>) {
+    let (mut records, mut refused) = (Vec::new(), None);
     for kind in lasting_latest(team) {
         let mut page = Some(None);
         while let Some(from) = page.take() {
             let keys = Keys::Prefix { prefix: String::new(), from };
-            if let Ok(values) = node.read(local, &Read { kind, keys, each_origin: true, floors: Vec::new() })
-            {
-                page = values.next.clone().map(Some);
-                records.extend(observed(values));
+            match node.read(local, &Read { kind, keys, each_origin: true, floors: Vec::new() }) {
+                Ok(values) => {
+                    page = values.next.clone().map(Some);
+                    records.extend(observed(values));
+                }
+                Err(refusal) => refused = Some(refusal),
             }
         }
     }
-    records
+    (records, refused)
 }
 
 /// The recipient for which one in four waits for a bulk record is. It follows from the receipt, so restarts keep it.
