@@ -133,6 +133,11 @@ Both are in `crates/sim/tests/regressions`.
 | 13000662 | The case ended as soon as the first subscribers were served, and a mirror lagged by 0.5 s. | The team has settled only when the mirrors agree. They must within `settle`. |
 | 13002255 | The end of a hold copied a deletion. The checker took the copy for a later deletion that a crash had cut off, so the value between them seemed to beat that. | A copy is known by its version without the epoch. |
 
+## Two deletions of one version
+
+In room seed 24001728 a node deleted a key, lost that deletion with its disk, and deleted the key again. Both got the version after the same teammate's value. The checker took the copy
+that ended the hold for one of the lost deletion, which then seemed to beat the later. It now takes the later of the two. The case is in `crates/sim/tests/regressions`.
+
 ## Corrections of 0.5.0 that their reviewers found too loose
 
 Models that had not written them read every correction. These remarks were acted on: a39917e, faabcdc, c5848d4, c463b54, a9b4d32, ab2a975, b7b6d49,

@@ -250,15 +250,16 @@ impl History {
             };
         }
         // A node may delete a key several times, and a copy of such a deletion is known by its version. The end of a hold
-        // changes only the epoch of that.
+        // changes only the epoch of that. One that a lost disk has taken may have the same version, and the later is then meant.
         let twin_below = |modulus: u64| {
             let deletions =
                 (record.payload == Digest::DELETION).then(|| self.stream(id.origin, id.kind).entries());
-            deletions.into_iter().flatten().find(|Entry { write, .. }| {
+            let twins = deletions.into_iter().flatten().filter(|Entry { write, .. }| {
                 write.content == content
                     && write.version <= record.version
                     && write.version % modulus == record.version % modulus
-            })
+            });
+            twins.max_by_key(|entry| entry.write.called)
         };
         let twin =
             twin_below(u64::MAX).or_else(|| twin_below(EPOCH).filter(|_| self.may_change_epoch(id.origin)));

@@ -162,3 +162,16 @@ fn the_copy_of_a_held_deletion_is_not_taken_for_a_later_one_that_was_cut_off() {
     }
     story.keeps_all();
 }
+
+#[test]
+fn the_copy_of_a_held_deletion_is_not_taken_for_a_lost_one_of_the_same_version() {
+    let mut story = Story::new();
+    let lost = story.at(1.0).begin(B, TILE, "key", Digest::DELETION, Phase::Run);
+    story.save(&lost);
+    story.at(2.0).wipe(B);
+    let held = story.at(3.0).begin(B, TILE, "key", Digest::DELETION, Phase::Run);
+    story.save(&Record { version: lost.version, ..held.clone() });
+    let id = RecordId { seq: 99, ..held.id };
+    story.at(5.0).deliver(&Record { id, version: lost.version + (1 << 43), ..held }, &[A, B, C]);
+    story.keeps_all();
+}
