@@ -52,7 +52,14 @@ impl Subscription {
             dry: false,
             was_dry: true,
         };
-        floors.into_iter().for_each(|floor| subscription.floors.present(floor));
+        for floor in floors {
+            // A deletion that the token has passed may have made the subscriber drop a value that it has yet to pass.
+            let deletion = store.tombstone(floor.kind, &floor.key);
+            match deletion.is_some_and(|it| subscription.runs.passed(store, it.run) >= it.end) {
+                true => subscription.floors.bar(floor),
+                false => subscription.floors.present(floor),
+            }
+        }
         subscription
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_core::{Floor, Keys, Notice, Read, Receipt, Refusal, Start, Token};
+use rille_core::{Floor, Keys, Notice, Read, Receipt, Refusal, Start, Subscribe, Token};
 use rille_log::SimDisk;
 use rille_types::{NodeId, Policy};
 
@@ -198,6 +198,35 @@ fn an_undone_deletion_below_what_was_seen_of_a_lost_past_is_followed_by_a_higher
     let events = team.drain(1, subscription);
     assert_eq!(events.iter().map(|event| event.deletion.is_some()).collect::<Vec<_>>(), [true, false]);
     assert!(events.last().unwrap().record.as_ref().unwrap().version > old.version);
+}
+
+#[test]
+fn a_value_at_its_floor_follows_a_repeated_deletion_if_the_subscriber_resumes_between_them() {
+    let mut team = Script::new(2, None);
+    team.run(2);
+    delete(&mut team, 1, "key");
+    team.run(3);
+    let backup = team.disks[0].snapshot();
+    let Receipt { id, key, version } = team.write(1, LATEST, "key", b"new");
+    team.run(3);
+    let (subscription, mut token) = team.subscribe(0, LATEST, Start::Token(Token::default()));
+    team.drain(0, subscription).iter().for_each(|event| token.advance(event));
+    let floors = vec![Floor { kind: LATEST, key, origin: id.origin, version }];
+    let mut resume = |team: &mut Script| {
+        let request =
+            Subscribe { kinds: vec![LATEST], start: Start::Token(token.clone()), floors: floors.clone() };
+        let subscription;
+        (subscription, token) = team.nodes[0].subscribe(team.now, request).unwrap();
+        let events = team.drain(0, subscription);
+        events.iter().for_each(|event| token.advance(event));
+        events.iter().map(|event| event.deletion.is_some()).collect::<Vec<_>>()
+    };
+    rille_log::mark_restored(&backup).unwrap();
+    team.replace_disk(0, backup);
+    assert_eq!(resume(&mut team), [true]);
+    team.run(10);
+    assert_eq!(resume(&mut team), [false]);
+    assert_eq!(resume(&mut team), [false; 0]);
 }
 
 #[test]
