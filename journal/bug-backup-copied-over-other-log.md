@@ -26,7 +26,7 @@ cut between the two copies' writes. One was a backup without a checkpoint that r
 ## Cost
 
 Ten bytes a segment. A harmless copy of an older backup over its own history is refused too, if the log has begun a segment since.
-A crash at a start together with a missing segment or both checkpoints lost is refused as well, where it opened as damaged.
+A crash at a start together with damage was refused as well, until [a later fix](bug-damaged-seal-passes-for-mixture.md).
 
 ## Tests
 

@@ -22,7 +22,7 @@ pub enum Ending {
 
 /// Checks that `next` may be replayed after `last`.
 ///
-/// Each history brings its own witness. Otherwise only a crash at a start leaves two.
+/// Each history brings its own witness. The two that a crash at a start leaves do not count.
 pub fn check_order(
     (last, ending): (SegmentName, Ending),
     next: SegmentName,

@@ -89,7 +89,7 @@ impl Log {
         let segments = segments_among(files)?;
         let (mut log, mut checkpoint) = Self::from_checkpoint(disk, limits, access)?;
         let covered = checkpoint.covered();
-        let has_two_witnesses = witness::count(files) > 1;
+        let has_two_witnesses = witness::are_of_two_histories(files);
         if has_two_witnesses {
             log.store.catalog.iter().try_for_each(|segment| mixture::check_sealed(&**disk, segment))?;
         }

@@ -15,6 +15,7 @@
 //! - A witness is durable before it is noted, and is removed only after its successor's note, so a power cut is no sign.
 //! - A sign lasts until a new witness has been noted, because the old one is voided before any write could erase it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -123,7 +124,7 @@ impl Log {
     /// # Panics
     /// If a commit is running or has failed, or if the log is read-only.
     pub fn renew_witness(&mut self, id: u64, noted: Option<&Witness>) -> io::Result<Witness> {
-        let (disk, file) = (&*self.disk, format!("{PREFIX}{id:012x}"));
+        let disk = &*self.disk;
         let writer = self.writer.as_mut().expect("the log is writable, and idle");
         let is_noted =
             |file: &str| noted.is_some_and(|noted| file == noted.file || file == stamp_of(&noted.file));
@@ -135,6 +136,7 @@ impl Log {
         // Starts whose first commit fails must not use up the inodes.
         unused.iter().try_for_each(|file| disk.remove(file))?;
 
+        let file = format!("{PREFIX}{id:012x}{}", mark(kept.iter(), self.store.tail.name.number));
         let witness = disk.create(&file)?;
         let above: Vec<_> =
             disk.times_above()?.iter().flat_map(|times| times.changed.to_le_bytes()).collect();
@@ -178,9 +180,8 @@ pub fn void_witnesses(disk: &dyn Disk) -> io::Result<()> {
 /// Voids the witnesses if the directory or the newest of its `files` was last changed by something else than a write, or
 /// if a directory above was moved.
 pub(crate) fn void_witnesses_if_handled(disk: &dyn Disk, files: &[String]) -> io::Result<()> {
-    let segments = files.iter().filter(|file| file.ends_with(".log"));
-    let tail = segments.filter(|file| SegmentName::parse(file).is_some()).max();
-    for name in tail.map(String::as_str).into_iter().chain(["."]) {
+    let tail = newest_segment(files).map(SegmentName::file);
+    for name in tail.as_deref().into_iter().chain(["."]) {
         if !disk.times(name)?.are_from_a_write() {
             return void_witnesses(disk);
         }
@@ -207,9 +208,29 @@ fn has_moved_since(disk: &dyn Disk, witness: &str, above: &[FileTimes]) -> bool 
     })
 }
 
-/// How many of `files` are witnesses, valid or not.
-pub(crate) fn count(files: &[String]) -> usize {
-    files.iter().filter(|file| file.starts_with(PREFIX)).count()
+/// Whether the witnesses among `files`, valid or not, may be of two histories.
+///
+/// A start leaves two for a while. The new one's mark then shows that the log has not gone beyond what that start opened.
+pub(crate) fn are_of_two_histories(files: &[String]) -> bool {
+    let witnesses = || files.iter().filter(|file| file.starts_with(PREFIX));
+    let newest = newest_segment(files).map_or(0, |name| name.number);
+    let has_seen_the_rest = |new: &String| {
+        // The tail may have yet to be created.
+        let marks = [newest, newest + 1].map(|tail| mark(witnesses().filter(|file| *file != new), tail));
+        marks.iter().any(|mark| new.trim_end_matches(VOID).ends_with(mark))
+    };
+    witnesses().count() > 1 && !witnesses().any(has_seen_the_rest)
+}
+
+/// The end of a new witness's name: a checksum of the names of the other witnesses among `files`, and of the tail's number.
+fn mark<'a>(files: impl Iterator<Item = &'a String>, tail: SegmentNo) -> String {
+    let witnesses = files.filter(|file| file.starts_with(PREFIX));
+    let names: BTreeSet<_> = witnesses.map(|file| file.trim_end_matches(VOID)).collect();
+    format!("-{:08x}", crc32fast::hash(format!("{}-{tail}", String::from_iter(names)).as_bytes()))
+}
+
+fn newest_segment(files: &[String]) -> Option<SegmentName> {
+    files.iter().filter(|file| file.ends_with(".log")).filter_map(|file| SegmentName::parse(file)).max()
 }
 
 fn witnesses(disk: &dyn Disk) -> io::Result<impl Iterator<Item = String> + use<>> {
