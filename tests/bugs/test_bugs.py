@@ -32,6 +32,7 @@ VARIANTS = [
     "bridge-rejoin-repeats-to-healthy-subscriber --latched",
     "bridge-repeats-history-after-new-disk --restart",
     "bridge-restart-beside-other-subscriber-loses --echo",
+    "bridge-restart-repeats-warnings --freeze",
     "bridge-restart-revives-deleted-value --move",
     "bridge-retyped-latch-never-sent --new-team",
     "bridge-keeps-superseded-beside-viewer --left",

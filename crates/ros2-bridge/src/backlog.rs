@@ -91,14 +91,14 @@ struct Batch {
 
 impl Delivery<'_> {
     /// Publishes the records. Returns only with an error.
-    pub async fn run(self, mut delivered: Delivered) -> Result<()> {
+    pub async fn run(self, delivered: Delivered) -> Result<()> {
         let stored = self.arrears.load::<Option<Vec<u8>>>();
         let mut arrears = stored.and_then(|bytes| Token::from_bytes(&bytes).ok());
         let mut greeted = Subscribers::new();
         self.needs_proof.set(self.proof.load());
         loop {
             self.patiently(&mut arrears, self.gather(&mut greeted)).await?;
-            self.relay(&mut arrears, &mut greeted, &mut delivered).await?;
+            self.relay(&mut arrears, &mut greeted, &delivered).await?;
         }
     }
 
@@ -107,7 +107,7 @@ impl Delivery<'_> {
         &self,
         arrears: &mut Option<Token>,
         greeted: &mut Subscribers,
-        delivered: &mut Delivered,
+        delivered: &Delivered,
     ) -> Result<()> {
         let Backlog { client, route, .. } = self.backlog;
         let is_behind = arrears.is_some();
@@ -128,7 +128,8 @@ impl Delivery<'_> {
             let mut has_skipped = false;
             if !batch.messages.is_empty() {
                 has_skipped = self.patiently(arrears, self.hand_over(&batch.messages, greeted)).await?;
-                delivered.extend(&batch.messages).await;
+                batch.messages.iter().for_each(|message| delivered.insert(&message.id));
+                delivered.store().await;
             }
             self.backlog.pass(events.token()).await?;
             if arrears.is_some() {

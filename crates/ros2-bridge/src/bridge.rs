@@ -1,17 +1,19 @@
 //! Runs the flows of all topics, joins the ROS domain anew when that is needed, and stops without loss.
 
+use std::collections::HashMap;
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join, try_join_all};
-use rille_client::Client;
+use rille_client::{Client, Policy};
 use tokio::sync::{RwLock, watch};
 use tokio::time::timeout;
 
 use crate::backlog::Served;
 use crate::clock::{self, Arrivals};
+use crate::delivered::Delivered;
 use crate::inbound;
 use crate::outbound::Outbound;
 use crate::ros::Ros;
@@ -42,6 +44,8 @@ pub struct Bridge {
     /// Whoever holds it for writing knows that no backlog is in the middle of a batch.
     pub turn: RwLock<()>,
     pub served: Served,
+    /// Of each time-sensitive topic, from all teammates.
+    pub delivered: HashMap<String, Delivered>,
     /// The node's last known boot.
     pub boots: watch::Sender<u64>,
 }
@@ -67,15 +71,27 @@ impl Bridge {
             failure = self.carry_reliably(&reliable, &arrivals) => failure,
             failure = self.listen_best_effort(&best_effort, &arrivals) => failure,
             failure = &mut saving, if !outbound.is_empty() => return failure.map(drop),
+            failure = self.note_deliveries() => failure,
             // Last, so that what DDS has acknowledged is in the outboxes.
             _turn = stopped => Ok(()),
         };
+        join_all(self.delivered.values().map(Delivered::store)).await;
         tokio::select! {
             _ = timeout(GRACE, join_all(outbound.iter().map(Outbound::emptied))) => {}
             failure = saving => drop(failure?),
         }
         outbound.iter().for_each(Outbound::abandon);
         outcome
+    }
+
+    /// Stores how far the time-sensitive `all` topics have got, without holding them up. Never returns.
+    ///
+    /// The others are stored only at a stop, since poses would keep the disk busy.
+    async fn note_deliveries(&self) -> Result<()> {
+        let routes = self.routes.iter().filter(|route| route.policy == Policy::All);
+        let topics = routes.filter_map(|route| self.delivered.get(&route.topic));
+        join_all(topics.map(Delivered::keep_stored)).await;
+        pending().await
     }
 
     /// Runs the participant of all but the best-effort subscriptions. Returns only with an error.

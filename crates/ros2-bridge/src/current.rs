@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rille_client::{Client, Deletion, Event, Policy, Record, Start, clock};
 use tokio::time::timeout;
 
+use crate::delivered::Delivered;
 use crate::latches;
 use crate::matches::Subscribers;
 use crate::ros::Ros;
@@ -29,12 +30,14 @@ struct Outlet<'a> {
     is_used: bool,
 }
 
-/// `teammates` are some nodes, and the topic on which each one's messages appear. Returns only with an error.
+/// `teammates` are some nodes, and the topic on which each one's messages appear. A time-sensitive route has `delivered`.
+/// Returns only with an error.
 pub async fn publish(
     ros: &Ros,
     client: &Client,
     route: &Route,
     teammates: &[(String, String)],
+    delivered: Option<&Delivered>,
 ) -> Result<()> {
     let mut outlets = BTreeMap::new();
     for (origin, name) in teammates {
@@ -60,6 +63,10 @@ pub async fn publish(
                 let Some((origin, name)) = teammates.iter().find(|it| it.0 == record.id.origin) else {
                     continue;
                 };
+                let id = record.id.clone();
+                if delivered.is_some_and(|delivered| delivered.contains(&id)) {
+                    continue;
+                }
                 match outlets.entry((origin, place)) {
                     Entry::Occupied(vacated) if !route.is_urgent && record.payload.is_empty() => {
                         drop(vacated.remove())
@@ -67,6 +74,9 @@ pub async fn publish(
                     Entry::Vacant(_) if record.payload.is_empty() => {}
                     Entry::Occupied(mut outlet) => outlet.get_mut().take(record).await?,
                     Entry::Vacant(free) => free.insert(Outlet::new(ros, name, route)?).take(record).await?,
+                }
+                if let Some(delivered) = delivered {
+                    delivered.insert(&id);
                 }
             }
             Some(Event::Deletion(Deletion { key, version, .. })) => {

@@ -1,11 +1,15 @@
-//! Which of an origin's records a topic's subscribers have acknowledged.
+//! Which records a topic's subscribers have had, so that a restart or a new participant repeats none.
 //!
-//! The cursor says the same, but it goes with the node's disk, and cannot move while the node is down. This only ever leaves
+//! A backlog's cursor says the same, but it goes with the node's disk, and cannot move while the node is down. This only ever leaves
 //! records out, by their boots. Those are random, so the file does no harm in a team that was made anew.
 
-use rille_client::{Record, RecordId};
+use std::cell::RefCell;
 
-use crate::state::StateFile;
+use rille_client::RecordId;
+use tokio::sync::Notify;
+
+use crate::routes::Route;
+use crate::state::{State, StateFile};
 
 /// Two months of boots, for a robot that sleeps every 90 minutes.
 const MAX_BOOTS: usize = 1024;
@@ -13,25 +17,39 @@ const MAX_BOOTS: usize = 1024;
 pub struct Delivered {
     file: StateFile,
     /// Each boot with its last `seq`, the most recent first.
-    boots: Vec<(u64, u64)>,
+    boots: RefCell<Vec<(u64, u64)>>,
+    changed: Notify,
 }
 
 impl Delivered {
-    pub fn open(file: StateFile) -> Self {
-        Self { boots: file.load(), file }
+    pub fn open(state: &State, topic: &str, route: &Route) -> Self {
+        let file = state.file_of_type(topic, &route.kind, "delivered");
+        Self { boots: RefCell::new(file.load()), file, changed: Notify::new() }
     }
 
     pub fn contains(&self, id: &RecordId) -> bool {
-        self.boots.iter().any(|&(boot, seq)| boot == id.boot && seq >= id.seq)
+        self.boots.borrow().iter().any(|&(boot, seq)| boot == id.boot && seq >= id.seq)
     }
 
-    /// `messages` are in the order of their stream.
-    pub async fn extend(&mut self, messages: &[Record]) {
-        for Record { id, .. } in messages {
-            self.boots.retain(|&(boot, _)| boot != id.boot);
-            self.boots.insert(0, (id.boot, id.seq));
+    /// Records must come in the order of their stream.
+    pub fn insert(&self, id: &RecordId) {
+        let mut boots = self.boots.borrow_mut();
+        boots.retain(|&(boot, _)| boot != id.boot);
+        boots.insert(0, (id.boot, id.seq));
+        boots.truncate(MAX_BOOTS);
+        self.changed.notify_one();
+    }
+
+    /// Never returns.
+    pub async fn keep_stored(&self) {
+        loop {
+            self.changed.notified().await;
+            self.store().await;
         }
-        self.boots.truncate(MAX_BOOTS);
-        self.file.store(&self.boots).await;
+    }
+
+    pub async fn store(&self) {
+        let boots = self.boots.borrow().clone();
+        self.file.store(&boots).await;
     }
 }

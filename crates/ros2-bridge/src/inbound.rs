@@ -87,7 +87,7 @@ async fn carry_route(
 ) -> Result<()> {
     let client = &bridge.client;
     if !route.has_backlog() {
-        return current::publish(ros, client, route, &teammates).await;
+        return current::publish(ros, client, route, &teammates, bridge.delivered.get(&route.topic)).await;
     }
     let deliveries = teammates.iter().map(async |(origin, name)| {
         let backlog = Backlog { client, route, origin, passed: &None.into() };
@@ -103,7 +103,7 @@ async fn carry_route(
             served: &bridge.served,
             needs_proof: false.into(),
         };
-        let delivered = Delivered::open(bridge.state.file_of_type(name, &route.kind, "delivered"));
+        let delivered = Delivered::open(&bridge.state, name, route);
         try_join(delivery.run(delivered), backlog.keep(bridge.boots.subscribe())).await
     });
     try_join_all(deliveries).await.map(drop)

@@ -38,6 +38,7 @@ use tokio::sync::{RwLock, watch};
 use tracing_subscriber::filter::Targets;
 
 use crate::bridge::Bridge;
+use crate::delivered::Delivered;
 use crate::state::State;
 
 /// Far above any real bridge file. It keeps a wrong path from being read whole.
@@ -111,6 +112,8 @@ async fn run(args: Args) -> Result<()> {
     }
 
     tracing::info!("bridging {} topics of {} in ROS domain {}", routes.len(), status.node, args.domain);
+    let urgent = routes.iter().filter(|route| route.is_urgent);
+    let delivered = urgent.map(|it| (it.topic.clone(), Delivered::open(&state, &it.topic, it))).collect();
     let bridge = Bridge {
         client: client.with_patience(Duration::MAX),
         me: status.node,
@@ -122,6 +125,7 @@ async fn run(args: Args) -> Result<()> {
         patience: args.patience.0,
         turn: RwLock::default(),
         served: Default::default(),
+        delivered,
         boots: watch::Sender::new(status.boot),
     };
     bridge.run(interruption()?).await

@@ -4,11 +4,13 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
+use tokio::sync::Mutex;
 
 /// The directory for one node's bridge.
 pub struct State(PathBuf);
@@ -24,7 +26,8 @@ impl State {
 
     /// `topic` is a ROS name, so it has no dots.
     pub fn file(&self, topic: &str, extension: &str) -> StateFile {
-        StateFile(self.0.join(format!("{}.{extension}", topic[1..].replace('/', "."))))
+        let path = self.0.join(format!("{}.{extension}", topic[1..].replace('/', ".")));
+        StateFile { path, writing: Arc::default() }
     }
 
     /// A file that means nothing once the topic has another type than `kind`.
@@ -34,26 +37,35 @@ impl State {
 }
 
 /// One value. A fault of the file is logged, and stops no topic.
-pub struct StateFile(PathBuf);
+pub struct StateFile {
+    path: PathBuf,
+    /// A store that its caller has given up runs on, and must end before the next begins.
+    writing: Arc<Mutex<()>>,
+}
 
 impl StateFile {
     pub fn load<T: DeserializeOwned + Default>(&self) -> T {
-        let load = || match fs::read(&self.0) {
+        let load = || match fs::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
             bytes => anyhow::Ok(postcard::from_bytes(&bytes?)?),
         };
         load()
-            .inspect_err(|cause| tracing::warn!("cannot read {}: {cause}", self.0.display()))
+            .inspect_err(|cause| tracing::warn!("cannot read {}: {cause}", self.path.display()))
             .unwrap_or_default()
     }
 
     pub async fn store(&self, value: &impl Serialize) {
         let store = async {
-            let (path, bytes) = (self.0.clone(), postcard::to_stdvec(value)?);
-            tokio::task::spawn_blocking(move || replace(&path, &bytes)).await?
+            let (path, bytes) = (self.path.clone(), postcard::to_stdvec(value)?);
+            let writing = self.writing.clone().lock_owned().await;
+            tokio::task::spawn_blocking(move || {
+                let _writing = writing;
+                replace(&path, &bytes)
+            })
+            .await?
         };
         if let Err(cause) = store.await {
-            tracing::warn!("cannot write {}, which --state can put elsewhere: {cause}", self.0.display());
+            tracing::warn!("cannot write {}, which --state can put elsewhere: {cause}", self.path.display());
         }
     }
 }
