@@ -1,6 +1,6 @@
 //! Reads all that a stopped node's log holds, without changing it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use crate::schema::Schema;
 use crate::store::reader::{Reader, Step};
 use crate::store::record::is_obsolete;
 use crate::store::{Event, Store};
+use crate::wire::RunName;
 use crate::{Deletion, OpenError, Record, RecordId};
 
 /// How far commit times are looked up in one go, which spares small records a read each.
@@ -63,6 +64,8 @@ pub struct Archive {
     /// The next step of each open run, earliest first.
     heads: BTreeMap<(u64, RunNo), (Archived, Cursor)>,
     damaged: bool,
+    /// The version and key of each time-sensitive record of a teammate so far. A node logs the living ones again after a restart.
+    copies: BTreeSet<(RunName, u64, String)>,
 }
 
 /// A place in one run.
@@ -88,7 +91,7 @@ impl Archive {
         let store = Store::open(log, Arc::new(Schema::new(team)), me, BootId::from_u64(0))?;
         let firsts = store.runs().filter(|(_, run)| run.parent.is_none() && kinds.contains(&run.name.kind));
         let firsts = firsts.map(|(no, _)| no).collect();
-        let mut archive = Self { store, heads: BTreeMap::new(), damaged };
+        let mut archive = Self { store, heads: BTreeMap::new(), damaged, copies: BTreeSet::new() };
         archive.start(firsts)?;
         Ok(archive)
     }
@@ -149,13 +152,24 @@ impl Archive {
                 Step::Record { content, end } if is_obsolete(&content.key) => cursor.offset = end,
                 Step::Record { content, end } => {
                     cursor.offset = end;
+                    let id = self.store[no].id_at(end);
+                    let is_copy = self.store.schema.is_urgent(id.kind) && id.origin != self.store.me;
+                    if is_copy
+                        && !self.copies.insert((
+                            RunName { boot: id.boot, ..name },
+                            content.version,
+                            content.key.clone(),
+                        ))
+                    {
+                        continue;
+                    }
                     let saved_ms = self.saved_ms(cursor, start..end)?;
-                    return Ok(Some(match content.into_record(self.store[no].id_at(end)) {
+                    return Ok(Some(match content.into_record(id) {
                         Some(record) if let Some(deletion) = Deletion::of(&record) => {
                             Archived::Deletion { deletion, saved_ms }
                         }
                         Some(record) => Archived::Record { record, saved_ms },
-                        None => Archived::Gap(self.store[no].id_at(end)),
+                        None => Archived::Gap(id),
                     }));
                 }
                 // Superseded values are no loss.

@@ -9,9 +9,8 @@ import signal
 import sys
 import time
 
-from connectors_lab import CONTROL, DDS, LEASE, Robot, need, spans, until, verdict
-
 import lab
+from connectors_lab import CONTROL, DDS, LEASE, Robot, need, spans, verdict
 
 nodes = lab.team(2)
 for node in nodes:

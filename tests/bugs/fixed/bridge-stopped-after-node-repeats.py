@@ -8,9 +8,8 @@ With --control the node is stopped after the bridge.
 import signal
 import time
 
-from connectors_lab import CONTROL, DDS, need, robots, verdict
-
 import lab
+from connectors_lab import CONTROL, DDS, need, robots, verdict
 
 lander, rover = robots(2, [{"name": "/notes", "type": "finding", "subscribers": 1}])
 state = ("--state", str(lab.FOLDER / "state"))
