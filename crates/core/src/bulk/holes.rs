@@ -88,6 +88,10 @@ impl Bulk {
     /// could stand for ever: a node beyond the neighbours may still hold them, and no neighbour would pass them on.
     /// So in the end only those count who would send them. A holder on a faint link leaves that to the well heard.
     fn skip_pruned(&mut self, cx: &mut Context, no: RunNo) -> bool {
+        if may_soon_share(cx, no) {
+            self.holes.stuck.entry(no).and_modify(|stuck| stuck.since = cx.now);
+            return false;
+        }
         let (view, run) = (&self.views[no as usize], &cx.store[no]);
         let is_patient = cx.now < self.holes.stuck[&no].since + ABSENCE;
         let (asked, awaited) = match is_patient {
@@ -123,6 +127,13 @@ impl Bulk {
         let holders = self.views[no as usize].spread.at(offset).done & cx.suppliers(no);
         holders.is_empty() && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
+}
+
+/// Whether a teammate in range has other terms for the type of an `all` run, as while a team file is being handed out.
+fn may_soon_share(cx: &Context, no: RunNo) -> bool {
+    let name = &cx.store.schema[cx.store[no].name.kind].name;
+    let differs = |node| cx.links.session(node).kinds.unshared().any(|other| other == name);
+    cx.store.is_ordered(no) && (cx.store.teammates() & cx.links.neighbours).iter().any(differs)
 }
 
 /// Whether the origin may yet bring a newcomer what the neighbours have pruned of an `all` run.

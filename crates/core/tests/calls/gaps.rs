@@ -382,3 +382,26 @@ fn a_wait_ends_when_its_value_is_sent_again_just_behind_a_newer_write() {
         assert_eq!(team.notices[0], [Notice::Replicated(call)], "after {steps} steps");
     }
 }
+
+#[test]
+fn a_new_recipient_waits_for_a_holder_in_range_that_has_the_old_team_file() {
+    let mut team = Script::new(3, BUDGET);
+    let address = |team: &mut Script, to: &[u8]| {
+        team.team.types[ALL.index()].to = Some(to.iter().copied().map(rille_types::NodeId).collect());
+    };
+    address(&mut team, &[1]);
+    (0..3).for_each(|node| team.restart(node));
+    team.write(0, ALL, "", b"sample");
+    team.run(15);
+    team.prune(0);
+    assert_eq!(team.history(0, ALL), [None]);
+    address(&mut team, &[1, 2]);
+    [0, 2].into_iter().for_each(|node| team.restart(node));
+    team.run(60);
+    team.in_range[1] = false;
+    team.run(15);
+    team.restart(1);
+    team.in_range[1] = true;
+    team.run(10);
+    assert_eq!(team.history(2, ALL), records(["sample"]));
+}
