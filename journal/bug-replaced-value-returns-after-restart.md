@@ -13,8 +13,7 @@ nothing below any origin's floor, and says that it is not in step. Briefer types
 
 **Cost.** A table entry for each own key of such a type, which a write needs room for. A value that lost is withheld for up to a lifetime even if the winner has expired.
 
-**Not covered.** With an expiry of 10 s or less, a teammate's losing value is read if it comes again within that time and the winner does not.
-Floors for those types would put an fsync before each pose is shown.
+Types of 10 s or less have since got [traces](bug-brief-loser-returns-after-restart.md) instead of that rule.
 
 **Tests.** `no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken`, and in `tests/bugs/fixed`, `own-replaced-value-returns-after-restart.py`
 and `rebooted-writer-reads-value-it-replaced.py`.

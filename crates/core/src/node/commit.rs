@@ -81,7 +81,7 @@ impl Node {
         self.note_subscribed();
         let writes = self.writer.stage(&mut self.store, self.urgent.is_active(now));
         for record in writes.iter().flat_map(Accepted::urgent_records) {
-            self.urgent.note_written(&mut self.store, record);
+            self.urgent.note_written(now, &mut self.store, record);
         }
         self.commits.due = self.writer.has_backlog().then_some(now);
         self.commits.running = Some(Running {

@@ -38,7 +38,7 @@ use crate::scheduler::{Scheduler, Tuning};
 use crate::schema::Schema;
 use crate::store::{self, AbsentReaders, Event, Store};
 use crate::subscription::{Subscription, cursors};
-use crate::tempo::Tempo;
+use crate::tempo::{Class, Tempo};
 use crate::urgent::Urgent;
 use crate::wire::Sealer;
 use crate::{CallId, Counters, FrameBytes, Notice, SubscriptionId};
@@ -254,6 +254,8 @@ impl Node {
         }
         if self.urgent.has_staged() || self.store.ceiling.is_low() || self.store.contested.wants_commit() {
             self.commits.within(now, Duration::ZERO);
+        } else if self.urgent.has_unsaved_trace() {
+            self.commits.in_time_for(now, Class::Key);
         }
     }
 

@@ -88,6 +88,8 @@ pub const RELEASED: u8 = b'z';
 pub const DELETED: u8 = b'k';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';
+/// Type number, origin: a Bloom filter of the keys of time-sensitive values that have been shown without a floor.
+pub const TRACE: u8 = b'~';
 /// The disk's [incarnation](super::Store::incarnation), if it has had a fault. With a type number and an earlier
 /// incarnation: where that `none` stream ended in the backup.
 pub const INCARNATION: u8 = b'i';

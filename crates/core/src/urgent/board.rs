@@ -80,6 +80,11 @@ impl Board {
         post.is_some_and(|number| self.posts.contains_key(&number))
     }
 
+    /// Whether the version of a key's newest value is known, from this boot or from a floor.
+    pub fn has_version(&self, kind: TypeId, key: &str, origin: NodeId) -> bool {
+        self.slots.contains_key(&(kind, key.to_owned(), origin))
+    }
+
     pub fn floor(&self, record: &Record) -> u64 {
         self.slots.get(&(record.id.kind, record.key.clone(), record.id.origin)).map_or(0, |slot| slot.version)
     }

@@ -1,10 +1,11 @@
-//! Keeps long-lived `latest` values from regressing across a crash (P4), by storing the highest version shown.
+//! Keeps long-lived `latest` values from regressing across a crash (P4), by storing the highest version shown. Other
+//! values leave only a [trace](super::traces).
 
 use rille_types::{NodeId, Policy, Time, TypeId};
 
 use super::{BRIEF, Urgent};
-use crate::Record;
 use crate::store::{Section, Store};
+use crate::{Record, RecordId};
 
 fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {
     [&store.type_prefix(kind), &[origin.0][..], key.as_bytes()].concat()
@@ -17,19 +18,32 @@ impl Urgent {
         def.policy == Policy::Latest && def.limits.is_some_and(|limits| limits.expiry > BRIEF)
     }
 
-    /// Whether the best value here of its key may have lost to another origin's before the restart. Without floors that
-    /// holds for any own survivor.
+    /// Whether the best value here of its key may have lost to another origin's before the restart.
     pub fn may_have_lost(&self, now: Time, record: &Record) -> bool {
-        let id = record.id;
-        match self.has_floors(id.kind) {
-            true => self.board.was_beaten(now, record, self.limits(id.kind).expiry),
-            false => {
-                self.schema[id.kind].policy == Policy::Latest && id.origin == self.me && id.boot != self.boot
-            }
+        let RecordId { kind, boot, .. } = record.id;
+        let is_untold = || self.untold_origins(kind, &record.key).next().is_some();
+        self.board.was_beaten(now, record, self.limits(kind).expiry)
+            || boot != self.boot && !self.is_written_since_start(record) && is_untold()
+    }
+
+    /// The origins whose value of a key an earlier boot may have shown, in a version that this one does not know.
+    fn untold_origins(&self, kind: TypeId, key: &str) -> impl Iterator<Item = NodeId> {
+        self.traces.origins(kind, key).filter(move |origin| !self.board.has_version(kind, key, *origin))
+    }
+
+    pub(super) fn is_written_since_start(&self, record: &Record) -> bool {
+        record.expires >= Some(self.expires(record.id.kind, self.born.0 as i64))
+    }
+
+    /// Stages a value's floor or its trace.
+    pub(super) fn note_shown(&mut self, now: Time, store: &mut Store, record: &Record) {
+        match self.has_floors(record.id.kind) {
+            true => self.save_floor(store, record),
+            false => self.traces.add(now, store, record),
         }
     }
 
-    pub(super) fn save_floor(&self, store: &mut Store, record: &Record) {
+    fn save_floor(&self, store: &mut Store, record: &Record) {
         let key = floor_key(store, record.id.kind, &record.key, record.id.origin);
         let floor = store
             .load(Section::UrgentFloors, &key)
@@ -54,10 +68,10 @@ impl Urgent {
 
     /// Drops the expired records, and the floors that have outlived their use.
     pub(super) fn sweep_board(&mut self, now: Time, store: &mut Store) {
-        let schema = &self.schema;
         self.board.sweep(now, |kind, key, origin| {
-            if schema[kind].limits.is_some_and(|limits| limits.expiry > BRIEF) {
-                store.delete(Section::UrgentFloors, &floor_key(store, kind, key, origin));
+            let key = floor_key(store, kind, key, origin);
+            if store.load::<u64>(Section::UrgentFloors, &key).is_some() {
+                store.delete(Section::UrgentFloors, &key);
             }
         });
     }

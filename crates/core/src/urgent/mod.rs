@@ -35,6 +35,7 @@ mod send;
 mod sizes;
 mod survivors;
 mod thinning;
+mod traces;
 mod versions;
 
 use std::collections::BTreeMap;
@@ -58,6 +59,7 @@ use self::load::Load;
 use self::reports::Reports;
 pub use self::sizes::{Measured, Sizes};
 use self::thinning::Thinning;
+use self::traces::Traces;
 use self::versions::Versions;
 pub use self::versions::seq_after;
 use crate::codec::Take;
@@ -85,6 +87,7 @@ pub struct Urgent {
     /// In order of type, origin and boot.
     feeds: Vec<Feed>,
     pub board: Board,
+    traces: Traces,
     versions: Versions,
     confirmations: Confirmations,
     questions: Questions,
@@ -120,6 +123,7 @@ impl Urgent {
             born: now,
             feeds: Vec::new(),
             board: Board::new(now),
+            traces: Traces::load(store, now),
             versions: Versions::new(size, store.boot),
             confirmations: Confirmations::default(),
             questions: Questions::default(),
@@ -204,7 +208,13 @@ impl Urgent {
         !self.staged.is_empty() || !self.confirmations.staged.is_empty()
     }
 
+    /// Whether a crash would forget that a value has been shown.
+    pub fn has_unsaved_trace(&self) -> bool {
+        self.traces.is_unsaved
+    }
+
     pub fn take_staged(&mut self) -> Staged {
+        self.traces.is_unsaved = false;
         self.level.taken += self.staged.len();
         Staged {
             posts: std::mem::take(&mut self.staged),
@@ -221,6 +231,7 @@ impl Urgent {
     /// Drops what has expired.
     pub fn sweep(&mut self, now: Time, store: &mut Store) {
         self.sweep_board(now, store);
+        self.traces.sweep(now, store);
         self.load.sweep(now);
         self.confirmations.sweep(now);
         self.reports.forget(store.retired);

@@ -128,10 +128,10 @@ impl Urgent {
 
     /// Stages what the next boot must know of an own record. That belongs in the commit which completes its write, since a
     /// crash before that leaves the record absent.
-    pub fn note_written(&mut self, store: &mut Store, record: &Record) {
-        if self.has_floors(record.id.kind) {
-            self.save_floor(store, record);
-        } else if self.schema[record.id.kind].policy != Policy::Latest {
+    pub fn note_written(&mut self, now: Time, store: &mut Store, record: &Record) {
+        if self.schema[record.id.kind].policy == Policy::Latest {
+            self.note_shown(now, store, record);
+        } else {
             save_last(store, record.id.kind, record.version);
         }
     }
@@ -148,7 +148,7 @@ impl Urgent {
         let saved_version = record.version;
         self.versions.raise(store, &mut record);
         if record.version != saved_version && self.has_floors(record.id.kind) {
-            self.save_floor(store, &record);
+            self.note_shown(now, store, &record);
         }
         let def = &self.schema[record.id.kind];
         if def.policy == Policy::Latest {

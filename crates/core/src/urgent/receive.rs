@@ -157,22 +157,18 @@ impl Urgent {
         }
         self.feeds[feed].note_version(&record, part.first());
         self.supersede_past(&record);
-        if self.has_floors(kind) {
-            self.save_floor(store, &record);
-            self.staged.push(record);
-        } else {
-            // Before a crash the application may have seen a newer value, unless this one was written since,
-            // or its origin has just said that it is the newest.
-            let written_since = record.expires >= Some(self.expires(kind, self.born.0 as i64));
-            if written_since || part.relayed.is_none() && !part.superseded {
-                match store.ceiling.admit(record.version) {
-                    true => self.post(now, record),
-                    false => self.staged.push(record),
-                }
-            } else {
-                self.level.withhold(&record);
-                self.feeds[feed].unshown.extend((!part.superseded).then_some(part.first()));
-            }
+        // Before a crash the application may have seen a newer value, unless a floor would tell of that, this one was
+        // written since, or its origin has just said that it is the newest.
+        let is_newest = part.relayed.is_none() && !part.superseded;
+        if !self.has_floors(kind) && !self.is_written_since_start(&record) && !is_newest {
+            self.level.withhold(&record);
+            self.feeds[feed].unshown.extend((!part.superseded).then_some(part.first()));
+            return;
+        }
+        self.note_shown(now, store, &record);
+        match !self.has_floors(kind) && store.ceiling.admit(record.version) {
+            true => self.post(now, record),
+            false => self.staged.push(record),
         }
     }
 

@@ -147,7 +147,7 @@ fn pruning_spares_survivors() {
 
 #[test]
 fn no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken() {
-    for (expiry, restarted) in [(8, 0), (60, 0), (60, 1)] {
+    for (expiry, restarted) in [(8, 0), (8, 1), (60, 0), (60, 1)] {
         let (mut team, kind) = team(2, true, Policy::Latest, expiry);
         for (node, payload) in [(0, "go"), (1, "stop")] {
             team.write(node, kind, "drill", payload.as_bytes());
@@ -166,6 +166,55 @@ fn no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken() {
         team.write(restarted, kind, "drill", b"wait");
         assert_eq!(team.get(restarted, kind, "drill").unwrap(), b"wait");
     }
+}
+
+#[test]
+fn a_brief_value_is_read_after_a_restart_if_it_has_no_rival_or_that_is_back_or_it_is_new() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 10);
+    for (node, key) in [(0, "arm"), (1, "light"), (0, "drill"), (1, "drill")] {
+        team.write(node, kind, key, &[node as u8]);
+        play(&mut team, 100, everybody);
+    }
+    let read =
+        |team: &mut Script| ["arm", "light", "drill"].map(|key| team.get(1, kind, key).map(|of| of[0]));
+    team.restart_process(1);
+    assert_eq!(read(&mut team), [None, Some(1), None]);
+    team.run(2);
+    assert_eq!(read(&mut team), [Some(0), Some(1), Some(1)]);
+    team.restart(1);
+    team.run(2);
+    assert_eq!(read(&mut team), [Some(0), None, None]);
+    team.write(0, kind, "drill", &[0]);
+    team.run(1);
+    assert_eq!(read(&mut team), [Some(0), None, Some(0)]);
+}
+
+#[test]
+fn a_listener_soon_saves_that_it_has_shown_a_brief_value() {
+    assert_loser_is_withheld_after_crash(260);
+}
+
+/// Known issue: a value that waited for that commit would be late on a slow disk.
+#[test]
+#[should_panic(expected = "the loser is read")]
+fn no_crash_forgets_that_a_brief_value_has_been_shown() {
+    assert_loser_is_withheld_after_crash(0);
+}
+
+fn assert_loser_is_withheld_after_crash(millis: u64) {
+    let (mut team, kind) = team(3, true, Policy::Latest, 10);
+    team.write(1, kind, "light", b"on");
+    team.write(0, kind, "drill", b"go");
+    team.run(1);
+    team.call_write(1, kind, &[("drill", b"stop")]).unwrap();
+    while team.get(2, kind, "drill").unwrap() == b"go" {
+        team.step();
+    }
+    play(&mut team, millis, everybody);
+    team.group(&[0, 2]);
+    team.restart(2);
+    team.run(3);
+    assert_eq!(team.get(2, kind, "drill"), None, "the loser is read");
 }
 
 #[test]
