@@ -296,10 +296,9 @@ impl Node {
         )))
     }
 
-    /// The most room that records take in the table, as current values or as floors.
+    /// The most room that records take in the table.
     fn table_bytes(&self, records: &[Write]) -> u64 {
-        let has_entry = |kind| self.schema.is_tabled(kind) || self.urgent.has_floors(kind);
-        let tabled = records.iter().filter(|record| has_entry(record.kind));
+        let tabled = records.iter().filter(|record| self.schema.is_tabled(record.kind));
         let keys: BTreeSet<_> = tabled.map(|record| (record.kind, &*record.key)).collect();
         keys.into_iter().map(|(_, key)| Store::room_for_key(key)).sum()
     }

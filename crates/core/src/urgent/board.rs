@@ -80,9 +80,9 @@ impl Board {
         post.is_some_and(|number| self.posts.contains_key(&number))
     }
 
-    /// Whether the version of a key's newest value is known, from this boot or from a floor.
-    pub fn has_version(&self, kind: TypeId, key: &str, origin: NodeId) -> bool {
-        self.slots.contains_key(&(kind, key.to_owned(), origin))
+    /// Whether this boot has lately had a value of a key, even if that has expired.
+    pub fn has_shown(&self, kind: TypeId, key: &str, origin: NodeId) -> bool {
+        self.slots.get(&(kind, key.to_owned(), origin)).is_some_and(|slot| slot.post.is_some())
     }
 
     pub fn floor(&self, record: &Record) -> u64 {

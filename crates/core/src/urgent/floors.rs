@@ -1,10 +1,11 @@
 //! Keeps long-lived `latest` values from regressing across a crash (P4), by storing the highest version shown. Other
-//! values leave only a [trace](super::traces).
+//! values, and those whose floor finds no room, leave only a [trace](super::traces).
 
 use rille_types::{NodeId, Policy, Time, TypeId};
 
 use super::{BRIEF, Urgent};
 use crate::store::{Section, Store};
+use crate::tempo::Class;
 use crate::{Record, RecordId};
 
 fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {
@@ -13,7 +14,7 @@ fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> 
 
 impl Urgent {
     /// Whether the versions of a type's values are stored.
-    pub fn has_floors(&self, kind: TypeId) -> bool {
+    pub(super) fn has_floors(&self, kind: TypeId) -> bool {
         let def = &self.schema[kind];
         def.policy == Policy::Latest && def.limits.is_some_and(|limits| limits.expiry > BRIEF)
     }
@@ -28,7 +29,12 @@ impl Urgent {
 
     /// The origins whose value of a key an earlier boot may have shown, in a version that this one does not know.
     fn untold_origins(&self, kind: TypeId, key: &str) -> impl Iterator<Item = NodeId> {
-        self.traces.origins(kind, key).filter(move |origin| !self.board.has_version(kind, key, *origin))
+        self.traces.origins(kind, key).filter(move |origin| !self.board.has_shown(kind, key, *origin))
+    }
+
+    /// Whether a floor would tell of any newer value of this key and origin that an earlier boot has shown.
+    pub(super) fn is_guarded(&self, Record { id, key, .. }: &Record) -> bool {
+        self.has_floors(id.kind) && self.untold_origins(id.kind, key).all(|origin| origin != id.origin)
     }
 
     pub(super) fn is_written_since_start(&self, record: &Record) -> bool {
@@ -37,20 +43,18 @@ impl Urgent {
 
     /// Stages a value's floor or its trace.
     pub(super) fn note_shown(&mut self, now: Time, store: &mut Store, record: &Record) {
-        match self.has_floors(record.id.kind) {
-            true => self.save_floor(store, record),
-            false => self.traces.add(now, store, record),
+        if !self.has_floors(record.id.kind) {
+            return self.traces.add(now, store, record);
         }
-    }
-
-    fn save_floor(&self, store: &mut Store, record: &Record) {
         let key = floor_key(store, record.id.kind, &record.key, record.id.origin);
-        let floor = store
-            .load(Section::UrgentFloors, &key)
-            .unwrap_or(0)
-            .max(self.board.floor(record))
-            .max(record.version);
-        store.save(Section::UrgentFloors, &key, &floor);
+        let saved = store.load(Section::UrgentFloors, &key);
+        // No pruning frees a floor, so a new one stays out of the room that poses and the transit rely on.
+        if saved.is_some() || store.has_room(Class::MissionCritical) {
+            let floor = saved.unwrap_or(0).max(self.board.floor(record)).max(record.version);
+            store.save(Section::UrgentFloors, &key, &floor);
+        } else {
+            self.traces.add(now, store, record);
+        }
     }
 
     pub(super) fn load_floors(&mut self, store: &Store, now: Time) {

@@ -160,7 +160,7 @@ impl Urgent {
         // Before a crash the application may have seen a newer value, unless a floor would tell of that, this one was
         // written since, or its origin has just said that it is the newest.
         let is_newest = part.relayed.is_none() && !part.superseded;
-        if !self.has_floors(kind) && !self.is_written_since_start(&record) && !is_newest {
+        if !is_newest && !self.is_written_since_start(&record) && !self.is_guarded(&record) {
             self.level.withhold(&record);
             self.feeds[feed].unshown.extend((!part.superseded).then_some(part.first()));
             return;

@@ -3,6 +3,7 @@
 mod acknowledgements;
 mod charges;
 mod departures;
+mod floors;
 mod freezes;
 mod level;
 mod memory;
