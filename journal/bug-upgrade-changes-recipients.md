@@ -18,13 +18,14 @@ had a tag that the upgrade from format 1 deletes.
 - The three new entries that had tags of format 1 have others.
 
 The same tester then had the new recipient sleep (`upgrade-adding-to-discards-unread-while-away`), so that no keeper's acknowledgement was saved.
-A named cursor that has read a teammate's record of the type now counts as proof too.
+A named cursor that had read a teammate's record then counted as proof too. That still lost the records of one that had read nothing, and had
+[a true carrier deliver](bug-upgraded-carrier-delivers.md).
+
+The log cannot tell those histories apart, but the directory can. 0.4.0 noted when each boot began, as the change time of its witness. A team file whose change time is earlier has the `to`
+of that boot, so the node was a carrier. With a later one, any named cursor on the type makes it a former recipient. A link, or a restored log, counts as later.
 
 ## What is left
-Two histories: a program has made a cursor and read nothing, the new recipient is away, and under 0.4.0 the type had (a) no `to`, or (b) the
-present one. The disks are the same. In (b), which is every upgrade that leaves the team file alone, the program must not get records that are addressed to another
-robot. So the node is taken for a carrier, and lets go of the records as the new recipients acknowledge them. Keeping them unshown would fill the disk of
-every true carrier behind such a cursor. Changing `to` in a later start is safe.
+A carrier delivers if the file was touched for another reason. A clock that was set back between 0.4.0's last start and the edit makes the file look untouched.
 
 ## Cost
 After the upgrade from 0.4.0, a node counts its `all` records as owed to each teammate until it has heard from that one, and prunes none

@@ -79,8 +79,14 @@ fn every_released_directory_opens_whole() {
 /// Starts a boot on a simulated disk, and makes its first commits as far as the disk lets it. Returns every value.
 fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Option<Vec<Record>> {
     let Identity { team, me, key, .. } = identity;
-    let config =
-        Config { team: team.clone(), key: key.clone(), me: *me, boot: BootId::from_u64(boot), clock: None };
+    let config = Config {
+        team: team.clone(),
+        key: key.clone(),
+        me: *me,
+        boot: BootId::from_u64(boot),
+        clock: None,
+        team_changed: None,
+    };
     let (mut node, later) =
         (rille_core::Node::open(config, Arc::new(disk.clone()), Time::ZERO).ok()?, Time(1 << 30));
     while let Some(commit) = node.poll_commit(later, 1) {

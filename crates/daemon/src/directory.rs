@@ -37,16 +37,17 @@ pub struct Identity {
 pub(crate) struct TeamFiles {
     path: PathBuf,
     text: String,
+    /// The team file's change time. That of a link's target says nothing, since the link may have been turned to it.
+    pub changed: Option<u64>,
     pub newcomers: NewcomerFile,
 }
 
 impl TeamFiles {
     fn read(dir: &NodeDir) -> Result<Self> {
-        Ok(Self {
-            path: dir.team_file(),
-            text: read_text(&dir.team_file())?,
-            newcomers: read_newcomers(dir)?,
-        })
+        let path = dir.team_file();
+        let text = read_text(&path)?;
+        let changed = FileTimes::of(&path).ok().filter(|_| !path.is_symlink()).map(|times| times.changed);
+        Ok(Self { path, text, changed, newcomers: read_newcomers(dir)? })
     }
 
     pub fn check(&self) -> Result<Deployment> {
@@ -175,7 +176,8 @@ pub(crate) fn write_newcomers(dir: &NodeDir, newcomers: &NewcomerFile) -> Result
 
 /// The text of a team file, and what it says for a team that has grown by `newcomers`.
 pub fn read_team_file(path: &Path, newcomers: &NewcomerFile) -> Result<(String, Deployment)> {
-    let files = TeamFiles { path: path.into(), text: read_text(path)?, newcomers: newcomers.clone() };
+    let files =
+        TeamFiles { path: path.into(), text: read_text(path)?, changed: None, newcomers: newcomers.clone() };
     files.check().map(|deployment| (files.text, deployment))
 }
 

@@ -95,9 +95,16 @@ impl Shared {
 
     fn open(&self) -> anyhow::Result<Boot> {
         let bits = getrandom::u64().map_err(|error| anyhow!("the system gave no random bytes: {error}"))?;
-        let Identity { team, me, key, .. } = &self.identity;
+        let Identity { team, me, key, files, .. } = &self.identity;
         let boot = BootId::from_u64(bits);
-        let config = Config { team: team.clone(), key: key.clone(), me: *me, boot, clock: self.clock.name() };
+        let config = Config {
+            team: team.clone(),
+            key: key.clone(),
+            me: *me,
+            boot,
+            clock: self.clock.name(),
+            team_changed: files.changed,
+        };
         let node = with_reserve(&self.dir, || {
             let disk = open_disk(&self.dir)?
                 .overlooking(self.rest.harmless.clone())

@@ -35,7 +35,8 @@ const ONE_MOMENT: u64 = 1_000_000_000;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Witness {
     file: String,
-    changed: u64,
+    /// Its change time.
+    pub changed: u64,
 }
 
 /// Where a commit ends: its segment, and the position in that.

@@ -268,6 +268,7 @@ impl Machine {
             me: self.me,
             boot,
             clock: Some(self.clock.name()),
+            team_changed: None,
         };
         match Node::open(config, self.storage.disk(), self.clock.monotonic(now)) {
             Ok(node) => {

@@ -62,6 +62,8 @@ pub struct Config {
     /// Names the clock that the node is given. Boots with the same name can compare their times, and so deliver each other's
     /// time-sensitive records.
     pub clock: Option<u64>,
+    /// The team file's [change time](rille_log::FileTimes), if that is known.
+    pub team_changed: Option<u64>,
 }
 
 /// Why a node could not start.
@@ -139,9 +141,10 @@ impl Node {
 
     /// Starts a boot.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
-        let Config { team, key, me, boot, clock } = config;
+        let Config { team, key, me, boot, clock, team_changed } = config;
         let (schema, tempo) = (Arc::new(Schema::new(team.clone())), Tempo::new(&team));
-        let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
+        let mut store =
+            Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot, team_changed)?;
         store.load_births(now, clock);
         let scheduler = Scheduler::new(&team, &tempo, Tuning::DEFAULT, me, now);
         let audiences: Vec<_> = scheduler.audiences().collect();

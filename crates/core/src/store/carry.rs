@@ -12,11 +12,10 @@
 //!   would take it. The file may be wrong.
 
 use rille_log::RunNo;
-use rille_types::{NodeSet, Policy};
+use rille_types::{NodeSet, Policy, TypeId};
 
 use super::{Store, table};
 use crate::subscription::cursors;
-use crate::wire::RunName;
 
 /// The note of a type whose `to` at the last start is not known. No team file can name these.
 pub(super) const UNKNOWN_RECIPIENTS: NodeSet = NodeSet::EMPTY;
@@ -49,8 +48,9 @@ impl Store {
     }
 
     /// Follows the changes that the team file has made to the types' recipients. Format 1 had none. Format 2 did not note
-    /// them, so any `to` may have changed.
-    pub(super) fn load_recipients(&mut self, stored_format: u32) {
+    /// them, so any `to` may have changed. Unless it `has_same_file` as the last boot, a node whose cursor would then lose
+    /// records counts as a former recipient.
+    pub(super) fn load_recipients(&mut self, stored_format: u32, has_same_file: bool) {
         let kinds =
             self.schema.ids().filter(|kind| self.schema.is_bulk(*kind) && *kind != self.schema.claims);
         for kind in kinds.collect::<Vec<_>>() {
@@ -67,7 +67,9 @@ impl Store {
             }
             let runs = self.by_kind[kind.index()].clone();
             let was_keeper = match before {
-                None if is_unknown => runs.iter().any(|no| self.holds_delivered(*no) || self.has_shown(*no)),
+                None if is_unknown => {
+                    runs.iter().any(|no| self.holds_delivered(*no)) || !has_same_file && self.has_cursor(kind)
+                }
                 _ => before.is_none_or(|to| to.contains(self.me)),
             };
             for no in runs {
@@ -85,13 +87,8 @@ impl Store {
         self.is_carried(no) && self.held(no).first().is_some_and(|held| held.start < self.acked_by_all(no))
     }
 
-    /// Whether a named cursor has read some of a carried run, which a carrier would not have let it.
-    fn has_shown(&self, no: RunNo) -> bool {
-        let RunName { kind, origin, .. } = self[no].name;
-        let has_read = |name: &String| {
-            cursors::load(self, name).1.places().any(|place| (place.kind, place.origin) == (kind, origin))
-        };
-        self.is_carried(no) && cursors::names(self).iter().any(has_read)
+    fn has_cursor(&self, kind: TypeId) -> bool {
+        cursors::names(self).iter().any(|name| cursors::load(self, name).0.contains(&kind))
     }
 
     /// How much of a carried run this node held as a keeper, and still keeps.

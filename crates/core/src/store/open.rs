@@ -32,7 +32,13 @@ pub fn format(log: &mut Log, team: &Team, me: NodeId) {
 }
 
 impl Store {
-    pub fn open(mut log: Log, schema: Arc<Schema>, me: NodeId, boot: BootId) -> Result<Self, OpenError> {
+    pub fn open(
+        mut log: Log,
+        schema: Arc<Schema>,
+        me: NodeId,
+        boot: BootId,
+        team_changed: Option<u64>,
+    ) -> Result<Self, OpenError> {
         let stored_format = check_identity(&log, &schema.team, me)?;
         log.describe_runs_by(table::RUN);
         log.wait_for_reads(true);
@@ -92,7 +98,9 @@ impl Store {
             store.note_all_missed(damaged);
         }
         store.load_runs(|kind| damaged || missed_damage.contains(&kind));
-        store.load_recipients(stored_format.unwrap_or(table::FORMAT));
+        let has_same_file =
+            team_changed.is_some_and(|changed| restore::precedes_last_boot(&store.log, changed));
+        store.load_recipients(stored_format.unwrap_or(table::FORMAT), has_same_file);
         // Format 1 has no holds, and may have left the writes of a node that was catching up below its lost past.
         let is_behind = blank || damaged || restored || stored_format == Some(1) && was_behind;
         store.first_stage = Some(match () {

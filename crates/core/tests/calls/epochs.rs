@@ -294,6 +294,7 @@ fn a_power_cut_during_a_start_neither_hides_a_restore_nor_passes_for_one() {
             me: NodeId(0),
             boot,
             clock: None,
+            team_changed: None,
         };
         if let Ok(mut node) = Node::open(config, Arc::new(disk.clone()), team.now) {
             let write = Write { kind: ALL, key: String::new(), payload: "record".into(), after: 0 };

@@ -242,6 +242,7 @@ fn assert_cursor_keeps_unread_record(has_read: bool) {
     team.nodes[1].set_cursor(team.now, "reader", Some(&token)).unwrap();
     team.write(0, ALL, "", b"unread");
     team.run(40);
+    team.team_changed = Some(u64::MAX);
     upgrade(&mut team, 2, Some(&[2]));
     team.in_range[2] = true;
     team.run(20);
@@ -253,18 +254,28 @@ fn a_cursor_that_has_read_teammates_records_shows_at_an_upgrade_that_its_node_wa
     assert_cursor_keeps_unread_record(true);
 }
 
-/// Known issue: a carrier has the same disk.
 #[test]
-#[should_panic(expected = "the record is gone")]
 fn a_cursor_that_has_read_nothing_keeps_its_records_if_an_upgrade_adds_recipients() {
     assert_cursor_keeps_unread_record(false);
 }
 
-/// Known issue: a node that was a recipient until the upgrade has the same disk.
+#[test]
+fn an_upgraded_carrier_shows_nothing_that_came_after_it_was_a_recipient() {
+    assert_upgraded_carrier_shows_nothing(0);
+}
+
+/// Known issue: a node that was a recipient until that edit has the same directory.
 #[test]
 #[should_panic(expected = "the carrier delivers")]
-fn an_upgraded_carrier_shows_nothing_that_came_after_it_was_a_recipient() {
+fn an_upgraded_carrier_whose_team_file_has_been_touched_shows_its_cursor_nothing() {
+    assert_upgraded_carrier_shows_nothing(u64::MAX);
+}
+
+fn assert_upgraded_carrier_shows_nothing(team_changed: u64) {
     let mut team = Script::new(3, None);
+    // The files of a copy have the change time 1.
+    team.replace_disk(1, team.disks[1].copy_files());
+    team.run(3);
     let cursor = || Start::Cursor("reader".into());
     team.in_range[2] = false;
     let (subscription, mut token) = team.subscribe(1, ALL, cursor());
@@ -277,6 +288,7 @@ fn an_upgraded_carrier_shows_nothing_that_came_after_it_was_a_recipient() {
     team.write(0, ALL, "", b"carried");
     team.run(40);
     assert_eq!(team.events(1, ALL, cursor()), []);
+    team.team_changed = Some(team_changed);
     upgrade(&mut team, 2, Some(&[2]));
     assert_eq!(team.events(1, ALL, cursor()), [], "the carrier delivers");
 }

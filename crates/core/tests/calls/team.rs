@@ -34,6 +34,8 @@ pub struct Script {
     pub slow_commits: bool,
     /// What the wall clocks show. They stand still unless a test moves them.
     pub wall_ms: u64,
+    /// The change time of the team file.
+    pub team_changed: Option<u64>,
     commits: Vec<Option<Commit>>,
     boots: u64,
     /// The names of the clocks that have started again.
@@ -72,6 +74,7 @@ impl Script {
             notices,
             slow_commits: false,
             wall_ms: 1,
+            team_changed: None,
             commits: (0..size).map(|_| None).collect(),
             boots: 0,
             clocks: BTreeMap::new(),
@@ -128,7 +131,14 @@ impl Script {
         self.boots += 1;
         let (team, boot) = (Arc::new(self.team.clone()), BootId::from_u64(self.boots));
         let clock = Some(self.clocks.get(&node).copied().unwrap_or(0));
-        let config = Config { team, key: TeamKey([7; 32]), me: NodeId(node as u8), boot, clock };
+        let config = Config {
+            team,
+            key: TeamKey([7; 32]),
+            me: NodeId(node as u8),
+            boot,
+            clock,
+            team_changed: self.team_changed,
+        };
         Node::open(config, Arc::new(self.disks[node].clone()), self.now)
     }
 

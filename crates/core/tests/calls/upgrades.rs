@@ -12,11 +12,13 @@ const HOUR_MS: u64 = 3_600_000;
 
 /// Restarts a node on its disk as an older format would have left it.
 pub fn restart_from_format(team: &mut Script, node: usize, format: u8) {
-    let disk = team.disks[node].snapshot();
+    let disk = team.disks[node].clone();
+    disk.crash(0);
     let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
     log.put(b"I", &[&[format], &log.get(b"I").unwrap()[1..]].concat());
-    // The snapshot would not fit the witness.
-    let keys = log.entries_from(b"").map(|(key, _)| key.to_vec()).filter(|key| b"bfjo".contains(&key[0]));
+    // Format 1 has no witness.
+    let tags = if format == 1 { &b"bfjo"[..] } else { b"fjo" };
+    let keys = log.entries_from(b"").map(|(key, _)| key.to_vec()).filter(|key| tags.contains(&key[0]));
     keys.collect::<Vec<_>>().iter().for_each(|key| log.delete(key));
     log.commit(0).unwrap();
     team.replace_disk(node, disk);
