@@ -11,10 +11,9 @@
 That alone accepted only 1,000 values a second of a load that 0.4.0 took within `max_rate`, with answers up to 8 s late. So the keys of a type now count as one only
 if its `max_rate` is at most 1,000, which bounds that wait to the 2 s of a burst. A faster type waits, and is refused, by the key.
 
-**What is left.**
-- For a faster type this undoes part of the earlier fix: its versions run ahead, as those of all time-sensitive types did in 0.4.0, so a write of it can beat a
-  teammate's later one. Other types are not affected until a restart. `a_later_write_beats_one_that_has_followed_a_burst_of_its_fast_type` is expected to fail.
-- By the code, a stream still fills if it rewrites a bulk key, or over 16 time-sensitive ones, more than 1,000 times a second each. Warnings in that stream then age.
+That let a faster type's versions run ahead, until its keys [came to share them](bug-fast-type-beats-later-write.md).
+
+**What is left.** By the code, a stream still fills if it rewrites a bulk key, or over 16 time-sensitive ones, more than 1,000 times a second each. Warnings in that stream then age.
 
 **Tests.** `the_answers_keep_up_with_many_time_sensitive_keys_within_max_rate`, `of_a_fast_type_only_the_key_that_is_far_ahead_is_refused`,
 `a_caller_can_have_a_time_sensitive_type_refused_while_it_is_far_ahead`, and `tests/bugs/fixed/paced-stream-falls-behind.py`. That counts only lost warnings,

@@ -2,8 +2,7 @@
 //!
 //! Versions count milliseconds, and each write of a key needs its own. A writer that is faster than that runs ahead, and
 //! would beat what other nodes write after it has finished. So its call is answered only when the clock has caught up.
-//! The keys of a time-sensitive type count as one, because no two of its records share a version. Where its `max_rate` is
-//! more than that could ever answer they do not, and the type's versions can stay ahead.
+//! The keys of a time-sensitive type count as one, unless it is so fast that they share versions.
 //!
 //! Only the lead that this node's own writes have made is waited for, on the monotonic clock. One that comes from a wrong
 //! clock or a wrong `after` holds nobody up.
@@ -55,8 +54,7 @@ fn lead_key(store: &Store, group: Group) -> Vec<u8> {
 
 /// What a write shares its lead with.
 fn paced(schema: &Schema, kind: TypeId, key: &str) -> (TypeId, String) {
-    let is_one = schema[kind].limits.is_some_and(|limits| limits.max_rate <= 1.0 / STEP.as_secs_f64());
-    (kind, if is_one { "" } else { plain_key(key) }.to_owned())
+    (kind, if schema[kind].is_numbered_by_version() { "" } else { plain_key(key) }.to_owned())
 }
 
 impl Pace {

@@ -377,10 +377,11 @@ impl Node {
         self.writer.table_bytes -= table_bytes;
         for (index, record, coder) in urgent {
             let receipt = &mut receipts[index];
-            receipt.id = self.urgent.publish(now, &mut self.store, (record, coder), at);
+            let (id, version) = self.urgent.publish(now, &mut self.store, (record, coder), at);
+            receipt.id = id;
             // It may have been put above a lost past, as may earlier writes. As a floor, the receipt must hide those.
-            if self.schema[receipt.id.kind].policy == Policy::Latest {
-                receipt.version = receipt.id.seq;
+            if self.schema[id.kind].policy == Policy::Latest {
+                receipt.version = version;
             }
         }
         if let Some(call) = call {

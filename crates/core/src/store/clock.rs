@@ -4,7 +4,7 @@
 //! if its type has used the clock's. That moves no clock, here or on a listener, so the lead stays with the key or the type.
 //!
 //! Invariants:
-//! - No two records of one type and boot have the same version, which is the identity of a `latest` one.
+//! - No two records of one type and boot have the same version, where that is their identity.
 //! - A version is above all that its key has had here. The records of an `all` type count as one key.
 //! - A boot starts above every version that was given or shown before it, because versions order the boots.
 
@@ -43,6 +43,13 @@ pub struct Stamp {
     pub is_ahead: bool,
 }
 
+/// Which other records a new one must not share its version with.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Distinct {
+    InType,
+    InKey,
+}
+
 impl Clock {
     pub(super) fn above(top: u64) -> Self {
         Self { top, reading: top + 1, last: (0, 0), leads: BTreeMap::new() }
@@ -69,16 +76,25 @@ impl Clock {
     }
 
     /// Stamps a write whose client has seen `after`. `wall` is the wall clock as a version.
-    pub(super) fn stamp(&mut self, now: Time, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
+    pub(super) fn stamp(
+        &mut self,
+        now: Time,
+        (kind, distinct): (TypeId, Distinct),
+        key: &str,
+        after: u64,
+        wall: u64,
+    ) -> Stamp {
         // While it is ahead of the wall clock it counts the milliseconds that have a write.
         let millis = now.0 / 1000;
         self.reading = self.reading.max(wall).max(self.last.1 + u64::from(millis != self.last.0));
         self.last = (millis, self.reading);
         let Leads { keys, given } = self.leads.entry(kind).or_default();
         let highest = keys.entry(key_hash(key)).or_default();
-        let least = self.reading.max(after.max(*highest) + 1);
-        let version = given.get(&least).map_or(least, |taken| taken.end);
-        given.insert(version..version + 1);
+        let mut version = self.reading.max(after.max(*highest) + 1);
+        if distinct == Distinct::InType {
+            version = given.get(&version).map_or(version, |taken| taken.end);
+            given.insert(version..version + 1);
+        }
         (*highest, self.top) = (version, self.top.max(version));
         Stamp { version, is_ahead: version > self.reading }
     }
@@ -105,7 +121,7 @@ mod tests {
         let mut clock = Clock::above(0);
         let mut stamp = |key, after, wall| {
             clock.sweep();
-            clock.stamp(Time(wall * 1000), TypeId(0), key, after, wall).version
+            clock.stamp(Time(wall * 1000), (TypeId(0), Distinct::InType), key, after, wall).version
         };
         let versions =
             [("a", 101, 10), ("b", 101, 11), ("c", 0, 12), ("a", 0, 13), ("c", 0, 102), ("b", 0, 200)];
@@ -119,6 +135,9 @@ mod tests {
             clock.hear(TypeId(0), &number.to_string(), Stamp { version: 1000, is_ahead: true });
         }
         clock.sweep();
-        assert!(clock.leads.is_empty() && clock.stamp(Time::ZERO, TypeId(0), "7", 0, 10).version > 1000);
+        assert!(
+            clock.leads.is_empty()
+                && clock.stamp(Time::ZERO, (TypeId(0), Distinct::InKey), "7", 0, 10).version > 1000
+        );
     }
 }

@@ -13,7 +13,7 @@ use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::clock::Stamp;
+use super::clock::{Distinct, Stamp};
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use super::{Store, table};
 use crate::{Floor, MAX_VERSION};
@@ -189,8 +189,10 @@ impl Store {
 
     /// The version of a new write of a shared time-sensitive type.
     pub fn stamp_urgent(&mut self, now: Time, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
-        let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
-        self.clock.stamp(now, kind, key, after.min(MAX_VERSION), self.versions.at(wall_ms))
+        let def = &self.schema[kind];
+        let key = if def.policy == Policy::Latest { key } else { "" };
+        let distinct = if def.is_numbered_by_version() { Distinct::InType } else { Distinct::InKey };
+        self.clock.stamp(now, (kind, distinct), key, after.min(MAX_VERSION), self.versions.at(wall_ms))
     }
 
     /// A time-sensitive version of the present epoch, above every one that this node has given out or seen.

@@ -13,6 +13,9 @@ use crate::Record;
 use crate::codec::Put;
 use crate::wire::Coding;
 
+/// Added to twice the length of a `latest` record's key, if a sequence follows because its version is not that.
+pub const HAS_SEQ: u64 = 512;
+
 /// One record, on its way from its plain bytes to the form in which it stands alone.
 #[derive(Clone)]
 pub struct Coder {
@@ -45,7 +48,13 @@ impl Coder {
         }
         plain.put_varint(record.version);
         // A byte of its own would shift the payload against the base of its delta.
-        plain.put_varint(record.key.len() as u64 * 2 + u64::from(is_ahead));
+        let length = record.key.len() as u64 * 2 + u64::from(is_ahead);
+        if def.policy == Policy::Latest && def.is_fast() {
+            plain.put_varint(length + HAS_SEQ);
+            plain.put_varint(record.id.seq);
+        } else {
+            plain.put_varint(length);
+        }
         plain.extend_from_slice(record.key.as_bytes());
         plain.extend_from_slice(&record.payload);
         let plain = Bytes::from(plain);

@@ -104,11 +104,13 @@ impl Urgent {
     }
 
     /// The first part of the living own record that would answer a wait for `receipt`.
-    fn stand_in(&self, now: Time, Receipt { id, key, .. }: &Receipt) -> Option<u64> {
+    fn stand_in(&self, now: Time, receipt @ Receipt { id, key, .. }: &Receipt) -> Option<u64> {
         let own = &self.feeds[self.find_feed(id.kind, self.me, self.boot).ok()?];
         let is_its = |part: &Held| (part.record_boot, part.record_seq) == (id.boot, id.seq);
         let position = match own.is_latest {
-            true => own.position(own.newest(key).filter(|(version, _)| *version >= id.seq)?.1),
+            true => {
+                own.position(own.newest(key).filter(|(version, _)| *version >= self.record_seq(receipt))?.1)
+            }
             false if id.boot != self.boot => own.parts.iter().position(is_its)?,
             // Records are in order, after the survivors and those that were sent again with higher versions.
             false => own.parts.partition_point(|part| {
@@ -129,7 +131,13 @@ impl Urgent {
         let mut versions =
             own.parts.iter().rev().take_while(|part| part.seq >= line).filter(|part| part.line == line);
         let first = versions.find(|part| own.record_at(part.seq).is_some_and(has_left))?;
-        (first.record_seq >= receipt.id.seq).then_some(first.seq)
+        (first.record_seq >= self.record_seq(receipt)).then_some(first.seq)
+    }
+
+    /// The [`Held::record_seq`] of a receipt's record.
+    fn record_seq(&self, Receipt { id, version, .. }: &Receipt) -> u64 {
+        let def = &self.schema[id.kind];
+        if def.policy == Policy::Latest && def.is_fast() { *version } else { id.seq }
     }
 
     /// Ends the waits whose records have expired.

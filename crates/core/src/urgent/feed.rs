@@ -86,7 +86,7 @@ pub struct Held {
     pub seq: u64,
     pub index: u64,
     pub count: u64,
-    /// At the origin, the sequence and the boot of its record, which can so be found without decoding any.
+    /// At the origin, the sequence (for `latest`, the version) and the boot of its record, which can so be found without decoding any.
     pub record_seq: u64,
     pub record_boot: BootId,
     /// A form that stands alone.

@@ -288,6 +288,10 @@ fn assemble_whole(feed: &Feed, first: u64) -> Option<Whole> {
     let (boot, age) = if is_survivor { (BootId(input.array()?), input.varint()?) } else { (feed.boot, 0) };
     let seq = input.varint().filter(|seq| *seq > 0)?;
     let (version, length) = (if feed.is_latest { seq } else { input.varint()? }, input.varint()?);
+    let (seq, length) = match length.checked_sub(coder::HAS_SEQ).filter(|_| feed.is_latest) {
+        Some(length) => (input.varint().filter(|seq| *seq > 0)?, length),
+        None => (seq, length),
+    };
     let key = str::from_utf8(input.bytes((length / 2).try_into().ok()?)?).ok()?.to_owned();
     let id = RecordId { kind: feed.kind, origin: feed.origin, boot, seq };
     let record = Record { id, key, version, payload: bytes.slice_ref(input.0), expires };

@@ -136,22 +136,22 @@ impl Urgent {
         }
     }
 
-    /// Takes a durable record of this node's, written at `born`, with its coder if that has had time to run. A `latest`
-    /// one gets its version as its sequence.
+    /// Takes a durable record of this node's, written at `born`, with its coder if that has had time to run. Returns
+    /// its final identity and version.
     pub fn publish(
         &mut self,
         now: Time,
         store: &mut Store,
         (mut record, coder): (Record, Option<Coder>),
         born: Time,
-    ) -> RecordId {
+    ) -> (RecordId, u64) {
         let saved_version = record.version;
         self.versions.raise(store, &mut record);
         if record.version != saved_version && self.has_floors(record.id.kind) {
             self.note_shown(now, store, &record);
         }
         let def = &self.schema[record.id.kind];
-        if def.policy == Policy::Latest {
+        if def.is_numbered_by_version() {
             record.id.seq = record.version;
         }
         let outgoing = || {
@@ -171,9 +171,9 @@ impl Urgent {
                 self.release(now, record.id.kind, false);
             }
         }
-        let id = record.id;
+        let published = (record.id, record.version);
         self.post(now, record);
-        id
+        published
     }
 
     /// The room that a frame needs for the held versions that it would release.
@@ -272,7 +272,7 @@ impl Urgent {
                 seq: first + index,
                 index,
                 count,
-                record_seq: record.id.seq,
+                record_seq: if own.is_latest { record.version } else { record.id.seq },
                 record_boot: record.id.boot,
                 coding,
                 bytes: bytes.slice_ref(slice),

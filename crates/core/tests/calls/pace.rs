@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_core::{CallId, Notice, Refusal, Write};
+use rille_core::{CallId, Keys, Notice, Refusal, Write};
 use rille_types::{Policy, Time, TypeId};
 
 use crate::team::*;
@@ -195,8 +195,12 @@ fn a_caller_can_have_a_time_sensitive_type_refused_while_it_is_far_ahead() {
 
 /// Two nodes apart, with a time-sensitive `latest` type of which the first may write 4,000 records a second.
 fn with_fast_type() -> (Script, TypeId) {
+    with_fast_type_of(Policy::Latest, 2)
+}
+
+fn with_fast_type_of(policy: Policy, expiry_seconds: u64) -> (Script, TypeId) {
     let mut team = apart();
-    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    let kind = team.add_urgent_type(policy, Duration::from_secs(expiry_seconds));
     team.team.types[kind.index()].limits.as_mut().unwrap().max_rate = 4000.0;
     team.restart(0);
     (0..5000).for_each(|_| step(&mut team));
@@ -215,9 +219,7 @@ fn the_answers_keep_up_with_many_time_sensitive_keys_within_max_rate() {
     }
 }
 
-/// Known issue: the type's versions are ahead, and no answer can wait for that.
 #[test]
-#[should_panic(expected = "the earlier write wins")]
 fn a_later_write_beats_one_that_has_followed_a_burst_of_its_fast_type() {
     let (mut team, kind) = with_fast_type();
     let keys: Vec<_> = (0..1000).map(|number| number.to_string()).collect();
@@ -238,4 +240,35 @@ fn of_a_fast_type_only_the_key_that_is_far_ahead_is_refused() {
         team.nodes[0].check_pace(team.now, &rille_core::Batch::new(&team.team, vec![write])).is_ok()
     };
     assert_eq!(["order", "other"].map(passes), [false, true]);
+}
+
+#[test]
+fn the_keys_of_a_fast_type_share_versions_and_keep_their_identities_everywhere() {
+    let (mut team, kind) = with_fast_type_of(Policy::Latest, 60);
+    let records = ["a", "b", "c"].map(|key| (key, &b"go"[..]));
+    let receipts = team.write_all(0, kind, &records).unwrap();
+    assert!(receipts.is_sorted_by(|left, right| left.version == right.version && left.id.seq < right.id.seq));
+    let assert_read = |team: &mut Script, node| {
+        let values = team.read(node, kind, Keys::Prefix { prefix: String::new(), from: None }).records;
+        assert!(
+            values.iter().map(|it| (it.id, it.version)).eq(receipts.iter().map(|it| (it.id, it.version)))
+        );
+    };
+    team.group(&[0, 1]);
+    for restarts in [false, true] {
+        if restarts {
+            team.restart_process(0);
+            team.restart(1);
+        }
+        let calls: Vec<_> = receipts
+            .iter()
+            .map(|receipt| team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap())
+            .collect();
+        (0..1000).for_each(|_| step(&mut team));
+        assert!(
+            calls.into_iter().all(|call| team.notices[0].contains(&Notice::Replicated(call))),
+            "{restarts}"
+        );
+        (0..2).for_each(|node| assert_read(&mut team, node));
+    }
 }
