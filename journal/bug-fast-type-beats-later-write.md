@@ -9,10 +9,13 @@ its sequence, so each took a millisecond of its own. Above 1,000 records a secon
 
 **Fix.** In such a *fast* type the keys share versions, as those of bulk types do. A record's sequence is its place in its boot's log, which a survivor still has, and travels with it.
 
+The records of a fast `all` type ran ahead too, and a restart passed their lead on to every type. They now share versions as well. A boot's first sequence number tells a subscriber
+whether it has had the last record before, and was made of that record's version. For a fast type it is made of its sequence too, or a missed record would have had no gap.
+
 What was weighed:
 - Holding the type to 1,000 records a second refuses a load that 0.4.0 took.
 - A hash of the key in the sequence's high bits costs nothing on the air, but sequences must rise within a boot.
 
 **Cost.** 2 to 6 bytes on the air for each record of a fast `latest` type. Other types are as they were. A survivor gets another sequence if its type's `max_rate` crosses 1,000 in that restart.
 
-**Tests.** `a_later_write_beats_one_that_has_followed_a_burst_of_its_fast_type` and `the_keys_of_a_fast_type_share_versions_and_keep_their_identities_everywhere` in `crates/core/tests/calls/pace.rs`.
+**Tests.** Those with `fast_type` or `fast_stream` in their names, in `crates/core/tests/calls/pace.rs`.

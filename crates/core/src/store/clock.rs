@@ -5,7 +5,8 @@
 //!
 //! Invariants:
 //! - No two records of one type and boot have the same version, where that is their identity.
-//! - A version is above all that its key has had here. The records of an `all` type count as one key.
+//! - A version is above all that its key has had here. The records of an `all` type count as one key, and those of
+//!   a fast one may share a version.
 //! - A boot starts above every version that was given or shown before it, because versions order the boots.
 
 use std::collections::BTreeMap;
@@ -48,6 +49,7 @@ pub struct Stamp {
 pub(super) enum Distinct {
     InType,
     InKey,
+    Never,
 }
 
 impl Clock {
@@ -90,7 +92,7 @@ impl Clock {
         self.last = (millis, self.reading);
         let Leads { keys, given } = self.leads.entry(kind).or_default();
         let highest = keys.entry(key_hash(key)).or_default();
-        let mut version = self.reading.max(after.max(*highest) + 1);
+        let mut version = self.reading.max(after + 1).max(*highest + u64::from(distinct != Distinct::Never));
         if distinct == Distinct::InType {
             version = given.get(&version).map_or(version, |taken| taken.end);
             given.insert(version..version + 1);

@@ -190,8 +190,12 @@ impl Store {
     /// The version of a new write of a shared time-sensitive type.
     pub fn stamp_urgent(&mut self, now: Time, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
         let def = &self.schema[kind];
-        let key = if def.policy == Policy::Latest { key } else { "" };
-        let distinct = if def.is_numbered_by_version() { Distinct::InType } else { Distinct::InKey };
+        let (key, distinct) = match (def.policy, def.is_fast()) {
+            (Policy::Latest, false) => (key, Distinct::InType),
+            (Policy::Latest, true) => (key, Distinct::InKey),
+            (_, false) => ("", Distinct::InKey),
+            (_, true) => ("", Distinct::Never),
+        };
         self.clock.stamp(now, (kind, distinct), key, after.min(MAX_VERSION), self.versions.at(wall_ms))
     }
 

@@ -13,7 +13,7 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId, UrgentLimits};
 use super::keys::KeyMarks;
 use super::{Floors, stamps};
 use crate::store::Store;
-use crate::urgent::{Board, seq_after};
+use crate::urgent::{Board, is_next};
 use crate::{Event, Mark, Record, RecordId, Token};
 
 pub struct PostCursor {
@@ -87,11 +87,12 @@ impl PostCursor {
                 Event::new(place, replaces, Some(record.clone()))
             } else {
                 let mark = self.marks.0.get(&key).or(self.presented.0.get(&key));
-                let newest_other = others(&self.marks.0, id).map(|(boot, mark)| (mark.version, boot)).max();
-                let start = || newest_other.map_or(0, |(version, boot)| seq_after(boot, version));
+                let newest_other = others(&self.marks.0, id).max_by_key(|(boot, mark)| (mark.version, *boot));
+                let is_first =
+                    || newest_other.map_or(id.seq == 1, |(boot, last)| is_next(boot, *last, id.seq));
                 if mark.is_some_and(|mark| id.seq <= mark.seq) {
                     continue;
-                } else if mark.map_or_else(start, |Mark { seq, .. }| *seq) + 1 != id.seq {
+                } else if !mark.map_or_else(is_first, |Mark { seq, .. }| seq + 1 == id.seq) {
                     // The other boot's mark stays until the record itself has been read.
                     let place = RecordId { seq: id.seq - 1, ..id };
                     let gap = Event::new(place, Vec::new(), None);

@@ -61,7 +61,7 @@ pub use self::sizes::{Measured, Sizes};
 use self::thinning::Thinning;
 use self::traces::Traces;
 use self::versions::Versions;
-pub use self::versions::seq_after;
+pub use self::versions::{is_next, seq_after};
 use crate::codec::Take;
 use crate::link::Links;
 use crate::link::clock::DRIFT_DIVISOR;

@@ -132,7 +132,7 @@ impl Urgent {
         if self.schema[record.id.kind].policy == Policy::Latest {
             self.note_shown(now, store, record);
         } else {
-            save_last(store, record.id.kind, record.version);
+            save_last(store, record);
         }
     }
 

@@ -7,12 +7,12 @@ use rille_types::{Policy, Time};
 
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
-use super::{DEADLINE, Urgent, Whole, assemble, assemble_whole, coding, seq_after};
+use super::{DEADLINE, Urgent, Whole, assemble, assemble_whole, coding, is_next};
 use crate::link::{Links, Session};
 use crate::store::Store;
 use crate::store::clock::Stamp;
 use crate::wire::{Coding, Envelope, Part};
-use crate::{Record, RecordId};
+use crate::{Mark, Record, RecordId};
 
 impl Urgent {
     /// Takes a part from a frame. Returns whether its sender should be greeted: to tell it of a higher version in
@@ -205,7 +205,7 @@ impl Urgent {
         let (last, past) = (self.board.newest.get(&(kind, origin)), self.past_version(origin, boot));
         self.feeds[feed].next_in_order(now, |id, version| match last {
             Some(&(last, before)) if last.boot != id.boot => {
-                version > before && id.seq == seq_after(last.boot, before) + 1
+                version > before && is_next(last.boot, Mark { seq: last.seq, version: before }, id.seq)
             }
             // An outranked record may be followed by copies of those before it.
             Some(&(last, before)) => id.seq == last.seq + 1 && (id.boot != boot || before > past),

@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 
-use rille_types::{BootId, NodeId, Time, TypeId};
+use rille_types::{BootId, NodeId, Time};
 
 use super::Urgent;
-use crate::Record;
 use crate::store::{Section, Store};
+use crate::{Mark, Record};
 
 pub struct Versions {
     /// For each origin, the highest versions seen of the two boots with the highest, in falling order.
@@ -42,7 +42,7 @@ impl Versions {
             record.version = store.pass_all_versions();
             // Writes that are on their way to the disk must stay above it.
             self.lost = record.version;
-            save_last(store, record.id.kind, record.version);
+            save_last(store, record);
             store.forget_births(record.id.kind);
         }
     }
@@ -130,7 +130,19 @@ pub fn seq_after(boot: BootId, version: u64) -> u64 {
     record.wrapping_mul(SPREAD) >> (u64::BITS - 27)
 }
 
-/// Notes the version of this node's newest record of a type, for the next boot's [`seq_after`].
-pub(super) fn save_last(store: &mut Store, kind: TypeId, version: u64) {
-    store.save(Section::UrgentLast, &store.type_prefix(kind), &version);
+/// Whether `seq` is the number of a boot's first record, and `last` of `boot` is the record before that.
+pub fn is_next(boot: BootId, last: Mark, seq: u64) -> bool {
+    [last.version, with_seq(last)].into_iter().any(|version| seq_after(boot, version) + 1 == seq)
+}
+
+/// What stands for the version of a record that may share it with others.
+fn with_seq(Mark { seq, version }: Mark) -> u64 {
+    version ^ seq.rotate_left(32)
+}
+
+/// Notes this node's newest record of a type, for the next boot's [`seq_after`].
+pub(super) fn save_last(store: &mut Store, &Record { id, version, .. }: &Record) {
+    let last =
+        if store.schema[id.kind].is_fast() { with_seq(Mark { seq: id.seq, version }) } else { version };
+    store.save(Section::UrgentLast, &store.type_prefix(id.kind), &last);
 }

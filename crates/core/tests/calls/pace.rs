@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_core::{CallId, Keys, Notice, Refusal, Write};
+use rille_core::{CallId, Keys, Notice, Refusal, Start, Token, Write};
 use rille_types::{Policy, Time, TypeId};
 
 use crate::team::*;
@@ -270,5 +270,41 @@ fn the_keys_of_a_fast_type_share_versions_and_keep_their_identities_everywhere()
             "{restarts}"
         );
         (0..2).for_each(|node| assert_read(&mut team, node));
+    }
+}
+
+/// Restarts the first node, and has the second write a key just after it.
+fn assert_later_write_wins_after_restart(team: &mut Script, order: TypeId) {
+    team.restart_process(0);
+    // Any restart can put the clock 4 s ahead.
+    (0..2000).for_each(|_| step(team));
+    let earlier = team.write(0, order, "order", b"go").version;
+    (0..3).for_each(|_| step(team));
+    assert!(team.write(1, order, "order", b"stop").version > earlier, "the earlier write wins");
+}
+
+#[test]
+fn a_restart_after_a_burst_of_a_fast_stream_helps_no_write_to_win() {
+    let (mut team, kind) = with_fast_type_of(Policy::All, 2);
+    let order = team.add_urgent_type(Policy::Latest, Duration::from_secs(60));
+    (0..5000).for_each(|_| step(&mut team));
+    for _ in 0..8 {
+        team.write_all(0, kind, &vec![("", &b""[..]); 1000]).unwrap();
+        (0..125).for_each(|_| step(&mut team));
+    }
+    assert_later_write_wins_after_restart(&mut team, order);
+}
+
+#[test]
+fn a_fast_stream_has_a_gap_after_a_reboot_only_for_a_subscriber_that_has_missed_a_record() {
+    let (mut team, kind) = with_fast_type_of(Policy::All, 60);
+    team.write_all(0, kind, &[("", b"a"), ("", b"b")]).unwrap();
+    let (subscription, mut token) = team.subscribe(0, kind, Start::Token(Token::default()));
+    let events = team.drain(0, subscription);
+    team.restart(0);
+    team.write(0, kind, "", b"c");
+    for (event, expected) in events.iter().zip([vec![None, Some(b"c".into())], records(["c"])]) {
+        token.advance(event);
+        assert_eq!(team.events(0, kind, Start::Token(token.clone())), expected);
     }
 }
