@@ -8,6 +8,6 @@
 
 **Fix.** Each time-sensitive type saves and inherits its own lead.
 
-**Cost.** Such a pose is answered while its version is still ahead, which is the open part of [known 23](bug-known-23.md).
+**Cost.** Such a pose is answered while its version is still ahead, by [no more than after any restart](bug-fast-type-keys-wait-after-restart.md).
 
 **Tests.** `a_restart_passes_a_lead_on_to_no_other_time_sensitive_type`, `tests/bugs/fixed/restart-in-burst-stops-poses.py` and `poses-wait-for-other-keys-lead.py`.

@@ -4,13 +4,16 @@
 //! would beat what other nodes write after it has finished. So its call is answered only when the clock has caught up.
 //! The keys of a time-sensitive type count as one, unless it is so fast that they share versions.
 //!
+//! A boot's time-sensitive clock passes every lead, for all keys. So those leads stay within what any restart may add to it: a
+//! burst of two seconds, which `max_rate` sees to, and for a fast type [`MOST_LEAD`].
+//!
 //! Only the lead that this node's own writes have made is waited for, on the monotonic clock. One that comes from a wrong
 //! clock or a wrong `after` holds nobody up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{Policy, Time, TypeId};
+use rille_types::{Policy, Time, TypeDef, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::schema::Schema;
@@ -25,6 +28,8 @@ const STEP: Duration = ms(1);
 const SAVED_LEAD: Duration = ms(20);
 /// A time-sensitive type is written too fast once its answers wait for longer than this.
 const PATIENCE: Duration = ms(1000);
+/// How far a node's writes may put a key of a fast type ahead.
+const MOST_LEAD: Duration = ms(2000);
 /// The receipts that may wait for the clock. Nothing else holds back writers that do not wait for their answers.
 const MOST_RECEIPTS: usize = 1 << 17;
 
@@ -86,6 +91,26 @@ impl Pace {
         Ok(())
     }
 
+    /// Refuses a write that would put a key of a fast type too far ahead.
+    pub fn check_fast_keys(&self, now: Time, schema: &Schema, records: &[Write]) -> Result<(), Refusal> {
+        let mut leads = FxHashMap::default();
+        let is_paced = |def: &TypeDef| def.is_fast() && def.policy == Policy::Latest;
+        for Write { kind, key, .. } in records.iter().filter(|record| is_paced(&schema[record.kind])) {
+            let present =
+                || self.level_at.get(&paced(schema, *kind, key)).map_or(Duration::ZERO, |at| *at - now);
+            let lead = leads.entry((kind, key)).or_insert_with(present);
+            *lead += STEP;
+            if *lead > MOST_LEAD {
+                return Err(Refusal::OverRate(format!(
+                    "a node takes 1,000 writes a second of one time-sensitive key, and 2,000 in a burst; write {key:?} of {:?} \
+                     less often",
+                    schema[*kind].name
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Notes a write whose version is `lead` steps ahead of the clock. Returns from when its call may be answered.
     pub fn count(&mut self, now: Time, schema: &Schema, kind: TypeId, key: &str, lead: u64) -> Time {
         if lead == 0 {
@@ -96,7 +121,8 @@ impl Pace {
         let level_at = self.level_at.entry(paced(schema, kind, key)).or_insert(inherited);
         *level_at = now + ms(lead).min(*level_at - now + STEP);
         let due = *level_at - STEP;
-        if due > now + SAVED_LEAD && self.saved.get(&group) < Some(&due) {
+        // All of a fast type's keys would inherit the lead of one.
+        if !schema[kind].is_fast() && due > now + SAVED_LEAD && self.saved.get(&group) < Some(&due) {
             self.saved.insert(group, due);
             self.unsaved.insert(group, due);
         }

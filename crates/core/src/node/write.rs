@@ -222,10 +222,11 @@ impl Node {
     }
 
     /// Refuses records that this node cannot store at present.
-    pub(super) fn check_storable(&mut self, records: &[Write]) -> Result<(), Refusal> {
+    pub(super) fn check_storable(&mut self, now: Time, records: &[Write]) -> Result<(), Refusal> {
         if self.store.retired.contains(self.store.me) {
             return Err(Refusal::Retired);
         }
+        self.pace.check_fast_keys(now, &self.schema, records)?;
         self.check_room(records)
     }
 

@@ -308,3 +308,18 @@ fn a_fast_stream_has_a_gap_after_a_reboot_only_for_a_subscriber_that_has_missed_
         assert_eq!(team.events(0, kind, Start::Token(token.clone())), expected);
     }
 }
+
+#[test]
+fn a_busy_key_of_a_fast_type_gets_so_little_ahead_that_a_restart_neither_stops_nor_helps_other_keys() {
+    let (mut team, kind) = with_fast_type();
+    for times in [3000, 1500, 1500, 1500, 1500] {
+        let outcome = team.call_write(0, kind, &vec![("hot", &b""[..]); times]);
+        assert!(matches!(outcome, Ok(_) | Err(Refusal::OverRate(_))), "{outcome:?}");
+        (0..100).for_each(|_| step(&mut team));
+    }
+    assert!(team.get(0, kind, "hot").is_some());
+    team.restart_process(0);
+    let call = team.call_write(0, kind, &[("other", b"")]).unwrap();
+    assert!(answer(&mut team, call) < Duration::from_millis(20));
+    assert_later_write_wins_after_restart(&mut team, kind);
+}
