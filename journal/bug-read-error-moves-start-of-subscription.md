@@ -19,7 +19,7 @@ record waits, and so does the question whether a delta has its base.
 
 ## Cost
 
-A record that is half received at that moment becomes a gap for that subscriber.
+A record that is half received at that moment becomes a gap for that subscriber. A `latest` value [was lost to it](bug-now-skips-value-after-read-error.md).
 
 ## Test
 

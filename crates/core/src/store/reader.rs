@@ -31,11 +31,13 @@ pub struct Reader {
 
 impl Store {
     /// Where a reader stands that has read all of a run that is here. The last record may be incomplete. While the disk
-    /// fails to show where that starts, the reader stands behind it, and is told of a gap.
+    /// fails to show where that starts, the reader stands behind it, and is told of a gap. A `latest` stream has no gaps, so there
+    /// it stands before all received values that have yet to be entered.
     pub fn last_boundary(&mut self, no: RunNo) -> u64 {
         let (kind, durable) = (self[no].name.kind, self[no].durable());
+        let is_whole = !self.schema.is_bulk(kind) || self.is_of_this_boot(no, durable);
         match self.schema.is_tabled(kind) {
-            true if self.has_unread_values(kind) => durable,
+            true if is_whole && self.has_unread_values(kind) => durable,
             true => self[no].applied,
             false => self.boundary_before(no, durable).unwrap_or(durable),
         }

@@ -105,18 +105,34 @@ fn a_subscription_that_meets_read_errors_says_that_it_owes_more_and_gives_it_lat
 
 #[test]
 fn a_subscription_from_now_that_starts_while_reads_fail_gets_nothing_older() {
-    for kind in [ALL, NONE] {
+    for kind in [ALL, LATEST, NONE] {
         let mut team = Script::new(2, None);
         team.run(2);
         team.fail_reads(0, 0..u64::MAX);
         team.write(0, kind, "key", b"before");
         let (subscription, _) = team.subscribe(0, kind, Start::Now);
         team.disks[0].mend_reads();
-        team.write(0, kind, "key", b"after");
+        team.write(0, kind, "other", b"after");
         team.run(1);
         let payloads = team.drain(0, subscription).into_iter().map(|event| event.record.unwrap().payload);
         assert_eq!(payloads.collect::<Vec<_>>(), ["after"]);
     }
+}
+
+#[test]
+fn a_subscription_from_now_that_starts_while_reads_fail_gets_the_value_that_is_on_its_way() {
+    let mut team = Script::new(2, None);
+    team.write(1, LATEST, "key", b"old");
+    team.run(2);
+    team.write(1, LATEST, "key", &vec![7; 3_000_000]);
+    (0..250).for_each(|_| team.step());
+    team.fail_reads(0, 0..u64::MAX);
+    assert!(is_put_off(&mut team, LATEST));
+    let (subscription, _) = team.subscribe(0, LATEST, Start::Now);
+    team.disks[0].mend_reads();
+    team.run(5);
+    let sizes = team.drain(0, subscription).into_iter().map(|event| event.record.unwrap().payload.len());
+    assert_eq!(sizes.collect::<Vec<_>>(), [3_000_000]);
 }
 
 #[test]
