@@ -190,6 +190,19 @@ fn a_brief_value_is_read_after_a_restart_if_it_has_no_rival_or_that_is_back_or_i
 }
 
 #[test]
+fn a_raised_expiry_brings_back_no_value_that_has_lost() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 10);
+    team.run(20);
+    for (node, payload) in [(0, "go"), (1, "stop")] {
+        team.write(node, kind, "drill", payload.as_bytes());
+        team.run(1);
+    }
+    team.team.types[kind.index()].limits.as_mut().unwrap().expiry = Duration::from_secs(20);
+    team.restart_process(0);
+    assert_eq!((team.history(0, kind), team.get(0, kind, "drill")), (records(["go"]), None));
+}
+
+#[test]
 fn a_listener_soon_saves_that_it_has_shown_a_brief_value() {
     assert_loser_is_withheld_after_crash(260);
 }
