@@ -18,7 +18,7 @@ They are spared until a sixteenth of the budget is left above that, and at most 
 
 ## Cost
 
-Such a reader is overtaken that much sooner. Writes that take more than that within a second are still refused for a moment.
+Such a reader is overtaken that much sooner. Writes that take more than that within a second were still refused for a moment, and now [wait](bug-burst-refused-after-restart.md).
 
 ## Test
 

@@ -44,12 +44,6 @@ fn the_first_forty_cases_of_little_room_and_failing_reads_give_no_wrong_answer()
 
 /// An expected failure, listed in the README's known issues.
 #[test]
-fn a_burst_after_a_restart_is_still_refused() {
-    assert_still_shows(Focus::Contacts, 11001568, "refused a write for want of room");
-}
-
-/// An expected failure, listed in the README's known issues.
-#[test]
 fn a_claim_after_disk_faults_on_a_slow_radio_is_still_slow() {
     assert_still_shows(Focus::Disks, 23004365, "has had no answer to Claim");
 }

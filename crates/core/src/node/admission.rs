@@ -47,7 +47,7 @@ impl Admission {
     }
 
     /// Whether a write of one of these records' types waits.
-    fn is_behind(&self, records: &[Write]) -> bool {
+    pub fn is_behind(&self, records: &[Write]) -> bool {
         self.waiting.iter().any(|write| records.iter().any(|record| write.kinds.contains(&record.kind)))
     }
 

@@ -10,6 +10,7 @@ mod pieces;
 mod read;
 mod receive;
 mod report;
+mod room_waits;
 mod schedule;
 mod transmit;
 mod values;
@@ -29,6 +30,7 @@ use self::claims::ClaimsHost;
 use self::commit::Commits;
 use self::pace::Pace;
 pub use self::receive::Sender;
+use self::room_waits::RoomWaits;
 use self::schedule::Outbox;
 use self::waits::Waits;
 use self::write::Writer;
@@ -111,6 +113,7 @@ pub struct Node {
     claims: ClaimsHost,
     introductions: introductions::Introductions,
     admission: Admission,
+    room_waits: RoomWaits,
     writer: Writer,
     pace: Pace,
     commits: Commits,
@@ -157,6 +160,7 @@ impl Node {
             claims: ClaimsHost::new(&mut store, now),
             introductions: Default::default(),
             admission: Admission::new(&schema.types, now),
+            room_waits: RoomWaits::default(),
             writer: Writer::new(&store),
             pace: Pace::new(&store, now),
             commits: Commits::default(),
@@ -273,6 +277,7 @@ impl Node {
     fn run_timers(&mut self, now: Time) {
         self.links.expire(now);
         self.decide_waiting_writes(now);
+        self.decide_room_waits(now, false);
         self.notices.extend(self.pace.take_due(now));
         let (bulk, cx) = self.bulk(now);
         bulk.follow_links(&cx);
@@ -346,14 +351,21 @@ impl Node {
             self.store.prune_left_out();
         }
         let places = cursors::places(&self.store);
-        let readers = (self.subscriptions.values_mut())
-            .filter_map(|reader| (reader.keeps_up() || spare_readers).then_some(Subscription::runs(reader)));
+        let mut some_lag = self.absent_readers.is_some();
+        let readers = self.subscriptions.values_mut().filter_map(|reader| {
+            let keeps_up = reader.keeps_up();
+            some_lag |= !keeps_up;
+            (keeps_up || spare_readers).then_some(Subscription::runs(reader))
+        });
         let readers: Vec<_> = places.iter().chain(readers).collect();
         let passed = |store: &Store, no| {
             let absent = self.absent_readers.as_ref().map(|absent| absent.passed(no));
             readers.iter().map(|reader| reader.passed(store, no)).chain(absent).min().unwrap_or(u64::MAX)
         };
         let pruned = self.store.prune(now, passed);
+        if some_lag && spare_readers {
+            self.room_waits.note_spared(now, self.store.unread_bytes());
+        }
         if !pruned.is_empty() {
             self.commits.within(now, Duration::ZERO);
             self.wake_subscriptions(&pruned);

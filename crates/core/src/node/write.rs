@@ -172,7 +172,7 @@ impl Writer {
 
 impl Node {
     /// Accepts all of `records` or none. Answered by [`Notice::Saved`](crate::Notice::Saved), or by
-    /// [`Notice::Refused`](crate::Notice::Refused) if it had to wait for air.
+    /// [`Notice::Refused`](crate::Notice::Refused) if it had to wait for air or for room.
     pub fn write(&mut self, now: Time, wall_ms: u64, records: Vec<Write>) -> Result<CallId, Refusal> {
         let mut batch = Batch::new(&self.schema.team, records);
         self.find_bases(now, &mut batch);
@@ -188,7 +188,7 @@ impl Node {
     /// The same for records that may have been compressed already.
     pub fn write_batch(&mut self, now: Time, wall_ms: u64, batch: Batch) -> Result<CallId, Refusal> {
         batch.records().iter().try_for_each(|record| self.check_record(record))?;
-        self.admit(now, wall_ms, batch)
+        self.wait_or_admit(now, wall_ms, batch)
     }
 
     /// Refuses a batch whose answer would wait long for the clock, for a caller that can hold no more unanswered ones.
@@ -214,7 +214,7 @@ impl Node {
                 self.schema[kind].name
             )));
         }
-        self.admit(
+        self.wait_or_admit(
             now,
             wall_ms,
             Batch::new(&self.schema.team, vec![Write { key: tombstone_key(key), ..write }]),
@@ -263,7 +263,8 @@ impl Node {
         self.store.disk_room().saturating_sub(kept + queued as u64 + self.writer.table_bytes)
     }
 
-    fn check_room(&mut self, records: &[Write]) -> Result<(), Refusal> {
+    /// The most bytes that records take, and the room that there is for them.
+    pub(super) fn need_and_room(&mut self, records: &[Write]) -> (u64, u64) {
         // A deletion that frees room may take some of the last, or a disk full of values would stay so.
         // So may its repetition, which cannot tell whether the first, or a teammate's, has got here.
         let frees_room = |Write { kind, key, .. }: &Write| {
@@ -282,7 +283,11 @@ impl Node {
             // The last look at the free space may be from before a long pause.
             self.store.refresh_room();
         }
-        let room = self.room_above(kept);
+        (bytes, self.room_above(kept))
+    }
+
+    fn check_room(&mut self, records: &[Write]) -> Result<(), Refusal> {
+        let (bytes, room) = self.need_and_room(records);
         let allowed = records.iter().try_for_each(|record| self.check_transit(record));
         if bytes <= room {
             return allowed;
@@ -305,7 +310,7 @@ impl Node {
     }
 
     /// Refuses a record that could never reach a teammate whose disk is full.
-    fn check_transit(&self, Write { kind, payload, .. }: &Write) -> Result<(), Refusal> {
+    pub(super) fn check_transit(&self, Write { kind, payload, .. }: &Write) -> Result<(), Refusal> {
         let largest = self.store.largest_record();
         match self.schema.is_bulk(*kind) && payload.len() as u64 > largest {
             true => Err(Refusal::DiskFull(format!(

@@ -160,10 +160,15 @@ impl Store {
         self.waiting_for_room.iter().copied().filter(|_| !self.is_table_full())
     }
 
+    /// The bytes that the last pruning has left only for readers.
+    pub fn unread_bytes(&self) -> u64 {
+        self.obstacles.unread.values().sum()
+    }
+
     /// In words, what takes the room and what would free it.
     pub fn why_full(&self) -> String {
         let (&Obstacles { owed, owed_to, .. }, team) = (&self.obstacles, &self.schema.team);
-        let unread: u64 = self.obstacles.unread.values().sum();
+        let unread = self.unread_bytes();
         let names: Vec<_> = owed_to.iter().map(|node| format!("{:?}", team.nodes[node.index()])).collect();
         let budget = team.disk_budget.filter(|_| !self.log.is_disk_the_limit());
         let causes = [

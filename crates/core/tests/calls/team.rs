@@ -254,17 +254,23 @@ impl Script {
         records: &[(&str, &[u8])],
     ) -> Result<Vec<Receipt>, Refusal> {
         let call = self.call_write(node, kind, records)?;
-        Ok(self.receipts(node, call))
+        self.answer(node, call)
     }
 
     /// Returns once a call's records are saved.
     pub fn receipts(&mut self, node: usize, call: CallId) -> Vec<Receipt> {
+        self.answer(node, call).unwrap()
+    }
+
+    fn answer(&mut self, node: usize, call: CallId) -> Result<Vec<Receipt>, Refusal> {
         loop {
             self.step();
             self.notices[node].retain(|notice| *notice != Notice::Paced(call));
-            let is_answer = |notice: &mut Notice| matches!(notice, Notice::Saved(saved, _) if *saved == call);
-            if let Some(Notice::Saved(_, receipts)) = self.notices[node].extract_if(.., is_answer).next() {
-                return receipts;
+            let is_answer = |notice: &mut Notice| matches!(notice, Notice::Saved(id, _) | Notice::Refused(id, _) if *id == call);
+            match self.notices[node].extract_if(.., is_answer).next() {
+                Some(Notice::Saved(_, receipts)) => return Ok(receipts),
+                Some(Notice::Refused(_, refusal)) => return Err(refusal),
+                _ => {}
             }
         }
     }
@@ -285,11 +291,12 @@ impl Script {
         }
     }
 
-    /// Has a node refuse a write that is just too large for the room that is left of its [`BUDGET`].
+    /// Gives a node a write that is just too large for the room that is left of its [`BUDGET`].
     pub fn run_out_of_room(&mut self, node: usize) {
-        let mut refuse = |size| self.call_write(node, NONE, &[("", &vec![1; size])]).unwrap_err().to_string();
-        let why = refuse(4 << 20);
-        refuse(why.split_once("budget has ").unwrap().1.split_once(' ').unwrap().0.parse().unwrap());
+        let mut write = |size| self.call_write(node, NONE, &[("", &vec![1; size])]);
+        let why = write(4 << 20).unwrap_err().to_string();
+        // It is refused, unless it waits for what readers have been left.
+        write(why.split_once("budget has ").unwrap().1.split_once(' ').unwrap().0.parse().unwrap()).ok();
     }
 
     /// Has a node prune all that it may.

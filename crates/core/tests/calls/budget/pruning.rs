@@ -1,6 +1,9 @@
 //! What must not be pruned, though everybody has it.
 
-use rille_core::Start;
+use std::time::Duration;
+
+use rille_core::{CallId, Notice, Start, Write};
+use rille_types::Policy;
 
 use crate::team::*;
 
@@ -80,4 +83,60 @@ fn pruning_does_not_keep_reading_a_record_that_a_cursor_stands_before() {
         let read = team.disks[0].read_bytes() - before;
         assert!(read < 400_000, "{read} bytes, is whole: {is_whole}");
     }
+}
+
+/// A team whose node 0 has restarted under a subscription, and keeps more history for it than it has room left.
+fn sparing_history() -> Script {
+    let mut team = Script::new(2, BUDGET);
+    team.subscribe(0, ALL, Start::Now);
+    (0..30).for_each(|_| drop(team.write(0, ALL, "", &[1; 50_000])));
+    team.run(1);
+    team.restart(0);
+    team.run(12);
+    assert_eq!(team.history(0, ALL).len(), 30);
+    team
+}
+
+fn answers(team: &Script) -> Vec<(CallId, bool)> {
+    let answer = |notice: &Notice| match notice {
+        Notice::Saved(call, _) => Some((*call, true)),
+        Notice::Refused(call, _) => Some((*call, false)),
+        _ => None,
+    };
+    team.notices[0].iter().filter_map(answer).collect()
+}
+
+#[test]
+fn a_write_waits_for_the_history_that_is_spared_and_later_ones_keep_their_order() {
+    let mut team = sparing_history();
+    team.in_range[1] = false;
+    let payloads = [vec![2; 900_000], vec![3; 10]];
+    let calls = payloads.each_ref().map(|payload| team.call_write(0, ALL, &[("", payload)]).unwrap());
+    team.write(0, LATEST, "key", b"another type does not wait");
+    assert_eq!(answers(&team), []);
+    team.run(3);
+    assert_eq!(answers(&team), calls.map(|call| (call, true)));
+    assert!(team.history(0, ALL).ends_with(&payloads.map(Some)));
+}
+
+#[test]
+fn a_write_that_has_waited_in_vain_is_refused() {
+    let mut team = sparing_history();
+    let large = team.call_write(0, ALL, &[("", &vec![2; 900_000])]).unwrap();
+    team.events(0, ALL, Start::Cursor("keeps all".into()));
+    let small = team.call_write(0, ALL, &[("", b"small")]).unwrap();
+    team.run(4);
+    assert_eq!(answers(&team), [(large, false), (small, true)]);
+}
+
+#[test]
+fn a_time_sensitive_record_does_not_wait_behind_a_write_that_lacks_room() {
+    let mut team = sparing_history();
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    team.run(12);
+    let large = team.call_write(0, ALL, &[("", &vec![2; 900_000])]).unwrap();
+    let batch = [pose, ALL].map(|kind| Write { kind, key: String::new(), payload: "small".into(), after: 0 });
+    let mixed = team.nodes[0].write(team.now, team.wall_ms, batch.into()).unwrap();
+    (0..100).for_each(|_| team.step());
+    assert_eq!(answers(&team), [(large, false), (mixed, true)]);
 }
