@@ -4,7 +4,7 @@
 
 **How it showed.** Reads failed for 0.3 s while a map was half received, and a mirror subscribed from now. It never got that map, and no gap.
 
-**Cause.** The broken invariant: *a place in a `latest` stream lies between records.* While reads failed, a subscription started behind all durable bytes. Only an `all` stream looks back from such a place.
+**Cause.** The broken invariant: *a place in a `latest` stream lies between records.* While reads failed, a subscription started behind all durable bytes. Only an `all` stream [then](bug-token-inside-value-skips-it.md) looked back from such a place.
 
 **Fix.** It starts there only for what the node has written itself, which ends with a whole record. Otherwise it starts behind the last value that is in the table.
 

@@ -31,7 +31,7 @@ pub struct Reader {
 
 impl Store {
     /// Where a reader stands that has read all of a run that is here. The last record may be incomplete. While the disk
-    /// fails to show where that starts, the reader stands behind it, and is told of a gap. A `latest` stream has no gaps, so there
+    /// fails to show where that starts, the reader stands behind it, and is told of a gap. A `latest` stream shows no gaps, so there
     /// it stands before all received values that have yet to be entered.
     pub fn last_boundary(&mut self, no: RunNo) -> u64 {
         let (kind, durable) = (self[no].name.kind, self[no].durable());

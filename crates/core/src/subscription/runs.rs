@@ -216,7 +216,7 @@ impl RunCursor {
             let durable = store[no].durable();
             let mut step =
                 if is_held { Step::Wait { needed: offset + 1 } } else { self.reader.next(store, no, offset) };
-            if !is_latest && !is_held && self.must_look_back(store, no, offset, &step) {
+            if !is_held && self.must_look_back(store, no, offset, &step) {
                 step = Step::Wait { needed: offset };
                 if store[no].durable() >= offset
                     && let Some(start) = store.boundary_before(no, offset)

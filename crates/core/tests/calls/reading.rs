@@ -1,6 +1,6 @@
 //! Reads, subscriptions and waits.
 
-use rille_core::{Keys, Notice, Start, Token};
+use rille_core::{Keys, Notice, RecordId, Start, Token};
 use rille_types::TypeId;
 
 use crate::team::*;
@@ -177,6 +177,22 @@ fn a_token_inside_a_record_that_has_come_back_is_given_that_record() {
             sizes.extend(events.map(|event| Some(event.record?.payload.len())));
         }
         assert_eq!(sizes, payloads[1..].iter().map(|payload| Some(payload.len())).collect::<Vec<_>>());
+    }
+}
+
+/// A mark of a boot that began on a backup stands for its parent up to where that backup ended, which may be anywhere.
+#[test]
+fn a_token_inside_a_value_is_given_that_value() {
+    for size in [100, 3_000_000] {
+        let mut team = Script::new(2, None);
+        team.write(0, LATEST, "before", b"x");
+        let (_, mut token) = team.subscribe(0, LATEST, Start::Now);
+        let RecordId { kind, origin, boot, seq } = team.write(0, LATEST, "cut", &vec![7; size]).id;
+        team.write(0, LATEST, "after", b"x");
+        token.0.get_mut(&(kind, origin, boot)).unwrap().seq = seq - 50;
+        let sizes: Vec<_> =
+            team.events(0, LATEST, Start::Token(token)).iter().flatten().map(Vec::len).collect();
+        assert_eq!(sizes, [size, 1]);
     }
 }
 
