@@ -7,7 +7,7 @@
 **Cause.** The broken invariant: *nothing of a batch counts before its last commit.* [The floor of an own value](bug-replaced-value-returns-after-restart.md) was saved with the first.
 So was the version of a stream's last record, from which the next boot's numbers follow. A cut-off warning so left a gap that stood for nothing.
 
-**Fix.** Both are staged with the commit that completes the write. That costs nothing.
+**Fix.** Both are staged with the commit that completes the write. The boot of that last record is taken from the last whole write too, since a cut-off one may be its boot's first.
 
 **Tests.** `a_batch_that_is_cut_off_hides_no_living_value` and `a_batch_that_is_cut_off_leaves_no_gap_in_a_time_sensitive_stream` in `crates/core/tests/calls/batches.rs`.
 They replace the tester's script, whose kill was a race.

@@ -129,10 +129,7 @@ impl Writer {
     pub fn new(store: &Store) -> Self {
         let count = |kind| {
             let version = store.load(Section::UrgentLast, &store.type_prefix(kind)).unwrap_or(0);
-            urgent::seq_after(
-                store.head(kind).map_or(store.boot, |no| store[no].last_span().name.boot),
-                version,
-            )
+            urgent::seq_after(store.last_writer(kind).unwrap_or(store.boot), version)
         };
         Self {
             queue: VecDeque::new(),

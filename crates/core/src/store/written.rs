@@ -4,7 +4,7 @@
 //! lost at its end, which must be told as a gap like any others.
 
 use rille_log::{Log, RunNo};
-use rille_types::Policy;
+use rille_types::{BootId, Policy, TypeId};
 
 use super::{Store, table};
 
@@ -45,6 +45,14 @@ impl Store {
         let (key, written) = (self.type_key(table::WRITTEN, self[no].name.kind), (no, self[no].reached));
         table::save(&mut self.log, &key, &written);
         self.log.repeat(&key);
+    }
+
+    /// The boot that made this disk's last whole write to a type. After damage, the last that began one.
+    pub fn last_writer(&self, kind: TypeId) -> Option<BootId> {
+        let written = table::load::<(RunNo, u64)>(&self.log, &self.type_key(table::WRITTEN, kind));
+        let whole =
+            written.filter(|(_, end)| *end > 0).and_then(|(no, end)| Some(self.get(no)?.span_before(end)));
+        whole.or_else(|| Some(self[self.head(kind)?].last_span())).map(|span| span.name.boot)
     }
 
     /// How long a run was before damage, if its subscribers are told of gaps.

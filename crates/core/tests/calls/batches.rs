@@ -113,6 +113,8 @@ fn a_batch_that_is_cut_off_leaves_no_gap_in_a_time_sensitive_stream() {
     script.run(1);
     script.write(0, warning, "", b"before");
     cut_off(&mut script, warning);
+    // This one is its boot's first write.
+    cut_off(&mut script, warning);
     script.write(0, warning, "", b"after");
     script.run(3);
     assert_eq!(script.history(1, warning), records(["before", "after"]));
