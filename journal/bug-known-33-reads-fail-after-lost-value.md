@@ -9,6 +9,9 @@ fails with "catching up", and so does its `scan` when it reaches the key's page.
 drop a key that every node has. The refusal is what floors are for. Nor can the node ever say that the value is gone for good: a history in which a backup or a sleeper has it looks
 the same. Writing the older value again above the floor would only hide the regression, from every client.
 
+That holds even once every teammate has said that it lacks the value. In one history no copy is left. In the other the replaced disk, or a backup of it, is put back tomorrow, and the value wins again.
+All running nodes are the same in both. And in both the client has acted on the newer value, so the older one takes it back. Only its program knows whether that is harmless, and it says so with `forget_floors`.
+
 **What changed.** The error told the client to wait, for something that might never come. It now names the two ways on: write the key again, or forget its floor. A scan goes on
 where it was after either.
 

@@ -17,4 +17,4 @@ That let a faster type's versions run ahead, until its keys [came to share them]
 
 **Tests.** `the_answers_keep_up_with_many_time_sensitive_keys_within_max_rate`, `of_a_fast_type_only_the_key_that_is_far_ahead_is_refused`,
 `a_caller_can_have_a_time_sensitive_type_refused_while_it_is_far_ahead`, and `tests/bugs/fixed/paced-stream-falls-behind.py`. That counts only lost warnings,
-since a busy machine makes some late.
+since a busy machine makes some late. Each of the three Rust tests has been seen to fail with its part of the fix taken out.
