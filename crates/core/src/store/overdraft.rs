@@ -3,12 +3,18 @@
 //! Only two things can take that room and stay: a budget that is lowered below what the node must keep, and task names.
 //! The node then has the room of one that is full, and all that it frees goes to pay the *overdraft* back.
 //!
-//! Invariant: nothing else raises the log's budget, and a restart does not. So records never make an overdraft grow.
+//! Invariant: nothing else makes an overdraft, and a restart does not. So records never make one grow.
+//!
+//! Teammates size their [windows](Store::is_window_passed) by their own budgets, and only they can end them. What those keep
+//! here beyond a share does not count against the budget at all.
 
 use rille_log::Log;
 
 use super::{Store, table};
 use crate::tempo::Class;
+
+/// Windows are charged for at most this part of the budget. That covers teammates with four times as much.
+const WINDOW_PARTS: u64 = 8;
 
 impl Store {
     /// Goes on with the last boot's budget, as far as the node needs it.
@@ -36,7 +42,14 @@ impl Store {
     }
 
     pub(super) fn is_overdrawn(&self) -> bool {
-        self.schema.team.disk_budget.is_some_and(|budget| self.log.budget() > budget)
+        self.log.budget() > self.least_budget()
+    }
+
+    /// The team file's, and what it is not charged for.
+    fn least_budget(&self) -> u64 {
+        let Some(budget) = self.schema.team.disk_budget else { return u64::MAX };
+        let in_windows: u64 = self.obstacles.in_windows.values().sum();
+        budget.saturating_add(in_windows.saturating_sub(budget / WINDOW_PARTS))
     }
 
     fn needed_budget(&self) -> u64 {
@@ -44,7 +57,7 @@ impl Store {
     }
 
     fn set_budget(&mut self, bytes: u64) {
-        let bytes = bytes.max(self.schema.team.disk_budget.unwrap_or(u64::MAX));
+        let bytes = bytes.max(self.least_budget());
         self.log.set_budget(bytes);
         table::save(&mut self.log, &[table::BUDGET], &bytes);
     }

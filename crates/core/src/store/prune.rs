@@ -39,6 +39,7 @@ impl Store {
         runs.sort();
         self.obstacles = Obstacles {
             readable_at: std::mem::take(&mut self.obstacles.readable_at),
+            in_windows: std::mem::take(&mut self.obstacles.in_windows),
             ..Obstacles::default()
         };
         let limit = |store: &Self, no| passed(store, no).min(store.unowed_end(no)).min(store[no].durable());
@@ -117,15 +118,20 @@ impl Store {
 
     /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.
     fn prune_run(&mut self, no: RunNo, limit: &impl Fn(&Self, RunNo) -> u64, left: &mut u64) -> bool {
-        let mut has_freed = false;
-        let end = self.walk(no, self[no].pruned..limit(self, no), left, |store, content, place| {
+        let (mut has_freed, mut is_in_window, most) = (false, false, limit(self, no));
+        let end = self.walk(no, self[no].pruned..most, left, |store, content, place| {
             let may_go = content
                 .payload
                 .window_bits()
                 .is_none_or(|bits| store.is_window_passed(no, &place, bits, limit));
-            has_freed |= may_go;
+            (has_freed, is_in_window) = (has_freed || may_go, !may_go);
             may_go.then_some(0)
         });
+        if is_in_window {
+            self.obstacles.in_windows.insert(no, self.held_bytes(no, end..most));
+        } else if end > self[no].pruned {
+            self.obstacles.in_windows.remove(&no);
+        }
         if end > self[no].pruned {
             self.log.discard(no, 0..end);
             self[no].pruned = end;

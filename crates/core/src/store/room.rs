@@ -34,6 +34,8 @@ pub struct Obstacles {
     pub unread: BTreeMap<TypeId, u64>,
     /// Where such a reader was last found to stand before a whole record.
     pub readable_at: BTreeMap<RunNo, u64>,
+    /// For each run, the bytes that were last found to stay only for an open [window](Store::is_window_passed).
+    pub in_windows: BTreeMap<RunNo, u64>,
 }
 
 impl Store {

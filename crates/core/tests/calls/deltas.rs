@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rille_content::{Content, Source};
-use rille_core::{Batch, Keys, Notice, Refusal, Start, Token, Write};
+use rille_core::{Batch, Keys, Notice, Refusal, Start, SubscriptionId, Token, Write};
 use rille_log::SimDisk;
 use rille_types::{Policy, TypeId, Urgency};
 
@@ -450,4 +450,51 @@ fn a_node_that_lacks_a_delta_is_not_in_step_after_a_restart_until_a_full_origin_
     team.run(60);
     let values = team.read(1, LATEST, Keys::One("tile".into()));
     assert!(values.in_step && values.records[0].payload == tile);
+}
+
+/// Only node 0 has a budget. It has read almost a window of each teammate.
+fn small_node_beside_open_windows() -> (Script, SubscriptionId) {
+    let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+    let mut team = coding_team(6, None);
+    team.team.disk_budget = BUDGET;
+    team.restart(0);
+    let (reader, mut read) = (team.subscribe(0, ALL, Start::Now).0, 0);
+    for round in 0..60 {
+        for node in (1..6).filter(|_| round < 30) {
+            let map: Vec<u8> = (0..45_000).map(|_| rng.random_range(0..32)).collect();
+            team.write(node, ALL, &round.to_string(), &map);
+        }
+        team.run(1);
+        read += team.drain(0, reader).iter().filter(|event| event.record.is_some()).count();
+    }
+    assert_eq!(read, 150);
+    (team, reader)
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn the_windows_of_teammates_without_a_budget_still_make_a_node_pass_its_own() {
+    let (team, _) = small_node_beside_open_windows();
+    assert!(Some(team.disks[0].used()) > BUDGET, "the fault no longer shows");
+}
+
+#[test]
+fn the_windows_of_teammates_without_a_budget_do_not_stop_a_node_that_has_one() {
+    let (mut team, reader) = small_node_beside_open_windows();
+    team.write(0, ALL, "", &noise(900_000));
+
+    // A restart ends a window, and the node is back within its budget when it next needs room.
+    team.team.disk_budget = None;
+    for node in 1..6 {
+        team.restart(node);
+        team.write(node, ALL, "", b"next boot");
+    }
+    team.run(10);
+    team.drain(0, reader);
+    team.in_range[0] = false;
+    for _ in 0..3 {
+        while team.write_all(0, ALL, &[("", &noise(50_000))]).is_ok() {}
+        team.run(5);
+    }
+    assert!(Some(team.disks[0].used()) < BUDGET, "{} bytes", team.disks[0].used());
 }
