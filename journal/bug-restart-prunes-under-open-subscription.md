@@ -16,8 +16,8 @@ Pruning began 500 ms after a boot. A client subscribes again only when it asks f
 ## Fix
 
 The node notes in its table that it has subscriptions. The next boot then counts one absent reader (`store/absent.rs`). For up to 10 minutes
-nothing is pruned while there is room. When room runs out, what was there before the restart goes first, and newer records only after
-10 s. A boot without the note waits 10 s, while there is room.
+nothing is pruned while there is room. When room runs out, what was there before the restart goes first, and
+[nothing for 10 s](bug-restart-prunes-within-ten-seconds.md). A boot without the note waits 10 s, while there is room.
 
 A fixed wait of 10 s, as the review proposed, would cover only handlers that are quicker than that.
 

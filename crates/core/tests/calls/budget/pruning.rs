@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rille_core::{CallId, Notice, Start, Write};
+use rille_log::SimDisk;
 use rille_types::Policy;
 
 use crate::team::*;
@@ -50,7 +51,22 @@ fn a_subscription_that_does_not_come_back_gives_way_to_writes() {
     let mut team = restarted_under_a_subscription();
     team.run(2);
     (0..2).for_each(|_| team.prune(0));
-    assert_eq!(team.history(0, ALL), [None, Some(b"after".into())]);
+    assert_eq!(team.history(0, ALL), records(["before", "after"]));
+    team.run(5);
+    team.prune(0);
+    assert_eq!(team.history(0, ALL), [None]);
+}
+
+#[test]
+fn a_new_disk_waits_for_the_subscribers_of_the_old_one() {
+    let mut team = Script::new(2, BUDGET);
+    team.subscribe(0, ALL, Start::Now);
+    team.replace_disk(0, SimDisk::new(99));
+    team.run(1);
+    team.write(1, ALL, "", b"after");
+    (0..28).for_each(|key| drop(team.write(0, NONE, &key.to_string(), &[1; 50_000])));
+    (0..2).for_each(|_| team.prune(0));
+    assert_eq!(team.history(0, ALL), records(["after"]));
     team.run(5);
     team.prune(0);
     assert_eq!(team.history(0, ALL), [None]);
