@@ -5,12 +5,15 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import pairwise
 
 from . import team
 from .record import Event
 
 REFILL_SECONDS = 15.0
 """Disks that are lost less than this apart count as lost together, which P2 does not cover."""
+WAIT_FOR_SUBSCRIBERS = 10.0
+"""For this long after a start, a node prunes nothing that a subscriber may want."""
 
 
 @dataclass(frozen=True)
@@ -243,22 +246,27 @@ class History:
                 taken[node].clear()
         return passed
 
-    def cursor_passed(self, node: str, write: Write, by: float) -> bool:
-        """Whether the node's named cursor may have stopped keeping a record from being pruned."""
-        return self._acknowledged.get((node, write.name), math.inf) <= by or self.lacked_cursor(node, write)
+    def may_have_pruned(self, node: str, write: Write, by: float) -> bool:
+        """Whether the node's named cursor had passed the record by then, or was not there to keep it."""
+        has_passed = self._acknowledged.get((node, write.name), math.inf) <= by
+        return has_passed or self.was_unguarded(node, write.called, by)
 
-    def lacked_cursor(self, node: str, write: Write) -> bool:
-        """Whether a record was written between the loss of the node's cursor with a disk and its return."""
-        return any(since <= write.called <= until for since, until in self._without_cursor[node])
+    def was_unguarded(self, node: str, since: float, until: float) -> bool:
+        """Whether, at some moment of that time, a node had lost its cursor and waited for it no longer."""
+        return any(max(since, start) <= min(until, end) for start, end in self._unguarded[node])
 
     @cached_property
-    def _without_cursor(self) -> defaultdict[str, list[tuple[float, float]]]:
+    def _unguarded(self) -> defaultdict[str, list[tuple[float, float]]]:
         spans: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)
-        since: dict[str, float] = {}
-        for event in self.events:
-            is_cursor = event["what"] in ("subscribe", "acknowledge") and event.get("subscriber") == "cursor"
-            if event["what"] == "disk" and event["action"] in ("wipe", "remade"):
-                since.setdefault(event["node"], event["t"])
-            elif is_cursor and event["node"] in since:
-                spans[event["node"]].append((since.pop(event["node"]), event["t"]))
+        for loss in self.all["disk"]:
+            if loss["action"] not in ("wipe", "remade"):
+                continue
+            node = loss["node"]
+            later = [each for each in self.events if each["node"] == node and each["t"] > loss["t"]]
+            saves = (each for each in later if each["what"] == "acknowledge")
+            back = min(
+                (answered(each) for each in saves if "error" not in each.get("answer", {})), default=math.inf
+            )
+            boots = [each["t"] for each in later if each["what"] == "boot" and each["t"] < back]
+            spans[node] += [(boot + WAIT_FOR_SUBSCRIBERS, end) for boot, end in pairwise([*boots, back])]
         return spans

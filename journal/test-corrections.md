@@ -161,9 +161,12 @@ when it has been connected for 20 s with a founder that does. Both cases are in 
 
 ## The audit's cursor on a new disk
 
-One run of the audit said that a node had lost 23 local records. Its directory had been made anew a second before they were written, and the cursor had gone with it. The
-cursor's subscriber was stalling, and acknowledged again a second after the write. In between the node had no cursor and was short of room, so it rightly pruned them. The audit
-took the cursor to be there always. It now excuses just the records that were written between a wipe and the cursor's next subscription or acknowledgement.
+One run of the audit said that a node had lost 23 local records. Its directory had been made anew a second before they were written, and the cursor had gone with it. The node
+then reopened its log for a newcomer, and pruned them within a second, just before the cursor's stalling subscriber came back. f31bc5f5 excused every record that was
+written between a wipe and the cursor's return. That was wrong: the node [had broken its promise](bug-restart-prunes-within-ten-seconds.md) to wait 10 s, and the audit was right.
+
+The audit now objects to that run again. It excuses a record only if, between its write and the look that missed it, a node without its cursor had been up for 10 s.
+It cannot tell when a teammate's record arrived, so the write's time stands in for that.
 
 ## Values that wait for room on a disk that others have filled
 

@@ -59,7 +59,7 @@ def _accounts_for(history: History, inspection: Event, write: Write) -> bool:
     if team.policy(write.kind) == "latest":
         newest = inspection["newest"].get((write.kind, write.origin, write.key))
         return newest is not None and (newest.called >= write.called or may_lose(history, write, newest))
-    return write.name in inspection["held"] or history.cursor_passed(
+    return write.name in inspection["held"] or history.may_have_pruned(
         inspection["node"], write, inspection["t"]
     )
 

@@ -193,9 +193,9 @@ class _Subscriber:
                 continue
             if gap and (node in history.retirements or self._is_past_refilling(write, gap["t"])):
                 continue
-            if gap and by_token and history.cursor_passed(node, write, gap["t"]):
+            if gap and by_token and history.may_have_pruned(node, write, gap["t"]):
                 continue
-            if gap and history.lacked_cursor(node, write):
+            if gap and history.was_unguarded(node, write.called, gap["t"]):
                 continue
             promise = "P2" if write.name in history.replicated and history.lost_disk(write.origin) else "P3"
             told = f"a gap at {gap['t']:.3f}" if gap else "nothing"
@@ -208,7 +208,7 @@ class _Subscriber:
         if not history.lost_disk(self._node, since):
             return False
         pruned = [
-            history.cursor_passed(peer, write, t + history.clock_error)
+            history.may_have_pruned(peer, write, t + history.clock_error)
             for peer in history.survivors
             if peer in history.members(t)
             and (peer == write.origin or team.is_owed(write.kind, peer))

@@ -198,7 +198,7 @@ def _expired_waits(history: History) -> Iterator[Finding]:
         is_gap_there = (
             _is_bulk_all(write)
             and history.lost_disk(peer, write.called, t)
-            and history.cursor_passed(write.origin, write, t)
+            and history.may_have_pruned(write.origin, write, t)
             and _has_gap(history, peer, write, t)
         )
         if not (

@@ -162,18 +162,37 @@ def test_nothing_is_pruned_before_the_cursor_has_passed_it(story: Story, passed:
     assert story.broken() == (set() if passed else {"P3"})
 
 
-@pytest.mark.parametrize("is_back", [True, False])
-def test_a_cursor_that_went_with_the_disk_protects_again_once_it_is_back(story: Story, is_back: bool) -> None:
+@pytest.mark.parametrize("to", ["cursor", "bulk", "disk"])
+@pytest.mark.parametrize(
+    ("steps", "sound"),
+    [
+        ("write 11 back look", True),
+        ("11 write back look", True),
+        ("write 9 back 5 look", False),
+        ("write 9 look 5 back", False),
+        ("write 6 boot 6 back look", False),
+        ("11 back write look", False),
+    ],
+)
+def test_a_new_disk_prunes_only_once_it_has_waited_for_its_cursor_in_vain(
+    story: Story, steps: str, to: str, sound: bool
+) -> None:
     story.wipe("a")
-    story.now += 1
-    if is_back:
-        story.acknowledge("a")
-    story.now += 1
-    story.write("a", ALL)
-    story.now += 1
-    story.acknowledge("a")
-    story.inspect("a")
-    assert ("P1" in story.broken()) == is_back
+    for step in steps.split():
+        if step == "write":
+            pruned, kept = story.write("a", ALL), story.write("a", ALL)
+        elif step == "back":
+            story.acknowledge("a")
+        elif step == "boot":
+            story.note("a", "boot")
+        elif step != "look":
+            story.now += int(step)
+        elif to == "disk":
+            story.inspect("a", kept)
+        else:
+            story.gap("a", pruned, to)
+            story.deliver("a", kept, to=to)
+    assert story.broken() == (set() if sound else {"P1" if to == "disk" else "P3"})
 
 
 @pytest.mark.parametrize("told", [True, False])
@@ -558,6 +577,7 @@ def test_a_wiped_node_skips_only_what_was_pruned(story: Story, pruners: str, wai
         story.deliver(node, first, to="cursor")
         story.acknowledge(node)
     story.wipe("b")
+    story.acknowledge("b")
     story.now += wait
     story.gap("b", first)
     story.deliver("b", second)
