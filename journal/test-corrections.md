@@ -174,3 +174,7 @@ Room seed 23004411 said that a node was catching up although its disk was intact
 It [cannot tell whether it had shown that value](bug-shown-value-unlisted-after-restart.md), so it refuses reads of the type until it has room to list it, as `docs/limits.md` says. It answered again within
 a tick of the room's return. The simulator excused this one refusal, "no room to list", only under a lowered budget. It now also does so while the scenario fills the disk. Any other
 "catching up" on an intact disk is still a violation.
+
+## The audit's waits across a restart
+
+The audit let any restart end a time-sensitive wait in `expired`. Since [a restart keeps living records](bug-known-9.md), it allows that only after a reboot of the host, or 250 ms early.

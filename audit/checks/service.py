@@ -17,6 +17,8 @@ _SHORTEST_LIFE = 0.99 * team.EXPIRY
 """A node may round a record's age up, to allow for its crystal."""
 _SLEW = 1 / 8
 """It adds this share of the time for which the call waited to be taken, in case that clock was slowed."""
+_RESTART_ROUNDING = 0.25
+"""After a restart it may take a record to be this much older."""
 
 
 def check(history: History) -> Iterator[Finding]:
@@ -181,15 +183,7 @@ def _expired_waits(history: History) -> Iterator[Finding]:
             continue
         history.counts["replication waits that expired"] += 1
         write, t = history.writes[call["name"]], call["answer"]["t"]
-        # A disk is inspected before each restart, which makes the age of its records unknown.
-        has_expired = team.is_urgent(write.kind) and (
-            t > write.called + _SHORTEST_LIFE - _SLEW * ((write.saved or write.called) - write.called)
-            or history.may_have_reopened(write.origin, write.called, t)
-            or any(
-                each["node"] == write.origin and write.called < each["t"] < t
-                for each in history.all["inspection"]
-            )
-        )
+        has_expired = team.is_urgent(write.kind) and _may_have_expired(history, write, t)
         is_overtaken = (
             team.is_value(write.kind) and are_met_until(history) < t and history.lost_disk(write.origin)
         )
@@ -210,6 +204,18 @@ def _expired_waits(history: History) -> Iterator[Finding]:
             or history.is_retired(peer, t)
         ):
             yield Finding("P2", f"the wait for {write} ended in expired at {t:.3f}, without a cause")
+
+
+def _may_have_expired(history: History, write: Write, t: float) -> bool:
+    """A reboot of its host makes a record's age unknown. A restart of its node only makes it less exact."""
+    origin, since = write.origin, write.called
+    boots = [each for each in history.all["boot"] if each["node"] == origin and since < each["t"] < t]
+    if any(each.get("clock") != write.call.get("clock") for each in boots):
+        return True
+    life = _SHORTEST_LIFE - _SLEW * ((write.saved or since) - since)
+    if boots or history.may_have_reopened(origin, since, t):
+        life -= _RESTART_ROUNDING
+    return t > since + life
 
 
 def _has_gap(history: History, node: str, write: Write, t: float) -> bool:

@@ -440,7 +440,9 @@ def test_only_a_line_that_a_kill_cut_short_is_skipped(tmp_path: Path) -> None:
         (ALL, "age", False),
         (ALL, "restart", False),
         (WARNING, "age", True),
-        (WARNING, "restart", True),
+        (WARNING, "restart", False),
+        (WARNING, "late restart", True),
+        (WARNING, "reboot", True),
         (WARNING, "", False),
     ],
 )
@@ -448,8 +450,10 @@ def test_a_wait_expires_only_for_a_cause(story: Story, kind: str, cause: str, so
     record = story.write("a", kind)
     if cause == "wipe":
         story.wipe("a")
-    elif cause == "restart":
+    elif cause in ("restart", "late restart", "reboot"):
+        story.now += 1.8 if cause == "late restart" else 1.6
         story.inspect("a", record)
+        story.note("a", "boot", clock="another" if cause == "reboot" else None)
     elif cause == "age":
         story.now += 2
     story.call("a", "wait", {"replicated": False}, name=record["name"])
