@@ -102,11 +102,11 @@ impl Claims {
         asked
     }
 
-    /// Whether a majority has heard a call that adds nodes. They need not have recovered, since that can take the
-    /// newcomers, which start only after the answer.
+    /// Whether a node of every majority has heard a call that adds nodes. They need be no majority themselves, nor have
+    /// recovered, since that can take the newcomers, which start only after the answer.
     fn may_confirm_adding(&self, ChangeCall { change, barrier, .. }: &ChangeCall) -> bool {
         let listeners = self.barriers.listeners(*barrier, &self.peers);
-        !change.add.is_empty() && listeners.len() + 1 >= self.roster.majority()
+        !change.add.is_empty() && listeners.len() + self.roster.majority() >= self.roster.voters.len()
     }
 
     /// The voters that have been heard since `barrier` went up, this node included.

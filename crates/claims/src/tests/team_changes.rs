@@ -240,3 +240,13 @@ fn an_addition_with_a_number_of_disk_faults_can_be_repeated_before_the_newcomer_
         founders.iter().for_each(|node| world.boot(node));
     }
 }
+
+#[test]
+fn the_last_teammate_of_a_newcomer_can_repeat_its_addition() {
+    let world = &mut World::settled(2, 1, None);
+    assert_eq!(call(world, A, add(&["c"])), Outcome::Done);
+    world.settle_all(false);
+    assert_eq!(call(world, A, Request::Retire(B)), Outcome::Done);
+    world.boot(A);
+    assert_eq!(call_within(world, group([A]), A, add(&["c"])), Some(Outcome::Done));
+}

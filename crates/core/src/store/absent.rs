@@ -30,9 +30,16 @@ pub struct AbsentReaders {
 
 impl AbsentReaders {
     pub fn new(store: &Store, start: Time) -> Option<Self> {
-        let are_known = store.log.get(&[table::SUBSCRIBED]).is_some() || store.first_stage() == Some(Stage::Behind);
+        let are_known =
+            store.log.get(&[table::SUBSCRIBED]).is_some() || store.first_stage() == Some(Stage::Behind);
         let ends: BTreeMap<_, _> = store.runs().map(|(no, run)| (no, run.durable())).collect();
-        (are_known || !ends.is_empty()).then_some(Self { start, are_known, ends, is_early: true, may_lag: true })
+        (are_known || !ends.is_empty()).then_some(Self {
+            start,
+            are_known,
+            ends,
+            is_early: true,
+            may_lag: true,
+        })
     }
 
     /// Gives way a step if room has run out. Returns whether they are still waited for.
