@@ -105,6 +105,11 @@ impl Growth {
                     without_place(error)
                 )
             })?;
+            ensure!(
+                grown.name() == shared.identity.name(),
+                "its newcomers.toml gives it the place of {:?}, so stop it, remove its log and copy a teammate's file",
+                grown.name()
+            );
             write_newcomers(shared.dir(), &grown.files.newcomers).map(|()| grown)
         };
         let explain =

@@ -197,13 +197,15 @@ impl Node {
         }
     }
 
-    /// The team's newcomers, if they are more than the team that this node was opened with has.
+    /// The team's newcomers, if they are more than the team that this node was opened with has, or others.
     ///
     /// The driver should then finish the commits, and open the node again with all of them. Until it does, the node
     /// ignores the new ones.
     pub fn outgrown_by(&self) -> Option<&[Newcomer]> {
-        let chosen =
-            (self.roster().size > self.schema.team.nodes.len()).then_some(&self.roster().newcomers[..]);
+        let (team, roster) = (&self.schema.team, self.roster());
+        let listed = &team.nodes[team.founders().len()..];
+        let differs = || !roster.newcomers.iter().map(|newcomer| &newcomer.name).eq(listed);
+        let chosen = (roster.size >= team.nodes.len() && differs()).then_some(&roster.newcomers[..]);
         chosen.or(self.introductions.heard.as_deref())
     }
 

@@ -352,3 +352,13 @@ fn a_newcomer_still_skips_what_only_an_absent_relay_holds() {
     team.run(45);
     assert_eq!([0, 3].map(|node| team.history(node, finding)), [records(["basalt"]), vec![None]]);
 }
+
+#[test]
+fn a_list_that_contradicts_the_roster_is_replaced() {
+    let mut team = met();
+    grow(&mut team);
+    assert_eq!(team.nodes[0].outgrown_by(), None);
+    team.team.nodes[3] = "other".into();
+    team.restart(0);
+    assert_eq!(team.nodes[0].outgrown_by().unwrap()[0].name, "n3");
+}
