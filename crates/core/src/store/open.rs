@@ -237,9 +237,11 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
         || table::tagged(log, table::RUN).map(|(_, value)| table::decode::<StoredRun>(value).origin);
     // A team file with a table for a newcomer, and no list of newcomers beside it, makes a founder of that node. Only
     // teammates with the same mistake have taken such a log for one of their team, and no vote rests on a minority's list.
+    let met: NodeSet = origins().chain([me]).collect();
     let took_newcomers_for_founders = identity.nodes.starts_with(team.founders())
-        && team.nodes.starts_with(&identity.nodes)
-        && origins().chain([me]).collect::<NodeSet>().len() <= identity.nodes.len() / 2;
+        && identity.nodes.iter().all(|name| team.nodes.contains(name))
+        && (team.nodes.starts_with(&identity.nodes) || NodeSet::all(team.founders().len()).covers(met))
+        && met.len() <= identity.nodes.len() / 2;
     if identity.nodes != team.founders() && !took_newcomers_for_founders {
         return Err(OpenError::Mismatch(format!(
             "the log belongs to the team {:?}, but the team file lists {:?}. Majorities rest on that list: \

@@ -362,3 +362,16 @@ fn a_list_that_contradicts_the_roster_is_replaced() {
     team.restart(0);
     assert_eq!(team.nodes[0].outgrown_by().unwrap()[0].name, "n3");
 }
+
+#[test]
+fn a_node_that_took_the_second_newcomer_for_a_founder_keeps_its_writes() {
+    let mut team = Script::new(3, None);
+    team.team.nodes.push("n4".into());
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, ALL, "", b"saved");
+    team.team.nodes.insert(3, "n3".into());
+    team.team.newcomers = 2;
+    (0..3).for_each(|node| team.restart(node));
+    team.run(10);
+    assert_eq!(team.history(1, ALL), records(["saved"]));
+}
