@@ -156,7 +156,8 @@ impl Claims {
         self.advance_succession();
         // A team of one passes its barriers alone, so no message will wake it.
         self.woken |= acks_needed == 0 && self.barriers.is_due();
-        self.speak(self.recovered != was_recovered);
+        let has_news = std::mem::take(&mut self.lookout.has_news);
+        self.speak(has_news || self.recovered != was_recovered);
         self.end_recovery();
         self.outputs.extend(self.calls.answers.drain(..));
         self.show_changes();

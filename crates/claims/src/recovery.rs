@@ -18,8 +18,8 @@ use crate::saved::Key;
 use crate::tests::Mistake;
 use crate::{Claims, DiskState, Obstacle};
 
-/// A newcomer that is in range has been heard by then.
-const LOOKOUT: Duration = Duration::from_secs(3);
+/// A newcomer that is in range has been heard by then, even if it hears nobody. No node is silent for over five seconds.
+const LOOKOUT: Duration = Duration::from_secs(6);
 
 /// Signs that the team is larger than this boot's roster.
 #[derive(Clone, Debug, Default, Hash)]
@@ -29,6 +29,8 @@ pub struct Lookout {
     /// Until when a boot whose majority has lost its disks waits for one.
     pub ends_at: Option<Time>,
     has_ended: bool,
+    /// A sign has come that teammates without disks have yet to be told of.
+    pub has_news: bool,
 }
 
 /// What is known of a disk. It outlasts restarts.
@@ -75,7 +77,11 @@ impl Claims {
 
     /// The host knows that `node` has been in the team, from a list of newcomers or from a frame.
     pub fn hear_of(&mut self, node: NodeId) {
+        let had_sign = self.lacks_node();
         self.lookout.last = self.lookout.last.max(Some(node));
+        if !had_sign && self.lacks_node() && !self.peers.lost_repliers().is_empty() {
+            (self.lookout.has_news, self.woken) = (true, true);
+        }
     }
 
     pub(crate) fn lacks_node(&self) -> bool {

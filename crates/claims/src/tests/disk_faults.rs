@@ -195,3 +195,16 @@ fn such_a_team_does_not_go_on_if_two_disks_are_known_to_be_old() {
     world.boot_all(living);
     assert_eq!(call_within(&mut world, living, C, claim()), None);
 }
+
+#[test]
+fn a_founder_that_hears_a_newcomer_tells_those_that_are_listening_for_one() {
+    let world = &mut World::settled(3, 1, None);
+    for node in world.team().iter() {
+        world.swap_disk(node, Disk::default().showing(DiskState::Behind));
+        world.boot(node);
+    }
+    world.team().iter().for_each(|node| world.lose_past(node, world.team()));
+    while world.trip(world.team()) {}
+    world.tell(A, |claims| claims.hear_of(D));
+    assert_eq!(call_within(world, world.team(), B, claim()), None);
+}

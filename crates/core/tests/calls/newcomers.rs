@@ -296,7 +296,8 @@ fn wiped_founders_without_a_list_listen_for_newcomers_before_they_grant() {
     let mut team = wipe_founders(0);
     team.group(&[0, 1, 2]);
     let call = team.nodes[2].claim(team.now, Request::Claim("site".into())).unwrap();
-    team.run(1);
+    // The longest silence of an idle node.
+    team.run(5);
     team.in_range.fill(true);
     team.run(10);
     assert!(!team.notices[2].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
