@@ -36,6 +36,7 @@ pub struct Claims {
     pub(crate) recovered_while_open: bool,
     pub(crate) past: Past,
     pub(crate) lookout: Lookout,
+    pub(crate) has_ruled_out_copy: bool,
     /// The host has heard a running copy of this node.
     hears_copy: bool,
     pub(crate) roster: Roster,
@@ -81,6 +82,7 @@ impl Claims {
             recovered_while_open: false,
             past: Past::default(),
             lookout: Lookout::default(),
+            has_ruled_out_copy: false,
             hears_copy: false,
             roster: Roster::first(&config),
             succession: Succession::default(),

@@ -98,14 +98,21 @@ impl Claims {
         let was_waiting = self.may_be_copy();
         if was_waiting {
             self.set_past(Past::Lost);
+            self.has_ruled_out_copy = true;
             self.calls.stir_all();
         }
         was_waiting
     }
 
-    /// Has a node that has lost its disk count on `disk_faults` alone. Returns whether it was waiting for more teammates.
+    /// Whether this boot has had an operator's word. It takes no other, which may be the same one repeated.
+    pub fn has_ruled_out_copy(&self) -> bool {
+        self.has_ruled_out_copy
+    }
+
+    /// Has a node that has lost its disk count on `disk_faults` alone. Returns whether that has ended a wait for teammates.
     pub fn overlook_lost_disks(&mut self) -> bool {
-        let was_waiting = matches!(self.obstacle(), Some(Obstacle::LostDisks(_) | Obstacle::LostGrowth));
+        let was_waiting = !self.has_ruled_out_copy
+            && matches!(self.obstacle(), Some(Obstacle::LostDisks(_) | Obstacle::LostGrowth));
         if was_waiting {
             self.set_past(Past::Whole);
         }

@@ -180,6 +180,27 @@ fn a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_t
 }
 
 #[test]
+fn a_repeated_word_about_a_copy_does_not_end_the_wait_for_the_holder() {
+    let mut team = Script::new(3, None);
+    team.team.disk_faults = 0;
+    (0..3).for_each(|node| team.restart(node));
+    team.run(3);
+    team.group(&[0, 2]);
+    assert_eq!(answer(&mut team, 2, Request::Claim("site".into())), Some(Outcome::Granted { fence: 1 }));
+    team.group(&[0, 1]);
+    let copy = SimDisk::new(9);
+    Node::format(&team.team, NodeId(0), Arc::new(copy.clone())).unwrap();
+    team.replace_disk(0, copy);
+    team.run(3);
+    assert_eq!([(); 2].map(|()| team.nodes[0].resume_claims(team.now)), [true, false]);
+    assert_eq!(answer(&mut team, 1, Request::Claim("site".into())), None);
+    assert!(problems(&team, 0).contains("restart this node and run"));
+    team.restart(0);
+    team.run(3);
+    assert!(team.nodes[0].resume_claims(team.now));
+}
+
+#[test]
 fn a_node_that_cannot_take_up_a_growth_shows_no_task_as_its_own_and_says_why_a_call_waits() {
     let mut team = Script::new(4, None);
     let claim = || Request::Claim("pit".into());

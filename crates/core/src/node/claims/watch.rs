@@ -55,6 +55,7 @@ impl Node {
         let names = |nodes: NodeSet| {
             (nodes & team.everyone()).iter().map(|node| &team.nodes[node.index()]).collect::<Vec<_>>()
         };
+        let first = if machine.has_ruled_out_copy() { "restart this node and " } else { "" };
         Some(match machine.obstacle() {
             Some(Obstacle::Copy) => "Another robot runs this node too, from a copy of its directory, so this one neither \
                                      votes nor claims. Stop the other and give it a name of its own, then restart this node."
@@ -78,14 +79,15 @@ impl Node {
                 .into(),
             Some(Obstacle::LostDisks(nodes)) => format!(
                 "More disks have been lost at once than `disk_faults` allows, so this node votes on claims only when more \
-                 of {:?} have answered it. If they are gone for good, run `rille resume --claims`: their tasks may then be granted \
+                 of {:?} have answered it. If they are gone for good, {first}run `rille resume --claims`: their tasks may then be granted \
                  again.",
                 names(nodes)
             ),
-            Some(Obstacle::LostGrowth) => "Most of the voters that this node knows have lost their disks, and the team has \
-                                           added nodes. So it votes on claims only when it has met one that still knows \
-                                           of that. If none is left, run `rille resume --claims`: tasks may then be granted again."
-                .into(),
+            Some(Obstacle::LostGrowth) => format!(
+                "Most of the voters that this node knows have lost their disks, and the team has added nodes. So it votes \
+                 on claims only when it has met one that still knows of that. If none is left, {first}run `rille resume \
+                 --claims`: tasks may then be granted again."
+            ),
             Some(Obstacle::Silence(_)) | None => {
                 let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
                 let names = names(missing);
