@@ -61,6 +61,18 @@ fn another_number_of_disk_faults_in_a_team_file_stops_no_record() {
 }
 
 #[test]
+fn a_dead_nodes_team_file_does_not_hide_the_way_out() {
+    let mut team = Script::new(3, None);
+    team.run(3);
+    team.in_range[2] = false;
+    team.team.disk_faults = 0;
+    team.restart(0);
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(5);
+    assert!(problems(&team, 1).contains("resume --claims"));
+}
+
+#[test]
 fn a_node_works_with_a_newcomer_once_it_has_been_opened_again() {
     let mut team = Script::new(3, None);
     team.write(0, ALL, "", b"early");

@@ -56,6 +56,9 @@ impl Node {
             (nodes & team.everyone()).iter().map(|node| &team.nodes[node.index()]).collect::<Vec<_>>()
         };
         let first = if machine.has_ruled_out_copy() { "restart this node and " } else { "" };
+        // A dead node's file cannot be edited, and its old messages must not hide what else would help.
+        let at_odds = machine.at_odds();
+        let is_mendable = !(at_odds & self.links.neighbours).is_empty();
         Some(match machine.obstacle() {
             Some(Obstacle::Copy) => "Another robot runs this node too, from a copy of its directory, so this one neither \
                                      votes nor claims. Stop the other and give it a name of its own, then restart this node."
@@ -69,26 +72,26 @@ impl Node {
                 "Claims cannot be granted: so many of the {voters} voters have been retired at once that the rest are \
                  no majority. If a retired node still runs, bring it into range until the majority has shrunk."
             ),
-            _ if !machine.at_odds().is_empty() => format!(
-                "The team files of {:?} have another `disk_faults` than this node's, so their votes on claims do not \
-                 count here. Give every node the same number.",
-                names(machine.at_odds())
-            ),
-            Some(Obstacle::NoRecovery) => "Claims cannot be granted: too few nodes are left for this one to vote again \
+            Some(Obstacle::NoRecovery) if !is_mendable => "Claims cannot be granted: too few nodes are left for this one to vote again \
                                            after its restart. Lower `disk_faults` in every team file."
                 .into(),
-            Some(Obstacle::LostDisks(nodes)) => format!(
+            Some(Obstacle::LostDisks(nodes)) if !is_mendable => format!(
                 "More disks have been lost at once than `disk_faults` allows, so this node votes on claims only when more \
                  of {:?} have answered it. If they are gone for good, {first}run `rille resume --claims`: their tasks may then be granted \
                  again.",
                 names(nodes)
             ),
-            Some(Obstacle::LostGrowth) => format!(
+            Some(Obstacle::LostGrowth) if !is_mendable => format!(
                 "Most of the voters that this node knows have lost their disks, and the team has added nodes. So it votes \
                  on claims only when it has met one that still knows of that. If none is left, {first}run `rille resume \
                  --claims`: tasks may then be granted again."
             ),
-            Some(Obstacle::Silence(_)) | None => {
+            _ if !at_odds.is_empty() => format!(
+                "The team files of {:?} have another `disk_faults` than this node's, so their votes on claims do not \
+                 count here. Give every node the same number.",
+                names(at_odds)
+            ),
+            _ => {
                 let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
                 let names = names(missing);
                 format!(
