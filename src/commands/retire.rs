@@ -12,6 +12,8 @@ use super::client::{Output, Printable, Target, Timeout, tasks, text};
 
 /// The last frames of a node that has just been stopped may be on their way for this long.
 const LAST_FRAMES: Duration = Duration::from_secs(1);
+/// A node that has just started has had its neighbours' answers by then.
+const FIRST_FRAMES: Duration = Duration::from_secs(2);
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
 /// Remove a dead node from the team for good: free its tasks and what it is owed, and shrink the majority
@@ -67,11 +69,11 @@ async fn is_running(client: &Client, name: &str) -> Result<bool> {
         let Some(peer) = status.peers.iter().find(|peer| peer.node == name) else {
             return Ok(status.node == name);
         };
-        let (Link::Up | Link::OneWay, Some(silence_us)) = (peer.link(), peer.last_heard_us) else {
-            return Ok(false);
-        };
-        if Duration::from_micros(silence_us) + LAST_FRAMES < waited {
-            return Ok(true);
+        match (peer.link(), peer.last_heard_us.map(Duration::from_micros)) {
+            (Link::Up | Link::OneWay, Some(silence)) if silence + LAST_FRAMES < waited => return Ok(true),
+            (Link::Up | Link::OneWay, Some(_)) => {}
+            (Link::Down, _) if waited < FIRST_FRAMES => {}
+            _ => return Ok(false),
         }
         tokio::time::sleep(LOOK_PERIOD).await;
     }
