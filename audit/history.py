@@ -184,14 +184,18 @@ class History:
 
     @cached_property
     def replicated(self) -> set[str]:
-        """The writes that a peer has acknowledged, for `all` by acknowledging a later one too."""
+        """The writes that a peer has acknowledged, for `all` by acknowledging a later one too.
+
+        Once the origin has lost its disk, a later one counts as replicated although there is a gap before it.
+        """
         names = set()
         for stream in self.streams:
             later = False
             for write in reversed(stream):
-                later = write.replicated is not None or (later and team.policy(write.kind) == "all")
-                if later:
+                if write.replicated is not None or later:
                     names.add(write.name)
+                if write.replicated is not None and team.policy(write.kind) == "all":
+                    later = later or not self.lost_disk(write.origin, write.called, write.replicated)
         return names
 
     @cached_property

@@ -178,3 +178,9 @@ a tick of the room's return. The simulator excused this one refusal, "no room to
 ## The audit's waits across a restart
 
 The audit let any restart end a time-sensitive wait in `expired`. Since [a restart keeps living records](bug-known-9.md), it allows that only after a reboot of the host, or 250 ms early.
+
+## The audit's inference from a later record
+
+On a busy machine, one run said that a replicated record was lost. No peer had received it when its origin lost its disk, but they had the next records. A wait for one of those
+ended 25 s after the fault, as `docs/disk-faults.md` says it does, and the audit took that to cover the stream before it. Like the simulator's checker, it now infers that only from
+a wait that ended before the origin lost its disk.

@@ -99,15 +99,17 @@ def test_a_replicated_write_is_on_some_peers_disk(story: Story, kind: str, kept:
     assert story.broken() == (set() if kept else {"P2"})
 
 
-@pytest.mark.parametrize("replicated", [True, False])
-def test_only_what_was_not_replicated_is_lost_with_a_disk(story: Story, replicated: bool) -> None:
+@pytest.mark.parametrize("replicated", ["before", "after", "never"])
+def test_only_what_was_not_replicated_is_lost_with_a_disk(story: Story, replicated: str) -> None:
     first, second = story.write("a", ALL), story.write("a", ALL)
-    if replicated:
+    if replicated == "before":
         story.replicated(second)
     story.wipe("a")
+    if replicated == "after":
+        story.replicated(second)
     story.gap("b", first)
     story.deliver("b", second)
-    assert story.broken() == ({"P2"} if replicated else set())
+    assert story.broken() == ({"P2"} if replicated == "before" else set())
 
 
 def test_what_a_peer_holds_reaches_everyone_despite_a_lost_disk(story: Story) -> None:
