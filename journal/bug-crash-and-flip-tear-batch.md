@@ -30,9 +30,7 @@ disk, where it kept a part. Marks that 0.4.0 left are treated as before.
 
 `a_crash_and_a_flip_leave_a_batch_whole_or_absent` in `crates/core/tests/calls/damage/flips.rs`.
 
-The tester's script delays each `pwrite64` by 0.4 s. A commit now makes one more, for `synced`, so the script's one pose is too old by the
-second commit, the rest of the batch goes in one piece, and the set-up fails. With 0.2 s the teammate got 0 of 6,000 records in three runs,
-and 2,053 in two runs of 0.4.0.
-
-The tester's script delays each write by 0.4 s, and needs the second piece of the batch to start within 2 s of a pose. With the write of
-[the second proof](bug-last-commits-damaged-unnoticed.md) it no longer does, and the script's set-up fails. With 0.2 s and more poses it ran, and the batch was absent.
+The tester's script delays each write by 0.4 s, and needs the batch to go on in short commits. For a while its set-up failed. With the write of
+[the second proof](bug-last-commits-damaged-unnoticed.md), one commit outlasted the two seconds for which a pose keeps commits short, and the rest of the batch went in one piece of
+5 MB. A pose would have waited for all of that, on just the disk where it takes longest. A write that has met time-sensitive records now keeps to short commits until its end
+(`a_batch_keeps_to_short_commits_although_they_are_slower_than_the_poses`). The script runs again, and the teammate got 0 of 6,000 records, against 2,053 in 0.4.0.

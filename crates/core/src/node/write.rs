@@ -50,6 +50,8 @@ pub struct Accepted {
     encoded: Vec<u8>,
     /// How many of those bytes have been staged.
     staged: usize,
+    /// Whether it has met time-sensitive records. On a slow disk, its own commits can make a pause in those.
+    needs_short_commits: bool,
     /// Where the others belong, in order.
     places: VecDeque<(RunNo, Range<u64>)>,
     /// The runs that hold its bytes from earlier commits.
@@ -69,6 +71,7 @@ impl Accepted {
             urgent,
             encoded,
             staged: 0,
+            needs_short_commits: false,
             places,
             unfinished,
             table_bytes: 0,
@@ -146,7 +149,9 @@ impl Writer {
 
     /// Stages a commit's worth, each run in order. Returns the writes that this completes.
     pub fn stage(&mut self, store: &mut Store, is_urgent_active: bool) -> Vec<Accepted> {
-        let mut left = if is_urgent_active { SHORT_COMMIT_BYTES } else { QUIET_COMMIT_BYTES };
+        self.queue.iter_mut().for_each(|write| write.needs_short_commits |= is_urgent_active);
+        let is_short = self.queue.iter().any(|write| write.needs_short_commits);
+        let mut left = if is_short { SHORT_COMMIT_BYTES } else { QUIET_COMMIT_BYTES };
         let (mut held_up, mut complete) = (Vec::new(), Vec::new());
         for mut write in std::mem::take(&mut self.queue) {
             if !write.receipts.iter().any(|receipt| held_up.contains(&receipt.id.kind)) {

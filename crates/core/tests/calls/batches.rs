@@ -42,6 +42,19 @@ fn batches_that_share_a_commit_are_each_whole_or_absent() {
 }
 
 #[test]
+fn a_batch_keeps_to_short_commits_although_they_are_slower_than_the_poses() {
+    let (mut script, _) = with_poses();
+    call_batch(&mut script, &[ALL], 600);
+    for _ in 0..3 {
+        script.step();
+        assert_eq!(script.history(0, ALL), []);
+        script.now += Duration::from_secs(3);
+    }
+    script.step();
+    assert_eq!(script.history(0, ALL).len(), 600);
+}
+
+#[test]
 fn a_batch_of_several_commits_is_seen_nowhere_before_its_last() {
     for commits in 1..=4 {
         let (mut script, _) = with_poses();
