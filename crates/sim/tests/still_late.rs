@@ -8,11 +8,15 @@ use rille_scenario::Scenario;
 const SEEDS: u64 = 6;
 
 fn assert_still_breaks(promise: Promise, name: &str) {
+    assert_breaks_within(SEEDS, promise, name);
+}
+
+fn assert_breaks_within(seeds: u64, promise: Promise, name: &str) {
     let root = env!("CARGO_MANIFEST_DIR");
     let read = |path: &str| std::fs::read_to_string(format!("{root}/{path}")).unwrap();
     assert!(read("../../README.md").contains(&format!("`{name}`")), "the README does not list {name}");
     let mut scenario = Scenario::parse(&read(&format!("tests/late/{name}.toml"))).unwrap();
-    let is_shown = (1..=SEEDS).any(|seed| {
+    let is_shown = (1..=seeds).any(|seed| {
         scenario.seed = seed;
         rille_sim::simulate(&scenario).unwrap().report.violations_by_promise.contains_key(&promise)
     });
@@ -37,6 +41,12 @@ fn records_are_still_late() {
 #[test]
 fn claims_are_still_slow_in_a_large_team_on_a_slow_radio() {
     assert_still_breaks(Promise::Service, "slow-claims-in-large-team");
+}
+
+#[test]
+fn a_claim_after_disk_faults_on_a_slow_radio_is_still_slow() {
+    // One seed in six shows it.
+    assert_breaks_within(60, Promise::Service, "slow-claim-after-disk-faults");
 }
 
 #[test]

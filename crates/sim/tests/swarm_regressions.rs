@@ -42,18 +42,6 @@ fn the_first_forty_cases_of_little_room_and_failing_reads_give_no_wrong_answer()
     assert_clean(Focus::Room, &Vec::from_iter(1..=40), true);
 }
 
-/// An expected failure, listed in the README's known issues.
-#[test]
-fn a_claim_after_disk_faults_on_a_slow_radio_is_still_slow() {
-    assert_still_shows(Focus::Disks, 23004365, "has had no answer to Claim");
-}
-
-fn assert_still_shows(focus: Focus, seed: u64, fault: &str) {
-    let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;
-    let mut evidence = failures.iter().flat_map(|failure| &failure.evidence);
-    assert!(evidence.any(|it| it.contains(fault)), "the fault no longer shows");
-}
-
 fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: bool) {
     assert_none_fails(seeds, |&seed| {
         let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;
