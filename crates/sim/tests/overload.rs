@@ -212,3 +212,40 @@ fn a_record_is_refused_if_it_could_not_be_in_time() {
         assert_eq!(too_large.map(written), [0, 0], "{radio}");
     }
 }
+
+/// Plays a team whose first node writes a record of `bytes` every three seconds, twelve in all. Returns the late
+/// deliveries on three seeds, and the records that were accepted.
+fn large_records(size: usize, radio: &str, bytes: u64, backlog: u64) -> (u64, u64) {
+    let names: Vec<_> = (0..size).map(|node| format!("n{node}")).collect();
+    let text = format!(
+        r#"name = "large"
+        duration = "39s"
+        node = [{nodes}]
+        radio = {{ {radio} }}
+        type = [
+          {{ name = "flood", policy = "all", urgency = "time-sensitive", expiry = "2s", max_bytes = 80000 }},
+          {{ name = "tile", policy = "all", urgency = "key" }},
+        ]
+        load = [
+          {{ type = "flood", nodes = ["n0"], from = "3s", every = "3s", arrivals = "periodic", bytes = {bytes} }},
+          {{ type = "tile", nodes = {names:?}, backlog = {backlog}, bytes = 30000 }},
+        ]"#,
+        nodes = names.iter().map(|name| format!(r#"{{ name = "{name}" }},"#)).collect::<String>(),
+    );
+    let mut scenario = rille_scenario::Scenario::parse(&text).unwrap();
+    (1..=3).fold((0, 0), |(late, accepted), seed| {
+        scenario.seed = seed;
+        let report = start(&scenario).finish().report;
+        (late + report.urgent.late, accepted + written(&report) / bytes)
+    })
+}
+
+#[test]
+fn bulk_makes_way_for_a_large_record() {
+    for (size, radio, bytes) in
+        [(2, "loss = 0.0", 42_000), (4, "loss = 0.1", 22_000), (3, "broadcast = false", 12_000)]
+    {
+        let (late, accepted) = large_records(size, radio, bytes, 100);
+        assert!(late == 0 && accepted >= 33, "{radio}: {late} late of {accepted} records");
+    }
+}

@@ -194,6 +194,7 @@ impl Node {
             bulk,
             is_asked: urgent.is_asked,
             is_surging: self.urgent.is_surging(now),
+            is_bursting: self.urgent.is_bursting(now, &self.links),
             unacknowledged: to.and_then(|node| self.urgent.unacknowledged(now, &self.links, node)),
         }
     }

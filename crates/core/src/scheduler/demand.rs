@@ -27,6 +27,8 @@ pub struct Demand {
     pub is_asked: bool,
     /// Whether this node floods, or begins to. Hasty frames would then destroy those of hidden nodes that do the same.
     pub is_surging: bool,
+    /// Whether it has a burst of records, for which bulk makes way.
+    pub is_bursting: bool,
     /// Only without broadcast.
     pub unacknowledged: Option<Unacknowledged>,
 }

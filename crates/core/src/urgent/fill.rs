@@ -82,7 +82,8 @@ impl Urgent {
             );
         }
         let confirmation_bytes = self.confirmation_bytes(now, links, audience);
-        let needs_way = self.budget.may_pause(now) && picks.iter().any(|pick| pick.needs_way);
+        let needs_way = self.budget.may_pause(now) && picks.iter().any(|pick| pick.needs_way)
+            || self.is_bursting(now, links);
         let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
         let (mut crowded_out, mut has_late, mut spare_room, mut passed_over) = (0, false, 0, None);
         for Pick { reason, feed, part, worth_at, asks, guessers, .. } in picks {

@@ -10,7 +10,8 @@
 //! - Reports lag. So a node's need exceeds what its neighbours know of it by no more than its part of
 //!   [`UNANNOUNCED_SHARE`]. A write beyond that waits until it has been announced, and is then judged beside the writes
 //!   that others have announced meanwhile.
-//! - For the same reason a flow's optional share has a slow start: it doubles with each deadline's time in which the
+//! - If the team's needs are large then, that is a *burst*, for which bulk makes way.
+//! - Since reports lag, a flow's optional share has a slow start: it doubles with each deadline's time in which the
 //!   flow is busy and has neighbours.
 
 use std::collections::BTreeMap;
@@ -41,6 +42,8 @@ const MOST_OWN_SHARE: f64 = MOST_SHARE * 1.5;
 const UNANNOUNCED_SHARE: f64 = MOST_SHARE / 8.0;
 /// A node's part of that is at least what an announcement costs: three frames of about this size to each neighbour.
 const ANNOUNCEMENT_BYTES: usize = 62;
+/// Beyond this need, bulk would give up its air too slowly for writes that nobody expected.
+const BURST_SHARE: f64 = MOST_SHARE / 3.0;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
 /// Records below this share of a frame go in one together, if they are many.
@@ -66,6 +69,8 @@ pub struct Load {
     equal_share: f64,
     /// The largest record of a type that states no limit.
     usual_bytes: usize,
+    /// The deadline of the last burst.
+    pub burst_until: Time,
     pub announcements: Announcements,
     pub congestion: Congestion,
 }
@@ -98,6 +103,7 @@ impl Load {
             capacity: 1.0,
             equal_share: MOST_SHARE / schema.team.nodes.len() as f64,
             usual_bytes: UrgentLimits::new(DEADLINE, None, None, &schema.team.radio).max_bytes,
+            burst_until: Time::ZERO,
             announcements: Announcements::default(),
             congestion: Congestion::default(),
         }
@@ -160,6 +166,9 @@ impl Load {
                 true => flow.wanted.get_or_insert_with(|| flow.accepted.clone()).take(charge),
                 false => flow.accepted.take(charge),
             }
+        }
+        if is_unannounced && self.team_need(cx.now, cx.reports) > BURST_SHARE {
+            self.burst_until = cx.now + DEADLINE;
         }
         Ok(must_wait.then(|| self.announcements.ticket(is_unannounced)))
     }
@@ -411,6 +420,11 @@ impl Load {
         let Usage { needed, optional, .. } = flow.wanted();
         let (need, optional) = (needed.read(now) * self.tries, optional.read(now) * self.copies);
         Demand { priority: flow.priority, need, optional }
+    }
+
+    fn team_need(&self, now: Time, reports: &Reports) -> f64 {
+        let own = self.flows.values().map(|flow| self.demand(now, flow));
+        own.chain(reports.demands(now)).map(|demand| demand.need).sum()
     }
 
     /// The team's flows, but for this node's of `kind`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::feed::Held;
+use super::feed::{Feed, Held};
 use super::pick::{Pick, Reason};
 use super::{DEADLINE, Urgent};
 use crate::link::Links;
@@ -109,6 +109,16 @@ impl Urgent {
     /// Whether a type of this node's asks for more air than it is given, or than neighbours know of.
     pub fn is_surging(&self, now: Time) -> bool {
         self.schema.ids().any(|kind| self.load.is_surging(now, kind))
+    }
+
+    /// Whether a burst of this node's waits for its announcement, or has yet to reach a neighbour.
+    pub fn is_bursting(&self, now: Time, links: &Links) -> bool {
+        let is_awaited = |own: &Feed| {
+            let newest = |node| own.lacking(node).next_back();
+            links.neighbours.iter().filter_map(newest).any(|(_, part)| part.is_young(now))
+        };
+        now < self.load.burst_until
+            && (self.is_surging(now) || self.own_feeds().any(|(_, own)| is_awaited(own)))
     }
 
     /// When this node's newest living record was written.

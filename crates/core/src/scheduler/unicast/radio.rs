@@ -76,6 +76,13 @@ impl RadioQueue {
         self.empty_at - self.last_time.mul_f64(share)
     }
 
+    /// When no more than so many frames are left, if other nodes have stopped sending.
+    pub fn ready_alone_at(&self, frames: f64) -> Time {
+        let air = |frame: &Frame| Duration::from_secs_f64(frame.tries * frame.air);
+        let empty_at = self.frames.iter().fold(self.left_at, |left, frame| left.max(frame.sent) + air(frame));
+        empty_at - self.frames.back().map_or(Duration::ZERO, air).mul_f64(frames)
+    }
+
     pub fn contention(&self, now: Time) -> f64 {
         self.contention.0 * self.freshness(now)
     }

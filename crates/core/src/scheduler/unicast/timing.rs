@@ -21,6 +21,9 @@ use crate::scheduler::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
 const OVERLAP: f64 = 0.5;
 /// First copies and answers wait for that no longer than these seconds, unless frames are seen to wait for half as long.
 const PATIENCE: f64 = 0.06;
+/// Of a burst, this many frames wait in the radio, and one in this many asks for an answer, as the last few all do.
+const BURST_FRAMES: f64 = 2.0;
+const FRAMES_AN_ANSWER: f64 = 4.0;
 /// A teammate is *near* for this many seconds after it was heard. Its silence is then as likely a burst of loss.
 const NEAR_TIME: f64 = 0.6;
 /// A teammate that has been silent for no more seconds than these keeps its turn for first copies.
@@ -125,8 +128,12 @@ impl Scheduler {
         let is_retry = asking.retry_at() <= now;
         // An answer costs a frame, and brings a retransmission far sooner. A dense flow of values brings its own.
         let is_sparse = asking.peer.last_record + asking.tries().gap_after_first() < now;
+        let unsent = demand.unacknowledged.map_or(0.0, |records| records.unsent_frames);
         let asks = match is_doubtful {
             true => awaited == Awaited::Here || links.heard.contains(asking.node),
+            false if demand.is_bursting && unsent > BURST_FRAMES => {
+                is_retry || unsent % FRAMES_AN_ANSWER == 0.0
+            }
             false => {
                 is_retry
                     || matches!(reason, Reason::Overflow | Reason::LastCall)
@@ -196,6 +203,8 @@ impl Asking<'_> {
             let is_sure = reason == Reason::Record
                 || reason == Reason::Repeat && (self.demand.is_asked || self.is_doubtful());
             let latest = if is_sure && !is_confirmed { at + seconds(PATIENCE) } else { Time::NEVER };
+            let has_way = self.demand.is_bursting && reason <= Reason::LastCall;
+            let latest = if has_way { latest.min(radio.ready_alone_at(BURST_FRAMES)) } else { latest };
             (at.max(self.now).max(radio.ready_at(overlap).min(latest)), reason)
         };
         let first = match self.is_doubtful() {
@@ -243,7 +252,8 @@ impl Asking<'_> {
         };
         [
             (demand.overflow, Reason::Overflow),
-            (self.record_at(), Reason::Record),
+            // All get their copies of a burst in turn, since only its frames keep their bulk back.
+            (self.record_at(), if demand.is_bursting { Reason::Overflow } else { Reason::Record }),
             (demand.last_call, Reason::LastCall),
             (demand.repeat.max(backed_off).min(answer), Reason::Repeat),
             (self.retry_at(), Reason::Probe),
