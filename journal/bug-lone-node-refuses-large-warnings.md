@@ -8,6 +8,6 @@
 
 **Fix.** That limit holds only while there is a neighbour.
 
-**Left.** It follows the worst listener, so one faint link lowers the largest record for all.
+**Left.** It follows the worst listener, so one faint link lowers the largest record for all. P6 covers that listener too, so the refusal is kept.
 
 **Test.** `tests/bugs/fixed/lone-node-refuses-large-warnings.py`.

@@ -20,7 +20,22 @@ That was the first limit. It refused records that 0.4.0 delivers in time on a fr
 warning of 20,000 bytes in the test and the script of `stale-flood-report-refuses-poses`, which is late in 7 of 38 deliveries there. The limit is now 375 ms, above which most are
 late even on a free channel. That test has its old workload again, and the new one's refused sizes rose with the limit.
 
-**Left.** **Open** between 300 and 375 ms: `late/large-record-is-late.toml`.
+**A third limit.** A fixed 375 ms was wrong on both sides. An idle pair refused 42,000 bytes, which 0.4.0 delivers in time: the first guess of 10% loss counted as a hundred frames,
+and such a pair takes minutes to exchange those. With real losses, 30,000 bytes were accepted and half were late. The guess now counts as 15 frames in the price. The limit is
+what the announcement and 30 ms leave of the deadline, and retransmissions count three times. With [bulk making way](bug-bulk-makes-bursts-late.md), late and accepted deliveries on six seeds:
+
+| record | free channel | beside a backlog |
+| --- | --- | --- |
+| 46,000 bytes, two nodes, no loss | 0 of 48; 25 more are refused while the loss is unknown | 0 of 73; 0.4.0 had 44 |
+| 24,000 bytes, four nodes, 10% loss | 1 of 207 | 0 of 216 |
+| 27,000 bytes, the same | 4 of 69; most are refused | 2 of 93 |
+| 30,000 bytes, the same | 4 of 6 | All are refused |
+| 20,000 bytes, three nodes without broadcast, no loss | 0 of 146 | 2 of 140; 0.4.0 had 89 of 146 |
+| 17,000 bytes, the same with 10% loss | 0 of 146 | 9 of 146 |
+| 20,000 bytes, the same | 12 of 146 | 64 of 124 |
+
+**Left. Open** within a fifth of the limit, on a lossy radio: `late/large-record-is-late.toml`. The estimate of the loss is rough, and without broadcast a node does not see what its radio
+retransmits. A lower limit would refuse records that a radio without losses delivers in time.
 
 **Fix.** The write is refused: with `TooLarge` if one copy takes longer at the declared rate, and with `OverRate` if the present neighbours and losses make it so.
 A record of the default size waits for no announcement, and may take 500 ms. The size that counts is the compressed one.
@@ -29,7 +44,7 @@ Refusing the team file was weighed and dropped. It would stop an upgraded node, 
 
 **Cost.** A program that wrote such records, and took their lateness, must write them to a mission-critical type.
 
-**Test.** `a_record_is_refused_if_it_could_not_be_in_time` in `crates/sim/tests/overload.rs`. It replaces the expected failure `late/record-longer-than-deadline.toml`.
+**Test.** `a_record_is_refused_if_it_could_not_be_in_time` and `the_largest_record_follows_the_losses_that_are_measured` in `crates/sim/tests/overload.rs`. The first replaces the expected failure `late/record-longer-than-deadline.toml`.
 
 The set-up of a tester's script for [another bug](bug-stale-flood-report-refuses-poses.md) is now refused: 20,000 bytes for two neighbours without broadcast take 354 ms. On a link without
 losses or bulk that may just have been in time. The script holds with 16,000 bytes, which still ask for more than all the air for time-sensitive records, and its Rust test now uses that size.

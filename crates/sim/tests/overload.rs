@@ -249,3 +249,11 @@ fn bulk_makes_way_for_a_large_record() {
         assert!(late == 0 && accepted >= 33, "{radio}: {late} late of {accepted} records");
     }
 }
+
+#[test]
+fn the_largest_record_follows_the_losses_that_are_measured() {
+    let (late, accepted) = large_records(2, "loss = 0.0", 42_000, 1);
+    assert!(late == 0 && accepted >= 24, "{late} late of {accepted} records");
+    let (_, accepted) = large_records(4, "loss = 0.1", 30_000, 100);
+    assert!(accepted <= 3, "{accepted}");
+}

@@ -8,7 +8,8 @@ use crate::tempo::{Tempo, ms};
 
 /// The share of lost frames covers about this many frames.
 const SHARE_FRAMES: f64 = 100.0;
-/// Without broadcast a boot takes long to hear so many, so its first guess counts as only this many.
+/// Without broadcast a boot takes long to hear so many, so its first guess counts as only this many. So it does on any
+/// radio in the share by which writes are refused.
 const FIRST_FRAMES: f64 = 15.0;
 /// The chance that a burst goes on covers about this many frames, so that a radio which has stopped losing any is
 /// soon trusted again. At a loss of 10% they give it to within 0.03.
@@ -45,7 +46,15 @@ impl Losses {
     pub fn new(team: &Team, tempo: &Tempo) -> Self {
         // A radio repeats a frame that has one addressee.
         let (share, frames) = if team.radio.broadcast { (0.1, SHARE_FRAMES) } else { (0.002, FIRST_FRAMES) };
-        let radio = Tally { share, stray_share: share, frames, shorter: 0.0, longer: 0.0, caution: 1.0 };
+        let radio = Tally {
+            share,
+            stray_share: share,
+            frames,
+            stray_frames: FIRST_FRAMES,
+            shorter: 0.0,
+            longer: 0.0,
+            caution: 1.0,
+        };
         let speed = PRIOR_ROUND
             .div_duration_f64(tempo.beacon_round)
             .min(PRIOR_FRAME.div_duration_f64(tempo.full_frame));
@@ -93,8 +102,9 @@ struct Tally {
     share: f64,
     /// The same if each burst that may be an outage counts as one loss.
     stray_share: f64,
-    /// How many frames the share covers.
+    /// How many frames each covers.
     frames: f64,
+    stray_frames: f64,
     /// The recent bursts that were shorter than the longest, and those that were longer than one frame. If each loss
     /// is followed by another with one chance, their ratio is that chance.
     shorter: f64,
@@ -106,11 +116,13 @@ struct Tally {
 impl Tally {
     fn note(&mut self, missed: u8, prior_frames: f64) {
         self.caution -= self.caution / prior_frames;
-        let kept = 1.0 - 1.0 / self.frames;
-        self.frames = (self.frames + 1.0 + f64::from(missed)).min(SHARE_FRAMES);
-        let add = |share: f64, missed: u8| (1.0 - (1.0 - share) * kept.powi(missed.into())) * kept;
-        self.share = add(self.share, missed);
-        self.stray_share = add(self.stray_share, if missed > LONGEST_BURST { 1 } else { missed });
+        let add = |share: &mut f64, frames: &mut f64, lost: u8| {
+            let kept = 1.0 - 1.0 / *frames;
+            *frames = (*frames + 1.0 + f64::from(lost)).min(SHARE_FRAMES);
+            *share = (1.0 - (1.0 - *share) * kept.powi(lost.into())) * kept;
+        };
+        add(&mut self.share, &mut self.frames, missed);
+        add(&mut self.stray_share, &mut self.stray_frames, if missed > LONGEST_BURST { 1 } else { missed });
         let kept = 1.0 - 1.0 / BURST_FRAMES;
         self.shorter = self.shorter * kept + f64::from((1..LONGEST_BURST).contains(&missed));
         self.longer = self.longer * kept + f64::from((2..=LONGEST_BURST).contains(&missed));
@@ -128,8 +140,15 @@ mod tests {
 
     use super::*;
 
-    const FRESH: Tally =
-        Tally { share: 0.1, stray_share: 0.1, frames: SHARE_FRAMES, shorter: 0.0, longer: 0.0, caution: 0.0 };
+    const FRESH: Tally = Tally {
+        share: 0.1,
+        stray_share: 0.1,
+        frames: SHARE_FRAMES,
+        stray_frames: SHARE_FRAMES,
+        shorter: 0.0,
+        longer: 0.0,
+        caution: 0.0,
+    };
 
     #[test]
     fn the_chance_that_a_burst_goes_on_is_measured_between_outages_and_then_forgotten() {

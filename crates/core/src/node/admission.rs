@@ -4,20 +4,16 @@
 //! - The writes of one type are decided in the order of their calls.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rille_types::{Team, Time, TypeDef, TypeId};
 
 use super::Node;
 use crate::bucket::Bucket;
-use crate::tempo::ms;
-use crate::urgent::{Measured, Sizes, Ticket};
+use crate::urgent::{LONGEST_WAIT, Measured, Sizes, Ticket};
 use crate::{Batch, CallId, Notice, Refusal, Write};
 
 /// A time-sensitive type may use this many seconds of its budget at once.
 const BURST_SECONDS: f64 = 2.0;
-/// The largest burst takes half of the deadline to cross, and this leaves it 100 ms for the fsync and retransmissions.
-const LONGEST_WAIT: Duration = ms(150);
 
 pub struct Admission {
     /// For each time-sensitive type, its budget of records.

@@ -11,6 +11,11 @@ use std::time::Duration;
 use rille_types::{NodeSet, Time, TypeId};
 
 use super::load::MOST_SHARE;
+use crate::tempo::ms;
+
+/// No write waits longer. The largest batch takes half of the deadline to cross, and this leaves it 100 ms for the fsync and
+/// retransmissions.
+pub const LONGEST_WAIT: Duration = ms(150);
 
 /// A write's place in the order of those that have had to wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +32,8 @@ pub struct Announcements {
     next_at: Time,
     /// Whether the last one tells of a pressing ticket. If not, it is worth no frames, and gives way to one that does.
     is_news: bool,
+    /// How long a write would wait as a rule.
+    pub wait: Duration,
 }
 
 struct Announcement {
@@ -94,6 +101,7 @@ impl Announcements {
         round_trip: Duration,
         needs: impl Iterator<Item = (TypeId, f64)>,
     ) -> bool {
+        self.wait = round_trip.min(LONGEST_WAIT);
         let mut is_news = false;
         if !self.is_news && now >= self.next_at {
             self.made.pop_back_if(|last| last.known_at == Time::NEVER && last.covers < self.pressing);

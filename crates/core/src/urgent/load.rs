@@ -44,6 +44,10 @@ const UNANNOUNCED_SHARE: f64 = MOST_SHARE / 8.0;
 const ANNOUNCEMENT_BYTES: usize = 62;
 /// Beyond this need, bulk would give up its air too slowly for writes that nobody expected.
 const BURST_SHARE: f64 = MOST_SHARE / 3.0;
+/// A large record leaves this much of the deadline for its fsync, and for the frames that are ahead of it.
+const SPARE_TIME: Duration = Duration::from_millis(30);
+/// Its retransmissions take this many times their air, since each round of them waits for an acknowledgement.
+const RETRANSMISSION_WEIGHT: f64 = 3.0;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
 /// Records below this share of a frame go in one together, if they are many.
@@ -201,9 +205,13 @@ impl Load {
         size: usize,
     ) -> Result<(), Refusal> {
         // One of the usual size waits for no announcement.
-        let longest = if size > key.len() + self.usual_bytes { LONGEST_AIR } else { DEADLINE };
-        let (least, air) = (self.tempo.bytes_time(size), self.air(size).mul_f64(self.tries));
-        let why = |air: Duration, how| {
+        let (most, left, weight) = match size > key.len() + self.usual_bytes {
+            true => (LONGEST_AIR, DEADLINE - SPARE_TIME - self.announcements.wait, RETRANSMISSION_WEIGHT),
+            false => (DEADLINE, DEADLINE, 1.0),
+        };
+        let tries = self.copies + (self.tries - self.copies) * weight;
+        let (least, air) = (self.tempo.bytes_time(size), self.air(size).mul_f64(tries));
+        let why = |air: Duration, how, longest: Duration| {
             format!(
                 "this {:?} record would take {} ms of air {how}, and may take {} ms if it is to arrive within {DEADLINE:?}; \
                  write smaller records, or send such ones as mission-critical",
@@ -213,9 +221,9 @@ impl Load {
             )
         };
         match () {
-            () if least > longest => Err(Refusal::TooLarge(why(least, "at the radio's rate"))),
-            () if air > longest && !links.neighbours.is_empty() => {
-                Err(Refusal::OverRate(why(air, "to reach the present neighbours")))
+            () if least > most => Err(Refusal::TooLarge(why(least, "at the radio's rate", most))),
+            () if air > left && !links.neighbours.is_empty() => {
+                Err(Refusal::OverRate(why(air, "to reach the present neighbours", left)))
             }
             () => Ok(()),
         }

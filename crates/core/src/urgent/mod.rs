@@ -44,7 +44,7 @@ use std::time::Duration;
 
 use rille_types::{BootId, DEADLINE, NodeId, NodeSet, Time, TypeId, UrgentLimits};
 
-pub use self::announcements::Ticket;
+pub use self::announcements::{LONGEST_WAIT, Ticket};
 pub use self::board::Board;
 use self::budget::Budget;
 pub use self::budget::Channel;
