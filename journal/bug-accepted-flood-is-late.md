@@ -43,7 +43,26 @@ Late deliveries on eight seeds, with periodic writers. Each row adds to those ab
 
 **Cost.** A flood with broadcast gets 1% less. While a node floods among hidden nodes, its other types' retransmissions wait for a slot too.
 
-**Still open.** The star has 250 of 5,805 late on 24 seeds, against 1,334 of 5,580. There the first records of all nodes collide before any has been acknowledged. Only a wait before every
+## The third attempt
+
+One audit of 0.5.0 (`--nodes 8 --seed 71`) had 10 of 42,268 other records late in floods, where 0.4.0's runs on other seeds had none. That is no regression. In the simulator,
+the audit's load with a team that splits and joins during floods had 7,198 of 359,468 deliveries late with 0.4.0, and 4,445 with 0.5.0. Without splits it had 21 and 10.
+
+**Cause.** A flow was a flood only beyond one and a half times its part of half the air. Each half of a split team took that half. In a star, what was accepted by then
+was more than the slots carry. And collisions make no queue, so nothing held back a steady load that fitted by its price.
+
+| late deliveries | split team, 8 seeds | the star, 24 seeds | a steady 43% in the star, 8 seeds |
+| --- | --- | --- | --- |
+| [Bulk makes way](bug-bulk-makes-bursts-late.md) | 2,338 | 286 | 2,122 of 15,737 |
+| A new flow floods sooner among hidden nodes, or while teammates are away | 504 | 44 | 2,122 |
+| It stays a flood while they are, and long denials among hidden nodes make one (kept) | 280 to 384 | 35 | 33 of 18,060 |
+
+Lower thresholds for all flows did as well, but would refuse a steady writer that fits whenever a teammate leaves. Keeping large parts out of home slots did not help (287 against 250),
+nor did halving the limit of floods among hidden nodes (371).
+
+**Cost.** A split team's floods get about half as much for 20 s. A lone writer of over 37% of the air among hidden nodes can have writes refused in its first two seconds.
+
+**Still open.** A stream that floods in both halves still has 3% late, against 4 to 8%: at its start, and behind its own backlog when they join. In the star the first records of all nodes collide before any has been acknowledged. Only a wait before every
 first record would help, which would cost every lone warning a round trip. The tester's script had 9, 3 and 4 of about 1,860 late, at load averages of 87, 36 and 33. It allows 9.
 
-**Tests.** `under_one_in_2000_is_late_of_floods_without_broadcast` and `under_a_tenth_is_late_of_floods_whose_frames_collide` in `crates/sim/tests/overload.rs`, and `still_late.rs` for what is left.
+**Tests.** `under_one_in_2000_is_late_of_floods_without_broadcast` and `under_a_fiftieth_is_late_of_floods_whose_frames_collide`, the last two in `crates/sim/tests/overload.rs`, and `still_late.rs` for what is left.

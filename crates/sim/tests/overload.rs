@@ -178,7 +178,7 @@ fn under_one_in_2000_is_late_of_floods_without_broadcast() {
 }
 
 #[test]
-fn under_a_tenth_is_late_of_floods_whose_frames_collide() {
+fn under_a_fiftieth_is_late_of_floods_whose_frames_collide() {
     let mut scenario =
         rille_scenario::Scenario::parse(include_str!("late/accepted-flood-is-late.toml")).unwrap();
     let (mut late, mut count) = (0, 0);
@@ -187,7 +187,7 @@ fn under_a_tenth_is_late_of_floods_whose_frames_collide() {
         let urgent = start(&scenario).finish().report.urgent;
         (late, count) = (late + urgent.late, count + urgent.count);
     }
-    assert!(count > 4000 && late * 10 < count, "{late} of {count}");
+    assert!(count > 4000 && late * 50 < count, "{late} of {count}");
 }
 
 #[test]
@@ -256,4 +256,36 @@ fn the_largest_record_follows_the_losses_that_are_measured() {
     assert!(late == 0 && accepted >= 24, "{late} late of {accepted} records");
     let (_, accepted) = large_records(4, "loss = 0.1", 30_000, 100);
     assert!(accepted <= 3, "{accepted}");
+}
+
+/// The late deliveries of `body` on four seeds, for each thousand.
+fn late_per_mille(body: &str) -> u64 {
+    let (late, count) = (1..=4).fold((0, 0), |(late, count), seed| {
+        let urgent = start(&scenario("abcdefgh", &format!("seed = {seed}\n{body}"))).finish().report.urgent;
+        (late + urgent.late, count + urgent.count)
+    });
+    assert!(count > 4000, "{count}");
+    late * 1000 / count
+}
+
+#[test]
+fn a_steady_load_whose_frames_collide_is_held_to_what_arrives_in_time() {
+    let late = late_per_mille(
+        r#"duration = "20s"
+        radio = { loss = 0.05, access = "carrier-sense" }
+        topology = [{ groups = [["a", "b"], ["a", "c"], ["a", "d"], ["a", "e"], ["a", "f"], ["a", "g"], ["a", "h"]] }]
+        load = [{ type = "warning", nodes = ["a", "b", "c", "d", "e", "f", "g", "h"], every = "85ms", arrivals = "periodic", bytes = 500, from = "4s" }]"#,
+    );
+    assert!(late < 10, "{late}");
+}
+
+#[test]
+fn the_halves_of_a_team_that_flood_apart_leave_each_other_air() {
+    let late = late_per_mille(
+        r#"duration = "12s"
+        radio = { loss = 0.05 }
+        topology = [{ at = "3s", groups = [["a", "b", "c"], ["d", "e", "f", "g", "h"]] }]
+        load = [{ type = "pose", nodes = ["a", "b", "c", "d", "e", "f", "g", "h"], every = "11ms", keys = 6, bytes = 500, from = "5s" }]"#,
+    );
+    assert!(late < 30, "{late}");
 }

@@ -18,7 +18,7 @@ use super::thinning::VERSION_GAP;
 use crate::tempo::ms;
 
 /// Eight nodes that flood within this share have no late record. At twice as much they do.
-const FIRST_SHARE: f64 = MOST_SHARE / 2.0;
+pub const FIRST_SHARE: f64 = MOST_SHARE / 2.0;
 /// The limit follows the use by this much and with this delay, so it takes two seconds to double.
 const HEADROOM: f64 = 0.125;
 const FOLLOW_TIME: Duration = ms(1000);

@@ -90,6 +90,11 @@ impl Flow {
         }
     }
 
+    /// Whether it has only just begun to write often.
+    pub fn is_new(&self, now: Time) -> bool {
+        self.writes >= LEAST_WRITES && now < self.quiet_at + DEADLINE * 2
+    }
+
     /// The share of the flow's rate that its meters show as yet.
     pub fn filled(&self, now: Time) -> f64 {
         let age = (now - self.quiet_at).div_duration_f64(DEADLINE);

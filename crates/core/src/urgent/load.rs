@@ -10,7 +10,7 @@
 //! - Reports lag. So a node's need exceeds what its neighbours know of it by no more than its part of
 //!   [`UNANNOUNCED_SHARE`]. A write beyond that waits until it has been announced, and is then judged beside the writes
 //!   that others have announced meanwhile.
-//! - If the team's needs are large then, that is a *burst*, for which bulk makes way.
+//! - Such a write is a *burst* if it is large, or if a flow of a busy team begins or floods. Bulk makes way for it.
 //! - Since reports lag, a flow's optional share has a slow start: it doubles with each deadline's time in which the
 //!   flow is busy and has neighbours.
 
@@ -21,7 +21,7 @@ use rille_types::{DEADLINE, LONGEST_AIR, NodeSet, Policy, Time, TypeId, UrgentLi
 
 use super::announcements::{Announcements, Ticket};
 use super::budget::Channel;
-use super::congestion::Congestion;
+use super::congestion::{Congestion, FIRST_SHARE};
 use super::flow::{Charge, Flow, Slot, Usage};
 use super::reports::Reports;
 use super::sizes::Measured;
@@ -48,6 +48,8 @@ const BURST_SHARE: f64 = MOST_SHARE / 3.0;
 const SPARE_TIME: Duration = Duration::from_millis(30);
 /// Its retransmissions take this many times their air, since each round of them waits for an acknowledgement.
 const RETRANSMISSION_WEIGHT: f64 = 3.0;
+/// Among hidden nodes, a new flow's offer is held against this part of its allowance.
+const HIDDEN_START: f64 = 0.5;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
 /// Records below this share of a frame go in one together, if they are many.
@@ -69,6 +71,8 @@ pub struct Load {
     tries: f64,
     /// The channel's real rate, as a share of the declared one.
     pub capacity: f64,
+    /// The share of the nodes that can report their demands, of those that could lately.
+    present: f64,
     /// What every node may take at once.
     equal_share: f64,
     /// The largest record of a type that states no limit.
@@ -105,6 +109,7 @@ impl Load {
             copies: 1.0,
             tries: 1.0,
             capacity: 1.0,
+            present: 1.0,
             equal_share: MOST_SHARE / schema.team.nodes.len() as f64,
             usual_bytes: UrgentLimits::new(DEADLINE, None, None, &schema.team.radio).max_bytes,
             burst_until: Time::ZERO,
@@ -140,8 +145,12 @@ impl Load {
             }
         }
         if listeners.is_empty() {
+            self.present = 1.0;
             return;
         }
+        let near = links.heard | links.layout.beyond;
+        let left = (links.usual(now) - near).iter().filter(|node| links.last_heard(*node).is_some()).count();
+        self.present = (near.len() + 1) as f64 / (near.len() + 1 + left) as f64;
         let losses = || listeners.iter().map(|node| links.losses.stray_share(node).min(WORST_LOSS));
         (self.copies, self.tries) = if self.broadcast {
             let one_more = |tries| 1.0 - losses().map(|loss| 1.0 - loss.powi(tries)).product::<f64>();
@@ -171,10 +180,19 @@ impl Load {
                 false => flow.accepted.take(charge),
             }
         }
-        if is_unannounced && self.team_need(cx.now, cx.reports) > BURST_SHARE {
+        if is_unannounced && self.is_burst(cx, records) {
             self.burst_until = cx.now + DEADLINE;
         }
         Ok(must_wait.then(|| self.announcements.ticket(is_unannounced)))
+    }
+
+    /// Whether a write that is unannounced is more than the ripple of a steady flow, or of a light load.
+    fn is_burst(&self, Context { now, reports, .. }: Context, records: Measured) -> bool {
+        let is_rising = |flow: &Flow| flow.is_new(now) || flow.offer.is_flood(now);
+        let air: Duration = records.shared().map(|(_, size)| self.air(size)).sum();
+        air.div_duration_f64(DEADLINE) * self.tries > BURST_SHARE
+            || records.shared().any(|(record, _)| is_rising(&self.flows[&record.kind]))
+                && self.team_need(now, reports) > BURST_SHARE
     }
 
     /// Judges the first waiting write of its types again. Returns whether it is accepted, or else waits on.
@@ -185,6 +203,23 @@ impl Load {
             self.flows.entry(kind).or_default().accepted.take(charge);
         }
         Ok(is_accepted)
+    }
+
+    /// Takes a large flow of a busy team for a flood if its records `collide`. That costs air, and makes no queue.
+    pub fn note_collisions(
+        &mut self,
+        now: Time,
+        reports: &Reports,
+        kind: TypeId,
+        collide: impl FnOnce() -> bool,
+    ) {
+        let is_large = |flow| self.demand(now, flow).need > self.equal_share / 2.0;
+        if self.flows.get(&kind).is_some_and(is_large)
+            && self.team_need(now, reports) > FIRST_SHARE
+            && collide()
+        {
+            self.flows.entry(kind).or_default().offer.note_excess(now);
+        }
     }
 
     /// Stops a flood while a neighbour `is_slow`. Acknowledgements show a jam before any report of it has got through.
@@ -241,9 +276,14 @@ impl Load {
             }
         }
         for (kind, air) in offered {
-            let need = self.flows[&kind].accepted.needed.read(now) * self.tries;
-            let allowance =
-                self.need_allowance(cx, kind, MOST_SHARE).min(self.congestion.most_for_one(now, need));
+            let flow = &self.flows[&kind];
+            // Teammates that have left may have begun the same. Hidden ones are heard of late, and their frames collide.
+            let present = if flow.is_new(now) || flow.offer.is_flood(now) { self.present } else { 1.0 };
+            let hidden = if flow.is_new(now) && cx.links.has_hidden(now) { HIDDEN_START } else { 1.0 };
+            let need = flow.accepted.needed.read(now) * self.tries;
+            let allowance = self
+                .need_allowance(cx, kind, MOST_SHARE * present * hidden)
+                .min(self.congestion.most_for_one(now, need));
             self.flows.entry(kind).or_default().offer.note(now, air, allowance);
         }
     }
@@ -345,7 +385,7 @@ impl Load {
         let wants = || rivals.iter().map(|rival| (rival.priority, rival.optional));
         let part_of = |air| allowance(air - needs, flow.priority, wants());
         let fits = self.demand(now, flow).optional <= part_of(MOST_SHARE);
-        let fair = part_of(if fits { MOST_SHARE } else { self.congestion.limit(now) });
+        let fair = part_of(if fits { MOST_SHARE } else { self.congestion.limit(now) * self.present });
         let started = self.equal_share / 2.0 * (now - flow.slow_start).div_duration_f64(DEADLINE).exp2();
         let allowed = fair.min(started) / self.copies;
         let thinned = (flow.accepted.optional.read(now) / flow.filled(now) > allowed)
@@ -403,7 +443,10 @@ impl Load {
     fn refusal_limit(&self, cx: Context, kind: TypeId) -> f64 {
         match self.flows[&kind].offer.is_flood(cx.now) {
             true if self.flows[&kind].is_in_arrears => 0.0,
-            true => self.need_allowance(cx, kind, self.congestion.limit(cx.now)) * self.copies / self.tries,
+            true => {
+                self.need_allowance(cx, kind, self.congestion.limit(cx.now) * self.present) * self.copies
+                    / self.tries
+            }
             false => self.need_allowance(cx, kind, MOST_SHARE),
         }
     }
@@ -413,7 +456,7 @@ impl Load {
         if links.neighbours.is_empty() {
             return f64::INFINITY;
         }
-        let part = UNANNOUNCED_SHARE / ((links.heard | links.layout.beyond).len() + 1) as f64;
+        let part = UNANNOUNCED_SHARE * self.present / ((links.heard | links.layout.beyond).len() + 1) as f64;
         let announcement =
             self.tempo.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE) * 3.0 * self.copies;
         // A need that grows only because neighbours return is no burst.

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_types::{DEADLINE, NodeSet, Policy, Time, TypeId};
+use rille_types::{DEADLINE, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::feed::Held;
 use super::load::Context;
+use super::relay::GOOD_DELIVERY;
 use super::thinning::Outgoing;
 use super::versions::save_last;
 use super::{Channel, Coder, Measured, Ticket, Urgent, coding};
@@ -25,6 +26,8 @@ const UNHEARD_PARTS: usize = 4;
 /// A neighbour is slow if it has not acknowledged a part in this time, and with broadcast in this many rounds.
 const ARREARS_TIME: Duration = Duration::from_millis(100);
 const ARREARS_ROUNDS: f64 = 1.3;
+/// Among hidden nodes, frames are taken to collide if it has denied one for this long.
+const COLLISION_TIME: Duration = Duration::from_millis(220);
 /// A delta is made for the listeners of one frame, on the node's thread. This keeps it to about 10 µs.
 const MOST_DELTA_BYTES: usize = 4096;
 /// The memory for the living records of one type. Every node holds all of a shared type's, so each writer has a part of it.
@@ -91,13 +94,21 @@ impl Urgent {
             let Ok(own) = self.find_feed(kind, self.me, self.boot).map(|index| &self.feeds[index]) else {
                 continue;
             };
-            let is_slow = |node| {
+            let lacks_since = |node, since| {
                 let (session, lacking) = (links.session(node), own.lacking(node).map(|(_, part)| part));
                 let mut young = lacking.rev().take_while(|part| part.is_young(now));
                 session.kinds.shares(kind)
-                    && young.any(|part| part.is_live(now) && (session.since..overdue).contains(&part.arrived))
+                    && young.any(|part| part.is_live(now) && (session.since..since).contains(&part.arrived))
             };
-            self.load.note_arrears(now, kind, || links.neighbours.iter().any(is_slow));
+            // One that has left, or is on a faint link, would refuse the load for nothing.
+            let denies = |node: NodeId| {
+                let denied = (now - COLLISION_TIME).min(own.acks[node.index()].covers - ARREARS_TIME);
+                links.delivery(self.me, node) >= GOOD_DELIVERY && lacks_since(node, denied)
+            };
+            let collide = || links.has_hidden(now) && links.neighbours.iter().any(denies);
+            self.load.note_collisions(now, &self.reports, kind, collide);
+            self.load
+                .note_arrears(now, kind, || links.neighbours.iter().any(|node| lacks_since(node, overdue)));
         }
     }
 
