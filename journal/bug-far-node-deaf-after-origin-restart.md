@@ -11,8 +11,7 @@ only one boot of an origin could be acknowledged and relayed, and none that the 
 **Fix.** A frontier names its boot whenever that may not be the origin's present one: it has been outlived, or the origin is out of range and no part has come for 2.5 s.
 Relays now also pass on an outlived feed, since its origin will not. Naming the boot in every frontier would have cost each frame two bytes for each origin and type.
 
-**What is left.** For up to 2.5 s after the old boot's last part, a relay can still take the wrong frontier. An `all` stream's earlier boot is not relayed once the next has written to it,
-because those records would come after newer ones; subscribers are told of the gap. Only a power cut leads there, since a [restarted process](bug-known-9.md) sends them itself.
+**What is left.** For up to 2.5 s after the old boot's last part, a relay can still take the wrong frontier. An `all` stream's earlier boot has [a file of its own](bug-rebooted-origin-ends-relaying.md).
 
 **Cost.** Three to five more bytes in each frame for a quiet feed from out of range, while its records live.
 

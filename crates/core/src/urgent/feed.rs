@@ -13,7 +13,7 @@ use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::bases::Bases;
 use super::feedback::NEAR_TIME;
-use super::{DEADLINE, LAST_CALL, coding};
+use super::{BRIEF, DEADLINE, LAST_CALL, coding};
 use crate::link::Links;
 use crate::schema::Schema;
 use crate::wire::Coding;
@@ -35,6 +35,9 @@ pub struct Feed {
     pub is_latest: bool,
     /// Whether it is of the youngest boot of its origin that has written to it, as far as this node knows.
     pub is_current: bool,
+    /// Whether its records live long enough to outlast a power cut, and whether a later boot sends them as survivors.
+    pub is_lasting: bool,
+    pub has_survived: bool,
     expiry_margin: Duration,
     /// In order. Superseded parts stay a moment, because they show how long a neighbour has gone without.
     pub parts: VecDeque<Held>,
@@ -51,6 +54,8 @@ pub struct Feed {
     pub survivors_end: u64,
     /// The last time at which its boot is known to have run: the birth of its youngest part, or its start.
     pub youngest: i64,
+    /// When its first part came, and its last.
+    pub opened: Time,
     pub updated: Time,
     /// For each node, what it last said that it has.
     pub acks: Vec<Ack>,
@@ -141,6 +146,8 @@ impl Feed {
             boot,
             is_latest: def.policy == Policy::Latest,
             is_current: false,
+            is_lasting: def.limits.is_some_and(|limits| limits.expiry > BRIEF),
+            has_survived: false,
             expiry_margin: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / EXPIRY_MARGIN_DIVISOR),
             parts: VecDeque::new(),
             recent_time: def.limits.map_or(NEAR_TIME, |limits| NEAR_TIME.min(limits.expiry + DEADLINE)),
@@ -150,6 +157,7 @@ impl Feed {
             bases: Bases::default(),
             survivors_end: 0,
             youngest: i64::MIN,
+            opened: Time::NEVER,
             updated: Time::ZERO,
             acks: vec![Ack::default(); team_size],
             sent: vec![Time::ZERO; team_size],
@@ -174,9 +182,9 @@ impl Feed {
         );
     }
 
-    /// Whether it is acknowledged and sent. A stream's earlier boot is not, since its records would come out of order.
+    /// Whether it is acknowledged and sent. A stream's earlier boot is only if its origin may have lost it in a power cut.
     pub fn is_active(&self) -> bool {
-        (self.is_current || self.is_latest) && !self.parts.is_empty()
+        (self.is_current || self.is_latest || self.is_lasting && !self.has_survived) && !self.parts.is_empty()
     }
 
     /// Whether its origin has restarted, and so will not send it any more.
@@ -228,6 +236,7 @@ impl Feed {
 
     pub fn insert(&mut self, part: Held) {
         self.done.insert(part.seq..part.seq + 1);
+        self.opened = self.opened.min(part.arrived);
         (self.youngest, self.updated) = (self.youngest.max(part.born), part.arrived);
         self.parts.insert(self.position(part.seq), part);
     }

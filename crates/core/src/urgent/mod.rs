@@ -24,6 +24,7 @@ mod lateness;
 mod level;
 mod load;
 mod parts;
+mod past;
 mod pick;
 mod problems;
 mod publish;
@@ -230,6 +231,7 @@ impl Urgent {
 
     /// Drops what has expired.
     pub fn sweep(&mut self, now: Time, store: &mut Store) {
+        self.post_held(now, store);
         self.sweep_board(now, store);
         self.traces.sweep(now, store);
         self.load.sweep(now);

@@ -68,6 +68,9 @@ impl Urgent {
         self.choose_current(index, part.relayed.is_none());
         let mut outranked = false;
         if let Some(Whole { record, is_ahead, .. }) = whole {
+            if let Ok(past) = self.find_feed(kind, origin, record.id.boot) {
+                self.feeds[past].has_survived |= past != index;
+            }
             store.clock.hear(kind, &record.key, Stamp { version: record.version, is_ahead });
             outranked = record.id.boot == boot && record.version <= self.past_version(origin, boot);
             self.accept(now, store, index, record, part);
@@ -192,7 +195,8 @@ impl Urgent {
     fn is_outdated(&self, feed: usize, Record { id, version, .. }: &Record) -> bool {
         let is_later = |(last, last_version): &(RecordId, u64)| match last.boot == id.boot {
             true => last.seq >= id.seq,
-            false => last_version >= version,
+            // A boot on a lost disk may have had lower versions.
+            false => last_version >= version || self.is_later_boot(feed, *id, last.boot),
         };
         (id.boot != self.feeds[feed].boot || !self.feeds[feed].is_current)
             && self.board.newest.get(&(id.kind, id.origin)).is_some_and(is_later)
@@ -214,13 +218,15 @@ impl Urgent {
     }
 
     /// Posts the `all` records that nothing living precedes.
-    fn post_in_order(&mut self, now: Time, store: &mut Store, feed: usize) {
+    pub(super) fn post_in_order(&mut self, now: Time, store: &mut Store, feed: usize) {
+        if self.awaits_past(now, feed) {
+            return;
+        }
         while let Some(first) = self.next_in_order(now, feed) {
-            let Some(mut record) = assemble(&self.feeds[feed], first) else { continue };
+            let record = assemble(&self.feeds[feed], first).filter(|record| !self.is_outdated(feed, record));
+            let Some(mut record) = record else { continue };
             if record.id.boot != self.feeds[feed].boot {
-                if !self.is_outdated(feed, &record) {
-                    self.post(now, record);
-                }
+                self.post(now, record);
                 continue;
             }
             self.lift(now, store, &mut record, Time(self.feeds[feed].youngest.max(0) as u64));

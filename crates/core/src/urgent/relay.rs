@@ -61,7 +61,8 @@ impl Urgent {
                 let is_new =
                     |node| links.heard.contains(node) && now < links.session(node).heard_since + MEETING_TIME;
                 if !session.kinds.shares(feed.kind)
-                    || !feed.is_latest && (is_new(node) || is_new(feed.origin))
+                    || !feed.is_latest
+                        && (is_new(node) || is_new(feed.origin) || self.is_premature(feed, node))
                 {
                     continue;
                 }

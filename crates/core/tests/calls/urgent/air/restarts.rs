@@ -60,3 +60,57 @@ fn a_node_that_was_away_gets_the_living_records_of_an_origin_that_has_lost_power
         }
     }
 }
+
+/// Node 1 holds `count` living records of node 0, which has since lost power and written one more. Node 2 has been away.
+fn after_a_power_cut(broadcast: bool, count: u8) -> (Script, TypeId, Vec<Option<Vec<u8>>>) {
+    let (mut team, kind) = team(3, broadcast, Policy::All, 60);
+    team.group(&[0, 1]);
+    team.run(10);
+    for record in 0..=count {
+        if record == count {
+            team.run(1);
+            team.restart(0);
+        }
+        team.write(0, kind, "", &noise(record.into(), 400));
+        (0..50).for_each(|_| team.step());
+    }
+    team.run(1);
+    (team, kind, (0..=count).map(|record| Some(noise(record.into(), 400))).collect())
+}
+
+#[test]
+fn a_node_that_was_away_gets_a_stream_from_before_and_after_its_origins_power_cut() {
+    for (broadcast, count) in [(false, 1), (true, 1), (false, 200), (true, 200)] {
+        for links in [chain, everybody] {
+            let (mut team, kind, all) = after_a_power_cut(broadcast, count);
+            play(&mut team, 14_000, links);
+            assert!(team.history(2, kind) == all, "{broadcast} {count}");
+            assert_eq!(team.nodes[1].status(team.now).peers[1].owed_time_sensitive, 0);
+        }
+    }
+}
+
+#[test]
+fn a_new_record_does_not_wait_for_those_from_before_a_power_cut_and_they_never_follow_it() {
+    for broadcast in [false, true] {
+        let (mut team, kind, all) = after_a_power_cut(broadcast, 1);
+        team.group(&[0, 2]);
+        team.call_write(0, kind, &[("", b"new")]).unwrap();
+        (0..250).for_each(|_| team.step());
+        let expected = [None, all[1].clone(), Some(b"new".into())];
+        assert_eq!(team.history(2, kind), expected);
+        play(&mut team, 4000, everybody);
+        assert_eq!(team.history(2, kind), expected);
+    }
+}
+
+/// An expected failure: the README's known issues name it.
+#[test]
+#[should_panic = "the earlier record is a gap"]
+fn a_node_that_meets_a_rebooted_origin_before_the_relay_still_gets_a_gap() {
+    let (mut team, kind, all) = after_a_power_cut(true, 1);
+    team.group(&[0, 2]);
+    team.run(4);
+    play(&mut team, 4000, everybody);
+    assert!(team.history(2, kind) == all, "the earlier record is a gap");
+}
