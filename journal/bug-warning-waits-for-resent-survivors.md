@@ -11,6 +11,8 @@ The rest go oldest first. A neighbour so waits for at most eight times what it h
 
 Sending from both ends at once was weighed. It doubles what is in the radio's queue, which new records wait behind.
 
-**Cost.** A neighbour that has none of the survivors gets the first up to a quarter of the backlog's time later. Relays still send oldest first.
+Relays had the same fault for longer, with a tenth of the air. They now note where the survivors end, send what follows first, and then the same stretches.
 
-**Tests.** `a_new_record_waits_only_for_the_survivors_that_were_missed`, and `tests/bugs/fixed/warning-waits-for-resent-survivors.py`.
+**Cost.** A neighbour that has none of the survivors gets the first up to a quarter of the backlog's time later.
+
+**Tests.** `a_new_record_waits_only_for_the_survivors_that_were_missed`, the relay's test after it, and `tests/bugs/fixed/warning-waits-for-resent-survivors.py`.

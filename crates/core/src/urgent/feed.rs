@@ -50,7 +50,7 @@ pub struct Feed {
     /// For each key of a `latest` type, its highest version and the first part of that.
     newest: BTreeMap<String, (u64, u64)>,
     pub bases: Bases,
-    /// At the origin, the first part after the [survivors](super::survivors).
+    /// The first part after the [survivors](super::survivors) that are here.
     pub survivors_end: u64,
     /// The last time at which its boot is known to have run: the birth of its youngest part, or its start.
     pub youngest: i64,

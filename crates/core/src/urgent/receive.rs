@@ -68,8 +68,8 @@ impl Urgent {
         self.choose_current(index, part.relayed.is_none());
         let mut outranked = false;
         if let Some(Whole { record, is_ahead, .. }) = whole {
-            if let Ok(past) = self.find_feed(kind, origin, record.id.boot) {
-                self.feeds[past].has_survived |= past != index;
+            if record.id.boot != boot {
+                self.note_survivor(index, record.id, part.first() + part.count);
             }
             store.clock.hear(kind, &record.key, Stamp { version: record.version, is_ahead });
             outranked = record.id.boot == boot && record.version <= self.past_version(origin, boot);

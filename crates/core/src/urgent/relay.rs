@@ -153,6 +153,27 @@ impl Urgent {
     /// busy key of several parts would never get through. The keys that have waited longest go first.
     fn pick_far(&self, now: Time, links: &Links, index: usize, node: NodeId, pick: &mut impl FnMut(Pick)) {
         let feed = &self.feeds[index];
+        if feed.is_latest {
+            return self.pick_far_from(now, links, (index, 0), node, pick);
+        }
+        for start in feed.starts(now, node) {
+            // The node may have had the survivors, so they go last.
+            let waits_since = if start < feed.survivors_end { now } else { Time::ZERO };
+            self.pick_far_from(now, links, (index, start), node, &mut |far| {
+                pick(Pick { waits_since, ..far })
+            });
+        }
+    }
+
+    fn pick_far_from(
+        &self,
+        now: Time,
+        links: &Links,
+        (index, start): (usize, u64),
+        node: NodeId,
+        pick: &mut impl FnMut(Pick),
+    ) {
+        let feed = &self.feeds[index];
         let is_begun =
             |part: &Held| feed.last_relayed(part, node).is_some_and(|relay| relay.first == part.first());
         let is_unfinished = |part: &Held| part.count > 1 && part.expires > now && is_begun(part);
@@ -162,8 +183,10 @@ impl Urgent {
             .lacking(node)
             .filter(|(_, part)| (part.is_live(now) || is_unfinished(part)) && is_whole(part));
         let (mut unfinished, mut picks) = (Vec::new(), Vec::new());
-        for (part, held) in
-            wanted.chain(feed.closing(now, node)).take(if feed.is_latest { usize::MAX } else { WINDOW })
+        for (part, held) in wanted
+            .chain(feed.closing(now, node))
+            .filter(|(_, part)| part.seq >= start)
+            .take(if feed.is_latest { usize::MAX } else { WINDOW })
         {
             if is_unfinished(held) {
                 unfinished.push(held.line);

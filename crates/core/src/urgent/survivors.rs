@@ -7,10 +7,18 @@ use rille_types::{DEADLINE, Policy, Time};
 
 use super::thinning::Outgoing;
 use super::{Coder, Urgent};
-use crate::Record;
 use crate::store::Store;
+use crate::{Record, RecordId};
 
 impl Urgent {
+    /// Notes that a teammate's feed has a survivor, which ends before part `end`.
+    pub(super) fn note_survivor(&mut self, feed: usize, id: RecordId, end: u64) {
+        self.feeds[feed].survivors_end = self.feeds[feed].survivors_end.max(end);
+        if let Ok(past) = self.find_feed(id.kind, id.origin, id.boot) {
+            self.feeds[past].has_survived = true;
+        }
+    }
+
     /// Publishes the living records of this node's earlier boots, as far as their ages are known.
     pub fn publish_survivors(&mut self, now: Time, store: &mut Store) {
         let schema = self.schema.clone();

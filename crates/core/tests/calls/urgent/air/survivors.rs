@@ -248,6 +248,25 @@ fn a_new_record_waits_only_for_the_survivors_that_were_missed() {
     }
 }
 
+#[test]
+fn a_relay_passes_on_a_new_record_ahead_of_the_survivors_that_a_far_node_has() {
+    for (broadcast, missed) in [(false, 0), (true, 0), (true, 1)] {
+        let (mut team, kind) = team(3, broadcast, Policy::All, 600);
+        for seed in 0..HISTORY {
+            team.write(0, kind, "", &noise(seed as _, 1000));
+            play(&mut team, 100, everybody);
+        }
+        team.group(&[0, 1]);
+        (0..missed).for_each(|_| _ = team.write(0, kind, "", b"missed"));
+        team.restart_process(0);
+        team.run(12);
+        play(&mut team, 4000, chain);
+        team.call_write(0, kind, &[("", b"new")]).unwrap();
+        play(&mut team, 2000, chain);
+        assert_eq!(team.history(2, kind).len(), HISTORY + missed + 1, "{broadcast} {missed}");
+    }
+}
+
 const HISTORY: usize = 400;
 
 /// Two nodes that both have more living records than can cross in a few seconds.
