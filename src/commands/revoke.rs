@@ -6,7 +6,7 @@ use anyhow::Result;
 use rille_client::{RevokeOutcome, Terms};
 use serde_json::{Value, json};
 
-use super::client::tasks::{TaskArgs, still_pending};
+use super::client::tasks::{TaskArgs, advise, still_pending};
 use super::client::text::safe;
 use super::client::{NO, Printable};
 
@@ -27,7 +27,11 @@ pub fn run(Args { task, fence, reopen }: Args) -> Result<ExitCode> {
     let TaskArgs { task, timeout, target, output } = task;
     target.run(async |client| {
         let Some(outcome) = timeout.wait(client.revoke(&task, Terms { fence, reopen })).await? else {
-            return still_pending(&client, &task, output).await;
+            let advice = "Look at `rille claims`, and revoke again only with --fence: another node may have the task by then";
+            return match fence {
+                Some(_) => still_pending(&client, &task, output).await,
+                None => advise(&client, &task, output, advice).await,
+            };
         };
         let is_free = matches!(outcome, RevokeOutcome::Revoked { .. } | RevokeOutcome::WasFree);
         output.answer(&Answer { task: &task, outcome });

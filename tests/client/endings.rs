@@ -114,6 +114,16 @@ fn a_timeout_holds_on_a_frozen_node() {
 }
 
 #[test]
+fn a_revoke_that_times_out_advises_a_repeat_only_if_it_has_a_fence() {
+    let (_team, node) = team::alone();
+    let advises = |fence: &[&str]| {
+        text(&node, &[&["revoke", "pit", "--timeout", "100ms"], fence].concat(), 4)
+            .contains("Repeat the command")
+    };
+    assert_eq!([advises(&[]), advises(&["--fence", "1"])], [false, true]);
+}
+
+#[test]
 fn a_node_works_while_nobody_reads_its_log() {
     let (_team, [node, mut teammate, _]) = team::stopped();
     let (_reader, mut log) = io::pipe().unwrap();

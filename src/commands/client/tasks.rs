@@ -47,27 +47,31 @@ impl TaskArgs {
 
 /// Says why the request about `subject` has no answer yet.
 pub async fn still_pending(client: &Client, subject: &str, output: Output) -> Result<ExitCode> {
+    advise(client, subject, output, "Repeat the command to learn how it went").await
+}
+
+/// The same, with other `advice`, for a request that is not safe to repeat.
+pub async fn advise(client: &Client, subject: &str, output: Output, advice: &str) -> Result<ExitCode> {
     let status = tokio::time::timeout(REASON_TIME, client.status()).await.ok().and_then(Result::ok);
     let mut claims = status.into_iter().flat_map(|status| status.pending_claims);
     let pending = claims.find(|pending| pending.subject == subject);
-    output.answer(&Pending { subject, reason: pending.as_ref().map(status::pending_reason) });
+    output.answer(&Pending { subject, reason: pending.as_ref().map(status::pending_reason), advice });
     Ok(PENDING.into())
 }
 
 struct Pending<'a> {
     subject: &'a str,
     reason: Option<String>,
+    advice: &'a str,
 }
 
 impl Printable for Pending<'_> {
     fn text(&self) -> String {
+        let advice = self.advice;
         match &self.reason {
-            Some(reason) => safe(format_args!(
-                "pending: {reason}. The request stands; repeat the command to learn how it went"
-            )),
+            Some(reason) => safe(format_args!("pending: {reason}. The request stands. {advice}")),
             None => {
-                "pending: no answer has come, and the node may not have begun the request. Repeat the command"
-                    .into()
+                format!("pending: no answer has come, and the node may not have begun the request. {advice}")
             }
         }
     }
