@@ -37,6 +37,15 @@ A node syncs a commit, answers, loses power, and the commit's sector is then zer
 the same, bit for bit. Only a second sync before each answer would tell them apart, and then only for damage that spares that too. It
 would double the wait of every pose, and the wear.
 
+The argument was checked again, and these were weighed:
+
+| option | why not |
+| --- | --- |
+| Suspecting only a tail that shows part of a commit | Any power cut in a write of several sectors leaves that. Each would count as a disk fault, so a team that loses power together could grant no claims. Damage that takes a whole commit would still pass. |
+| Syncing the proof behind a commit too, so that zeros in its place are damage | Zeros over that proof's whole sector also take the commit before it, which `synced` shows already. It would catch only zeros that start at that very byte. |
+| Noting each commit's start in a second place, within its own sync | It shortens the second to the last commit, which is the one that was just answered, and doubles the blocks of a pose. |
+| Showing a value only once its proof is synced | That is the second sync, for a writer that reads its own write. |
+
 ## Cost
 
 One file of one block. Each commit opens it twice, reads 32 bytes and writes 16. One thread, and one more sync of one block in each second with a commit: a tenth more beside poses at 10 Hz. A backup that is taken from a running node may count as damaged.

@@ -14,11 +14,19 @@ whole directory replaces or removes it. A stamp whose bytes change would have eq
 **Fix.** What the copy skips becomes the sign. The stamp's modification time, which each commit set already, now says where that commit
 ends. A log that ends before that has gone back. The stamp is set after the sync, so a power cut can only leave it behind. The first fix is removed.
 
-**Left.** The file system writes the stamp's time within half a minute. A power cut can so take it back to before a backup that was taken from the
-running node in that time. Syncing the stamp would double the syncs of every commit, and the manual asks for backups of stopped nodes, which the witness shows.
-A file system with whole seconds has no room for the position.
+The stamp's time was at first left to the file system, which writes it within half a minute. The thread that syncs `synced` now syncs it too, at most once a second. A script that imitates commits at 10 Hz on ext4
+showed no cost in their time: the slowest of 150 took 12, 19 and 19 ms with that sync, and 13, 28 and 20 ms without (load 49 to 84 on 32 cores). Flash was not measured.
 
-**Cost.** None: a commit makes the same calls.
+**Left.** In each of these, two histories leave the same bytes, inodes and signs:
+
+- A backup is taken, the node commits, power fails within the second, and the backup is put back. Or power fails just when the backup is taken. Only a second sync before each answer would tell them apart.
+- The last boot was of 0.4.0, which has no stamp. Its backup is put back, or it was killed when that was taken. Counting every upgrade as a restore would give a team that upgrades together a fault on every disk.
+- A file system with whole seconds has no room for the position.
+
+Only the segment's time differs, and to compare that with a clock would make a step of the clock a sign. The manual asks for `rille restored` after these.
+
+**Cost.** One more sync in each second with a commit, which no answer waits for. On ext4 that is a commit of its journal, which otherwise comes every 5 s.
 
 **Tests.** `copies_that_rsync_puts_back_are_noticed`, `only_the_bytes_that_differ_are_noticed_after_a_clean_stop`,
-`a_stamp_is_ahead_only_of_a_log_that_ends_before_its_commit`, and both scripts.
+`a_stamp_is_ahead_only_of_a_log_that_ends_before_its_commit`, both scripts, and `stamp-left-to-write-back`, which watches the syncs.
+`a_restore_by_checksum_is_still_unnoticed_if_no_stamp_is_ahead` is the expected failure.

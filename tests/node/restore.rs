@@ -51,6 +51,9 @@ async fn assert_noticed(ways: &[(&str, &str)], is_running: bool) {
 }
 
 const COPY: &str = "cp -a a/log backup";
+/// As `rsync --checksum --inplace` does.
+const PUT_BACK_BY_CHECKSUM: &str =
+    "sleep 0.1; cd backup; for file in *; do cmp -s $file ../a/log/$file || cat $file > ../a/log/$file; done";
 
 #[tokio::test]
 async fn copies_that_cp_tar_or_mv_put_back_are_noticed() {
@@ -95,12 +98,20 @@ async fn only_the_bytes_that_differ_are_noticed_after_a_clean_stop() {
     shell(&team, COPY);
     node.client.write("map.coarse", "key", "new").await.unwrap();
     node.stop().await;
-    // As `rsync --checksum --inplace` does.
-    shell(
-        &team,
-        "sleep 0.1; cd backup; for file in *; do cmp -s $file ../a/log/$file || cat $file > ../a/log/$file; done",
-    );
+    shell(&team, PUT_BACK_BY_CHECKSUM);
     assert!(is_behind(&team.start("a").await).await);
+}
+
+/// An expected failure, listed in the README's known issues.
+#[tokio::test]
+async fn a_restore_by_checksum_is_still_unnoticed_if_no_stamp_is_ahead() {
+    // As after a power cut within the second, and under version 0.4.0.
+    for stamp in ["touch -r backup/stamp-* a/log/stamp-*", "rm backup/stamp-* a/log/stamp-*"] {
+        assert!(
+            !notices(COPY, &format!("{stamp}; {PUT_BACK_BY_CHECKSUM}"), true).await,
+            "{stamp}: it no longer shows"
+        );
+    }
 }
 
 #[tokio::test]

@@ -24,8 +24,11 @@ pub struct FsDisk {
     writable: bool,
     harmless: Vec<HarmlessChange>,
     harmless_above: Vec<u64>,
-    lazy_syncs: OnceLock<SyncSender<Arc<dyn DiskFile>>>,
+    lazy_syncs: OnceLock<SyncSender<LazySync>>,
 }
+
+/// A file whose contents are to be synced, and one whose times are.
+type LazySync = (PathBuf, Option<PathBuf>);
 
 /// A new change time that is known to stand for nothing but a file's owner, mode or links.
 #[derive(Clone, Debug)]
@@ -158,12 +161,13 @@ fn create_durably(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
-/// Starts a thread that syncs the files it is sent, and ends with the sender. One file can wait.
-fn start_lazy_syncs() -> SyncSender<Arc<dyn DiskFile>> {
-    let (sender, files) = mpsc::sync_channel::<Arc<dyn DiskFile>>(1);
+/// Starts a thread that syncs the files it is sent, and ends with the sender. One pair can wait.
+fn start_lazy_syncs() -> SyncSender<LazySync> {
+    let (sender, files) = mpsc::sync_channel::<LazySync>(1);
     let work = move || {
-        for file in files {
-            file.sync().ok();
+        for (contents, times) in files {
+            File::open(contents).and_then(|file| file.sync_data()).ok();
+            times.iter().try_for_each(|path| File::open(path)?.sync_all()).ok();
             std::thread::sleep(LAZY_SYNC_PAUSE);
         }
     };
@@ -210,8 +214,9 @@ impl Disk for FsDisk {
         self.directory.check_name()
     }
 
-    fn sync_soon(&self, file: Arc<dyn DiskFile>) {
-        self.lazy_syncs.get_or_init(start_lazy_syncs).try_send(file).ok();
+    fn sync_soon(&self, contents: &str, times: Option<&str>) {
+        let path = |file| self.directory.path.join(file);
+        self.lazy_syncs.get_or_init(start_lazy_syncs).try_send((path(contents), times.map(path))).ok();
     }
 
     fn times(&self, file: &str) -> io::Result<FileTimes> {

@@ -27,9 +27,9 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes every earlier create, rename and remove durable.
     fn sync_names(&self) -> io::Result<()>;
-    /// Has a file synced on another thread, within about a second if the disk keeps up. It must be the same file each
-    /// time, and no answer may rest on it.
-    fn sync_soon(&self, _file: Arc<dyn DiskFile>) {}
+    /// Has the contents of one file and the times of another synced on another thread, within about a second if the disk
+    /// keeps up. They must be the same files each time, and no answer may rest on it.
+    fn sync_soon(&self, _contents: &str, _times: Option<&str>) {}
     /// The times of a file, or with `.` those of the directory.
     fn times(&self, name: &str) -> io::Result<FileTimes>;
     /// The times of the directories above this one on its file system, nearest first.

@@ -16,7 +16,7 @@ pub use reserve::{Reserve, is_lack_of_room};
 pub use seal::Seal;
 pub use tail::{ROOM_FOR_SEAL, TailFile};
 
-use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SegmentName};
+use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SYNCED, SegmentName};
 use crate::witness::Stamp;
 use crate::{Disk, DiskFile, spare};
 
@@ -168,6 +168,7 @@ impl Writer {
         if let Some(stamp) = &self.stamp {
             stamp.set(&*self.disk, (plan.segment.number, end)).ok();
         }
+        self.disk.sync_soon(SYNCED, self.stamp.as_ref().map(|stamp| &*stamp.file));
         Ok(())
     }
 

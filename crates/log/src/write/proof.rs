@@ -26,9 +26,7 @@ impl Proofs {
     pub fn write(&mut self, disk: &dyn Disk, tail: Option<&dyn DiskFile>, salt: Salt, end: u32) {
         let proof = proof_of_sync(salt, end);
         self.in_tail = tail.and_then(|file| file.write_at(end.into(), &proof).ok()).map(|()| (end, proof));
-        let written = disk.open(SYNCED).and_then(|file| file.write_at(0, &proof).map(|()| file));
-        self.in_file = written.is_ok().then_some(proof);
-        written.into_iter().for_each(|file| disk.sync_soon(file));
+        self.in_file = disk.open(SYNCED).and_then(|file| file.write_at(0, &proof)).is_ok().then_some(proof);
     }
 
     /// Fails if something else has written over either.
