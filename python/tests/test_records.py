@@ -162,6 +162,15 @@ def test_a_payload_is_any_buffer_and_nothing_else(alone: Node) -> None:
     assert [record.payload for record in alone.client.scan("map.coarse")] == [b"ab"]
 
 
+def test_none_is_not_taken_for_the_empty_key(alone: Node) -> None:
+    alone.client.write("map.coarse", "", b"x")
+    missing: Any = None
+    for call in (alone.client.delete, alone.client.get, alone.client.get_each_origin):
+        with pytest.raises(TypeError, match="a key is a str"):
+            call("map.coarse", missing)
+    assert payload(alone.client, "map.coarse", "") == b"x"
+
+
 def test_a_timeout_of_any_length_waits(team: list[Node]) -> None:
     for timeout in (1e12, sys.maxsize):
         assert team[0].client.wait_replicated(team[0].client.write("finding", "k", b"x"), timeout=timeout)

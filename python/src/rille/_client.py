@@ -27,6 +27,12 @@ _TIMED_TRIES = 3
 S = TypeVar("S", AsyncSubscription, AsyncClaimWatch)
 
 
+def _check_key(key: str) -> None:
+    """Protobuf would take None for the empty key."""
+    if not isinstance(key, str):
+        raise TypeError(f"a key is a str, not {type(key).__name__}")
+
+
 class AsyncClient:
     """A client of one node, for asyncio. A `timeout` is in seconds, and ends in `TimeoutError`."""
 
@@ -54,6 +60,7 @@ class AsyncClient:
 
     async def delete(self, kind: str, key: str) -> Receipt:
         """Deletes a key of a `latest` type that is not time-sensitive, whoever wrote it."""
+        _check_key(key)
         request = partial(proto.DeleteRequest, kind=kind, key=key, after=self._floors.highest(kind, key))
         reply = await self._call_in_order("Delete", request, proto.Receipt, once=True)
         self._floors.note_deletion(kind, key, reply.id.origin, reply.version)
@@ -234,6 +241,7 @@ class AsyncClient:
         return values
 
     async def _read_key(self, kind: str, key: str, *, each_origin: bool) -> Values:
+        _check_key(key)
         values = await self._get(kind, each_origin, key)
         fresh = [record for record in map(record_from, values.records) if not record.is_expired()]
         return Values(fresh, values.in_step)
