@@ -21,3 +21,6 @@ A failed read is repeated block by block, and only a block that keeps failing is
 
 The tester's script replays the type to find the damage, and that replay now [fails with `CatchingUp`](bug-replay-ends-at-damage.md).
 `tests/bugs/fixed/bad-block-loses-neighbours.py` allows that, and is otherwise the same. The block costs 5 records, none with `--once`, and 65 in 0.4.0.
+
+The first script could end only if the replay gave a gap at once. Its node is alone, and a teammate may hold those records, so that gap could be false. Here none does, since the
+two have never met, but the node keeps no durable note of what it has sent.

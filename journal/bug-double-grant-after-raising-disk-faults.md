@@ -18,6 +18,9 @@ blank disks among founders, and is in the code for rosters that 0.4.0 chose. It 
 rolled back, who are bit for bit the team of two after a sleep. Nor does it mend two restored nodes of five that meet a
 retired node which never heard of the raise: those three are a majority of the old roster, under the old rule.
 
+Since [known faults are counted](bug-known-10-double-grant-after-lost-disks.md), the script's blank disks would be safe after a raise. An image from before the raise that comes back
+unnoticed would not be, within the number that status shows. So the refusal stays.
+
 **Cost.** A grown team keeps its founders' number, and lowering it by the command is for good. A team that 0.4.0 lowered and
 raised again, or shrank and grew, has no record of that: its backups from that time must be discarded.
 

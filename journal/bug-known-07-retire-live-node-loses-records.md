@@ -19,3 +19,4 @@ second a record after that gap has been delivered, so the missing one can no lon
 **Cost.** A rover that has died in the middle of a transfer takes `--force`. The API's `Peer` has one more field.
 
 **Test.** `a_node_whose_records_would_become_gaps_is_retired_only_by_force`. The script's set-up is now refused, and that test takes its place.
+The script wants the retirement to succeed and the records to come all the same, which only a team that never gives up a dead node's hole could do.
