@@ -125,11 +125,21 @@ async fn serve_team(
         Ok(())
     })?;
     // Bound before the log is opened, so that an early client waits its turn and is not turned away.
-    let sockets: Vec<_> = [dir.socket()].into_iter().chain(options.socket.clone()).collect();
-    let (listeners, _socket_files): (Vec<_>, Vec<_>) = sockets
-        .iter()
-        .map(|path| room::with_reserve(dir, || api::listen(path)))
-        .collect::<anyhow::Result<_>>()?;
+    let (mut sockets, mut bound) = (Vec::new(), Vec::new());
+    for path in [dir.socket()].into_iter().chain(options.socket.clone()) {
+        match room::with_reserve(dir, || api::listen(&path)) {
+            Err(error)
+                if room::is_lack(&error) && options.socket.as_ref().is_some_and(|other| *other != path) =>
+            {
+                tracing::warn!("{error:#}; it is made once the disk has room");
+            }
+            listener => {
+                bound.push(listener?);
+                sockets.push(path);
+            }
+        }
+    }
+    let (listeners, _socket_files): (Vec<_>, Vec<_>) = bound.into_iter().unzip();
 
     let clock = Clock::start(options.skew);
     let link = Link::new(&identity, clock);
@@ -154,6 +164,9 @@ async fn serve_team(
     });
     let driver = Driver::new(shared.clone(), link)?;
     let server = api::Server::start(listeners, shared.clone());
+    if !sockets.contains(&dir.socket()) {
+        tasks.spawn(room::serve_once_there_is_room(server.clone(), dir.socket()));
+    }
     for socket in sockets {
         tracing::info!("{} is serving at {}", shared.identity.name(), socket.display());
     }

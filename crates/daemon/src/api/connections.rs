@@ -77,10 +77,12 @@ impl Server {
             stopping: CancellationToken::new(),
             connections: TaskTracker::new(),
         });
-        for listener in listeners {
-            tokio::spawn(server.stopping.clone().run_until_cancelled_owned(server.clone().accept(listener)));
-        }
+        listeners.into_iter().for_each(|listener| server.add(listener));
         server
+    }
+
+    pub fn add(self: &Arc<Self>, listener: UnixListener) {
+        tokio::spawn(self.stopping.clone().run_until_cancelled_owned(self.clone().accept(listener)));
     }
 
     /// Takes no more calls, and returns once the open ones have ended.
