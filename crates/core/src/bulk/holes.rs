@@ -113,6 +113,18 @@ impl Bulk {
         skips
     }
 
+    /// How much of a run this node says that it has pruned. What it has skipped counts, once no neighbour needs what it holds before that.
+    pub(super) fn told_pruned(&self, cx: &Context, no: RunNo) -> u64 {
+        let owed = cx.sharing(no) & cx.store.owed_to(no);
+        let needed = || owed.iter().map(|node| self.prefix_of(node, no)).min().unwrap_or(0);
+        let is_next = |skipped: &Range<u64>| {
+            let before = needed().min(skipped.start)..skipped.start;
+            before.is_empty() || !cx.store.held(no).overlaps(&before)
+        };
+        let skipped = cx.store.skipped_as_pruned(no).into_iter().take_while(is_next);
+        skipped.map(|skipped| skipped.end).fold(cx.store[no].pruned, u64::max)
+    }
+
     pub(super) fn give_up(&mut self, cx: &mut Context, no: RunNo, lost: Range<u64>, why: &str) {
         if cx.store.put_void(no, &lost) {
             tracing::warn!(name = ?cx.store[no].name, ?lost, "{why}; subscribers are told of a gap");

@@ -215,7 +215,7 @@ impl Bulk {
     fn take_summary(&mut self, cx: &mut Context, from: NodeId, no: RunNo, summary: &Summary) {
         if summary.ask.contains(cx.store.me) {
             self.answer(cx, no, from);
-        } else if summary.extent.is_some() && summary.prefix < cx.store[no].pruned {
+        } else if summary.extent.is_some() && summary.prefix < self.told_pruned(cx, no) {
             self.remind(no);
         }
         let name = cx.store[no].last_span().name;

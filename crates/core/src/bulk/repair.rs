@@ -184,7 +184,7 @@ impl Bulk {
             });
     }
 
-    fn prefix_of(&self, node: NodeId, no: RunNo) -> u64 {
+    pub(super) fn prefix_of(&self, node: NodeId, no: RunNo) -> u64 {
         self.views.get(no as usize).map_or(0, |view| view.nodes[node.index()].prefix)
     }
 

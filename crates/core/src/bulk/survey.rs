@@ -3,6 +3,7 @@
 //! A run may have thousands of holes, and a frame has room for a few. So a survey takes only the first few of each
 //! listener, which are the ones that hold up its records, and is kept until something changes.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -141,8 +142,11 @@ impl Surveyor<'_> {
     /// Goes through the bytes below `top` that an open listener lacks. Returns how far it came.
     fn walk(&mut self, top: u64) -> u64 {
         let (view, store) = (self.view, &*self.cx.store);
-        let (mut held, mut voids) = (Ahead::new(store.held(self.no)), Ahead::new(store.voids(self.no)));
-        let (mut at, last_void) = (0, store.voids(self.no).last().map_or(0, |void| void.end));
+        // A listener decides for itself whether to skip what this node has.
+        let mut voids = Cow::Borrowed(store.voids(self.no));
+        store.skipped_as_pruned(self.no).into_iter().for_each(|skipped| voids.to_mut().remove(skipped));
+        let (mut at, last_void) = (0, voids.last().map_or(0, |void| void.end));
+        let (mut held, mut voids) = (Ahead::new(store.held(self.no)), Ahead::new(&voids));
         while let Some(first) = self.open.iter().map(|node| view.nodes[node.index()].prefix).min() {
             let (from, open) = (at.max(first), self.open);
             let spans = view.spread.from(from).take_while(|(span, _)| span.start < top);

@@ -281,8 +281,8 @@ impl Bulk {
         } else {
             (prefix, run.end)
         };
-        let extent =
-            (telling.extent || cx.store.is_current(no)).then_some(Extent { end, pruned: run.pruned });
+        let extent = (telling.extent || cx.store.is_current(no))
+            .then(|| Extent { end, pruned: self.told_pruned(cx, no) });
         let (durable, rooted, limit) = (run.durable(), run.rooted, cx.store.limit(no));
         // The answer to another node's question may have come meanwhile.
         let ask = (telling.ask & listeners) - self.views[no as usize].known;

@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{NodeSet, Policy};
 
@@ -91,6 +92,21 @@ impl Store {
             table::save(&mut self.log, &key, &end);
             end
         })
+    }
+
+    /// The voids of a run that stand for records which this node has skipped as pruned. Another node may hold those.
+    pub fn skipped_as_pruned(&self, no: RunNo) -> RangeSet<u64> {
+        let voids = self.log.voids(no);
+        if voids.is_empty() || !self.is_ordered(no) || self[no].name.kind == self.schema.claims {
+            return RangeSet::new();
+        }
+        let (mut skipped, GivenUp { holes, vague, .. }) = (voids.clone(), self.given_up(no));
+        holes
+            .into_iter()
+            .chain([vague])
+            .filter(|lost| !lost.is_empty())
+            .for_each(|lost| skipped.remove(lost));
+        skipped
     }
 
     /// Whether a node that has acknowledged the record that ends at `end` may have skipped it, or its base.

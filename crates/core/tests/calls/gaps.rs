@@ -405,3 +405,49 @@ fn a_new_recipient_waits_for_a_holder_in_range_that_has_the_old_team_file() {
     team.run(10);
     assert_eq!(team.history(2, ALL), records(["sample"]));
 }
+
+/// Node 0 has pruned the second of three records, and node 2 holds all. Node 1 has skipped it on a disk that went back to the
+/// first. Then node 3 gets a new disk.
+fn beside_a_node_that_has_skipped(is_broadcast: bool) -> (Script, Vec<Option<Vec<u8>>>) {
+    let mut team = Script::new(4, None);
+    team.team.radio.broadcast = is_broadcast;
+    (1..4).for_each(|node| team.restart(node));
+    team.team.disk_budget = BUDGET;
+    team.restart(0);
+    team.team.disk_budget = None;
+    let payloads = [vec![1; 300_000], vec![2; 500_000], vec![3; 10]];
+    team.write(0, ALL, "", &payloads[0]);
+    team.run(5);
+    let backup = team.disks[1].snapshot();
+    team.write(0, ALL, "", &payloads[1]);
+    team.run(5);
+    team.prune(0);
+    team.write(0, ALL, "", &payloads[2]);
+    team.group(&[0, 1]);
+    team.replace_disk(1, backup);
+    team.run(45);
+    assert!(team.history(1, ALL)[1].is_none());
+    team.replace_disk(3, SimDisk::new(9));
+    (team, payloads.map(Some).into())
+}
+
+#[test]
+fn a_node_that_has_skipped_pruned_records_does_not_hand_on_its_gap() {
+    for is_broadcast in [true, false] {
+        let (mut team, written) = beside_a_node_that_has_skipped(is_broadcast);
+        team.group(&[1, 3]);
+        team.run(10);
+        team.group(&[0, 1, 2, 3]);
+        team.run(20);
+        assert!(team.history(3, ALL) == written);
+    }
+}
+
+#[test]
+fn a_new_disk_gets_what_such_a_node_holds_and_skips_the_rest_if_no_other_comes() {
+    let (mut team, mut written) = beside_a_node_that_has_skipped(true);
+    team.group(&[1, 3]);
+    team.run(60);
+    written[1] = None;
+    assert!(team.history(3, ALL) == written);
+}
