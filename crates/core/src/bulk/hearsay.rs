@@ -125,7 +125,8 @@ impl Bulk {
         if is_counted && node == run.name.origin && acked >= run.end {
             acked = u64::MAX;
         }
-        let has_fallen = is_counted && acked < run.acked[node.index()];
+        let has_fallen = is_counted
+            && (acked < run.acked[node.index()] || acked == 0 && cx.store.presumed(no, node).is_some());
         self.note_acked(cx, no, node, acked);
         if has_fallen {
             cx.store.set_setbacks(no, node, cx.store.setbacks(no, node) + 1);

@@ -145,7 +145,8 @@ impl Surveyor<'_> {
         // A listener decides for itself whether to skip what this node has.
         let mut voids = Cow::Borrowed(store.voids(self.no));
         store.skipped_as_pruned(self.no).into_iter().for_each(|skipped| voids.to_mut().remove(skipped));
-        let (mut at, last_void) = (0, voids.last().map_or(0, |void| void.end));
+        let (mut at, last_void) =
+            (store.presumed_by_all(self.no).unwrap_or(0), voids.last().map_or(0, |void| void.end));
         let (mut held, mut voids) = (Ahead::new(store.held(self.no)), Ahead::new(&voids));
         while let Some(first) = self.open.iter().map(|node| view.nodes[node.index()].prefix).min() {
             let (from, open) = (at.max(first), self.open);

@@ -12,7 +12,7 @@
 //!   would take it. The file may be wrong.
 
 use rille_log::RunNo;
-use rille_types::{NodeSet, Policy, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, TypeId};
 
 use super::{Store, table};
 use crate::subscription::cursors;
@@ -73,6 +73,7 @@ impl Store {
                 _ => before.is_none_or(|to| to.contains(self.me)),
             };
             for no in runs {
+                self.presume_delivered(no, is_unknown);
                 self.forget_acks(no);
                 if was_keeper && self.is_carried(no) && self[no].rooted {
                     let readable = self.last_boundary(no);
@@ -80,11 +81,44 @@ impl Store {
                 }
             }
         }
+        for no in self.runs().map(|(no, _)| no).collect::<Vec<_>>() {
+            if let Some(presumed) = self.presumed_by_all(no).filter(|_| self.is_carried(no)) {
+                self.learn_end(no, presumed);
+                self.follow_keepers(no);
+            }
+        }
     }
 
     /// Whether this node holds bytes of a carried run that a carrier would have let go.
     fn holds_delivered(&self, no: RunNo) -> bool {
         self.is_carried(no) && self.held(no).first().is_some_and(|held| held.start < self.acked_by_all(no))
+    }
+
+    /// Notes what the keepers have, if the `to` is `likely` to be the same. Otherwise carriers would be sent all of it again.
+    fn presume_delivered(&mut self, no: RunNo, likely: bool) {
+        let delivered = self.acked_by_all(no).min(self.furthest_said(no));
+        let delivered = if self.holds_delivered(no) { 0 } else { delivered };
+        match likely && self.has_carriers(no) {
+            true => table::save(&mut self.log, &presumed_key(no), &delivered),
+            false => self.log.delete(&presumed_key(no)),
+        }
+    }
+
+    /// That note, as long as nothing has been heard of what a keeper has.
+    pub fn presumed(&self, no: RunNo, node: NodeId) -> Option<u64> {
+        let is_unheard = self[no].acked[node.index()] == 0 && self.has_carriers(no);
+        is_unheard
+            .then(|| table::load(&self.log, &presumed_key(no)))?
+            .filter(|_| self.setbacks(no, node) == 0)
+    }
+
+    /// How much of a run all keepers have, if that rests on such a note. No carrier needs it.
+    pub fn presumed_by_all(&self, no: RunNo) -> Option<u64> {
+        let has = |node| self.presumed(no, node).unwrap_or(self[no].acked[node.index()]);
+        let mut keepers = self.keepers(no).iter();
+        keepers
+            .any(|node| self.presumed(no, node).is_some())
+            .then(|| self.keepers(no).iter().map(has).min())?
     }
 
     fn has_cursor(&self, kind: TypeId) -> bool {
@@ -113,7 +147,7 @@ impl Store {
 
     /// Lets go of what the keepers of a carried run have, and needs again what they have lost.
     pub fn follow_keepers(&mut self, no: RunNo) {
-        let delivered = self.acked_by_all(no).min(self[no].end);
+        let delivered = self.presumed_by_all(no).unwrap_or(self.acked_by_all(no)).min(self[no].end);
         let before = std::mem::replace(&mut self[no].delivered, delivered);
         if delivered > before {
             self.log.discard(no, self.kept(no).min(delivered)..delivered);
@@ -128,4 +162,8 @@ impl Store {
 
 fn kept_key(no: RunNo) -> Vec<u8> {
     table::key(table::KEPT, &no.to_be_bytes())
+}
+
+fn presumed_key(no: RunNo) -> Vec<u8> {
+    [kept_key(no), vec![0]].concat()
 }

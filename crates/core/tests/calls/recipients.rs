@@ -95,7 +95,7 @@ fn carriers_help_to_give_up_damaged_bytes_that_were_never_sent() {
 /// Stops the team, and starts it with other recipients.
 fn readdress(team: &mut Script, to: &[u8]) {
     team.team.types[ALL.index()].to = Some(to.iter().copied().map(NodeId).collect());
-    (0..3).for_each(|node| team.restart(node));
+    (0..team.nodes.len()).for_each(|node| team.restart(node));
 }
 
 #[test]
@@ -304,6 +304,30 @@ fn an_upgraded_carrier_shows_nothing_and_lets_go_of_what_it_has_delivered() {
     team.group(&[0, 1, 2]);
     team.run(20);
     assert!(team.export(1, ALL).iter().all(Option::is_none));
+}
+
+#[test]
+fn an_upgraded_carrier_takes_delivered_records_again_only_for_a_recipient_that_lacks_them() {
+    for is_saved in [true, false] {
+        let mut team = Script::new(4, None);
+        readdress(&mut team, &[2]);
+        team.write(0, ALL, "", &[7; 100_000]);
+        team.run(10);
+        (0..if is_saved { 4 } else { 1 }).for_each(|node| team.nodes[node].flush(team.now));
+        team.run(1);
+        team.group(&[0, 1, 3]);
+        upgrade(&mut team, 2, Some(&[2]));
+        team.run(20);
+        team.restart(1);
+        team.run(20);
+        assert!(team.nodes[0].counters().sent.bulk < 10_000);
+        team.replace_disk(2, SimDisk::new(9));
+        for nodes in [[3, 2], [1, 3], [0, 1], [1, 3], [3, 2]] {
+            team.group(&nodes);
+            team.run(15);
+        }
+        assert!(team.history(2, ALL) == [Some(vec![7; 100_000])]);
+    }
 }
 
 #[test]
