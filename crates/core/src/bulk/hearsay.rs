@@ -331,7 +331,11 @@ fn unaware(cx: &Context, listeners: NodeSet) -> Vec<NodeSet> {
             let (theirs, listeners) = (cx.links.session(*node), cx.links.session(listener));
             !theirs.hears.contains(listener) && theirs.since.max(listeners.since) + MEETING < cx.now
         };
-        let deaf: NodeSet = cx.links.heard.iter().filter(is_deaf).collect();
+        // Of a node that is out of hearing here, only the listener's distance to it shows that. That takes a second report.
+        let has_reported = cx.links.session(listener).since + MEETING * 2 < cx.now;
+        let far = (cx.links.session(listener).hears - cx.links.heard) & cx.store.teammates();
+        let far = far.iter().filter(|node| has_reported && cx.links.hops_from(listener, *node) > 1);
+        let deaf: NodeSet = cx.links.heard.iter().filter(is_deaf).chain(far).collect();
         let unheard =
             cx.store.teammates() - (cx.links.session(listener).hears - deaf) - NodeSet::of(listener);
         unheard.iter().for_each(|node| unaware[node.index()].insert(listener));

@@ -40,7 +40,7 @@ impl Links {
     }
 
     /// What a node that has been heard has said, or else what its last frame shows.
-    fn hops_from(&self, node: NodeId, target: NodeId) -> u8 {
+    pub fn hops_from(&self, node: NodeId, target: NodeId) -> u8 {
         let shown = if self.session(node).hears.contains(target) { 1 } else { FAR };
         if node == target { 0 } else { self.peer(node).reports.hops(target).unwrap_or(shown) }
     }

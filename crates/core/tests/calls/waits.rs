@@ -174,6 +174,18 @@ fn a_receipt_comes_by_a_relay_if_the_direct_link_works_only_one_way() {
     }
 }
 
+#[test]
+fn a_receipt_comes_along_a_line_whose_far_end_is_heard_one_way() {
+    let mut team = Script::new(4, None).without_broadcast();
+    team.run(3);
+    team.cut = vec![(0, 2), (2, 0), (1, 3), (3, 1), (0, 3)];
+    team.run(10);
+    let receipt = team.write(0, ALL, "", b"finding");
+    let call = team.nodes[0].wait_received(team.now, receipt, NodeId(3)).unwrap();
+    team.run(20);
+    assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+}
+
 /// Node 2 is retired, and has not heard of anything since the team was together.
 pub fn with_one_retired() -> Script {
     let mut team = Script::new(3, None);
