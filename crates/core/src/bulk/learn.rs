@@ -193,6 +193,7 @@ impl Bulk {
         let before = std::mem::replace(&mut self.neighbours, cx.links.neighbours);
         for node in (before - self.neighbours).iter() {
             self.teller.left(node, cx.links.session(node).heard_at);
+            self.probes.left(node, cx.links.session(node).heard_at);
         }
         let arrived = self.neighbours - before;
         if arrived.is_empty() {

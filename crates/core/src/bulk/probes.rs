@@ -41,6 +41,8 @@ struct Kept {
     until: Time,
     /// The nodes that have been sent it once, and those that have been sent it twice or need it no more.
     told: [NodeSet; 2],
+    /// When it was last sent.
+    told_at: Time,
 }
 
 impl Kept {
@@ -51,6 +53,7 @@ impl Kept {
             is_carried,
             until: now + if is_carried { life } else { DIRECT_LIFETIME },
             told: [NodeSet::EMPTY; 2],
+            told_at: Time::ZERO,
         }
     }
 
@@ -89,6 +92,13 @@ impl Probes {
         }));
     }
 
+    /// Notes that a neighbour has gone, and may have missed what was sent after `heard_at`.
+    pub(super) fn left(&mut self, node: NodeId, heard_at: Time) {
+        for kept in self.kept.iter_mut().filter(|kept| kept.told_at >= heard_at) {
+            kept.told.iter_mut().for_each(|told| told.remove(node));
+        }
+    }
+
     pub fn take_answers(&mut self) -> Vec<Probe> {
         std::mem::take(&mut self.answers)
     }
@@ -120,6 +130,7 @@ impl Probes {
             let seconds = if kept.is_carried { (kept.until - cx.now).as_secs() } else { 0 };
             if draft.push(&Item::Probe { probe: kept.probe.clone(), seconds }) {
                 kept.told = [kept.told[0] | listeners, kept.told[1] | (kept.told[0] & listeners)];
+                kept.told_at = cx.now;
             }
         }
     }

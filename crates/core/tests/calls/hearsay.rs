@@ -105,3 +105,24 @@ fn acknowledgements_come_back_along_a_chain_in_which_every_node_writes() {
     team.run(20);
     assert_eq!(open(&team, &calls), 0);
 }
+
+#[test]
+fn probes_cross_a_relay_whose_two_links_fade_in_turn() {
+    let mut team = Script::new(3, None);
+    team.run(3);
+    meet(&mut team, &[0, 1], 5);
+    let receipts: Vec<_> = (0..12).map(|key| team.write(0, LATEST, &key.to_string(), b"rock")).collect();
+    team.run(2);
+    for key in ["0", "11"] {
+        team.nodes[1].delete(team.now, team.wall_ms, LATEST, key, 0).unwrap();
+    }
+    team.run(2);
+    let wait =
+        |receipt: &rille_core::Receipt| team.nodes[0].wait_received(team.now, receipt.clone(), NodeId(2));
+    let calls: Vec<_> = receipts[1..11].iter().map(wait).map(Result::unwrap).collect();
+    for side in [0, 2].repeat(4) {
+        team.group(&[side, 1]);
+        team.run(10);
+    }
+    assert_eq!(open(&team, &calls), 0);
+}
