@@ -184,3 +184,8 @@ The audit let any restart end a time-sensitive wait in `expired`. Since [a resta
 On a busy machine, one run said that a replicated record was lost. No peer had received it when its origin lost its disk, but they had the next records. A wait for one of those
 ended 25 s after the fault, as `docs/disk-faults.md` says it does, and the audit took that to cover the stream before it. Like the simulator's checker, it now infers that only from
 a wait that ended before the origin lost its disk.
+
+## The audit's gap across a restart
+
+One run said that a wait for a named node had expired without a cause. The origin had pruned the record, and that node's new disk had a gap over it, which is a listed cause.
+But the origin had restarted, so the gap ended in its next boot, and the audit looked only for one in the record's own. It now takes a gap that ends in a later boot of the stream too.

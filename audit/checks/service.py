@@ -219,8 +219,13 @@ def _may_have_expired(history: History, write: Write, t: float) -> bool:
 
 
 def _has_gap(history: History, node: str, write: Write, t: float) -> bool:
-    """Whether a later disk, which the node had by `t`, shows a gap over the record when it is read."""
+    """Whether a later disk, which the node had by `t`, shows a gap over the record when it is read.
+
+    A gap is named by its end, which may lie in a later boot of the stream.
+    """
     assert write.id
+    stream = next(each for each in history.streams if any(other is write for other in each))
+    later_boots = {other.boot for other in stream if other.called > write.called} - {write.boot}
     looks = [
         each
         for each in history.all["inspection"]
@@ -230,7 +235,11 @@ def _has_gap(history: History, node: str, write: Write, t: float) -> bool:
     return until is None or any(
         each["t"] <= until
         and write.name not in each["held"]
-        and any(gap[:3] == write.id[:3] and gap[3] >= write.id[3] for gap in each.get("gaps", []))
+        and any(
+            gap[0] == write.kind
+            and (tuple(gap[1:3]) in later_boots or (gap[:3] == write.id[:3] and gap[3] >= write.id[3]))
+            for gap in each.get("gaps", [])
+        )
         for each in looks
     )
 

@@ -600,3 +600,18 @@ def test_a_retired_nodes_record_is_a_gap_to_all_or_none(story: Story, taken: boo
     story.gap("c", first)
     story.deliver("c", second)
     assert story.broken() == ({"P3"} if taken else set())
+
+
+@pytest.mark.parametrize("is_later", [True, False])
+def test_a_gap_that_ends_in_a_later_boot_covers_the_record_of_a_wait(story: Story, is_later: bool) -> None:
+    earlier = story.write("a", ALL)
+    story.boots["a"] += 1
+    record = story.write("a", ALL)
+    story.boots["a"] += 1
+    later = story.write("a", ALL)
+    story.deliver("a", earlier, record, to="cursor")
+    story.acknowledge("a")
+    story.wipe("b")
+    story.call("a", "wait", {"replicated": False}, name=record["name"], peer="b")
+    story.note("b", "inspection", held=[], gaps=[(later if is_later else earlier)["id"]])
+    assert story.broken() == (set() if is_later else {"P2"})
