@@ -10,7 +10,7 @@ use rille_types::{BootId, NodeId, Policy, Team, TypeId};
 
 use crate::schema::Schema;
 use crate::store::reader::{Reader, Step};
-use crate::store::record::is_obsolete;
+use crate::store::record::{is_obsolete, unnumbered_key};
 use crate::store::{Event, Store};
 use crate::wire::RunName;
 use crate::{Deletion, OpenError, Record, RecordId};
@@ -64,7 +64,7 @@ pub struct Archive {
     /// The next step of each open run, earliest first.
     heads: BTreeMap<(u64, RunNo), (Archived, Cursor)>,
     damaged: bool,
-    /// The version and key of each time-sensitive record of a teammate so far. A node logs the living ones again after a restart.
+    /// The version and stored key of each time-sensitive record of a teammate so far. A node logs the living ones again after a restart.
     copies: BTreeSet<(RunName, u64, String)>,
 }
 
@@ -149,8 +149,12 @@ impl Archive {
         loop {
             let start = cursor.offset;
             match cursor.reader.next(&mut self.store, no, start) {
-                Step::Record { content, end } if is_obsolete(&content.key) => cursor.offset = end,
-                Step::Record { content, end } => {
+                Step::Record { content, end }
+                    if !self.store.schema.is_urgent(name.kind) && is_obsolete(&content.key) =>
+                {
+                    cursor.offset = end
+                }
+                Step::Record { mut content, end } => {
                     cursor.offset = end;
                     let id = self.store[no].id_at(end);
                     let is_copy = self.store.schema.is_urgent(id.kind) && id.origin != self.store.me;
@@ -162,6 +166,9 @@ impl Archive {
                         ))
                     {
                         continue;
+                    }
+                    if is_copy {
+                        content.key.truncate(unnumbered_key(&content.key).len());
                     }
                     let saved_ms = self.saved_ms(cursor, start..end)?;
                     return Ok(Some(match content.into_record(id) {

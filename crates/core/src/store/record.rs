@@ -31,6 +31,16 @@ pub struct Content {
     pub payload: Payload,
 }
 
+/// The key under which a teammate's time-sensitive `all` record is logged. Its version may not tell it from the next.
+pub fn numbered_key(key: &str, seq: u64) -> String {
+    format!("{key}\0{seq}")
+}
+
+/// The application's key, for such a one or any other of a time-sensitive record.
+pub fn unnumbered_key(key: &str) -> &str {
+    key.split_once('\0').map_or(key, |(key, _)| key)
+}
+
 /// Whether a key is that of a note from node to node, as versions up to 0.3.0 wrote them to `latest` types.
 pub fn is_obsolete(key: &str) -> bool {
     plain_key(key).starts_with('\0')

@@ -14,7 +14,7 @@ use super::{BRIEF, Urgent, assemble};
 use crate::link::Links;
 use crate::store::Store;
 use crate::store::payload::Payload;
-use crate::store::record::Content;
+use crate::store::record::{Content, numbered_key};
 use crate::tempo::ms;
 use crate::wire::{Draft, Envelope, Item, RunName};
 use crate::{CallId, Notice, Receipt, Record, RecordId};
@@ -249,7 +249,9 @@ impl Urgent {
             logged.until = logged.until.max(record.expires.unwrap_or(Time::ZERO) + BRIEF);
             let (run, payload) =
                 (store.guest_run(RunName { kind, origin, boot }), Payload::plain(record.payload));
-            store.append(run, &Content { key: record.key, version: record.version, payload });
+            let is_latest = self.schema[kind].policy == Policy::Latest;
+            let key = if is_latest { record.key } else { numbered_key(&record.key, record.id.seq) };
+            store.append(run, &Content { key, version: record.version, payload });
         }
     }
 

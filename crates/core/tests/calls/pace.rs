@@ -323,3 +323,17 @@ fn a_busy_key_of_a_fast_type_gets_so_little_ahead_that_a_restart_neither_stops_n
     assert!(answer(&mut team, call) < Duration::from_millis(20));
     assert_later_write_wins_after_restart(&mut team, kind);
 }
+
+#[test]
+fn a_teammate_exports_each_record_of_a_fast_stream_once_though_they_share_a_version() {
+    let (mut team, kind) = with_fast_type_of(Policy::All, 60);
+    team.group(&[0, 1]);
+    for rounds in 1..=2 {
+        let last = team.write_all(0, kind, &[("imu", &b"same"[..]); 3]).unwrap().remove(2);
+        let call = team.nodes[0].wait_replicated(team.now, last).unwrap();
+        team.run(3);
+        assert!(team.notices[0].contains(&Notice::Replicated(call)));
+        assert_eq!(team.export(1, kind), vec![Some(b"same".to_vec()); 3 * rounds]);
+        team.restart(1);
+    }
+}
