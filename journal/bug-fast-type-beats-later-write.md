@@ -18,6 +18,6 @@ What was weighed:
 
 **Cost.** 2 to 6 bytes on the air for each record of a fast `latest` type. Other types are as they were. A survivor gets another sequence if its type's `max_rate` crosses 1,000 in that restart.
 
-A build that took every shared time-sensitive type for fast broke no promise in 300 seeds each of the swarm's `disks` and `everything`.
+A build that took every shared time-sensitive type for fast gave no wrong answer in 300 seeds each of the swarm's `disks` and `everything`. Six of the latter had a late record, against four without that.
 
 **Tests.** Those with `fast_type` or `fast_stream` in their names, in `crates/core/tests/calls/pace.rs`.
