@@ -9,6 +9,11 @@ listener, however faintly.
 
 **Fix.** The origin goes first only for listeners that hear it well.
 
-**Cost.** Two relays that spare one record may both send it to such a listener.
+**The same without broadcast,** in 0.4.0 too. There the origin goes first with every record. A link that lost 80% was mostly taken to be down, and the rest of the time measured at 60%, which is not faint.
+Its trickle kept the relays waiting, and the last version took up to 200 s. The origin now also needs three quarters of the relay's own delivery.
+On the test's eight seeds the team then settles in 38 s on average and 84 s at most, against 117 and 248 s. What is left of that was not traced.
+
+**Cost.** Two relays that spare one record may both send it to such a listener, and so may a relay and a poorly linked origin.
 
 **Test.** `relays_leave_nothing_to_an_origin_that_the_listener_hears_faintly` in `crates/core/tests/calls/level.rs`. Without the fix, none of its three cases has any version.
+`relays_do_not_wait_for_an_origin_whose_link_is_far_worse` in `crates/sim/tests/unicast.rs` has the other radio.

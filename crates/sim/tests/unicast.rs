@@ -42,3 +42,20 @@ fn bulk_leaves_time_for_the_many_copies_of_a_record() {
         assert!(play(&scenario("abcdefghij", &format!("seed = {seed}\n{body}"))).urgent.count > 300);
     }
 }
+
+#[test]
+fn relays_do_not_wait_for_an_origin_whose_link_is_far_worse() {
+    let settle = |seed| {
+        let body = format!(
+            r#"seed = {seed}
+            duration = "20s"
+            settle = "300s"
+            radio = {{ loss = 0.0, broadcast = false, unicast_retries = 0 }}
+            topology = [{{ loss = [{{ between = ["a", "d"], loss = 0.8 }}] }}]
+            load = [{{ type = "overview", nodes = ["a"], from = "5s", every = "1s", arrivals = "periodic", bytes = 100000 }}]"#
+        );
+        play(&scenario("abcd", &body)).settle_s
+    };
+    let times = [1, 2, 3, 4, 5, 6, 7, 8].map(settle);
+    assert!(times.iter().sum::<f64>() / 8.0 < 70.0, "{times:?}");
+}

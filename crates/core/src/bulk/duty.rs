@@ -25,6 +25,9 @@ const THEIR_SHARE: f32 = 0.3;
 const VAIN_PATIENCE: u32 = 12;
 /// An origin that goes first has all its runs to send to everybody, and is given this many times.
 const ORIGIN_PATIENCE: u32 = 8;
+/// It goes first only if its link delivers this share of a relay's. A faint link that is mostly taken to be down looks far better
+/// than it is.
+const FIRST_DELIVERY: f64 = 0.75;
 
 /// The end of the stripe that `offset` is in.
 pub fn stripe_end(offset: u64) -> u64 {
@@ -97,7 +100,9 @@ impl<'a> Lottery<'a> {
             let near = links.well_heard(node);
             let rivals = if near.contains(self.cx.store.me) { winners & near } else { near };
             // An origin leaves a listener that hears it faintly to the relays.
-            let first = first.filter(|first| near.contains(*first) || *first == self.cx.store.me);
+            let me = self.cx.store.me;
+            let is_good = |first| links.delivery(first, node) >= links.delivery(me, node) * FIRST_DELIVERY;
+            let first = first.filter(|first| *first == me || near.contains(*first) && is_good(*first));
             if first == Some(self.cx.store.me) {
                 duties.mine.insert(node);
             } else if first.is_some_and(|first| holders.contains(first) && links.are_linked(first, node))
