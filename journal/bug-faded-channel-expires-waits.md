@@ -24,8 +24,22 @@ Late deliveries in the simulator, on two or three seeds unless said:
 
 The tester's script now has 0 of 2,400 deliveries late or lost, and no wait expires. Seed 7009827 went from 6,046 late deliveries and 30 other violations to 52 and none.
 
-**Still open.** The rate is not measured without large frames, so writes are not refused sooner, and a jam still takes hold now and then.
+## The second attempt
 
-**Cost.** On a faded channel a record waits up to three rounds for its frame. [The figures](late-records-in-0.5.md) have the scenarios.
+**Cause.** Guesses stopped only while the queue was long. It drained, they came back, and they took a third of all frames. With 10% loss, which had not been tried, two thirds of the records were late.
+
+| late deliveries | no loss | 10% loss | `chain`, 4 seeds |
+| --- | --- | --- | --- |
+| Before | 4.7% | 67% | 0 |
+| Any lasting queue is a jam (dropped) | 0.7% | 55% | |
+| After a lasting jam, all that is optional stops for 10 rounds (dropped) | 0.7% | 19% | 4 |
+| Only guesses stop, for 20 rounds, and not among hidden nodes | 0.4% | 18% | 0 |
+| Help stops too (kept) | 0.5% | 4.7% | |
+
+Each is of 8 or 12 seeds. A flood in a team that splits went from 384 late to 93.
+
+**Still open.** The rate is not measured without large frames, so writes are not refused sooner, and each jam makes some records late before it is known.
+
+**Cost.** On a faded channel a record waits up to three rounds for its frame, and for two seconds after a jam a lost one mostly waits until it is denied. [The figures](late-records-in-0.5.md) have the scenarios.
 
 **Tests.** `crates/sim/tests/faded.rs`, and `still_late.rs` for what is left.

@@ -2,7 +2,7 @@
 
 use rille_scenario::Scenario;
 
-/// Some are still late, and now and then a run has a long jam.
+/// Some are still late.
 #[test]
 fn most_small_records_are_in_time_at_a_third_of_the_declared_rate() {
     let mut scenario = Scenario::parse(include_str!("late/faded-channel-is-late.toml")).unwrap();
@@ -12,5 +12,17 @@ fn most_small_records_are_in_time_at_a_third_of_the_declared_rate() {
         urgent.late as f64 / urgent.count as f64
     });
     shares.sort_by(f64::total_cmp);
-    assert!(shares[3] < 0.05 && shares.iter().sum::<f64>() / 7.0 < 0.15, "{shares:?}");
+    assert!(shares[3] < 0.015 && shares.iter().sum::<f64>() / 7.0 < 0.025, "{shares:?}");
+}
+
+#[test]
+fn most_are_in_time_if_it_loses_frames_too() {
+    let text = include_str!("late/faded-channel-is-late.toml").replace("loss = 0.0", "loss = 0.1");
+    let mut scenario = Scenario::parse(&text).unwrap();
+    let (late, count) = (1..=3).fold((0, 0), |(late, count), seed| {
+        scenario.seed = seed;
+        let urgent = rille_sim::simulate(&scenario).unwrap().report.urgent;
+        (late + urgent.late, count + urgent.count)
+    });
+    assert!(late * 5 < count, "{late} of {count}");
 }

@@ -20,6 +20,8 @@ const GUESS_BURST: f64 = 0.04;
 const GUESS_QUEUE: Duration = ms(20);
 /// A jam is no passing one if many frames have waited for this share of a round.
 const LASTING_JAM: f64 = 0.3;
+/// Such a jam would be back as soon as guesses and help are, so they stop for this many rounds.
+const JAM_MEMORY_ROUNDS: u32 = 20;
 /// About what a frame with one part has beside it.
 const FRAME_BYTES: usize = 60;
 /// Bulk pauses for about this share of the time at most. Where nearly every record is about to be late, as behind a
@@ -63,6 +65,7 @@ pub struct Budget {
     pauses: Bucket,
     paused_until: Time,
     jammed_until: Time,
+    guesses_from: Time,
     pub channel: Channel,
 }
 
@@ -78,6 +81,7 @@ impl Budget {
             pauses: Bucket::new(PAUSE_SHARE, PAUSE_SHARE * BURST, now),
             paused_until: Time::ZERO,
             jammed_until: Time::ZERO,
+            guesses_from: Time::ZERO,
             channel: Channel {
                 round: tempo.fast_beacon,
                 latency: tempo.full_frame,
@@ -91,12 +95,19 @@ impl Budget {
     }
 
     /// Follows the channel. While frames queue for long, a part that seems lost is probably on its way, and sending
-    /// more than is known to be needed would keep the queue long.
-    pub fn follow(&mut self, now: Time, channel: Channel) {
+    /// more than is known to be needed would keep the queue long. Hidden nodes make jams that pass by themselves.
+    pub fn follow(&mut self, now: Time, channel: Channel, has_hidden: bool) {
+        self.channel = channel;
         if channel.queue > channel.round * 2 / 3 {
             self.jammed_until = now + channel.round;
+            if self.has_lasting_queue() && !has_hidden {
+                self.guesses_from = now + channel.round * JAM_MEMORY_ROUNDS;
+            }
         }
-        self.channel = channel;
+    }
+
+    fn has_lasting_queue(&self) -> bool {
+        self.channel.lasting_queue >= self.channel.round.mul_f64(LASTING_JAM)
     }
 
     /// Notes that bulk and spare parts make way.
@@ -116,9 +127,9 @@ impl Budget {
     pub fn open_at(&self, reason: Reason) -> Time {
         match reason {
             Reason::Fresh | Reason::Repeat | Reason::Backlog => Time::ZERO,
-            Reason::Guess => self.jammed_until,
+            Reason::Guess => self.jammed_until.max(self.guesses_from),
             Reason::Late => self.late.solvent_at().max(self.jammed_until),
-            Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
+            Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.open_at(Reason::Guess)),
             Reason::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
         }
     }
@@ -126,8 +137,7 @@ impl Budget {
     /// From when a small part may ride in a frame that leaves anyway. In a lasting jam every part is in doubt, and their
     /// copies would fill each frame and keep the queue long. In a passing one a lossy link needs them.
     pub fn ride_at(&self, reason: Reason) -> Time {
-        let Channel { lasting_queue, round, .. } = self.channel;
-        if lasting_queue >= round.mul_f64(LASTING_JAM) { self.open_at(reason) } else { Time::ZERO }
+        if self.has_lasting_queue() { self.open_at(reason) } else { Time::ZERO }
     }
 
     /// From when there is air for a part that may not be needed.

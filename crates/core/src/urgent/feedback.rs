@@ -88,7 +88,7 @@ impl Urgent {
     /// Takes the feedback among a frame's items.
     pub fn take_feedback(&mut self, links: &Links, envelope: Envelope, items: &[Item], channel: Channel) {
         let (from, session) = (envelope.sender, links.session(envelope.sender));
-        self.budget.follow(session.heard_at, channel);
+        self.budget.follow(session.heard_at, channel, links.has_hidden(session.heard_at));
         self.load.capacity = channel.capacity;
         let latency = channel.latency;
         if links.neighbours.contains(from) || links.met_at == session.heard_at {
