@@ -63,6 +63,11 @@ impl Store {
         let (span, held) = (self[no].span_before(offset), self.log.held(no).get(&(offset - 1))?.clone());
         let first =
             held.start.max(span.start).max(offset.saturating_sub((MAX_BODY_BYTES + MAX_HEAD_BYTES) as u64));
+        // The search reads all that has arrived of the record, so it is made only once.
+        let glimpsed = &self[no].glimpsed;
+        if (first..offset).contains(&glimpsed.start) && offset <= glimpsed.end {
+            return (offset < glimpsed.end).then_some(glimpsed.start);
+        }
         let mut end = offset;
         while end > first {
             let start = end.saturating_sub(READ_AHEAD_BYTES as u64).max(first);

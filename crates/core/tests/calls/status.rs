@@ -62,3 +62,24 @@ fn each_teammate_is_owed_what_it_lacks_of_each_class_until_it_is_retired() {
     script.run(10);
     assert_eq!(owed(&script), [[0, 0]; 3]);
 }
+
+#[test]
+fn status_does_not_search_a_relayed_record_again_as_it_arrives() {
+    let mut team = Script::new(3, None);
+    team.team.radio.rate_bps = 1_000_000;
+    (0..3).for_each(|node| team.restart(node));
+    team.group(&[1, 2]);
+    team.write(1, ALL, "", &vec![1; 1_000_000]);
+    team.run(15);
+    team.group(&[0, 2]);
+    let (mut read, mut missing) = (0, Vec::new());
+    for _ in 0..15 {
+        team.run(1);
+        let before = team.disks[0].read_bytes();
+        team.nodes[0].measure_missing();
+        read += team.disks[0].read_bytes() - before;
+        missing.push(team.nodes[0].status(team.now).peers[0].missing);
+    }
+    assert!(missing[4] > 0 && missing[14] == 0, "{missing:?}");
+    assert!(read < 1_000_000, "{read} bytes");
+}
