@@ -25,7 +25,7 @@ The log cannot tell those histories apart, but the directory can. 0.4.0 noted wh
 of that boot, so the node was a carrier. With a later one, any named cursor on the type makes it a former recipient. A link, or a restored log, counts as later.
 
 ## What is left
-A carrier delivers if the file was touched for another reason. A clock that was set back between 0.4.0's last start and the edit makes the file look untouched.
+A carrier delivers if the file was touched for another reason. A boot [need not have read the file](bug-upgrade-after-reopen-discards-unread.md). A clock that was set back between 0.4.0's last start and the edit makes the file look untouched.
 
 ## Cost
 After the upgrade from 0.4.0, a node counts its `all` records as owed to each teammate until it has heard from that one, and prunes none

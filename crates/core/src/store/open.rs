@@ -98,9 +98,8 @@ impl Store {
             store.note_all_missed(damaged);
         }
         store.load_runs(|kind| damaged || missed_damage.contains(&kind));
-        let has_same_file =
-            team_changed.is_some_and(|changed| restore::precedes_last_boot(&store.log, changed));
-        store.load_recipients(stored_format.unwrap_or(table::FORMAT), has_same_file);
+        let file_since = team_changed.filter(|changed| restore::precedes_last_boot(&store.log, *changed));
+        store.load_recipients(stored_format.unwrap_or(table::FORMAT), file_since);
         // Format 1 has no holds, and may have left the writes of a node that was catching up below its lost past.
         let is_behind = blank || damaged || restored || stored_format == Some(1) && was_behind;
         store.first_stage = Some(match () {

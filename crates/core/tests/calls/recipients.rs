@@ -229,8 +229,11 @@ fn a_wrong_list_of_recipients_at_an_upgrade_discards_nothing_that_a_node_has_kep
 }
 
 /// Node 1's cursor has yet to read a record that the sleeping node 2 lacks, when an upgrade addresses the type to that one.
-fn assert_cursor_keeps_unread_record(has_read: bool) {
+/// The record arrives at the Unix time 0, the file is edited at `team_changed`, and the last boot begins at 2.
+fn assert_cursor_keeps_unread_record(has_read: bool, team_changed: u64) {
     let mut team = Script::new(3, None);
+    team.replace_disk(1, team.disks[1].copy_files().copy_files());
+    team.wall_ms = 0;
     let cursor = || Start::Cursor("reader".into());
     team.in_range[2] = false;
     let (subscription, mut token) = team.subscribe(1, ALL, cursor());
@@ -242,7 +245,7 @@ fn assert_cursor_keeps_unread_record(has_read: bool) {
     team.nodes[1].set_cursor(team.now, "reader", Some(&token)).unwrap();
     team.write(0, ALL, "", b"unread");
     team.run(40);
-    team.team_changed = Some(u64::MAX);
+    team.team_changed = Some(team_changed);
     upgrade(&mut team, 2, Some(&[2]));
     team.in_range[2] = true;
     team.run(20);
@@ -251,12 +254,25 @@ fn assert_cursor_keeps_unread_record(has_read: bool) {
 
 #[test]
 fn a_cursor_that_has_read_teammates_records_shows_at_an_upgrade_that_its_node_was_a_recipient() {
-    assert_cursor_keeps_unread_record(true);
+    assert_cursor_keeps_unread_record(true, 3);
 }
 
 #[test]
 fn a_cursor_that_has_read_nothing_keeps_its_records_if_an_upgrade_adds_recipients() {
-    assert_cursor_keeps_unread_record(false);
+    assert_cursor_keeps_unread_record(false, 3);
+}
+
+/// After a failed commit, 0.4.0 began a boot with the file that it had read at its start.
+#[test]
+fn a_cursor_keeps_what_came_before_the_edit_that_adds_recipients_though_a_boot_has_followed() {
+    assert_cursor_keeps_unread_record(false, 1);
+}
+
+/// Known issue: a carrier that was restarted after the edit has the same directory.
+#[test]
+#[should_panic(expected = "the record is gone")]
+fn a_cursor_keeps_what_came_after_the_edit_that_adds_recipients_though_a_boot_has_followed() {
+    assert_cursor_keeps_unread_record(false, 0);
 }
 
 #[test]
