@@ -172,7 +172,7 @@ It cannot tell when a teammate's record arrived, so the write's time stands in f
 
 Room seed 23004411 said that a node was catching up although its disk was intact. Other files had filled that disk just after a teammate's new key had come, and the node was then restarted.
 It [cannot tell whether it had shown that value](bug-shown-value-unlisted-after-restart.md), so it refuses reads of the type until it has room to list it, as `docs/limits.md` says. It answered again within
-a tick of the room's return. The simulator excused this one refusal, "no room to list", only under a lowered budget. It now also does so while the scenario fills the disk. Any other
+a tick of the room's return. The simulator excused this one refusal, "no room to list", only under a lowered budget. It now also does so while the scenario leaves the disk less free than a third of what the node takes, or a sixteenth of its budget. A model reviewer found that a first version excused it whatever was free. Any other
 "catching up" on an intact disk is still a violation.
 
 ## The audit's waits across a restart

@@ -12,6 +12,8 @@ use rille_types::{NodeId, Time};
 
 /// A node looks at the free space only now and then, so it may take this long to notice that there is room again.
 const NOTICE_ROOM_WITHIN: Duration = Duration::from_secs(5);
+/// A node without a budget may count a disk with so many free bytes as nearly full.
+const LITTLE_ROOM: u64 = 2 << 20;
 /// A few blocks that fail for 10 s count as damaged, so a spell that is longer than this takes whole files.
 const LONGEST_FAILURE_OF_BLOCKS: Duration = Duration::from_secs(8);
 
@@ -140,7 +142,9 @@ impl Storage {
 
     /// Whether other files fill the disk, or its budget has been lowered to about what its own take, or less.
     pub fn is_cramped(&self, now: Time, budget: Option<u64>) -> bool {
-        now < self.seems_full_until
+        let little = (self.disk.used() / 3).max(budget.map_or(LITTLE_ROOM, |budget| budget / 16));
+        let has_room = self.full_spells > 0 && self.disk.free_space().is_ok_and(|free| free > little);
+        now < self.seems_full_until && !has_room
             || budget.is_some_and(|budget| budget < self.most_bytes && self.disk.used() > budget / 4 * 3)
     }
 
