@@ -48,15 +48,22 @@ impl Store {
     /// Whether a task with a new name must be refused. Its entry would stay for good, and take the room in which the
     /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
     pub fn are_tasks_too_many(&self) -> bool {
+        // A disk cannot be passed as a budget can, so names stop while the checkpoints can still be rewritten.
+        let fill_disk = || self.room_of_tasks() > self.log.room().saturating_add(self.log.used()) / 4 * 3;
+        if self.log.is_disk_the_limit() && self.is_full(Class::MissionCritical) && fill_disk() {
+            return true;
+        }
         let is_spent = self.is_overdrawn() || self.is_full(Class::Claims);
         let Some(budget) = self.schema.team.disk_budget.filter(|_| is_spent) else {
             return false;
         };
-        let entries =
-            self.section(Section::Claims).map(|(key, value)| Log::room_for_entry(key.len() + value.len()));
-        let table: u64 = entries.sum();
+        let table = self.room_of_tasks();
         // Most of an entry's room is used only while the checkpoints are rewritten. Claims stop at about twice the budget.
         table > budget / 4 && table + self.lasting_bytes() > budget.saturating_add(budget / 2)
+    }
+
+    fn room_of_tasks(&self) -> u64 {
+        self.section(Section::Claims).map(|(key, value)| Log::room_for_entry(key.len() + value.len())).sum()
     }
 
     /// The bytes of records that are owed, and of values.

@@ -150,3 +150,29 @@ fn poses_and_deletions_go_on_until_task_names_are_refused_and_afterwards() {
     }
     assert_eq!(team.get(2, LATEST, "key"), None);
 }
+
+#[test]
+fn without_a_budget_new_tasks_are_refused_before_they_fill_the_disk() {
+    let mut team = Script::new(3, None);
+    team.disks.iter().for_each(|disk| disk.set_capacity(Some(12 << 20)));
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    team.run(3);
+    let mut count = 0;
+    while let Ok(calls) = (count..count + 100)
+        .map(|number| team.nodes[0].claim(team.now, Request::Claim(task(number))))
+        .collect::<Result<Vec<_>, _>>()
+    {
+        assert!(answers(&mut team, calls.len()).is_some(), "{count} tasks");
+        (0..100).for_each(|_| team.step());
+        count += 100;
+    }
+    assert!(count > 5000, "{count} tasks");
+    team.run(5);
+    // These take more than the disk has left.
+    for _ in 0..8000 {
+        team.write(0, pose, "", &[1; 500]);
+        (0..5).for_each(|_| team.step());
+    }
+    team.notices[0].clear();
+    assert_eq!(ask(&mut team, [Request::Release(task(0))]), Some(vec![Outcome::Done]));
+}
