@@ -18,7 +18,8 @@ use crate::{Record, RecordId};
 /// The births under one note lie within this share of a lifetime, or this time. A record can so expire that much early.
 const SPREAD_DIVISOR: u32 = 64;
 const LEAST_SPREAD: Duration = ms(250);
-/// Writes of very different ages may take turns. Beyond this many notes of a type, the last one covers any birth.
+/// Writes of very different ages may take turns. Beyond this many notes of a type, the last one covers all that are
+/// written within that time of it.
 const MOST_NOTES: usize = 4 * SPREAD_DIVISOR as usize;
 
 #[derive(Default)]
@@ -41,6 +42,8 @@ struct Note {
     #[serde(skip)]
     youngest: u64,
     expires: u64,
+    #[serde(skip)]
+    made: u64,
 }
 
 impl Store {
@@ -48,14 +51,23 @@ impl Store {
     pub fn note_birth(&mut self, now: Time, id: RecordId, (run, start): (RunNo, u64), born: Time) {
         let (Some(clock), Some(limits)) = (self.births.clock, self.schema[id.kind].limits) else { return };
         let expires = (born + limits.expiry).0;
-        let first =
-            Note { clock, run, start, boot: id.boot, seq: id.seq, born: born.0, youngest: born.0, expires };
+        let first = Note {
+            clock,
+            run,
+            start,
+            boot: id.boot,
+            seq: id.seq,
+            born: born.0,
+            youngest: born.0,
+            expires,
+            made: now.0,
+        };
         let mut notes = self.births.notes.remove(&id.kind).unwrap_or_default();
         let (spread, is_full) =
             ((limits.expiry / SPREAD_DIVISOR).max(LEAST_SPREAD), notes.len() >= MOST_NOTES);
         let covers = |last: &&mut Note| {
             let is_near = Time(last.youngest.max(born.0)) - Time(last.born.min(born.0)) <= spread;
-            (last.boot, last.run) == (id.boot, run) && (is_near || is_full && last.expires > now.0)
+            (last.boot, last.run) == (id.boot, run) && (is_near || is_full && now <= Time(last.made) + spread)
         };
         if let Some(last) = notes.back_mut().filter(covers) {
             last.youngest = last.youngest.max(born.0);

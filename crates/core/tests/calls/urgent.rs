@@ -247,3 +247,23 @@ fn an_unsent_copy_is_not_sent_once_it_has_been_replaced_with_a_higher_version() 
     script.in_range.fill(true);
     assert_eq!(listen(&mut script, subscription, 500), [Some(vec![2; 1000]), Some(vec![3; 1000])]);
 }
+
+#[test]
+fn writes_of_different_ages_that_take_turns_do_not_age_later_survivors() {
+    let mut team = Script::new(2, None);
+    let kind = team.add_urgent_type(Policy::All, Duration::from_secs(20));
+    team.run(3);
+    for number in 0..300 {
+        let write = rille_core::Write { kind, key: String::new(), payload: "busy".into(), after: 0 };
+        let mut batch = rille_core::Batch::new(&team.team, vec![write]);
+        batch.age = Duration::from_secs(number % 2);
+        let call = team.nodes[0].write_batch(team.now, 1, batch).unwrap();
+        team.receipts(0, call);
+        (0..5).for_each(|_| team.step());
+    }
+    team.run(15);
+    team.write(0, kind, "", b"warning");
+    team.run(8);
+    team.restart_process(0);
+    assert_eq!(team.history(0, kind).last(), Some(&Some(b"warning".to_vec())));
+}
