@@ -267,3 +267,19 @@ fn writes_of_different_ages_that_take_turns_do_not_age_later_survivors() {
     team.restart_process(0);
     assert_eq!(team.history(0, kind).last(), Some(&Some(b"warning".to_vec())));
 }
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn a_new_disk_still_lacks_its_own_living_values() {
+    let mut team = Script::new(2, None);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(120));
+    for (node, payload) in [(1, "older"), (0, "newer")] {
+        team.run(3);
+        team.write(node, kind, "key", payload.as_bytes());
+    }
+    team.run(3);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(20);
+    assert_eq!([0, 1].map(|node| team.get(node, kind, "key").unwrap()), [b"older", b"newer"]);
+    assert!(!team.read(0, kind, Keys::One("key".into())).in_step);
+}
