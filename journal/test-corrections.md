@@ -147,7 +147,7 @@ The later corrections were read in the same way, and all but these were found st
 
 | commit | what the check must still assert |
 | --- | --- |
-| ac5236f | The audit lets any unreplicated bulk record of a retired node expire. It must ask for evidence that the record was given up. |
+| ac5236f | The audit let any unreplicated bulk record of a retired node expire. Now a teammate's later export must show a gap over an `all` record. Exports show no gaps among values, so those are excused as before. |
 | a6aef294 | A comparison of neighbours was dropped if either node gave no versions. Now a node with power that is not running, or refuses a read, fails it. |
 | aff7fdc | The audit still lets any restart expire a time-sensitive wait, although only a reboot may now. |
 

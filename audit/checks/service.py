@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from typing import cast
 
 from .. import team
 from ..conditions import are_met_until
@@ -253,7 +254,19 @@ def _given_up(history: History, write: Write, t: float) -> bool:
         and not team.is_urgent(write.kind)
         and (bool(holders) or write.name not in history.replicated)
         and all(history.lost_disk(node, write.handed_to[node], t) for node in holders)
+        and (not _is_bulk_all(write) or _is_gap_on_a_teammate(history, write, t))
     )
+
+
+def _is_gap_on_a_teammate(history: History, write: Write, t: float) -> bool:
+    """Whether a teammate's disk shows a gap over some of the record after `t`, if any is read."""
+    assert write.id
+    looks = [each for each in history.all["inspection"] if each["node"] != write.origin and each["t"] > t]
+    boot, end = write.id[:3], cast(int, write.id[3])
+    ends = (cast(int, each.id[3]) for each in history.writes.values() if each.id and each.id[:3] == boot)
+    start = max((each for each in ends if each < end), default=0)
+    gaps = (gap for each in looks for gap in each.get("gaps", []))
+    return not looks or any(gap[:3] == boot and gap[3] > start for gap in gaps)
 
 
 def _reads_alone(history: History) -> Iterator[Finding]:

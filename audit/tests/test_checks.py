@@ -504,6 +504,16 @@ def test_a_retired_nodes_wait_expires_only_if_no_teammate_has_kept_the_record(
     assert ("P2" in story.broken()) == (case == "it is held")
 
 
+@pytest.mark.parametrize("found", ["gap", "earlier gap", "nothing"])
+def test_a_given_up_record_must_be_a_gap_on_a_teammates_disk(story: Story, found: str) -> None:
+    earlier, record = story.write("a", ALL), story.write("a", ALL)
+    story.call("b", "retire", {}, dead="a")
+    story.call("a", "wait", {"replicated": False}, name=record["name"])
+    gaps = {"earlier gap": [earlier["id"]], "nothing": []}.get(found, [record["id"]])
+    story.note("b", "inspection", held=[], gaps=gaps)
+    assert ("P2" in story.broken()) == (found != "gap")
+
+
 @pytest.mark.parametrize(
     ("kind", "answer"), [(LATEST, None), (WARNING, {}), (ALL, None), (ALL, {"error": "Unavailable"})]
 )
