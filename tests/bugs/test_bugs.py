@@ -29,6 +29,7 @@ VARIANTS = [
     "bridge-leaves-cursor-lost --afterwards",
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-publisher-exit-loses-waiting --latest",
+    "bridge-rejoin-loses-warnings --restart",
     "bridge-rejoin-repeats-to-healthy-subscriber --latched",
     "bridge-repeats-history-after-new-disk --restart",
     "bridge-restart-beside-other-subscriber-loses --echo",

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join, try_join_all};
 use rille_client::{Client, Policy};
-use tokio::sync::{RwLock, watch};
+use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::timeout;
 
 use crate::backlog::Served;
@@ -41,8 +41,10 @@ pub struct Bridge {
     pub domain: u16,
     pub distro: String,
     pub patience: Duration,
-    /// Whoever holds it for writing knows that no backlog is in the middle of a batch.
+    /// Whoever holds it for writing knows that no `all` topic awaits an acknowledgement.
     pub turn: RwLock<()>,
+    /// Tells the flows that their participant is about to go.
+    pub parting: Notify,
     pub served: Served,
     /// Of each time-sensitive topic, from all teammates.
     pub delivered: HashMap<String, Delivered>,
@@ -64,6 +66,7 @@ impl Bridge {
             outbound.iter().partition(|it| it.route.qos == Qos::BestEffort);
         let stopped = async {
             stop.await;
+            self.parting.notify_waiters();
             timeout(GRACE, self.turn.write()).await
         };
         let outcome = tokio::select! {
@@ -100,6 +103,7 @@ impl Bridge {
             let ros = self.join(&self.distro)?;
             let parted = async {
                 let cause = given_up(&ros, arrivals).await;
+                self.parting.notify_waiters();
                 drop(timeout(PARTING, self.turn.write()).await);
                 cause
             };

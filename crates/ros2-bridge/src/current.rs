@@ -2,17 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::future::pending;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use rille_client::{Client, Deletion, Event, Policy, Record, Start, clock};
-use tokio::time::timeout;
+use futures_util::future::try_join_all;
+use rille_client::{Deletion, Event, Policy, Record, Start, clock};
+use tokio::time::{sleep, timeout};
 
-use crate::delivered::Delivered;
+use crate::bridge::Bridge;
 use crate::latches;
 use crate::matches::Subscribers;
-use crate::ros::Ros;
+use crate::ros::{DISCOVERY, Ros};
 use crate::routes::Route;
 use crate::topic::Topic;
 
@@ -28,22 +31,25 @@ struct Outlet<'a> {
     /// Whether `current` waits for a subscriber. Without one, RustDDS would keep every replaced message for the next.
     is_held: bool,
     is_used: bool,
+    /// The subscribers of a time-sensitive `all` topic that have found the writer.
+    greeted: Subscribers,
 }
 
-/// `teammates` are some nodes, and the topic on which each one's messages appear. A time-sensitive route has `delivered`.
-/// Returns only with an error.
+/// `teammates` are some nodes, and the topic on which each one's messages appear. Returns only with an error.
 pub async fn publish(
+    bridge: &Bridge,
     ros: &Ros,
-    client: &Client,
     route: &Route,
     teammates: &[(String, String)],
-    delivered: Option<&Delivered>,
 ) -> Result<()> {
+    let (delivered, discovered) = (bridge.delivered.get(&route.topic), clock::now() + DISCOVERY);
+    let mut parting = pin!(bridge.parting.notified());
+    let turn = if route.policy == Policy::All { Some(bridge.turn.read().await) } else { None };
     let mut outlets = BTreeMap::new();
     for (origin, name) in teammates {
         outlets.insert((origin.as_str(), 0), Outlet::new(ros, name, route)?);
     }
-    let mut events = client.subscribe([&route.kind], Start::beginning()).await?;
+    let mut events = bridge.client.subscribe([&route.kind], Start::beginning()).await?;
     let mut discoveries = ros.discoveries();
     loop {
         // It is made first, so that a match during the releases is not missed.
@@ -53,7 +59,16 @@ pub async fn publish(
             let places = outlets.range_mut((origin.as_str(), 0)..=(origin.as_str(), usize::MAX));
             release_in_order(places.map(|(_, outlet)| outlet).collect(), is_discovery).await?;
         }
+        if let Some(life) = route.expiry.filter(|_| route.policy == Policy::All) {
+            try_join_all(outlets.values_mut().map(|outlet| outlet.greet(life / 4))).await?;
+        }
         let event = tokio::select! {
+            biased;
+            () = &mut parting, if turn.is_some() => {
+                try_join_all(outlets.values().map(|outlet| outlet.topic.flush())).await?;
+                drop(turn);
+                return pending().await;
+            }
             event = events.next() => event?,
             () = matched => continue,
         };
@@ -66,6 +81,11 @@ pub async fn publish(
                 let id = record.id.clone();
                 if delivered.is_some_and(|delivered| delivered.contains(&id)) {
                     continue;
+                }
+                if let Some(outlet) = outlets.get_mut(&(origin, place))
+                    && route.policy == Policy::All
+                {
+                    outlet.gather(route, &record, discovered).await?;
                 }
                 match outlets.entry((origin, place)) {
                     Entry::Occupied(vacated) if !route.is_urgent && record.payload.is_empty() => {
@@ -121,7 +141,32 @@ impl<'a> Outlet<'a> {
             current: None,
             is_held: false,
             is_used: false,
+            greeted: Subscribers::new(),
         })
+    }
+
+    /// Holds up a time-sensitive `all` message until the subscribers can get it. A new writer may find more until `discovered`.
+    ///
+    /// Once there is a subscriber, the message waits for others only during the first half of its life.
+    async fn gather(&mut self, route: &Route, record: &Record, discovered: Duration) -> Result<()> {
+        let Some((expires, life)) = record.expires.zip(route.expiry) else { return Ok(()) };
+        let left = |until: Duration| until.saturating_sub(clock::now());
+        if clock::now() < discovered {
+            sleep(left(discovered.min(expires.saturating_sub(life / 2)))).await;
+            let first = self.topic.subscribers_become(|all| !all.is_empty());
+            let _ = timeout(left(discovered.min(expires)), first).await;
+        }
+        self.greet(left(expires) / 2).await
+    }
+
+    /// Waits for the subscribers that have come to find the writer, for `limit` at most.
+    async fn greet(&mut self, limit: Duration) -> Result<()> {
+        let greeted = std::mem::replace(&mut self.greeted, self.topic.subscribers());
+        let new = &self.greeted - &greeted;
+        if new.is_empty() {
+            return Ok(());
+        }
+        timeout(GREETING.min(limit), self.topic.greet(&new)).await.unwrap_or(Ok(()))
     }
 
     async fn take(&mut self, record: Record) -> Result<()> {

@@ -87,7 +87,7 @@ async fn carry_route(
 ) -> Result<()> {
     let client = &bridge.client;
     if !route.has_backlog() {
-        return current::publish(ros, client, route, &teammates, bridge.delivered.get(&route.topic)).await;
+        return current::publish(bridge, ros, route, &teammates).await;
     }
     let deliveries = teammates.iter().map(async |(origin, name)| {
         let backlog = Backlog { client, route, origin, passed: &None.into() };

@@ -124,6 +124,7 @@ async fn run(args: Args) -> Result<()> {
         distro: args.distro,
         patience: args.patience.0,
         turn: RwLock::default(),
+        parting: Default::default(),
         served: Default::default(),
         delivered,
         boots: watch::Sender::new(status.boot),

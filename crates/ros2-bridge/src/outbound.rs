@@ -17,7 +17,7 @@ use crate::latches;
 use crate::ledger::Ledger;
 use crate::outbox::{Outbox, Waiting};
 use crate::positions::Position;
-use crate::ros::{DEPTH, Ros, Sample};
+use crate::ros::{DEPTH, DISCOVERY, Ros, Sample};
 use crate::routes::Route;
 use crate::state::State;
 
@@ -29,8 +29,6 @@ const BATCH: usize = 256;
 const RETRY: Duration = Duration::from_millis(200);
 /// How often a topic with latches is checked for publishers that have gone.
 const ROLL_CALL: Duration = Duration::from_secs(1);
-/// How long a new participant may take to find the publishers.
-const DISCOVERY: Duration = Duration::from_secs(3);
 /// A topic's messages count as small after so many in a row, each within `SMALL_BYTES`.
 const SMALL_RUN: u64 = 16;
 const SMALL_BYTES: usize = 8 << 10;

@@ -28,6 +28,8 @@ pub type Sample = ReadResult<DeserializedCacheChange<Message>>;
 const ROLL_CALL: std::time::Duration = std::time::Duration::from_secs(1);
 /// A write that a subscriber holds up for longer is tried again.
 const RELIABLE: Reliability = Reliability::Reliable { max_blocking_time: Duration::from_secs(5) };
+/// How long a new participant and the robot's programs may take to find each other.
+pub const DISCOVERY: std::time::Duration = std::time::Duration::from_secs(3);
 /// Messages of an `all` type that DDS keeps. Of a longer burst it may discard some, unsent or unread.
 pub const DEPTH: i32 = 1000;
 /// The same where the robot's messages are small. It is above the 5,000 that Fast DDS lets a publisher be ahead.
