@@ -86,7 +86,6 @@ pub struct Delivery<'a> {
 struct Batch {
     messages: Vec<Record>,
     has_gap: bool,
-    is_last: bool,
 }
 
 impl Delivery<'_> {
@@ -112,7 +111,7 @@ impl Delivery<'_> {
         let Backlog { client, route, .. } = self.backlog;
         let is_behind = arrears.is_some();
         let mut events = match arrears.clone() {
-            Some(place) => client.replay([&route.kind], Start::Token(place)).await?,
+            Some(place) => client.subscribe([&route.kind], Start::Token(place)).await?,
             None => self.backlog.follow().await?,
         };
         while is_behind == arrears.is_some() {
@@ -133,7 +132,8 @@ impl Delivery<'_> {
             }
             self.backlog.pass(events.token()).await?;
             if arrears.is_some() {
-                self.note(arrears, (has_skipped || !batch.is_last).then(|| events.token().clone())).await;
+                let is_behind = has_skipped || self.backlog.is_past(events.token()).await?;
+                self.note(arrears, is_behind.then(|| events.token().clone())).await;
             }
             for message in &batch.messages {
                 self.served.borrow_mut().remove(&message.id);
@@ -278,6 +278,17 @@ impl Backlog<'_> {
         Ok(events)
     }
 
+    /// Whether the origin's part of the cursor is past `token`. A node that is being refilled may lack what lies between.
+    async fn is_past(&self, token: &Token) -> Result<bool> {
+        let (cursor, read) = (proto::Token::from(self.follow().await?.token()), proto::Token::from(token));
+        let is_read = |mark: &proto::Mark| {
+            read.marks
+                .iter()
+                .any(|it| (&it.origin, it.boot) == (&mark.origin, mark.boot) && it.seq >= mark.seq)
+        };
+        Ok(!cursor.marks.iter().filter(|mark| mark.origin == self.origin).all(is_read))
+    }
+
     /// Moves the origin's part of the cursor to where a subscription has got.
     async fn pass(&self, token: &Token) -> Result<()> {
         self.passed.replace(Some(token.clone()));
@@ -296,7 +307,7 @@ impl Backlog<'_> {
             };
             let Ok(event) = event else { break };
             match event? {
-                None => return Ok(Batch { is_last: true, ..batch }),
+                None => bail!("the node has ended the subscription to {}", self.route.kind),
                 Some(Event::Record(record)) if record.id.origin == self.origin => {
                     if record.key == self.route.topic {
                         batch.messages.push(record);
