@@ -157,7 +157,8 @@ In contact seed 22000799 the checker said that a newcomer had waited 118 s for i
 to add it until the run's end, so it was nobody's teammate for that time. The rule against starvation had been off in every case with a newcomer, while its first start
 counted as a lost disk. The wait was first counted from when a caller was told of the addition. That left out a newcomer of which no caller was told, and was wrong for contact seed 23002210:
 its newcomer's only neighbour was cut off from the majority, and could not know of it. The wait now counts from when the older node lists the newcomer, as for P6, or at the latest
-when it has been connected for 20 s with a founder that does. Both cases are in `crates/sim/tests/regressions`.
+when it has been connected for 20 s with a node that has the roster. A reviewer had that include newcomers, once they have been as long with such a node.
+A simulated newcomer starts before the team has chosen it, so unlike one from `rille team change` it has no list to introduce itself with. The swarm does not test that way. Both cases are in `crates/sim/tests/regressions`.
 
 ## The audit's cursor on a new disk
 

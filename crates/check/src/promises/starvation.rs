@@ -75,14 +75,19 @@ impl Starvation {
     }
 }
 
-/// From when `older` lists a newcomer, or must: it has been connected for long with a founder that does. At most `now`.
+/// From when `older` lists a newcomer, or must: it has been connected for long with a node that has the roster. At most `now`.
 fn teammates_since(Facts { setup, world, .. }: &Facts, now: Time, older: NodeId, newer: NodeId) -> Time {
-    let told = setup.team.everyone().iter().take(setup.team.founders().len()).flat_map(|founder| {
-        let knows = world.listed_since(&setup.team, founder, newer).min(now);
-        let spans = world.spans(now, |moment| moment.places[older.index()].group.contains(founder));
-        spans
-            .into_iter()
-            .filter_map(move |(from, until)| Some(from.max(knows) + LEAST_WAIT).filter(|at| *at <= until))
-    });
-    told.fold(world.listed_since(&setup.team, older, newer).min(now), Time::min)
+    let told = |node: NodeId, by: NodeId, knows: Time| {
+        let spans = world.spans(now, |moment| moment.places[node.index()].group.contains(by));
+        let long = spans.into_iter().map(|(from, until)| (from.max(knows) + LEAST_WAIT, until));
+        long.filter(|(at, until)| at <= until).map(|(at, _)| at).fold(now, Time::min)
+    };
+    let (team, listed) =
+        (setup.team.everyone(), |node| world.listed_since(&setup.team, node, newer).min(now));
+    // The newcomer and later ones list it from their files, and have the roster only from a teammate.
+    let has_roster = |node: NodeId| match node < newer {
+        true => listed(node),
+        false => team.iter().take(newer.index()).map(|by| told(node, by, listed(by))).fold(now, Time::min),
+    };
+    team.iter().map(|by| told(older, by, has_roster(by))).fold(listed(older), Time::min)
 }

@@ -138,6 +138,19 @@ fn an_overload_excuses_refusals_only_while_it_lasts() {
 }
 
 #[test]
+fn a_newcomer_that_has_the_roster_must_be_taken_up_by_its_only_neighbour() {
+    let mut setup = Setup { settle: std::time::Duration::ZERO, ..setup() };
+    setup.team.newcomers = 1;
+    let mut story = Story::with(setup);
+    story.link(&[(B, C)]);
+    let finding = story.at(1.0).write(A, FINDING);
+    story.observe(Observation::TeamGrew(B, 3));
+    story.at(25.0).link(&[(A, C)]);
+    story.at(90.0).deliver(&finding, &[C]);
+    story.breaks(Promise::Service, "since 45.000 s");
+}
+
+#[test]
 fn a_newcomer_is_starved_once_its_neighbour_has_heard_of_it_or_must_have() {
     let wait = |grown: Option<_>, links: &[_]| {
         let mut setup = Setup { settle: std::time::Duration::ZERO, ..setup() };
