@@ -7,6 +7,7 @@ directory again, stayed pending for good.
 
 **Cause.** A repeated addition waited for a majority, and the node that it was for was half of the team.
 
-**Fix.** It waits for n - W + 1 voters. They meet every majority, so one of them knows of any later roster and of any boot that has voted.
+**Fix.** A node of a pair that has kept its disk answers alone. It is in every majority, so it knows of any boot that has voted. Taking n - W + 1 voters in any team
+[let a task be granted twice](bug-repeated-addition-makes-second-first-log.md).
 
 **Cost.** None. **Test.** `the_last_teammate_of_a_newcomer_can_repeat_its_addition`.

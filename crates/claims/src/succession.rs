@@ -102,11 +102,12 @@ impl Claims {
         asked
     }
 
-    /// Whether a node of every majority has heard a call that adds nodes. They need be no majority themselves, nor have
-    /// recovered, since that can take the newcomers, which start only after the answer.
+    /// Whether a majority has heard a call that adds nodes. They need not have recovered, since that can take the
+    /// newcomers, which start only after the answer. A node of a pair is in every majority, so it is enough unless it has lost its disk.
     fn may_confirm_adding(&self, ChangeCall { change, barrier, .. }: &ChangeCall) -> bool {
         let listeners = self.barriers.listeners(*barrier, &self.peers);
-        !change.add.is_empty() && listeners.len() + self.roster.majority() >= self.roster.voters.len()
+        let knows_all = self.roster.voters.len() == 2 && !self.past.is_lost();
+        !change.add.is_empty() && (knows_all || listeners.len() + 1 >= self.roster.majority())
     }
 
     /// The voters that have been heard since `barrier` went up, this node included.
