@@ -46,6 +46,11 @@ impl Claims {
         matches!(decode(key), Some(Key::Past))
     }
 
+    /// The node whose retirement an entry is about, if it is.
+    pub fn retiree(key: &[u8]) -> Option<NodeId> {
+        if let Key::Retirement(node) = decode(key)? { Some(node) } else { None }
+    }
+
     /// Takes back one entry. `None` if it is unreadable or does not fit the team.
     pub(crate) fn restore(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
         match decode(key)? {

@@ -237,9 +237,13 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
     // A team file with a table for a newcomer, and no list of newcomers beside it, makes a founder of that node. Only
     // teammates with the same mistake have taken such a log for one of their team, and no vote rests on a minority's list.
     let met: NodeSet = origins().chain([me]).collect();
+    // Where the two lists differ, a place that the log names would come to mean another node.
+    let retirees =
+        table::tagged(log, table::CLAIMS).filter_map(|(key, _)| rille_claims::Claims::retiree(key));
+    let named = met | retirees.collect();
     let took_newcomers_for_founders = identity.nodes.starts_with(team.founders())
         && identity.nodes.iter().all(|name| team.nodes.contains(name))
-        && (team.nodes.starts_with(&identity.nodes) || NodeSet::all(team.founders().len()).covers(met))
+        && (team.nodes.starts_with(&identity.nodes) || NodeSet::all(team.founders().len()).covers(named))
         && met.len() <= identity.nodes.len() / 2;
     if identity.nodes != team.founders() && !took_newcomers_for_founders {
         return Err(OpenError::Mismatch(format!(
