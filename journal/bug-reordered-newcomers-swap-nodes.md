@@ -6,8 +6,8 @@
 
 **Cause.** The list was compared with the roster only by its length.
 
-**Fix.** The names are compared too. The node writes the roster's list and reopens its log, as for a growth. A newcomer that the list has put in another's place says so in status instead.
+**Fix.** The names are compared too. The node writes the roster's list and reopens its log, as for a growth. A newcomer that the list has put in another's place [stops](bug-misplaced-newcomer-takes-anothers-task.md) instead.
 
-**What is left.** A node knows better only once its roster is as long as the list. On an intact disk that is at once.
+**What is left.** A node knows better only once its roster has the place in which the list is wrong. On an intact disk that is at once.
 
 **Cost.** None. **Test.** `a_list_that_contradicts_the_roster_is_replaced`.

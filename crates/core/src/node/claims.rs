@@ -204,8 +204,8 @@ impl Node {
     pub fn outgrown_by(&self) -> Option<&[Newcomer]> {
         let (team, roster) = (&self.schema.team, self.roster());
         let listed = &team.nodes[team.founders().len()..];
-        let differs = || !roster.newcomers.iter().map(|newcomer| &newcomer.name).eq(listed);
-        let chosen = (roster.size >= team.nodes.len() && differs()).then_some(&roster.newcomers[..]);
+        let names = roster.newcomers.iter().map(|newcomer| &newcomer.name);
+        let chosen = (!names.eq(listed.iter().take(roster.newcomers.len()))).then_some(&roster.newcomers[..]);
         chosen.or(self.introductions.heard.as_deref())
     }
 
