@@ -50,6 +50,7 @@ VARIANTS = [
 OPEN_VARIANTS = [
     "bridge-ends-on-older-latch-after-outage --freeze",
     "bridge-pause-loses-messages --long",
+    "misplaced-newcomer-takes-anothers-task --early",
 ]
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")

@@ -95,7 +95,7 @@ impl Driver {
         loop {
             let (wake_at, more_frames) = self.turn();
             let problem = self.growth.problem.clone();
-            if let Some(grown) = self.growth.take_up(&self.shared) {
+            if let Some(grown) = self.growth.take_up(&self.shared)? {
                 // The next boot finds out by itself whether the disk works.
                 if let Err(error) = self.finish_commits().await {
                     tracing::error!("a commit failed: {error}");

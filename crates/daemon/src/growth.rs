@@ -86,7 +86,9 @@ pub struct Growth {
 
 impl Growth {
     /// If the team has grown and the node's directory says so now, who the node is in that team.
-    pub fn take_up(&mut self, shared: &Shared) -> Option<Identity> {
+    ///
+    /// Fails if the node turns out to be running in the place of another.
+    pub fn take_up(&mut self, shared: &Shared) -> Result<Option<Identity>> {
         let table = |Newcomer { name, address }: &Newcomer| NodeTable {
             address: address.map(|address| address.to_string()),
             ..NodeTable::named(name)
@@ -96,24 +98,26 @@ impl Growth {
             self.retry_at = now + RETRY_PAUSE;
             Some(newcomers.iter().map(table).collect())
         });
-        let nodes: Vec<_> = nodes.ok()??;
+        let Ok(Some::<Vec<NodeTable>>(nodes)) = nodes else { return Ok(None) };
+        let (identity, name) = (&shared.identity, shared.identity.name());
+        let place = identity.files.newcomers.nodes.iter().position(|node| node.name == name);
+        ensure!(
+            place.is_none_or(|place| nodes.get(place).is_some_and(|owner| owner.name == name)),
+            "newcomers.toml contradicts the team's list, so this node would write and claim in the place of another: remove \
+             its log, and copy a teammate's file"
+        );
         let newcomers = NewcomerFile { checksum: Some(checksum(&nodes)), nodes };
         let record = || {
-            let grown = shared.identity.with_newcomers(newcomers).map_err(|error| {
+            let grown = identity.with_newcomers(newcomers).map_err(|error| {
                 anyhow!(
                     "its team file does not fit them, so edit that and restart it: {}",
                     without_place(error)
                 )
             })?;
-            ensure!(
-                grown.name() == shared.identity.name(),
-                "its newcomers.toml gives it the place of {:?}, so stop it, remove its log and copy a teammate's file",
-                grown.name()
-            );
             write_newcomers(shared.dir(), &grown.files.newcomers).map(|()| grown)
         };
         let explain =
             |error| format!("The team has added nodes, and this node ignores them for now: {error:#}.");
-        record().map_err(|error| self.problem = Some(explain(error))).ok()
+        Ok(record().map_err(|error| self.problem = Some(explain(error))).ok())
     }
 }
