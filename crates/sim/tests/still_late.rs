@@ -8,17 +8,18 @@ use rille_scenario::Scenario;
 const SEEDS: u64 = 6;
 
 fn assert_still_breaks(promise: Promise, name: &str) {
-    assert_breaks_within(SEEDS, promise, name);
+    assert_breaks_within(SEEDS, promise, "", name);
 }
 
-fn assert_breaks_within(seeds: u64, promise: Promise, name: &str) {
+fn assert_breaks_within(seeds: u64, promise: Promise, evidence: &str, name: &str) {
     let root = env!("CARGO_MANIFEST_DIR");
     let read = |path: &str| std::fs::read_to_string(format!("{root}/{path}")).unwrap();
     assert!(read("../../README.md").contains(&format!("`{name}`")), "the README does not list {name}");
     let mut scenario = Scenario::parse(&read(&format!("tests/late/{name}.toml"))).unwrap();
     let is_shown = (1..=seeds).any(|seed| {
         scenario.seed = seed;
-        rille_sim::simulate(&scenario).unwrap().report.violations_by_promise.contains_key(&promise)
+        let violations = rille_sim::simulate(&scenario).unwrap().report.violations;
+        violations.iter().any(|it| it.promise == promise && it.evidence.contains(evidence))
     });
     assert!(is_shown, "{name} no longer shows its fault");
 }
@@ -46,7 +47,7 @@ fn claims_are_still_slow_in_a_large_team_on_a_slow_radio() {
 #[test]
 fn a_claim_after_disk_faults_on_a_slow_radio_is_still_slow() {
     // One seed in six shows it.
-    assert_breaks_within(60, Promise::Service, "slow-claim-after-disk-faults");
+    assert_breaks_within(60, Promise::Service, "has had no answer to", "slow-claim-after-disk-faults");
 }
 
 #[test]
