@@ -51,6 +51,11 @@ fn a_claim_after_disk_faults_on_a_slow_radio_is_still_slow() {
 }
 
 #[test]
+fn a_large_team_still_jams_a_slow_radio() {
+    assert_still_breaks(Promise::P4, "large-team-jams-slow-radio");
+}
+
+#[test]
 fn backlogs_still_stall_in_a_large_team_on_a_slow_radio() {
     assert_still_breaks(Promise::Service, "slow-backlog-in-large-team");
 }
