@@ -6,6 +6,6 @@
 
 **Cause.** The command gave up at its first look if the link was down, as every link is until the boot has heard that peer.
 
-**Fix.** It listens for two seconds.
+**Fix.** It listens until the peer has been silent for six seconds. Two were [too few on a slow radio](bug-retire-guard-blind-on-slow-radio.md).
 
-**Cost.** Without `--force`, the command takes that much longer. **Test.** `tests/bugs/fixed/retire-guard-blind-after-start.py`.
+**Cost.** Without `--force`, the command takes up to that much longer. **Test.** `tests/bugs/fixed/retire-guard-blind-after-start.py`.
