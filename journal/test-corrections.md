@@ -167,7 +167,8 @@ then reopened its log for a newcomer, and pruned them within a second, just befo
 written between a wipe and the cursor's return. That was wrong: the node [had broken its promise](bug-restart-prunes-within-ten-seconds.md) to wait 10 s, and the audit was right.
 
 The audit now objects to that run again. It excuses a record only if, between its write and the look that missed it, a node without its cursor had been up for 10 s.
-It cannot tell when a teammate's record arrived, so the write's time stands in for that.
+It cannot tell when a teammate's record arrived, so the write's time stands in for that. A model's review found it still laxer than the promise. From then until the
+cursor is back, it also lets through pruning while there is room, the overtaking of a connected subscriber, and pruning just after a later reopening.
 
 ## Values that wait for room on a disk that others have filled
 
