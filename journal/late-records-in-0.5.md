@@ -65,7 +65,7 @@ The cures for [a teammate that leaves or returns](bug-fault-tests-without-margin
 | --- | --- | --- |
 | `loss-bursts-without-broadcast` (46) | A late record had 17 tries, and each is lost with a chance of 0.9 after the first. They are priced as four each, since the radio might retransmit. | Twice and four times the air for probes: 28 and 13 late on one seed, against 33. That is more air than a radio which does retransmit has. Help by a third node, whose link fails independently, was not built. |
 | `hidden-nodes-with-jitter` (47) | The halved rate is never measured, because all of the jitter is taken off each wait. So frames outlast their slots, and 22% collide. The jitter alone makes no record late, and the halved rate alone 50 of 19,040. | Taking off only a part of the jitter, from none to 35%: 218 to 274 late on six seeds, against 225. The estimate then reached 1.4 at times, and never 2. Dropped. |
-| `faded-channel-is-late` (28) | Guesses take up to three times the air of first copies, and the queue swings between nothing and 200 ms. | None beyond [the earlier ones](bug-faded-channel-expires-waits.md). The median of twelve seeds has 1.3% late, and the worst 26%. |
+| `faded-channel-is-late` (28) | Guesses take up to three times the air of first copies, and the queue swings between nothing and 200 ms. | [Two attempts](bug-faded-channel-expires-waits.md) left 0.5% late. |
 | `large-team-meets` (44) | Not traced again. | None beyond those above. |
 | `slow-disk` (48) | A write waits for the running fsync and then for its own. | None. Refusing such writes would leave a rover with a slow card no poses at all. Sending before the fsync would show records that a crash can take, and give the next boot's stream a false gap. |
 
@@ -74,5 +74,35 @@ has missed three tries (case 95). And a hidden node can fail to hear a stranger'
 
 A model tester's random load held on five of six seeds. The sixth drew three nodes on 10 kbps without broadcast, which is below the rates that Rille is designed for.
 After its faults had ended, about half of the records never came, with 0.4.0 too. The cause was not sought.
+
+## With the final timing
+
+The same command on seeds 1 to 5, with release builds of 0.4.0 and of 9ab816a7. 24 of the 41 short scenarios were played with both.
+Time ran out before `bursty`, `casualty`, `chatter`, `crowd`, `demo`, `fading`, `fast`, `full-budgets`, `lossy`, `narrow`, `night`, `pair`, `sizes`, `throng`, `tube-to-landers`, `unicast-outages`, `unicast-patchy`. In those 0.4.0 has 250 late deliveries, and the last figures of 0.5.0 are the ones above.
+Neither version had any other violation.
+
+| late deliveries | 0.4.0 | 9ab816a7 |
+| --- | --- | --- |
+| `faint` | 80 | 400 |
+| `laggy` | 6 | 3 |
+| `chain` | 3 | 0 |
+| `alarms` | 1 | 0 |
+| `havoc` | 1 | 0 |
+| `kestrel-unicast` | 1 | 4 |
+| `patchy-short` | 1 | 0 |
+| `patchy-wifi` | 1 | 0 |
+| `roaming` | 1 | 2 |
+| `slow` | 1 | 0 |
+| `jitter` | 0 | 1 |
+| All 24 | 96 | 410 |
+
+| `picture_share` / `delivered_share` | 0.4.0 | 9ab816a7 |
+| --- | --- | --- |
+| `kestrel-short` | 82.3 / 75.9 | 81.8 / 73.9 |
+| `patchy-short` | 86.4 / 78.9 | 85.8 / 76.2 |
+| `tube-short` | 71.9 / 48.1 | 72.0 / 45.9 |
+
+The rise in `faint` comes from [stopping help after a jam](bug-faded-channel-expires-waits.md): seeds 1 to 4 have 56 late without that, and 317 with it.
+`kestrel-short` has lost two points of delivery since the figures above. Which change cost them was not traced. `rille run backlog` was not played again.
 
 **Tests.** `crates/sim/tests/still_late.rs` plays a scenario for each kind, and fails once one is no longer late.
