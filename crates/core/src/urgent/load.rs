@@ -50,6 +50,8 @@ const SPARE_TIME: Duration = Duration::from_millis(30);
 const RETRANSMISSION_WEIGHT: f64 = 3.0;
 /// Among hidden nodes, a new flow's offer is held against this part of its allowance.
 const HIDDEN_START: f64 = 0.5;
+/// However large the team, a flow that needs less is not taken for a flood because its records collide.
+const LEAST_FLOOD_SHARE: f64 = MOST_SHARE / 16.0;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
 /// Records below this share of a frame go in one together, if they are many.
@@ -213,7 +215,7 @@ impl Load {
         kind: TypeId,
         collide: impl FnOnce() -> bool,
     ) {
-        let is_large = |flow| self.demand(now, flow).need > self.equal_share / 2.0;
+        let is_large = |flow| self.demand(now, flow).need > (self.equal_share / 2.0).max(LEAST_FLOOD_SHARE);
         if self.flows.get(&kind).is_some_and(is_large)
             && self.team_need(now, reports) > FIRST_SHARE
             && collide()
