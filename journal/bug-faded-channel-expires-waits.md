@@ -33,10 +33,10 @@ The tester's script now has 0 of 2,400 deliveries late or lost, and no wait expi
 | Before | 4.7% | 67% | 0 |
 | Any lasting queue is a jam (dropped) | 0.7% | 55% | |
 | After a lasting jam, all that is optional stops for 10 rounds (dropped) | 0.7% | 19% | 4 |
-| Only guesses stop, for 20 rounds, and not among hidden nodes | 0.4% | 18% | 0 |
-| Help stops too (kept) | 0.5% | 4.7% | |
+| Only guesses stop, for 20 rounds, and not among hidden nodes (kept) | 0.4% | 18% | 0 |
+| Help stops too (taken back: `faint` had 317 late on four seeds, against 56) | 0.5% | 4.7% | |
 
-Each is of 8 or 12 seeds. A flood in a team that splits went from 384 late to 93.
+Each is of 8 or 12 seeds. A flood in a team that splits went from 384 late to 75.
 
 **Still open.** The rate is not measured without large frames, so writes are not refused sooner, and each jam makes some records late before it is known.
 

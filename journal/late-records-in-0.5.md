@@ -103,6 +103,7 @@ Neither version had any other violation.
 | `tube-short` | 71.9 / 48.1 | 72.0 / 45.9 |
 
 The rise in `faint` comes from [stopping help after a jam](bug-faded-channel-expires-waits.md): seeds 1 to 4 have 56 late without that, and 317 with it.
+That was taken back, and `faint` then had 74 late on the five seeds. The other scenarios were not played again.
 `kestrel-short` has lost two points of delivery since the figures above. Which change cost them was not traced. `rille run backlog` was not played again.
 
 **Tests.** `crates/sim/tests/still_late.rs` plays a scenario for each kind, and fails once one is no longer late.

@@ -20,7 +20,7 @@ const GUESS_BURST: f64 = 0.04;
 const GUESS_QUEUE: Duration = ms(20);
 /// A jam is no passing one if many frames have waited for this share of a round.
 const LASTING_JAM: f64 = 0.3;
-/// Such a jam would be back as soon as guesses and help are, so they stop for this many rounds.
+/// Such a jam would be back as soon as guesses are, so they stop for this many rounds.
 const JAM_MEMORY_ROUNDS: u32 = 20;
 /// About what a frame with one part has beside it.
 const FRAME_BYTES: usize = 60;
@@ -129,7 +129,7 @@ impl Budget {
             Reason::Fresh | Reason::Repeat | Reason::Backlog => Time::ZERO,
             Reason::Guess => self.jammed_until.max(self.guesses_from),
             Reason::Late => self.late.solvent_at().max(self.jammed_until),
-            Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.open_at(Reason::Guess)),
+            Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
             Reason::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
         }
     }
