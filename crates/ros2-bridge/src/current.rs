@@ -82,10 +82,13 @@ pub async fn publish(
                 if delivered.is_some_and(|delivered| delivered.contains(&id)) {
                     continue;
                 }
-                if let Some(outlet) = outlets.get_mut(&(origin, place))
+                if let Some((expires, life)) = record.expires.zip(route.expiry)
                     && route.policy == Policy::All
                 {
-                    outlet.gather(route, &record, discovered).await?;
+                    gather(ros, outlets.values(), expires, life, discovered).await;
+                    if let Some(outlet) = outlets.get_mut(&(origin, place)) {
+                        outlet.greet(left(expires) / 2).await?;
+                    }
                 }
                 match outlets.entry((origin, place)) {
                     Entry::Occupied(vacated) if !route.is_urgent && record.payload.is_empty() => {
@@ -109,6 +112,31 @@ pub async fn publish(
             }
             _ => {}
         }
+    }
+}
+
+fn left(until: Duration) -> Duration {
+    until.saturating_sub(clock::now())
+}
+
+/// Holds up a time-sensitive message while new writers may find more subscribers, which is until `discovered`.
+///
+/// Once any teammate's topic has one, it waits only during the first half of its `life`, since their messages wait behind it.
+async fn gather<'a>(
+    ros: &Ros,
+    outlets: impl Iterator<Item = &'a Outlet<'a>> + Clone,
+    expires: Duration,
+    life: Duration,
+    discovered: Duration,
+) {
+    if clock::now() < discovered {
+        sleep(left(discovered.min(expires.saturating_sub(life / 2)))).await;
+        let first = async {
+            while outlets.clone().all(|outlet| outlet.topic.subscribers().is_empty()) {
+                ros.next_match().await;
+            }
+        };
+        let _ = timeout(left(discovered.min(expires)), first).await;
     }
 }
 
@@ -143,20 +171,6 @@ impl<'a> Outlet<'a> {
             is_used: false,
             greeted: Subscribers::new(),
         })
-    }
-
-    /// Holds up a time-sensitive `all` message until the subscribers can get it. A new writer may find more until `discovered`.
-    ///
-    /// Once there is a subscriber, the message waits for others only during the first half of its life.
-    async fn gather(&mut self, route: &Route, record: &Record, discovered: Duration) -> Result<()> {
-        let Some((expires, life)) = record.expires.zip(route.expiry) else { return Ok(()) };
-        let left = |until: Duration| until.saturating_sub(clock::now());
-        if clock::now() < discovered {
-            sleep(left(discovered.min(expires.saturating_sub(life / 2)))).await;
-            let first = self.topic.subscribers_become(|all| !all.is_empty());
-            let _ = timeout(left(discovered.min(expires)), first).await;
-        }
-        self.greet(left(expires) / 2).await
     }
 
     /// Waits for the subscribers that have come to find the writer, for `limit` at most.
