@@ -42,6 +42,7 @@ VARIANTS = [
     "export-mcap-out-of-order --clock",
     "known-10-double-grant-to-copies --disks",
     "refused-start-passes-for-restore --team",
+    "repeated-addition-trusts-lost-disks --two",
     "retire-guard-blind-after-start --slow",
     "rsync-whole-directory-unnoticed --delete",
     "sleeper-ignores-fresh-newcomer --edited",

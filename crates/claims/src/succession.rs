@@ -107,7 +107,11 @@ impl Claims {
     fn may_confirm_adding(&self, ChangeCall { change, barrier, .. }: &ChangeCall) -> bool {
         let listeners = self.barriers.listeners(*barrier, &self.peers);
         let knows_all = self.roster.voters.len() == 2 && !self.past.is_lost();
-        !change.add.is_empty() && (knows_all || listeners.len() + 1 >= self.roster.majority())
+        // Only a voter that has kept its disk can say whether a newcomer has run. One of those must be in every majority.
+        let (voters, heard) = (self.roster.voters.len(), listeners.len() + 1);
+        let intact = (listeners - self.peers.lost_repliers()).len() + usize::from(!self.past.is_lost());
+        let has_witness = intact + self.roster.majority() > voters || heard + change.add.len() >= voters;
+        !change.add.is_empty() && (knows_all || heard >= self.roster.majority() && has_witness)
     }
 
     /// The voters that have been heard since `barrier` went up, this node included.
