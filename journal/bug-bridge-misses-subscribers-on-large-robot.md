@@ -12,3 +12,7 @@ that has gone is forgotten. A writer without subscribers no longer copies the li
 **Cost.** Such a subscriber starts up to five seconds later.
 
 **Test.** `tests/bugs/fixed/bridge-misses-subscribers-on-large-robot.py`.
+
+**Left.** **Open**, and seen once. The test failed at a load of about 60 on 32 cores: after a restart of the bridge, one of 30 volatile subscribers missed the message of a `latest` topic, which a later
+transient-local one got. Ten further runs, five of them on an older build, did not repeat it. It is not traced. The likely cause is that the message went out before that subscriber was ready
+for it: the greeting gives up after two seconds, and is made by a stand-in writer.

@@ -191,3 +191,9 @@ a wait that ended before the origin lost its disk.
 
 One run said that a wait for a named node had expired without a cause. The origin had pruned the record, and that node's new disk had a gap over it, which is a listed cause.
 But the origin had restarted, so the gap ended in its next boot, and the audit looked only for one in the record's own. It now takes a gap that ends in a later boot of the stream too.
+
+## What a reader found still loose
+
+- The audit's gap across a restart takes any gap of a later boot, which need not cover the record.
+- Its rule for a retired node's records takes any later gap of that boot, even if the record is held. It misses a gap that ends in a later boot, so it can also object wrongly.
+- The simulator's excuse for unlisted values rests on a rule of thumb for "little is free".
