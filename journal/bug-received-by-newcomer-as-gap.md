@@ -22,7 +22,5 @@ A named wait for a node that has lost its disk now ends `expired` too, if it has
 ## Test
 `a_newcomer_has_not_received_what_was_pruned_before_it_came` in `crates/core/tests/calls/waits.rs`.
 
-## Left (open)
-The tester's script shows the fault again now and then: in 2 of 9 runs on builds from 94685f67 on, and in 0 of 8 on two earlier ones. The newcomer now waits for the absent origin. When that returns, it sometimes
-skips the record all the same, and the origin's wait ends True. It is not traced, and no fix was tried. Two races may do it. In `skip_pruned` an origin that has just become a neighbour ends the wait
-before it counts as a well-heard holder. And the acknowledgement may reach the origin before the mark of what was skipped. The fault is too rare for an expected failure on real processes.
+## A false alarm
+The tester's script went on failing, in 2 of 9 runs, and that was put down to two races. It was the script: the newcomer had received the record and [then pruned it](test-corrections.md#the-newcomers-scripts-and-a-finding-that-it-had-pruned).

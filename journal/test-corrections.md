@@ -192,6 +192,14 @@ a wait that ended before the origin lost its disk.
 One run said that a wait for a named node had expired without a cause. The origin had pruned the record, and that node's new disk had a gap over it, which is a listed cause.
 But the origin had restarted, so the gap ended in its next boot, and the audit looked only for one in the record's own. It now takes a gap that ends in a later boot of the stream too.
 
+## The newcomer's scripts, and a finding that it had pruned
+
+`newcomer-skips-what-absent-origin-holds.py` failed now and then with a wait that said True and a newcomer that had a gap. The script was wrong. It looked five seconds after the wait, and had no cursor on the newcomer.
+In the one failure of 24 runs that looked twice a second, the newcomer gave the finding three times, and then the gap. It had logged no skip of it. The origin had brought 850 kB of tiles, which made the newcomer prune,
+as they had its neighbours. In a run that held, the tiles did not come.
+
+That script and `newcomer-skips-to-reach-later-records.py` now give the newcomer a named cursor before the origin returns. A cursor keeps only what has arrived, so a skip still fails them. On the unchanged build the first then held in 60 of 60 runs.
+
 ## What a reader found still loose
 
 - The audit's gap across a restart takes any gap of a later boot, which need not cover the record.

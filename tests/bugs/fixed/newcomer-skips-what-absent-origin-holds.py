@@ -56,6 +56,8 @@ try:
     )
     team.groups(["n1", "n2", "n3"])
     team.start("n3")
+    with rille.Client(team.dir("n3"), patience=30) as n3:  # Or n0's tiles may make n3 prune the finding too.
+        n3.subscribe("finding", cursor="archive").close()
     began = time.time()
     while not findings("n3") and time.time() < began + 50:
         time.sleep(1)
