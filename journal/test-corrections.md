@@ -200,8 +200,16 @@ as they had its neighbours. In a run that held, the tiles did not come.
 
 That script and `newcomer-skips-to-reach-later-records.py` now give the newcomer a named cursor before the origin returns. A cursor keeps only what has arrived, so a skip still fails them. On the unchanged build the first then held in 60 of 60 runs.
 
+## The audit's gap over a retired node's records
+
+On a machine with a load of 40 to 160, 15 of 27 runs said that waits of the retired node had expired without a cause. In the five that were traced, no teammate had ever had those records,
+and the teammates' exports showed a gap over them. But a gap is named by its end, the retired node had been started again, and f2a9cd55 looked only for an end in the record's own boot.
+The product was right. A run fails so whenever the node has a backlog at its death, which a busy machine makes likely.
+
+Both rules that ask for a gap now share one test. The gap may end in a later boot of the stream, and the export must hold nothing from the record up to that end. The second part is new: a reader had found
+that any later gap would do, even if the record was held. A boot that no receipt names counts only if a write in between went unanswered. All 15 records pass this check.
+`test_a_gap_may_end_in_a_later_boot_but_must_cover_the_record` has the histories that pass and those that must not.
+
 ## What a reader found still loose
 
-- The audit's gap across a restart takes any gap of a later boot, which need not cover the record.
-- Its rule for a retired node's records takes any later gap of that boot, even if the record is held. It misses a gap that ends in a later boot, so it can also object wrongly.
 - The simulator's excuse for unlisted values rests on a rule of thumb for "little is free".

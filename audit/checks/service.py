@@ -1,5 +1,6 @@
 """The API's other promises: true records, clean refusals, and answers once the team has healed."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 from typing import cast
@@ -220,13 +221,8 @@ def _may_have_expired(history: History, write: Write, t: float) -> bool:
 
 
 def _has_gap(history: History, node: str, write: Write, t: float) -> bool:
-    """Whether a later disk, which the node had by `t`, shows a gap over the record when it is read.
-
-    A gap is named by its end, which may lie in a later boot of the stream.
-    """
+    """Whether a later disk, which the node had by `t`, shows a gap over the record when it is read."""
     assert write.id
-    stream = next(each for each in history.streams if any(other is write for other in each))
-    later_boots = {other.boot for other in stream if other.called > write.called} - {write.boot}
     looks = [
         each
         for each in history.all["inspection"]
@@ -234,14 +230,45 @@ def _has_gap(history: History, node: str, write: Write, t: float) -> bool:
     ]
     until = min((each["t"] for each in looks if each["t"] > t), default=None)
     return until is None or any(
-        each["t"] <= until
-        and write.name not in each["held"]
-        and any(
-            gap[0] == write.kind
-            and (tuple(gap[1:3]) in later_boots or (gap[:3] == write.id[:3] and gap[3] >= write.id[3]))
-            for gap in each.get("gaps", [])
-        )
-        for each in looks
+        each["t"] <= until and _shows_gap(history, each, write, cast(int, write.id[3])) for each in looks
+    )
+
+
+def _shows_gap(history: History, look: Event, write: Write, least: int) -> bool:
+    """Whether an export has a gap that ends at `least` in the record's boot or beyond, and begins no later.
+
+    A gap is named only by its end. So the export may hold nothing from the record up to there.
+    """
+    assert write.id
+    stream = next(each for each in history.streams if any(other is write for other in each))
+    rest = stream[next(index for index, other in enumerate(stream) if other is write) :]
+    held = set(look["held"])
+    following = next((other for other in rest if other.name in held), None)
+    if following is write:
+        return False
+    boots = list(dict.fromkeys(other.boot for other in rest))
+    limit = (boots.index(following.boot), following.id[3]) if following and following.id else (math.inf, 0)
+    for kind, origin, boot, end in look.get("gaps", []):
+        if (kind, origin) != (write.kind, write.origin):
+            continue
+        if (origin, boot) in boots:
+            if (0, least) <= (boots.index((origin, boot)), end) < limit:
+                return True
+        elif _may_be_unanswered_boot(history, (origin, boot), write, following):
+            return True
+    return False
+
+
+def _may_be_unanswered_boot(
+    history: History, boot: tuple[object, ...], write: Write, following: Write | None
+) -> bool:
+    """Whether a boot that no receipt of the stream names may have saved a record between these two."""
+    others = [
+        each for each in history.writes.values() if (each.kind, each.origin) == (write.kind, write.origin)
+    ]
+    until = following.saved if following and following.saved else math.inf
+    return all(each.boot != boot for each in others) and any(
+        not each.id and not _is_refused(each) and write.called < each.called < until for each in others
     )
 
 
@@ -265,8 +292,7 @@ def _is_gap_on_a_teammate(history: History, write: Write, t: float) -> bool:
     boot, end = write.id[:3], cast(int, write.id[3])
     ends = (cast(int, each.id[3]) for each in history.writes.values() if each.id and each.id[:3] == boot)
     start = max((each for each in ends if each < end), default=0)
-    gaps = (gap for each in looks for gap in each.get("gaps", []))
-    return not looks or any(gap[:3] == boot and gap[3] > start for gap in gaps)
+    return not looks or any(_shows_gap(history, each, write, start + 1) for each in looks)
 
 
 def _reads_alone(history: History) -> Iterator[Finding]:

@@ -514,6 +514,51 @@ def test_a_given_up_record_must_be_a_gap_on_a_teammates_disk(story: Story, found
     assert ("P2" in story.broken()) == (found != "gap")
 
 
+@pytest.mark.parametrize("cause", ["given up", "skipped"])
+@pytest.mark.parametrize(
+    ("end", "held", "sound"),
+    [
+        ("record", "next", True),
+        ("next", "", True),
+        ("restarted", "", True),
+        ("restarted", "last", True),
+        ("unanswered", "", True),
+        ("unanswered", "restarted", True),
+        ("earlier", "", False),
+        ("other origin", "", False),
+        ("other type", "", False),
+        ("next", "record", False),
+        ("restarted", "record", False),
+        ("restarted", "next", False),
+        ("last", "restarted", False),
+        ("unanswered", "next", False),
+        ("never written", "", False),
+    ],
+)
+def test_a_gap_may_end_in_a_later_boot_but_must_cover_the_record(
+    story: Story, cause: str, end: str, held: str, sound: bool
+) -> None:
+    records = {"earlier": story.write("a", ALL)}
+    story.boots["a"] = 9
+    records |= {"record": story.write("a", ALL), "next": story.write("a", ALL)}
+    if end != "never written":
+        story.write("a", ALL, error="OutcomeUnknown")
+    story.boots["a"] = 3
+    records |= {"restarted": story.write("a", ALL), "last": story.write("a", ALL)}
+    ends = {name: record["id"] for name, record in records.items()}
+    ends |= {"other origin": [ALL, "c", 3, 99], "other type": [NONE, "a", 3, 99]}
+    if cause == "given up":
+        story.call("c", "retire", {}, dead="a")
+    else:
+        story.deliver("a", *records.values(), to="cursor")
+        story.acknowledge("a")
+        story.wipe("b")
+    story.call("a", "wait", {"replicated": False}, name=records["record"]["name"], peer="b")
+    gap = ends.get(end, [ALL, "a", 5, 99])
+    story.note("b", "inspection", held=[records[held]["name"]] if held else [], gaps=[gap])
+    assert ("P2" not in story.broken()) == sound
+
+
 @pytest.mark.parametrize(
     ("kind", "answer"), [(LATEST, None), (WARNING, {}), (ALL, None), (ALL, {"error": "Unavailable"})]
 )
