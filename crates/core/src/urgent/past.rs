@@ -16,7 +16,8 @@ use crate::store::Store;
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 impl Urgent {
-    /// Whether the first records of a boot wait, because this node lacks the one before them and a relay may bring it.
+    /// Whether a feed's first records wait, because this node lacks the one before them and a relay may bring it. They may be
+    /// survivors of a boot that followed a power cut.
     pub(super) fn awaits_past(&self, now: Time, feed: usize) -> bool {
         let feed = &self.feeds[feed];
         let Some((&first, (id, _))) = feed.waiting.first_key_value() else { return false };
@@ -24,18 +25,23 @@ impl Urgent {
             Some(&(last, version)) => last.boot == id.boot || id.seq == seq_after(last.boot, version) + 1,
             None => id.seq == seq_after(id.boot, 0) + 1,
         };
-        if follows || !feed.is_lasting || id.boot != feed.boot {
+        if follows || !feed.is_lasting {
             return false;
         }
         let is_due = |part: &Held| (self.born.max(now - DEADLINE)..).contains(&(part.born_at() + part.doubt));
-        let is_earlier = |other: &&Feed| {
-            (other.kind, other.origin) == (feed.kind, feed.origin) && other.youngest < feed.youngest
-        };
-        let moved =
-            self.feeds.iter().filter(is_earlier).map(|other| other.updated).fold(feed.opened, Time::max);
+        let earlier = self.feeds.iter().filter(|other| precedes(other, feed));
+        let moved = earlier.map(|other| other.updated).fold(feed.opened, Time::max);
         now < moved + PATIENCE
             && feed.parts.get(feed.position(first)).is_some_and(|part| now + PATIENCE * 2 < part.expires)
             && !feed.parts.back().is_some_and(is_due)
+    }
+
+    /// The feeds of earlier boots whose records still wait, oldest first. They go ahead of this one's, or they never could.
+    pub(super) fn held_before(&self, feed: usize) -> Vec<usize> {
+        let is_held = |other: &Feed| !other.waiting.is_empty() && precedes(other, &self.feeds[feed]);
+        let mut held: Vec<_> = (0..self.feeds.len()).filter(|other| is_held(&self.feeds[*other])).collect();
+        held.sort_by_key(|other| self.feeds[*other].youngest);
+        held
     }
 
     /// Whether `node` has nothing of a later boot than this feed's. It would then acknowledge the feed without naming its boot.
@@ -63,4 +69,9 @@ impl Urgent {
         let is_later = |other: usize| self.feeds[other].youngest > self.feeds[feed].youngest;
         id.boot == self.feeds[feed].boot && self.find_feed(id.kind, id.origin, boot).is_ok_and(is_later)
     }
+}
+
+/// Whether two feeds are of one stream, and the first is of an earlier boot.
+fn precedes(first: &Feed, second: &Feed) -> bool {
+    (first.kind, first.origin) == (second.kind, second.origin) && first.youngest < second.youngest
 }

@@ -219,9 +219,15 @@ impl Urgent {
 
     /// Posts the `all` records that nothing living precedes.
     pub(super) fn post_in_order(&mut self, now: Time, store: &mut Store, feed: usize) {
-        if self.awaits_past(now, feed) {
+        if self.feeds[feed].waiting.is_empty() || self.awaits_past(now, feed) {
             return;
         }
+        for feed in self.held_before(feed).into_iter().chain([feed]) {
+            self.post_waiting(now, store, feed);
+        }
+    }
+
+    fn post_waiting(&mut self, now: Time, store: &mut Store, feed: usize) {
         while let Some(first) = self.next_in_order(now, feed) {
             let record = assemble(&self.feeds[feed], first).filter(|record| !self.is_outdated(feed, record));
             let Some(mut record) = record else { continue };

@@ -91,6 +91,42 @@ fn a_node_that_was_away_gets_a_stream_from_before_and_after_its_origins_power_cu
 }
 
 #[test]
+fn a_restart_after_a_power_cut_does_not_end_the_relaying_of_the_records_from_before() {
+    for (broadcast, count) in [(false, 1), (true, 1), (false, 200), (true, 200)] {
+        for links in [chain, everybody] {
+            let (mut team, kind, all) = after_a_power_cut(broadcast, count);
+            team.restart_process(0);
+            team.run(3);
+            play(&mut team, 14_000, links);
+            assert!(team.history(2, kind) == all, "{broadcast} {count}");
+        }
+    }
+}
+
+#[test]
+fn boots_that_wait_in_vain_for_an_expired_record_come_in_their_order() {
+    for (broadcast, has_survivors) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut team, kind) = team(3, broadcast, Policy::All, 60);
+        team.group(&[0, 1]);
+        team.write(0, kind, "", b"expired");
+        team.run(65);
+        let mut expected = vec![None];
+        for boot in 0..5 {
+            team.write(0, kind, "", &[boot]);
+            expected.push(Some(vec![boot]));
+            if has_survivors {
+                team.restart_process(0);
+            }
+            team.run(2);
+            team.restart(0);
+            team.run(1);
+        }
+        play(&mut team, 8000, chain);
+        assert_eq!(team.history(2, kind), expected, "{broadcast} {has_survivors}");
+    }
+}
+
+#[test]
 fn a_new_record_does_not_wait_for_those_from_before_a_power_cut_and_they_never_follow_it() {
     for broadcast in [false, true] {
         let (mut team, kind, all) = after_a_power_cut(broadcast, 1);
