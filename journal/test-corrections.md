@@ -210,6 +210,11 @@ Both rules that ask for a gap now share one test. The gap may end in a later boo
 that any later gap would do, even if the record was held. A boot that no receipt names counts only if a write in between went unanswered. All 15 records pass this check.
 `test_a_gap_may_end_in_a_later_boot_but_must_cover_the_record` has the histories that pass and those that must not.
 
+## A newcomer with an edited list
+
+`sleeper-ignores-fresh-newcomer --edited` gave an edited list to a newcomer that had no log, which now [refuses to start](bug-misplaced-newcomer-takes-anothers-task.md). It now starts once before
+the edit, with nobody in range. So it still has not met the team, and the sleeper must still not take up its list.
+
 ## What a reader found still loose
 
 - The simulator's excuse for unlisted values rests on a rule of thumb for "little is free".

@@ -10,8 +10,8 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use rille_daemon::{
-    create_dir, create_node, furnish_node, new_key, read_key, read_newcomers, read_team_file, write_key,
-    write_team_file,
+    create_dir, create_node, furnish_node, is_chosen, new_key, read_key, read_newcomers, read_team_file,
+    write_key, write_team_file,
 };
 use rille_program::terminal::safe_lines;
 use rille_types::{Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile};
@@ -90,7 +90,8 @@ fn known_newcomers(dir: &Path) -> Result<NewcomerFile> {
     for entry in fs::read_dir(dir)? {
         let node_dir = NodeDir::new(entry?.path());
         if node_dir.name_file().exists() {
-            longest = max_by_key(read_newcomers(&node_dir)?, longest, |list| list.nodes.len());
+            longest =
+                max_by_key(read_newcomers(&node_dir)?, longest, |list| (list.nodes.len(), is_chosen(list)));
         }
     }
     Ok(longest)

@@ -41,6 +41,8 @@ VARIANTS = [
     "bridge-waits-for-subscriber-of-other-type --best-effort",
     "export-mcap-out-of-order --clock",
     "known-10-double-grant-to-copies --disks",
+    "misplaced-newcomer-takes-anothers-task --checksum",
+    "misplaced-newcomer-takes-anothers-task --early",
     "refused-start-passes-for-restore --team",
     "repeated-addition-trusts-lost-disks --two",
     "retire-guard-blind-after-start --slow",
@@ -52,7 +54,6 @@ VARIANTS = [
 OPEN_VARIANTS = [
     "bridge-ends-on-older-latch-after-outage --freeze",
     "bridge-pause-loses-messages --long",
-    "misplaced-newcomer-takes-anothers-task --early",
 ]
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")

@@ -59,6 +59,45 @@ fn a_newcomer_starts_no_epoch_until_its_disk_is_replaced() {
     assert_eq!(epoch_of_newcomer(again.arg("--into").arg(team.path().join("again")), "again"), 1);
 }
 
+#[test]
+fn a_list_without_a_checksum_starts_only_a_newcomer_with_a_log_and_gains_one_from_the_roster() {
+    let (team, [mut lander, _rover, _spare]) = team::running();
+    finish(&mut add(&lander, "new", team.path()), 0);
+    let mut new = Node::at(team.path().join("new"));
+    let [landers, own] = [&lander, &new].map(|node| node.path.join("newcomers.toml"));
+    let list = fs::read_to_string(&own).unwrap();
+    let as_in_0_4_0: String =
+        list.split_inclusive('\n').filter(|line| !line.starts_with("checksum")).collect();
+    let assert_refused = |node: &Node| {
+        fs::write(&own, &as_in_0_4_0).unwrap();
+        let errors = finish(team::rille().arg("node").arg(&node.path), 1).1;
+        assert!(errors.contains("rille team change --add new"), "{errors}");
+    };
+    assert_refused(&new);
+
+    lander.kill();
+    fs::write(&landers, &as_in_0_4_0).unwrap();
+    lander.start();
+    finish(lander.command(&["team", "change", "--add", "new"]).arg("--into").arg(team.path()), 0);
+    assert_eq!([&landers, &own].map(|path| fs::read_to_string(path).unwrap()), [&*list; 2]);
+    new.start();
+    text(&new, &["claim", "pit"], 0);
+
+    new.kill();
+    fs::write(&own, &as_in_0_4_0).unwrap();
+    new.start();
+    text(&new, &["claim", "pit"], 0);
+    assert_eq!(fs::read_to_string(&own).unwrap(), list);
+
+    new.kill();
+    fs::remove_dir_all(new.path.join("log")).unwrap();
+    fs::create_dir(new.path.join("log")).unwrap();
+    assert_refused(&new);
+    fs::copy(&landers, &own).unwrap();
+    new.start();
+    text(&new, &["put", "finding", "site", "basalt", "--received-by", "lander"], 0);
+}
+
 #[tokio::test]
 async fn tokens_and_floors_that_name_a_newcomer_outlast_a_directory_that_is_made_anew() {
     let (team, [mut lander, rover, spare]) = team::running();

@@ -13,6 +13,8 @@ use rille_types::{
     Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKey, Transport, parse_toml, read_text_file,
 };
 
+use crate::growth::is_chosen;
+
 /// Far above any real team file, key or name.
 const MAX_FILE_BYTES: u64 = 1 << 20;
 const OWNER_ONLY: u32 = 0o600;
@@ -129,6 +131,11 @@ pub fn mark_restored(dir: &NodeDir) -> Result<()> {
 pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str, has_run: bool) -> Result<()> {
     let Identity { team, key, files, .. } = Identity::read(teammate)?;
     ensure!(team.node_id(name).is_some(), "{} does not list {name:?}", teammate.newcomer_file().display());
+    ensure!(
+        is_chosen(&files.newcomers),
+        "{} has been edited or cannot be written, so {name:?} could not start from it. Use another node",
+        teammate.newcomer_file().display()
+    );
     furnish_node(dir, &files.text, &files.newcomers, &key, name)?;
     let mark = dir.first_start_file();
     if has_run { remove_file(&mark) } else { replace_file(&mark, "", READABLE) }
@@ -154,7 +161,8 @@ pub fn furnish_node(
 ) -> Result<()> {
     // The group may enter, to reach the socket.
     create_dir(dir.path(), 0o750)?;
-    if read_newcomers(dir)?.nodes.len() < newcomers.nodes.len() {
+    let own = read_newcomers(dir)?;
+    if own.nodes.len() < newcomers.nodes.len() || is_chosen(newcomers) && !is_chosen(&own) {
         write_newcomers(dir, newcomers)?;
     }
     write_team_file(&dir.team_file(), team_file)?;

@@ -2,15 +2,21 @@
 //!
 //! A node's tables have the size of its team, so when the roster outgrows that, the node lists the newcomers in its
 //! directory and opens again. While it cannot, it goes on with the team that it has, and says why.
+//!
+//! Frames name a node by its place. Invariant: a newcomer runs only in the place that its log has, or that a list with a
+//! checksum gives it.
 
 use std::net::SocketAddrV4;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rille_claims::Newcomer;
-use rille_types::{FileError, NewcomerFile, NodeTable, Time, Transport};
+use rille_core::Node;
+use rille_log::FsDisk;
+use rille_types::{FileError, NewcomerFile, NodeDir, NodeTable, Time, Transport};
 
-use crate::directory::{Identity, read_key, write_newcomers};
+use crate::directory::{Identity, read_key, read_newcomers, write_newcomers};
 use crate::shared::Shared;
 
 /// A try writes a file on the driver's thread.
@@ -64,11 +70,37 @@ fn without_place(error: anyhow::Error) -> anyhow::Error {
 
 /// The newcomers in a node's directory, unless that list has been written or edited by hand.
 pub fn chosen(identity: &Identity) -> Option<Vec<Newcomer>> {
-    let list = Some(&identity.files.newcomers).filter(|list| list.checksum == Some(checksum(&list.nodes)))?;
+    let list = Some(&identity.files.newcomers).filter(|list| is_chosen(list))?;
     let newcomer = |NodeTable { name, address, .. }: &NodeTable| {
         Some(Newcomer { name: name.clone(), address: address.as_deref().map(str::parse).transpose().ok()? })
     };
     list.nodes.iter().map(newcomer).collect()
+}
+
+/// Whether a node has written this list as the team chose it.
+pub fn is_chosen(list: &NewcomerFile) -> bool {
+    list.checksum == Some(checksum(&list.nodes))
+}
+
+/// Refuses a newcomer that may be in the place of another.
+pub fn check_place(dir: &NodeDir, Identity { team, me, files, .. }: &Identity) -> Result<()> {
+    if me.index() < team.founders().len() || is_chosen(&files.newcomers) {
+        return Ok(());
+    }
+    let has_place = || anyhow::Ok(Node::has_place(team, *me, Arc::new(FsDisk::open_read_only(dir.log())?))?);
+    ensure!(
+        dir.log().exists() && has_place().with_context(|| format!("cannot open {}", dir.log().display()))?,
+        "this node has no log that gives its place in the team, and {} has been edited or is from an older version, so the \
+         node might write under another's name\n  fix: copy that file from a teammate that has run this version, or make \
+         this directory again with `rille team change --add {}`",
+        dir.newcomer_file().display(),
+        team.nodes[me.index()],
+    );
+    Ok(())
+}
+
+fn table(Newcomer { name, address }: &Newcomer) -> NodeTable {
+    NodeTable { address: address.map(|address| address.to_string()), ..NodeTable::named(name) }
 }
 
 fn checksum(nodes: &[NodeTable]) -> u32 {
@@ -80,19 +112,41 @@ fn checksum(nodes: &[NodeTable]) -> u32 {
 #[derive(Default)]
 pub struct Growth {
     retry_at: Time,
+    /// When to see whether the node's list can be given a checksum.
+    confirm_at: Time,
     /// Why the last try has failed.
     pub problem: Option<String>,
 }
 
 impl Growth {
+    /// Gives a checksum to a list that lacks one, as those of 0.4.0 do, once the roster says the same.
+    fn confirm_list(&mut self, shared: &Shared) {
+        let list = &shared.identity.files.newcomers;
+        let roster = shared.with_boot(|boot, now| {
+            let newcomers = &boot.node.roster().newcomers;
+            (self.confirm_at <= now && newcomers.len() >= list.nodes.len()).then(|| {
+                self.confirm_at = now + RETRY_PAUSE;
+                newcomers.iter().map(table).collect::<Vec<_>>()
+            })
+        });
+        let Ok(Some(roster)) = roster else { return };
+        let confirmed = NewcomerFile { checksum: Some(checksum(&roster)), nodes: list.nodes.clone() };
+        let is_due = !list.nodes.is_empty() && !is_chosen(list) && is_chosen(&confirmed);
+        // A file that has been replaced since the start waits for the next one.
+        let write = || match read_newcomers(shared.dir())? == *list {
+            true => write_newcomers(shared.dir(), &confirmed),
+            false => Ok(()),
+        };
+        if !is_due || write().is_ok() {
+            self.confirm_at = Time::NEVER;
+        }
+    }
+
     /// If the team has grown and the node's directory says so now, who the node is in that team.
     ///
     /// Fails if the node turns out to be running in the place of another.
     pub fn take_up(&mut self, shared: &Shared) -> Result<Option<Identity>> {
-        let table = |Newcomer { name, address }: &Newcomer| NodeTable {
-            address: address.map(|address| address.to_string()),
-            ..NodeTable::named(name)
-        };
+        self.confirm_list(shared);
         let nodes = shared.with_boot(|boot, now| {
             let newcomers = boot.node.outgrown_by().filter(|_| self.retry_at <= now)?;
             self.retry_at = now + RETRY_PAUSE;

@@ -39,6 +39,7 @@ pub use directory::{
     Identity, create_dir, create_node, furnish_newcomer, furnish_node, mark_restored, new_key, read_key,
     read_newcomers, read_team_file, write_key, write_team_file,
 };
+pub use growth::is_chosen;
 
 use crate::clock::{Alarm, Clock};
 use crate::driver::{Driver, Exit, REOPEN_PAUSE};
@@ -70,6 +71,7 @@ async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
     let mut stop = pin!(stop_signal()?);
     let mut identity = Identity::read(dir)?;
     let _lock = directory::lock(dir)?;
+    growth::check_place(dir, &identity)?;
     identity.team.warnings().for_each(|warning| tracing::warn!("{warning}"));
     // Once the node has run, a change of the team must not end it. So it keeps trying what fails then.
     let (mut has_grown, mut last_error) = (false, String::new());

@@ -4,14 +4,15 @@
 m1 and m2 join a team of three. m1 claims a task and is switched off. m2 loses its log, and its newcomers.toml is written by hand
 with m2 alone (`--swap`: with m2 before m1). Once its status says that it has m1's place, it claims the task and writes a record.
 Expected: no grant, and no record in m1's name. `--control` writes the list by hand in the right order.
-With `--early` m2 writes a record before it meets the team.
+With `--early` m2 writes a record before it meets the team. With `--checksum` the list has one that fits, so that m2 starts.
 """
 
 import sys
+import zlib
 
 import claims_lab as c
 import lab
-from operator_lab import events, start
+from operator_lab import events, last_words, start
 
 radio = c.Radio()
 nodes = a, b, d = c.team(3, radio=radio)
@@ -24,11 +25,14 @@ m1.stop()
 m2.stop()
 m2.wipe()
 order = ["m1", "m2"] if c.CONTROL else ["m2", "m1"] if "--swap" in sys.argv else ["m2"]
-(m2.dir / "newcomers.toml").write_text("".join(f'[[node]]\nname = "{name}"\n' for name in order))
+checksum = zlib.crc32("".join(f"{name} \n" for name in order).encode())
+head = f"checksum = {checksum}\n" if "--checksum" in sys.argv else ""
+(m2.dir / "newcomers.toml").write_text(head + "".join(f'[[node]]\nname = "{name}"\n' for name in order))
 EARLY = "--early" in sys.argv
 if EARLY:
     radio.split(nodes)
 if not start(m2):
+    assert not (head and "has been edited" in last_words(m2, 2)), "the checksum does not fit"
     lab.verdict(True, "m2 refuses to start")
 if EARLY:
     m2.call("put", "finding", "early", data=b"x")

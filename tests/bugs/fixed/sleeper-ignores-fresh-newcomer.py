@@ -21,6 +21,9 @@ if c.CONTROL:
     sleeper.stop()
 radio.split(rest, [sleeper, new])
 if "--edited" in sys.argv:
+    # Without a log it would refuse that list. Nobody is awake in its range.
+    new.start()
+    new.stop()
     own = new.dir / "newcomers.toml"
     own.write_text(own.read_text() + '\n[[node]]\nname = "other"\n')
 sleeper.start()

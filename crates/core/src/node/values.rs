@@ -31,6 +31,11 @@ impl Node {
         Ok(log.finish_commit(outcome)?)
     }
 
+    /// Whether a disk says that it is that of place `me` in this team. Blocks on the disk, and does not change it.
+    pub fn has_place(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<bool, OpenError> {
+        store::has_place(&Log::open_read_only(disk)?, team, me)
+    }
+
     /// The nodes that are known to have met a teammate. An empty disk of any other has lost nothing.
     pub fn have_met(&self) -> NodeSet {
         self.store.versions.standing().met

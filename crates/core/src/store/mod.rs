@@ -73,7 +73,7 @@ pub use current::{PAGE_BYTES, PAGE_KEYS};
 pub use deltas::Place;
 pub use event::Event;
 pub use hold::{Answer, Stage, mark_newcomer};
-pub use open::{check_identity, format};
+pub use open::{check_identity, format, has_place};
 pub use run::Run;
 pub use seek::Presence;
 pub use spans::Span;

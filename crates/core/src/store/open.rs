@@ -270,6 +270,12 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
     Ok(Some(format))
 }
 
+/// Whether the log says that it is that of place `me` in this team. One that took newcomers for founders does not.
+pub fn has_place(log: &Log, team: &Team, me: NodeId) -> Result<bool, OpenError> {
+    Ok(check_identity(log, team, me)?.is_some()
+        && table::load::<Identity>(log, &[table::IDENTITY]).is_some_and(|it| it.nodes == team.founders()))
+}
+
 /// A number follows from the type's name, so that damage to a type's entry does not cut it off from its runs.
 fn number_types(log: &mut Log, schema: &Schema) -> Result<Vec<u16>, OpenError> {
     let mut taken: BTreeSet<u16> =
