@@ -6,6 +6,6 @@
 
 **Cause.** One loop serves all teammates of a route. It waited for a subscriber of the unwanted topic until that message had expired, and so had those behind it.
 
-**Fix.** The wait for a first subscriber ends once any teammate's topic has one.
+**Fix.** The wait for a first subscriber ends once any teammate's topic has one. That [lost other warnings](bug-bridge-wanted-teammate-loses-warnings.md), and a flow for each teammate replaced it.
 
 **Test.** `tests/bugs/fixed/bridge-unwanted-teammate-expires-warnings.py`.

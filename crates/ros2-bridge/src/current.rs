@@ -84,11 +84,10 @@ pub async fn publish(
                 }
                 if let Some((expires, life)) = record.expires.zip(route.expiry)
                     && route.policy == Policy::All
+                    && let Some(outlet) = outlets.get_mut(&(origin, place))
                 {
-                    gather(ros, outlets.values(), expires, life, discovered).await;
-                    if let Some(outlet) = outlets.get_mut(&(origin, place)) {
-                        outlet.greet(left(expires) / 2).await?;
-                    }
+                    outlet.gather(expires, life, discovered).await;
+                    outlet.greet(left(expires) / 2).await?;
                 }
                 match outlets.entry((origin, place)) {
                     Entry::Occupied(vacated) if !route.is_urgent && record.payload.is_empty() => {
@@ -117,27 +116,6 @@ pub async fn publish(
 
 fn left(until: Duration) -> Duration {
     until.saturating_sub(clock::now())
-}
-
-/// Holds up a time-sensitive message while new writers may find more subscribers, which is until `discovered`.
-///
-/// Once any teammate's topic has one, it waits only during the first half of its `life`, since their messages wait behind it.
-async fn gather<'a>(
-    ros: &Ros,
-    outlets: impl Iterator<Item = &'a Outlet<'a>> + Clone,
-    expires: Duration,
-    life: Duration,
-    discovered: Duration,
-) {
-    if clock::now() < discovered {
-        sleep(left(discovered.min(expires.saturating_sub(life / 2)))).await;
-        let first = async {
-            while outlets.clone().all(|outlet| outlet.topic.subscribers().is_empty()) {
-                ros.next_match().await;
-            }
-        };
-        let _ = timeout(left(discovered.min(expires)), first).await;
-    }
 }
 
 /// Releases one origin's messages from the oldest on. A new writer must not be passed while DDS is still matching it.
@@ -171,6 +149,17 @@ impl<'a> Outlet<'a> {
             is_used: false,
             greeted: Subscribers::new(),
         })
+    }
+
+    /// Holds up a time-sensitive message while a new writer may find more subscribers, which is until `discovered`.
+    ///
+    /// Once it has one, the message waits only during the first half of its `life`.
+    async fn gather(&self, expires: Duration, life: Duration, discovered: Duration) {
+        if clock::now() < discovered {
+            sleep(left(discovered.min(expires.saturating_sub(life / 2)))).await;
+            let first = self.topic.subscribers_become(|all| !all.is_empty());
+            let _ = timeout(left(discovered.min(expires)), first).await;
+        }
     }
 
     /// Waits for the subscribers that have come to find the writer, for `limit` at most.

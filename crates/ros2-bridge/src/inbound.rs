@@ -9,6 +9,7 @@ use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::future::{try_join, try_join_all};
 use futures_util::stream::FuturesUnordered;
+use rille_client::Policy;
 use tokio::time::sleep;
 
 use crate::backlog::{Backlog, Delivery};
@@ -86,6 +87,11 @@ async fn carry_route(
     teammates: Vec<(String, String)>,
 ) -> Result<()> {
     let client = &bridge.client;
+    if route.is_urgent && route.policy == Policy::All {
+        // Each waits for its own subscribers, and holds up no other.
+        let flows = teammates.chunks(1).map(|teammate| current::publish(bridge, ros, route, teammate));
+        return try_join_all(flows).await.map(drop);
+    }
     if !route.has_backlog() {
         return current::publish(bridge, ros, route, &teammates).await;
     }
