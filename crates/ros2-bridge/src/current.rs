@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -182,10 +183,18 @@ impl<'a> Outlet<'a> {
             (self.current, self.is_held) = (Some(record.payload), true);
             return Ok(());
         };
-        // A subscriber that has fallen behind holds a message up, but not past its expiry.
-        timeout(expires.saturating_sub(clock::now()), self.topic.publish(record.payload))
-            .await
-            .unwrap_or(Ok(()))
+        self.publish_until(record.payload, expires).await
+    }
+
+    /// A subscriber that has fallen behind holds a message up, but not past its expiry.
+    async fn publish_until(&self, payload: Bytes, expires: Duration) -> Result<()> {
+        let mut publish = pin!(self.topic.publish(payload));
+        // A timeout alone makes one more attempt when its time is up, and does not count a suspend.
+        let living = poll_fn(|cx| match left(expires).is_zero() {
+            true => Poll::Ready(Ok(())),
+            false => publish.as_mut().poll(cx),
+        });
+        timeout(left(expires), living).await.unwrap_or(Ok(()))
     }
 
     /// Publishes what is held, or holds the message again if discovery has taken the last subscriber.
