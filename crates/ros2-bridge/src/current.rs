@@ -183,18 +183,31 @@ impl<'a> Outlet<'a> {
             (self.current, self.is_held) = (Some(record.payload), true);
             return Ok(());
         };
-        self.publish_until(record.payload, expires).await
+        if self.publish_until(record.payload, expires).await? {
+            // The older messages have expired too, and some subscriber may never acknowledge them.
+            let subscribers = self.topic.subscribers();
+            self.topic.renew()?;
+            self.greeted.clear();
+            let _ =
+                timeout(GREETING, self.topic.subscribers_become(|all| all.is_superset(&subscribers))).await;
+        }
+        Ok(())
     }
 
-    /// A subscriber that has fallen behind holds a message up, but not past its expiry.
-    async fn publish_until(&self, payload: Bytes, expires: Duration) -> Result<()> {
-        let mut publish = pin!(self.topic.publish(payload));
+    /// A subscriber that has fallen behind holds a message up, but not past its expiry. Says whether one has held it that long.
+    async fn publish_until(&self, payload: Bytes, expires: Duration) -> Result<bool> {
+        let (mut publish, mut is_held_up) = (pin!(self.topic.publish(payload)), false);
         // A timeout alone makes one more attempt when its time is up, and does not count a suspend.
-        let living = poll_fn(|cx| match left(expires).is_zero() {
-            true => Poll::Ready(Ok(())),
-            false => publish.as_mut().poll(cx),
+        let living = poll_fn(|cx| {
+            if left(expires).is_zero() {
+                return Poll::Ready(Ok(()));
+            }
+            let attempt = publish.as_mut().poll(cx);
+            is_held_up = attempt.is_pending();
+            attempt
         });
-        timeout(left(expires), living).await.unwrap_or(Ok(()))
+        timeout(left(expires), living).await.unwrap_or(Ok(()))?;
+        Ok(is_held_up)
     }
 
     /// Publishes what is held, or holds the message again if discovery has taken the last subscriber.
