@@ -12,7 +12,7 @@ use super::client::{Output, Printable, Target, Timeout, tasks, text};
 
 /// The last frames of a node that has just been stopped may be on their way for this long.
 const LAST_FRAMES: Duration = Duration::from_secs(1);
-/// A node that has just started has had its neighbours' answers by then. No node is silent for over five seconds.
+/// A node that has just started or woken has had its neighbours' answers by then. No node is silent for over five seconds.
 const FIRST_FRAMES: Duration = Duration::from_secs(6);
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
@@ -72,7 +72,8 @@ async fn is_running(client: &Client, name: &str) -> Result<bool> {
         match (peer.link(), peer.last_heard_us.map(Duration::from_micros)) {
             (Link::Up | Link::OneWay, Some(silence)) if silence + LAST_FRAMES < waited => return Ok(true),
             (Link::Up | Link::OneWay, Some(_)) => {}
-            (Link::Down, silence) if waited.max(silence.unwrap_or_default()) < FIRST_FRAMES => {}
+            // An earlier silence may have been this node's own sleep.
+            (Link::Down, _) if waited < FIRST_FRAMES => {}
             _ => return Ok(false),
         }
         tokio::time::sleep(LOOK_PERIOD).await;
