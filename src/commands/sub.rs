@@ -18,6 +18,8 @@ use super::client::{Output, Target};
 const ACKNOWLEDGE_EVERY: Duration = Duration::from_secs(1);
 /// How long the output's reader has to take the last line, once a signal has come.
 const LAST_LINE_TIME: Duration = Duration::from_secs(1);
+/// How long the node has to save the cursor, once a further signal has come. `timeout` sends two at once.
+const LAST_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_secs(3);
 
 /// Print records: those that the node holds, then new ones as they arrive
 #[derive(clap::Args)]
@@ -100,9 +102,14 @@ async fn follow_cursor(client: &Client, cursor: &str, args: &Args) -> Result<()>
     if outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::NodeDown { .. }))) {
         return outcome;
     }
+    let interruption = interruption_or_hangup()?;
+    let given_up = async {
+        interruption.await;
+        sleep(LAST_ACKNOWLEDGEMENT_TIME).await;
+    };
     tokio::select! {
         saved = acknowledge() => saved.context("the cursor has not passed all that was printed")?,
-        () = interruption_or_hangup()? => bail!("the cursor may not have passed all that was printed"),
+        () = given_up => bail!("the cursor may not have passed all that was printed"),
     }
     outcome
 }
