@@ -8,4 +8,8 @@
 
 **Fix.** A writer greets its subscribers before its first message, as backlogs do.
 
-**Cost.** That message waits for the greeting, for at most 2 s. **Test.** `tests/bugs/fixed/bridge-volatile-misses-second-publisher.py`.
+The greeting first gave up after 2 s, and a program that was frozen for four lost the message all the same. On an overloaded host greetings took up to 12 s. The limit is now 15 s.
+
+**Cost.** That message waits for the greeting, and the type's other teammates with it. A volatile subscriber that has been killed makes it wait until its lease ends.
+
+**Test.** `tests/bugs/fixed/bridge-volatile-misses-second-publisher.py`, also with `--busy`.

@@ -38,6 +38,7 @@ VARIANTS = [
     "bridge-retyped-latch-never-sent --new-team",
     "bridge-keeps-superseded-beside-viewer --left",
     "bridge-stale-after-own-pause --long",
+    "bridge-volatile-misses-second-publisher --busy",
     "bridge-waits-for-subscriber-of-other-type --best-effort",
     "export-mcap-out-of-order --clock",
     "known-10-double-grant-to-copies --disks",

@@ -22,6 +22,8 @@ use crate::topic::Topic;
 
 /// How long a new writer's first message waits for volatile subscribers to find it.
 const GREETING: Duration = Duration::from_secs(2);
+/// The same for a message that does not expire. A busy program can take many seconds.
+const PATIENT_GREETING: Duration = Duration::from_secs(15);
 
 /// The writer of one origin and [place](latches), so that a late subscriber gets the message of each.
 struct Outlet<'a> {
@@ -220,7 +222,9 @@ impl<'a> Outlet<'a> {
             (self.current, self.is_held) = (Some(payload), true);
         } else if std::mem::take(&mut self.is_held) {
             if !std::mem::replace(&mut self.is_used, true) {
-                timeout(GREETING, self.topic.greet(&self.topic.subscribers())).await.unwrap_or(Ok(()))?;
+                timeout(PATIENT_GREETING, self.topic.greet(&self.topic.subscribers()))
+                    .await
+                    .unwrap_or(Ok(()))?;
             }
             self.topic.publish(payload).await?;
         }

@@ -2,9 +2,11 @@
 
 No fault. A reliable, volatile subscriber (the ROS default) runs on the robot and on a teammate. Three transient-local
 publishers, all found beforehand, each send one message and stay. Expected: both subscribers get all three.
-With --control one publisher sends all three.
+With --control one publisher sends all three. With --busy the teammate's program is frozen for four seconds around each message.
 """
 
+import signal
+import sys
 import time
 
 from connectors_lab import CONTROL, DDS, need, robots, until, verdict
@@ -17,6 +19,8 @@ need(lambda: far.matched and near.matched == 3 and all(it.matched == 2 for it in
 time.sleep(3)
 texts = ["go", "slow", "stop"]
 for publisher, text in zip(publishers[:1] * 3 if CONTROL else publishers, texts):
+    if "--busy" in sys.argv:
+        far.program.signal(signal.SIGSTOP)
     publisher.write(text)
     need(
         lambda: (
@@ -26,5 +30,9 @@ for publisher, text in zip(publishers[:1] * 3 if CONTROL else publishers, texts)
         ),
         "it crosses",
     )
+    if "--busy" in sys.argv:
+        time.sleep(4)
+        far.program.signal(signal.SIGCONT)
+        until(lambda: text in far.texts, 10)
     until(lambda: text in far.texts, 3)
 verdict(far.texts == texts, f"{DDS}: on the robot a subscriber got {near.texts}; on the teammate {far.texts}")
