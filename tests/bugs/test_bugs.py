@@ -21,6 +21,8 @@ BINARY = Path(os.environ.get("RILLE_BINARY", HERE.parents[1] / "target/debug/ril
 LONG = 360
 # Some open bugs are races, which one run may miss.
 TRIES = 3
+# Or another script could take the port of a node that is down.
+OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@" || exit 2', "sh"]
 # Further ways to play a script, which must hold.
 VARIANTS = [
     "bad-block-loses-neighbours --once",
@@ -79,7 +81,7 @@ def play(case: str, scratch: Path) -> None:
     log = scratch / "output"
     with log.open("w") as output:
         script = subprocess.Popen(
-            [sys.executable, next(HERE.glob(f"*/{name}.py")), *options],
+            [*OWN_NETWORK, sys.executable, next(HERE.glob(f"*/{name}.py")), *options],
             env=environment,
             stdin=subprocess.DEVNULL,
             stdout=output,

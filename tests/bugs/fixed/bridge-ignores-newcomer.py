@@ -13,7 +13,7 @@ lander, *others = robots(3, topics)
 CONTROL or lander.start_bridge()
 time.sleep(2)
 added = lander.node.call(
-    "team", "change", "--add", f"n3={lab._free_address()}", "--into", lab.FOLDER, "--timeout", "30s"
+    "team", "change", "--add", f"n3={lab._free_addresses(1)}", "--into", lab.FOLDER, "--timeout", "30s"
 )
 assert added.returncode == 0, added.stderr
 newcomer = Robot(lab.Node(lab.FOLDER / "n3").start(), 4, topics).start_bridge()

@@ -144,7 +144,7 @@ def start(nodes: list[Node], seconds: float = 40) -> None:
 
 def newcomer_word(by: Node, name: str) -> str:
     is_unicast = re.search(r'(?m)^kind = "unicast"', (by.dir / "team.toml").read_text())
-    return f"{name}={lab._free_address()}" if is_unicast else name
+    return f"{name}={lab._free_addresses(1)}" if is_unicast else name
 
 
 def add(by: Node, *names: str) -> list[Node]:
