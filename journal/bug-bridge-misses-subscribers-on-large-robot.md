@@ -13,6 +13,6 @@ that has gone is forgotten. A writer without subscribers no longer copies the li
 
 **Test.** `tests/bugs/fixed/bridge-misses-subscribers-on-large-robot.py`.
 
-**Left.** **Open**, and seen once. The test failed at a load of about 60 on 32 cores: after a restart of the bridge, one of 30 volatile subscribers missed the message of a `latest` topic, which a later
-transient-local one got. Ten further runs, five of them on an older build, did not repeat it. It is not traced. The likely cause is that the message went out before that subscriber was ready
-for it: the greeting gives up after two seconds, and is made by a stand-in writer.
+**Left.** **Open.** The test once failed at a load of about 60 on 32 cores: one of 30 volatile subscribers missed the message of a `latest` topic. Six copies on two shared cores then failed twice.
+Greetings took up to 12 s there, so [their limit was raised](bug-bridge-volatile-misses-second-publisher.md). That is not all: with a limit of 20 s, 3 of 6 copies on those cores still failed, after greetings that had succeeded.
+The guess was that a subscriber skips a first message whose datagram is lost. A firewall that dropped it for three seconds did not show that, in three runs. The cause is not known.
