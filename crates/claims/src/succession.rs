@@ -110,7 +110,15 @@ impl Claims {
         // Only a voter that has kept its disk can say whether a newcomer has run. One of those must be in every majority.
         let (voters, heard) = (self.roster.voters.len(), listeners.len() + 1);
         let intact = (listeners - self.peers.lost_repliers()).len() + usize::from(!self.past.is_lost());
-        let has_witness = intact + self.roster.majority() > voters || heard + change.add.len() >= voters;
+        // Or nobody else is left to ask. Of two silent newcomers, each may be the only witness of the other.
+        let silent = self.roster.voters - listeners - NodeSet::of(self.config.me);
+        let is_added = |node: NodeId| {
+            let newcomer =
+                node.index().checked_sub(self.config.founders).map(|at| &self.roster.newcomers[at]);
+            newcomer.is_some_and(|newcomer| change.add.iter().any(|added| added.name == newcomer.name))
+        };
+        let has_witness =
+            intact + self.roster.majority() > voters || silent.len() <= 1 && silent.iter().all(is_added);
         !change.add.is_empty() && (knows_all || heard >= self.roster.majority() && has_witness)
     }
 

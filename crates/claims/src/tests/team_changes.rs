@@ -4,7 +4,7 @@ use rille_types::{NodeId, NodeSet};
 
 use super::scripts::{A, B, C, D, E, call, call_within, claim, group, release, state};
 use super::world::{Disk, World};
-use crate::{Change, Newcomer, Obstacle, Outcome, Request, Revocation, TaskState};
+use crate::{Change, DiskState, Newcomer, Obstacle, Outcome, Request, Revocation, TaskState};
 
 pub fn add(names: &[&str]) -> Request {
     let add = names.iter().map(|name| Newcomer { name: (*name).into(), address: None }).collect();
@@ -249,4 +249,22 @@ fn the_last_teammate_of_a_newcomer_can_repeat_its_addition() {
     assert_eq!(call(world, A, Request::Retire(B)), Outcome::Done);
     world.boot(A);
     assert_eq!(call_within(world, group([A]), A, add(&["c"])), Some(Outcome::Done));
+}
+
+#[test]
+fn after_lost_disks_an_addition_of_two_is_repeated_only_if_no_witness_is_silent() {
+    const F: NodeId = NodeId(5);
+    for (silent, is_done) in [(group([D, E]), false), (group([E, F]), false), (group([E]), true)] {
+        let world = &mut World::settled(4, 2, None);
+        assert_eq!(call(world, C, add(&["e", "f"])), Outcome::Done);
+        world.settle_all(false);
+        let present = world.team() - silent;
+        for node in [A, B] {
+            world.swap_disk(node, Disk::default().showing(DiskState::Behind));
+            world.boot(node);
+        }
+        [A, B].into_iter().for_each(|node| world.lose_past(node, present));
+        world.settle(present);
+        assert_eq!(call_within(world, present, C, add(&["e", "f"])).is_some(), is_done, "{silent:?}");
+    }
 }
