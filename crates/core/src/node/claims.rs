@@ -47,6 +47,12 @@ impl ClaimsHost {
             disk: match store.first_stage() {
                 Some(Stage::Behind) => DiskState::Behind,
                 Some(Stage::NewLog) => DiskState::New,
+                // The claims of an earlier version have not noted what its store has noticed.
+                _ if store.is_upgraded
+                    && (store.is_behind() || store.hold_stage() == Some(Stage::Behind)) =>
+                {
+                    DiskState::Behind
+                }
                 _ if store.is_upgraded => DiskState::Upgraded,
                 _ => DiskState::Used,
             },

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use rille_claims::{Claims, Outcome, Request};
 use rille_core::{Keys, Node, Start};
 use rille_log::{Log, SimDisk};
 use rille_types::{NodeId, NodeSet};
 
+use crate::claims::answer;
 use crate::team::*;
 
 const HOUR_MS: u64 = 3_600_000;
@@ -131,4 +133,33 @@ fn a_replay_ends_in_the_boot_that_upgrades_dated_runs_of_format_1() {
     let (reader, _) = team.subscribe(0, LATEST, Start::Token(Default::default()));
     assert_eq!(team.drain(0, reader).len(), 1);
     assert!(!team.nodes[0].is_stalled(reader));
+}
+
+#[test]
+fn a_disk_that_was_lost_just_before_the_upgrade_counts_as_lost_for_the_claims() {
+    let mut team = Script::new(3, None);
+    team.team.disk_faults = 0;
+    (0..3).for_each(|node| team.restart(node));
+    team.run(7);
+    team.group(&[0, 1]);
+    assert_eq!(answer(&mut team, 0, Request::Claim("pit".into())), Some(Outcome::Granted { fence: 1 }));
+    team.group(&[]);
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(2);
+    // The claims of 0.4.0 keep no note of that.
+    team.disks[1].crash(0);
+    let mut log = Log::open(Arc::new(team.disks[1].clone()), None).unwrap();
+    let note = log.entries_from(b"C").find(|(key, _)| Claims::outlasts_damage(&key[1..])).unwrap().0.to_vec();
+    log.delete(&note);
+    log.commit(0).unwrap();
+    drop(log);
+    restart_from_format(&mut team, 1, 2);
+    team.group(&[1, 2]);
+    team.run(20);
+    assert_eq!(answer(&mut team, 2, Request::Claim("pit".into())), None);
+    team.in_range.fill(true);
+    assert_eq!(
+        answer(&mut team, 2, Request::Claim("pit".into())),
+        Some(Outcome::Refused { holder: NodeId(0) })
+    );
 }
