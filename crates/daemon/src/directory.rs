@@ -137,6 +137,8 @@ pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str, has_run: 
         teammate.newcomer_file().display()
     );
     furnish_node(dir, &files.text, &files.newcomers, &key, name)?;
+    // However long another list is, it may have been left by another team.
+    write_newcomers(dir, &files.newcomers)?;
     let mark = dir.first_start_file();
     if has_run { remove_file(&mark) } else { replace_file(&mark, "", READABLE) }
 }
