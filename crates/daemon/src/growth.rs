@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rille_claims::Newcomer;
+use rille_claims::{Newcomer, Roster};
 use rille_core::Node;
 use rille_log::FsDisk;
-use rille_types::{FileError, NewcomerFile, NodeDir, NodeTable, Time, Transport};
+use rille_types::{FileError, NewcomerFile, NodeDir, NodeId, NodeTable, Time, Transport};
 
 use crate::directory::{Identity, read_key, read_newcomers, write_newcomers};
 use crate::shared::Shared;
@@ -97,6 +97,15 @@ pub fn check_place(dir: &NodeDir, Identity { team, me, files, .. }: &Identity) -
         team.nodes[me.index()],
     );
     Ok(())
+}
+
+/// Whether the team is known to have given this place to the node that this node's files put there.
+pub fn is_place_known(Identity { team, files, .. }: &Identity, roster: &Roster, node: NodeId) -> bool {
+    let Some(at) = node.index().checked_sub(team.founders().len()) else { return true };
+    match roster.newcomers.get(at) {
+        Some(newcomer) => newcomer.name == team.nodes[node.index()],
+        None => is_chosen(&files.newcomers),
+    }
 }
 
 fn table(Newcomer { name, address }: &Newcomer) -> NodeTable {

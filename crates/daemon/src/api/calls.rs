@@ -241,6 +241,14 @@ impl node_server::Node for Calls {
 
     async fn retire(&self, request: Request<proto::RetireRequest>) -> Reply<Empty> {
         let node = requests::node(self.team(), &request.into_inner().node)?;
+        // The call keeps only a place, and cannot be undone.
+        let identity = &self.shared.identity;
+        if !self.shared.with_boot(|boot, _| growth::is_place_known(identity, boot.node.roster(), node))? {
+            let name = &self.team().nodes[node.index()];
+            let cause =
+                format!("this node has yet to hear that the team has {name:?} where newcomers.toml lists it");
+            return Err(replies::refusal(Refusal::CatchingUp(cause)));
+        }
         match self.ask_majority(claims::Request::Retire(node)).await? {
             Outcome::Done => Ok(Empty {}.into()),
             other => Err(replies::mismatch(other)),
