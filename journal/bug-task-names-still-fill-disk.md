@@ -6,6 +6,12 @@
 
 **Cause.** Only the node that takes a call asks whether there are too many names, and it knows only its own disk.
 
-**Why it stays.** No fix was tried. With a budget the names are refused in time.
+**Why it stays.** With a budget the names are refused in time. Without one, three fixes were weighed against the code, and none was built:
 
-**Test.** None. The tester's script showed it in 2 of 2 runs. In a third the node came back after its failed commits, so it would not fail reliably.
+- *The small node takes no more claim messages once its names fill it.* It is then out of the claims for good, since names never go, and shows revoked tasks as its own while it is in range. The
+  same limit would stop a node with many names whenever other programs fill its disk, where releases now go on from the reserve. And one snapshot brings all names at once, whatever the limit.
+- *It saves no new name.* A vote must be saved before it is sent, and a reply to a recovery vouches for all that the node has heard. So it could neither vote nor reply.
+- *Each node announces its room, and callers refuse by the least.* That is the real fix, but it changes the claim messages, and lets one full disk stop new tasks for the whole team, even from out of range.
+
+**Test.** `the_task_names_of_teammates_with_larger_disks_still_make_a_commit_fail` in `crates/core/tests/calls/claim_room.rs` is expected to fail, on a simulated disk. The tester's script showed it in 2 of 2 runs. In a third
+the node came back after its failed commits, so it would not fail reliably.

@@ -176,3 +176,20 @@ fn without_a_budget_new_tasks_are_refused_before_they_fill_the_disk() {
     team.notices[0].clear();
     assert_eq!(ask(&mut team, [Request::Release(task(0))]), Some(vec![Outcome::Done]));
 }
+
+/// Known issue: only the node that takes a call asks whether there are too many names, and it knows only its own disk.
+#[test]
+#[should_panic(expected = "StorageFull")]
+fn the_task_names_of_teammates_with_larger_disks_still_make_a_commit_fail() {
+    let mut team = Script::new(3, None);
+    team.disks[2].set_capacity(Some(12 << 20));
+    team.run(3);
+    for first in (0..30_000).step_by(100) {
+        let calls: Result<Vec<_>, _> = (first..first + 100)
+            .map(|number| team.nodes[0].claim(team.now, Request::Claim(task(number))))
+            .collect();
+        let Ok(calls) = calls else { break };
+        answers(&mut team, calls.len()).unwrap();
+        (0..100).for_each(|_| team.step());
+    }
+}
