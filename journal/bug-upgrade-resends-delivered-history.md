@@ -16,6 +16,10 @@ with the first news of what a recipient has. One that has nothing counts as havi
 0.4.0 saves acknowledgements only every 30 s, and not when it stops. So what was delivered in its last 30 s may be carried again, as after any restart of that version.
 The tester's script stops the nodes after 15 s, and still shows that. With 30 s more before the stop, 2 kB cross instead of 4 MB.
 
+That remainder breaks no promise, so it has no expected failure and is no known issue. No application gets a record twice, no wait is answered wrongly, and the carrier stays within its budget.
+The brief asks that peers do not resend everything after a long time apart. This is at most 30 s of traffic, once, however long the history is. And the acknowledgements are not on the disk that 0.4.0
+has left, so the carrier cannot tell those records from ones that the recipient lacks, which it must carry. This version saves them when it stops.
+
 ## Cost
 None was measured.
 
