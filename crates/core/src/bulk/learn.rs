@@ -19,6 +19,9 @@ impl Bulk {
                 let top = summary.ranges.last().map_or(summary.prefix, |range| range.end);
                 let end = summary.extent.map_or(top, |extent| extent.end.max(top));
                 for stretch in self.resolve(cx, from, &summary.run, end) {
+                    if summary.rooted {
+                        doubt_implied(cx, from, stretch.no, stretch.start);
+                    }
                     let summary = self.translate(cx, from, &stretch, summary);
                     self.take_summary(cx, from, stretch.no, &summary);
                 }
@@ -289,9 +292,17 @@ impl Bulk {
                 if cx.store[parent].end <= len {
                     view.known.insert(from);
                 }
+                doubt_implied(cx, from, parent, len);
                 self.acknowledge(cx, parent, from, cx.store[parent].acked[from.index()].max(len));
             }
             no = parent;
         }
+    }
+}
+
+/// Notes that `from` may have skipped what only its word on a later run acknowledges, up to `end`. Its own mark does not go with that.
+fn doubt_implied(cx: &mut Context, from: NodeId, no: RunNo, end: u64) {
+    if cx.class(no) != Class::Claims && from != cx.store[no].name.origin {
+        cx.store.note_skipped(no, cx.store[no].acked[from.index()]..end);
     }
 }

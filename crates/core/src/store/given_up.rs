@@ -6,7 +6,7 @@
 //!
 //! Invariant: whoever voids a record for any reason but a newer value of its own origin notes it as *skipped*, before it
 //! says anything more of that run. An origin can see its own newer values, and nothing else would tell it to doubt an
-//! acknowledgement.
+//! acknowledgement. Whoever infers an acknowledgement from a summary of a later run notes it in the same way.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

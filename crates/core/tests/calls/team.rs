@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
 use rille_core::{
     Archive, Archived, CallId, Config, Event, Keys, Node, Notice, Read, Receipt, Refusal, Start, Subscribe,
     SubscriptionId, Token, Values, Write,
@@ -229,6 +230,19 @@ impl Script {
         while self.now < end {
             self.step();
         }
+    }
+
+    /// Runs for `millis`, while each link is down in `percent` of the steps.
+    pub fn run_lossy(&mut self, millis: u64, percent: u64, seed: u64) {
+        let (cut, size) = (self.cut.clone(), self.nodes.len());
+        let (end, mut rng) = (self.now + Duration::from_millis(millis), rand_pcg::Pcg64::seed_from_u64(seed));
+        while self.now < end {
+            let links = (0..size).flat_map(|from| (0..size).map(move |to| (from, to)));
+            self.cut =
+                links.filter(|link| cut.contains(link) || rng.random_range(0..100) < percent).collect();
+            self.step();
+        }
+        self.cut = cut;
     }
 
     pub fn call_write(

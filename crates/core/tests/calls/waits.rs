@@ -137,6 +137,44 @@ fn a_newcomer_has_not_received_what_was_pruned_before_it_came() {
     assert!(told.contains(&Notice::Expired(pruned)) && told.contains(&Notice::Replicated(kept)), "{told:?}");
 }
 
+#[test]
+fn a_skipped_record_is_not_received_although_a_later_run_vouches_for_its_place() {
+    for seed in 0..12 {
+        let mut team = Script::new(3, BUDGET);
+        team.subscribe(0, ALL, rille_core::Start::Cursor("archive".into()));
+        let pruned = team.write(0, ALL, "", &[1; 500_000]);
+        team.run(5);
+        (1..3).for_each(|node| team.prune(node));
+        team.write(0, ALL, "", b"between");
+        team.run(5);
+        team.group(&[]);
+        team.run(15);
+        // A disk with a hole starts a new run.
+        team.restart(0);
+        team.damage_first(0, b"between");
+        team.history(0, ALL);
+        team.run(1);
+        let kept = team.write(0, ALL, "", b"kept");
+        team.group(&[0, 1, 2]);
+        team.run(10);
+        team.add_node(SimDisk::new(9));
+        (0..3).for_each(|node| team.restart(node));
+        team.group(&[1, 3]);
+        team.run(45);
+        assert_eq!(team.history(3, ALL), [None, Some(b"between".to_vec()), Some(b"kept".to_vec())]);
+        // Its next boot speaks only of the last run.
+        team.restart(3);
+        team.group(&[0, 3]);
+        let [pruned, kept] =
+            [pruned, kept].map(|receipt| team.nodes[0].wait_received(team.now, receipt, NodeId(3)).unwrap());
+        team.run_lossy(3_000, 50, seed);
+        team.run(15);
+        let told = &team.notices[0];
+        assert!(told.contains(&Notice::Expired(pruned)), "seed {seed}: {told:?}");
+        assert!(told.contains(&Notice::Replicated(kept)), "seed {seed}: {told:?}");
+    }
+}
+
 /// Node 0 writes a key at 20 Hz.
 fn rewrite(team: &mut Script, versions: Range<u32>) -> Vec<rille_core::Receipt> {
     let write = |version: u32| {
