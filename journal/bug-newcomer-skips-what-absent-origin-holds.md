@@ -16,7 +16,7 @@ The newcomer waits without limit for an origin that is out of reach, as long as 
 every absent origin counts as out of reach: ways to it were still believed in after 30 s. A founder on a new disk has had the records before, and does not wait.
 
 The second step lets later records wait too, if the neighbours had them when the newcomer found the hole. It notes that end on its disk. Once the run grows, the origin
-is being served through others and may never be a neighbour, so the newcomer skips. No record that reaches it afterwards is held up.
+is being served through others and may never be a neighbour, so the newcomer skips. No record that reaches it afterwards is held up, except for [30 s](bug-newcomer-skips-as-origin-returns.md).
 
 ## What stays
 An origin that it reaches only through relays, which do not pass on what they have pruned, and a holder other than the origin. The newcomer sees the same in two histories: an absent

@@ -32,6 +32,8 @@ struct Stuck {
     since: Time,
     /// Since when nothing has been done about it.
     idle_since: Time,
+    /// When its origin was last worth waiting for.
+    awaited_at: Option<Time>,
 }
 
 impl Holes {
@@ -52,7 +54,7 @@ impl Bulk {
         let open = cx.store.bulk_runs().filter(|(no, run)| run.prefix() < cx.store.known_end(*no));
         let before = std::mem::take(&mut self.holes.stuck);
         let stuck = |no, prefix| {
-            let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now };
+            let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now, awaited_at: None };
             before.get(&no).copied().filter(|old| old.prefix == prefix).unwrap_or(fresh)
         };
         self.holes.stuck = open.map(|(no, run)| (no, stuck(no, run.prefix()))).collect();
@@ -104,7 +106,13 @@ impl Bulk {
         let pruned = holders.iter().map(|node| view.nodes[node.index()].pruned).min().unwrap_or(0);
         let gone = run.prefix()..pruned;
         let skips = !gone.is_empty() && view.known.covers(awaited) && run.ancestry != Ancestry::Unknown;
-        let waits = !gone.is_empty() && is_worth_waiting(cx, no, self.holes.stuck[&no].since);
+        let stuck = self.holes.stuck.get_mut(&no).expect("it is overdue");
+        if (!gone.is_empty() || stuck.awaited_at.is_some()) && is_worth_waiting(cx, no, stuck.since) {
+            stuck.awaited_at = Some(cx.now);
+        }
+        // An origin that returns is first heard of through others, or faintly. It gets the time that any teammate does.
+        let waits = stuck.awaited_at.is_some_and(|at| cx.now < at + ABSENCE)
+            && (cx.store.teammates() - holders).contains(cx.store[no].name.origin);
         let skips = skips && (is_patient || !waits);
         if skips {
             cx.store.note_skipped(no, gone.clone());

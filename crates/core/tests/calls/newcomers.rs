@@ -346,6 +346,40 @@ fn a_newcomer_holds_up_no_record_that_is_carried_to_it_from_such_an_origin() {
     assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec()), Some(b"carried".to_vec())]);
 }
 
+#[test]
+fn a_newcomer_does_not_skip_just_as_the_origin_returns() {
+    // After five minutes, or with more to bring, an origin that is in reach is not waited for without limit.
+    for (seconds, has_written) in [(310, false), (40, true)] {
+        for (seed, (lead_ms, percent)) in
+            (0..).zip([(0, 40), (300, 0), (2_000, 20), (6_000, 0), (15_000, 40)])
+        {
+            let (mut team, finding) = newcomer_beside_pruned_finding(0, &[]);
+            team.run(seconds + seed);
+            if has_written {
+                team.write(0, finding, "", b"later");
+            }
+            team.group(&[0, 1, 2, 3]);
+            team.cut = vec![(0, 3), (3, 0)];
+            team.run_lossy(lead_ms, percent, seed);
+            team.cut.clear();
+            team.run_lossy(10_000, percent, seed);
+            team.run(5);
+            let expected = &records(["basalt", "later"])[..=usize::from(has_written)];
+            assert_eq!(team.history(3, finding), expected, "after {seconds} s, {lead_ms} ms through others");
+        }
+    }
+}
+
+#[test]
+fn a_newcomer_skips_in_the_end_if_the_origin_stays_behind_relays() {
+    let (mut team, finding) = newcomer_beside_pruned_finding(0, &["later"]);
+    team.run(310);
+    team.group(&[0, 1, 2, 3]);
+    team.cut = vec![(0, 3), (3, 0)];
+    team.run(40);
+    assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec())]);
+}
+
 /// An expected failure, listed in the README's known issues.
 #[test]
 fn a_newcomer_still_skips_what_only_an_absent_relay_holds() {
