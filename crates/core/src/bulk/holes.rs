@@ -124,10 +124,20 @@ impl Bulk {
     /// How much of a run this node says that it has pruned. What it has skipped counts, once no neighbour needs what it holds before that.
     pub(super) fn told_pruned(&self, cx: &Context, no: RunNo) -> u64 {
         let owed = cx.sharing(no) & cx.store.owed_to(no);
-        let needed = || owed.iter().map(|node| self.prefix_of(node, no)).min().unwrap_or(0);
         let is_next = |skipped: &Range<u64>| {
-            let before = needed().min(skipped.start)..skipped.start;
-            before.is_empty() || !cx.store.held(no).overlaps(&before)
+            let (carriers, routes) = (cx.suppliers(no) - owed, self.routes(cx, no));
+            // With nobody to send to, all of it may yet be needed.
+            let alone = if (carriers & routes.listeners()).is_empty() { 0 } else { u64::MAX };
+            let needed = owed.iter().map(|node| self.prefix_of(node, no)).min().unwrap_or(alone);
+            let before = needed.min(skipped.start)..skipped.start;
+            // Carriers may share the bytes out, so their prefixes do not show whether any are left to send.
+            let is_to_carry = |held: &Range<u64>| {
+                let spans = self.views[no as usize].spread.from(held.start);
+                (spans.take_while(|(span, _)| span.start < held.end))
+                    .any(|(span, _)| !routes.want(carriers - span.done).is_empty())
+            };
+            (before.is_empty() || !cx.store.held(no).overlaps(&before))
+                && !cx.store.held(no).overlapping(0..skipped.start).any(is_to_carry)
         };
         let skipped = cx.store.skipped_as_pruned(no).into_iter().take_while(is_next);
         skipped.map(|skipped| skipped.end).fold(cx.store[no].pruned, u64::max)

@@ -2,6 +2,7 @@
 
 use rille_core::{Notice, Receipt, Start, Token};
 use rille_log::SimDisk;
+use rille_types::NodeId;
 
 use crate::team::*;
 
@@ -450,4 +451,39 @@ fn a_new_disk_gets_what_such_a_node_holds_and_skips_the_rest_if_no_other_comes()
     team.run(60);
     written[1] = None;
     assert!(team.history(3, ALL) == written);
+}
+
+#[test]
+fn a_carrier_passes_a_stretch_that_a_restored_recipient_has_skipped() {
+    for is_broadcast in [true, false] {
+        // Nodes 2 and 3 carry from node 1, which has skipped the second of three records, to the new disk of node 4.
+        let mut team = Script::new(5, None);
+        team.team.radio.broadcast = is_broadcast;
+        team.team.types[ALL.index()].to = Some([NodeId(1), NodeId(4)].into_iter().collect());
+        (1..5).for_each(|node| team.restart(node));
+        team.team.disk_budget = BUDGET;
+        team.restart(0);
+        team.team.disk_budget = None;
+        let payloads = [vec![1; 300_000], vec![2; 500_000], vec![3; 10]];
+        team.write(0, ALL, "", &payloads[0]);
+        team.run(5);
+        let backup = team.disks[1].snapshot();
+        team.write(0, ALL, "", &payloads[1]);
+        team.run(5);
+        team.prune(0);
+        team.write(0, ALL, "", &payloads[2]);
+        team.group(&[0, 1]);
+        team.replace_disk(1, backup);
+        team.run(45);
+        let skipped = team.history(1, ALL);
+        assert!(skipped.iter().map(Option::is_some).eq([true, false, true]));
+        team.group(&[]);
+        team.run(20);
+        team.replace_disk(4, SimDisk::new(9));
+        team.group(&[1, 2, 3, 4]);
+        let far = [(1, 3), (1, 4), (2, 4)];
+        team.cut = far.into_iter().flat_map(|(a, b)| [(a, b), (b, a)]).collect();
+        team.run(150);
+        assert!(team.history(4, ALL) == skipped, "broadcast: {is_broadcast}");
+    }
 }
