@@ -8,7 +8,8 @@
 //! burst of two seconds, which `max_rate` sees to, and for a fast type [`MOST_LEAD`].
 //!
 //! Only the lead that this node's own writes have made is waited for, on the monotonic clock. One that comes from a wrong
-//! clock or a wrong `after` holds nobody up.
+//! clock or a wrong `after` holds nobody up. Nodes that write one key stack their leads, so each waits for its own as many times as they are.
+//! Together they are then no faster than the clock.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -112,14 +113,16 @@ impl Pace {
     }
 
     /// Notes a write whose version is `lead` steps ahead of the clock. Returns from when its call may be answered.
-    pub fn count(&mut self, now: Time, schema: &Schema, kind: TypeId, key: &str, lead: u64) -> Time {
+    pub fn count(&mut self, now: Time, store: &Store, kind: TypeId, key: &str, lead: u64) -> Time {
+        let schema = &*store.schema;
         if lead == 0 {
             return Time::ZERO;
         }
         let group = group(schema, kind);
         let inherited = self.inherited.get(&group).copied().unwrap_or(Time::ZERO);
         let level_at = self.level_at.entry(paced(schema, kind, key)).or_insert(inherited);
-        *level_at = now + ms(lead).min(*level_at - now + STEP);
+        let writers = if schema.is_tabled(kind) { store.writers(kind, key).len() } else { 1 };
+        *level_at = now + ms(lead).min(*level_at - now + STEP * writers as u32);
         let due = *level_at - STEP;
         // All of a fast type's keys would inherit the lead of one.
         if !schema[kind].is_fast() && due > now + SAVED_LEAD && self.saved.get(&group) < Some(&due) {

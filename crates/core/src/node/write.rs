@@ -344,7 +344,7 @@ impl Node {
                 stamp.map_or(0, |stamp| stamp.version)
             };
             if def.policy == Policy::Latest {
-                let due = self.pace.count(now, &self.schema, kind, &key, store.lead(version, wall_ms));
+                let due = self.pace.count(now, store, kind, &key, store.lead(version, wall_ms));
                 write.answer_at = write.answer_at.max(due);
             }
             let (bytes, before) = (&mut self.writer.type_bytes[kind.index()], write.encoded.len());

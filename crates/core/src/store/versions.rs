@@ -187,6 +187,12 @@ impl Store {
         version
     }
 
+    /// This node, and those that have a value or a deletion of a key here.
+    pub fn writers(&self, kind: TypeId, key: &str) -> NodeSet {
+        let origins = self.entries_of_key(kind, plain_key(key)).map(|(_, value)| self[value.run].name.origin);
+        origins.chain([self.me]).collect()
+    }
+
     /// The version of a new write of a shared time-sensitive type.
     pub fn stamp_urgent(&mut self, now: Time, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
         let def = &self.schema[kind];

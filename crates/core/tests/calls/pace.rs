@@ -66,6 +66,73 @@ fn a_later_write_beats_a_key_that_a_restart_has_left_ahead() {
     assert_later_write_wins(&mut team);
 }
 
+/// Three nodes each write a batch of one key as soon as their last is answered. Returns how far that is ahead in the end.
+fn lead_of_shared_key(is_urgent: bool, sizes: [usize; 3]) -> Duration {
+    let (mut team, [urgent, ..]) = trio();
+    let kind = if is_urgent { urgent } else { LATEST };
+    let (start, mut calls, mut top) = (team.now, [None; 3], 0);
+    let end = start + Duration::from_secs(20);
+    while team.now < end || calls.iter().any(Option::is_some) {
+        for (node, call) in calls.iter_mut().enumerate() {
+            for notice in team.notices[node].drain(..) {
+                match notice {
+                    Notice::Saved(_, receipts) => {
+                        (*call, top) = (None, top.max(receipts[sizes[node] - 1].version))
+                    }
+                    Notice::Refused(..) => *call = None,
+                    _ => {}
+                }
+            }
+            if call.is_none() && (start + Duration::from_millis(300) * node as u32..end).contains(&team.now) {
+                *call = team.call_write(node, kind, &vec![("order", &b"go"[..]); sizes[node]]).ok();
+            }
+        }
+        step(&mut team);
+    }
+    Duration::from_millis(top.saturating_sub(team.wall_ms))
+}
+
+#[test]
+fn nodes_that_share_a_busy_key_do_not_drive_it_ever_further_ahead() {
+    for sizes in [[900; 3], [50; 3], [2000, 300, 1]] {
+        let lead = lead_of_shared_key(false, sizes);
+        assert!(lead < Duration::from_millis(sizes[0] as u64), "{sizes:?}: {lead:?}");
+    }
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn nodes_that_share_a_busy_time_sensitive_key_still_drive_it_ahead() {
+    assert!(lead_of_shared_key(true, [900; 3]) > Duration::from_secs(10));
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+fn a_write_on_top_of_a_teammates_unanswered_burst_still_beats_a_later_one() {
+    let mut team = Script::new(3, None);
+    team.run(5);
+    team.group(&[0, 1]);
+    step(&mut team);
+    rewrite(&mut team, "order", 3000);
+    (0..500).for_each(|_| step(&mut team));
+    let earlier = team.write(1, LATEST, "order", b"go").version;
+    (0..10).for_each(|_| step(&mut team));
+    assert!(team.write(2, LATEST, "order", b"stop").version < earlier);
+}
+
+#[test]
+fn a_key_that_a_teammate_has_put_far_ahead_holds_a_write_up_only_for_a_moment() {
+    let mut team = apart();
+    team.group(&[0, 1]);
+    let write = Write { kind: LATEST, key: "order".into(), payload: "go".into(), after: START_MS * 2 };
+    team.nodes[1].write(team.now, team.wall_ms, vec![write]).unwrap();
+    (0..2000).for_each(|_| step(&mut team));
+    for _ in 0..10 {
+        let call = rewrite(&mut team, "order", 1);
+        assert!(answer(&mut team, call) < Duration::from_millis(5));
+    }
+}
+
 #[test]
 fn no_write_waits_for_another_key_or_for_a_clock_that_is_far_ahead() {
     let mut team = apart();
