@@ -75,6 +75,11 @@ struct Cursor {
     offset: u64,
     reader: Reader,
     times: VecDeque<(Range<u64>, u64)>,
+    /// Where the last step started, and the version and number of the last record.
+    start: u64,
+    rank: (u64, u64),
+    /// Where the other steps start, in a stream that is not read in the log's order.
+    plan: Option<std::vec::IntoIter<(RunNo, u64)>>,
 }
 
 impl Archive {
@@ -105,17 +110,55 @@ impl Archive {
     fn start(&mut self, mut runs: Vec<RunNo>) -> io::Result<()> {
         while let Some(no) = runs.pop() {
             self.skip_holes(no);
-            let mut cursor = Cursor { no, ..Cursor::default() };
-            match self.read(&mut cursor)? {
+            let mut cursor = Cursor { no, plan: self.plan(no)?, ..Cursor::default() };
+            match self.advance(&mut cursor)? {
                 Some(step) => {
                     // There may be thousands of runs that wait for their turn.
                     cursor.reader.rest();
                     self.queue(step, cursor);
                 }
-                None => runs.extend(&self.store[no].children),
+                None => runs.extend(self.followers(&cursor)),
             }
         }
         Ok(())
+    }
+
+    /// Puts a teammate's time-sensitive `all` stream in order, from its first run on. Records that were logged again lie
+    /// behind later ones, and pruning may have taken their first copies.
+    fn plan(&mut self, first: RunNo) -> io::Result<Option<std::vec::IntoIter<(RunNo, u64)>>> {
+        let RunName { kind, origin, .. } = self.store[first].name;
+        if !self.store.schema.is_urgent(kind) || !self.store.is_ordered(first) || origin == self.store.me {
+            return Ok(None);
+        }
+        let (copies, mut runs, mut steps) = (std::mem::take(&mut self.copies), vec![first], Vec::new());
+        while let Some(no) = runs.pop() {
+            self.skip_holes(no);
+            let mut cursor = Cursor { no, ..Cursor::default() };
+            while self.read(&mut cursor)?.is_some() {
+                steps.push((cursor.rank, (no, cursor.start)));
+            }
+            runs.extend(&self.store[no].children);
+        }
+        self.copies = copies;
+        steps.sort_by_key(|(rank, _)| *rank);
+        Ok(Some(steps.into_iter().map(|(_, place)| place).collect::<Vec<_>>().into_iter()))
+    }
+
+    /// The runs whose turn comes when a cursor is at its end.
+    fn followers(&self, cursor: &Cursor) -> Vec<RunNo> {
+        if cursor.plan.is_some() { Vec::new() } else { self.store[cursor.no].children.clone() }
+    }
+
+    /// A cursor's next step, or `None` at its end.
+    fn advance(&mut self, cursor: &mut Cursor) -> io::Result<Option<Archived>> {
+        match cursor.plan.as_mut().map(Iterator::next) {
+            Some(None) => return Ok(None),
+            Some(Some((no, offset))) if (no, offset) != (cursor.no, cursor.offset) => {
+                *cursor = Cursor { no, offset, plan: cursor.plan.take(), ..Cursor::default() };
+            }
+            _ => {}
+        }
+        self.read(cursor)
     }
 
     fn queue(&mut self, step: Archived, cursor: Cursor) {
@@ -148,6 +191,7 @@ impl Archive {
         let (no, name) = (cursor.no, self.store[cursor.no].name);
         loop {
             let start = cursor.offset;
+            cursor.start = start;
             match cursor.reader.next(&mut self.store, no, start) {
                 Step::Record { content, end }
                     if !self.store.schema.is_urgent(name.kind) && is_obsolete(&content.key) =>
@@ -168,6 +212,8 @@ impl Archive {
                         continue;
                     }
                     if is_copy {
+                        let number = content.key.split_once('\0').and_then(|(_, seq)| seq.parse().ok());
+                        cursor.rank = (content.version, number.unwrap_or(0));
                         content.key.truncate(unnumbered_key(&content.key).len());
                     }
                     let saved_ms = self.saved_ms(cursor, start..end)?;
@@ -216,12 +262,12 @@ impl Iterator for Archive {
 
     fn next(&mut self) -> Option<Self::Item> {
         let (_, (step, mut cursor)) = self.heads.pop_first()?;
-        let refilled = self.read(&mut cursor).and_then(|next| match next {
+        let refilled = self.advance(&mut cursor).and_then(|next| match next {
             Some(next) => {
                 self.queue(next, cursor);
                 Ok(())
             }
-            None => self.start(self.store[cursor.no].children.clone()),
+            None => self.start(self.followers(&cursor)),
         });
         Some(refilled.map(|()| step))
     }

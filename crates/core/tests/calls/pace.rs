@@ -404,3 +404,35 @@ fn a_teammate_exports_each_record_of_a_fast_stream_once_though_they_share_a_vers
         team.restart(1);
     }
 }
+
+#[test]
+fn a_teammate_exports_a_stream_in_order_after_it_has_logged_records_again_and_pruned() {
+    for is_restarted in [true, false] {
+        let mut team = Script::new(2, BUDGET);
+        let kind = team.add_urgent_type(Policy::All, Duration::from_secs(20));
+        let run = |team: &mut Script, seconds: u64| (0..seconds * 500).for_each(|_| step(team));
+        let warn = |team: &mut Script, numbers: std::ops::Range<u8>| {
+            for number in numbers {
+                let receipt = team.write(0, kind, "", &[number]);
+                team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+                run(team, 1);
+            }
+        };
+        run(&mut team, 5);
+        warn(&mut team, 0..3);
+        if is_restarted {
+            team.restart_process(0);
+        }
+        run(&mut team, 2);
+        warn(&mut team, 3..6);
+        team.restart_process(1);
+        run(&mut team, 2);
+        warn(&mut team, 6..7);
+        // The first copies go one by one.
+        for _ in 0..10 {
+            team.prune(1);
+            let numbers: Vec<_> = team.export(1, kind).into_iter().flatten().collect();
+            assert!(numbers.is_sorted_by(|left, right| left < right), "{numbers:?}");
+        }
+    }
+}
