@@ -46,8 +46,9 @@ pub struct Repair {
     round_at: Time,
     /// Items that wait for a frame, each with the nodes that it has yet to reach.
     outbox: VecDeque<(NodeSet, ValueItem)>,
-    /// One at a time, or every holder of a value would send its own copy.
-    search: Option<Search>,
+    /// One for a stream, or every holder of a value would send its own copy. Only one that is insisted on runs beside others:
+    /// those come in a fixed rhythm, so the same one could be turned away each time.
+    searches: BTreeMap<Stream, Search>,
     /// The search on which this node is to insist next, and when.
     plan: Option<Plan>,
     insist_at: Time,
@@ -74,7 +75,6 @@ struct Compared {
 
 struct Search {
     peer: NodeId,
-    stream: Stream,
     /// The digest that began it.
     digest: u32,
     bisection: Bisection,
@@ -89,7 +89,7 @@ impl Repair {
             compared.agreed.remove(node);
             compared.tell_at = Time::ZERO;
         }
-        self.search.take_if(|search| search.peer == node);
+        self.searches.retain(|_, search| search.peer != node);
     }
 
     fn compared(&mut self, store: &Store, (kind, origin): Stream) -> &mut Compared {
@@ -115,7 +115,8 @@ impl Bulk {
     /// Tells the digests that are due, and writes the copies that a search has asked for.
     pub(super) fn tend_repair(&mut self, cx: &mut Context) {
         self.end_loans(cx);
-        self.write_copies(cx);
+        let (mut room, searched) = (COPY_BYTES, Vec::from_iter(self.repair.searches.keys().copied()));
+        searched.into_iter().for_each(|stream| self.write_copies(cx, stream, &mut room));
         let kinds: Vec<_> =
             cx.store.schema.ids().filter(|kind| cx.store.schema.is_bulk_latest(*kind)).collect();
         kinds.iter().for_each(|kind| cx.store.add_checksums(*kind));
@@ -220,7 +221,7 @@ impl Bulk {
                 None => self.repair.outbox.push_back((NodeSet::of(from), reply)),
             }
         } else if asks && self.begin_search(cx, from, (stream, digest), insists) {
-            self.reply(cx, |bisection| vec![bisection.root()]);
+            self.reply(cx, stream, |bisection| vec![bisection.root()]);
         }
     }
 
@@ -232,15 +233,14 @@ impl Bulk {
         bucket: u64,
         contents: &Contents,
     ) {
-        let is_known =
-            |search: &Search| (search.peer, search.stream, search.digest) == (from, stream, digest);
+        let is_known = |search: &Search| (search.peer, search.digest) == (from, digest);
         // The digest was this node's. If that has changed since, the difference may have been only that.
         let insists = self.repair.insisted == Some((from, stream, digest));
-        if self.repair.search.as_ref().is_some_and(is_known)
+        if self.repair.searches.get(&stream).is_some_and(is_known)
             || (insists || cx.store.digests.of(stream.0, stream.1) == digest)
                 && self.begin_search(cx, from, (stream, digest), insists)
         {
-            self.reply(cx, |bisection| bisection.compare(bucket, contents));
+            self.reply(cx, stream, |bisection| bisection.compare(bucket, contents));
         }
     }
 
@@ -255,21 +255,27 @@ impl Bulk {
             true => has_digest(cx.store, stream) && cx.store.teammates().contains(peer),
             false => self.comparable(cx, stream).contains(peer),
         };
-        let may_begin = self.repair.search.is_none() && is_fit;
+        let searches = &self.repair.searches;
+        let may_begin = is_fit && (searches.is_empty() || insists && !searches.contains_key(&stream));
         if may_begin {
             let bisection = Bisection::new(cx.store.hashed_values(stream.0, stream.1));
             self.repair.compared(cx.store, stream).tell_at = Time::ZERO;
             let acked = |no| (no, cx.store[no].acked[peer.index()]);
             let passed = insists.then(|| cx.store.stream(stream.0, stream.1).map(acked).collect());
-            self.repair.search = Some(Search { peer, stream, digest, bisection, until: cx.now, passed });
+            self.repair.searches.insert(stream, Search { peer, digest, bisection, until: cx.now, passed });
         }
         may_begin
     }
 
     /// Sends the search's next steps ahead of its earlier ones, so that it reaches keys before the outbox is full.
-    fn reply(&mut self, cx: &Context, steps: impl FnOnce(&mut Bisection) -> Vec<(u64, Contents)>) {
-        let Some(search) = &mut self.repair.search else { return };
-        let Search { peer: node, stream: (kind, origin), digest, .. } = *search;
+    fn reply(
+        &mut self,
+        cx: &Context,
+        stream @ (kind, origin): Stream,
+        steps: impl FnOnce(&mut Bisection) -> Vec<(u64, Contents)>,
+    ) {
+        let Some(search) = self.repair.searches.get_mut(&stream) else { return };
+        let Search { peer: node, digest, .. } = *search;
         search.until = cx.now + self.tempo.idle_beacon * PATIENCE_BEACONS;
         for (bucket, contents) in steps(&mut search.bisection) {
             let step = ValueItem::Bucket { node, kind, origin, digest, bucket, contents };
@@ -309,33 +315,34 @@ impl Bulk {
         }
     }
 
-    fn write_copies(&mut self, cx: &mut Context) {
-        let Some(Search { peer, stream: (kind, origin), bisection, until, passed, .. }) =
-            &mut self.repair.search
+    /// `room`: how many bytes this tick may still copy.
+    fn write_copies(&mut self, cx: &mut Context, stream @ (kind, origin): Stream, room: &mut u64) {
+        let Some(Search { peer, bisection, until, passed, .. }) = self.repair.searches.get_mut(&stream)
         else {
             return;
         };
         // Amid writes, the peer also lacks what is on its way to it, and what it has deleted by a tombstone on its way here.
-        if passed.is_some() && cx.now < *until + PATIENCE {
+        if *room == 0 || passed.is_some() && cx.now < *until + PATIENCE {
             return;
         }
         let is_skipped =
             |value: &Current| passed.as_ref().is_none_or(|passed| passed.get(&value.run) >= Some(&value.end));
         let (mut bytes, mut values) = (0, Vec::new());
-        while bytes < COPY_BYTES
+        while bytes < *room
             && let Some((key, version)) = bisection.take_lacked()
         {
             let value = cx
                 .store
-                .current(*kind, key, *origin)
+                .current(kind, key, origin)
                 .filter(|value| value.version == version)
                 .filter(is_skipped);
             bytes += value.map_or(0, |value| value.end - value.start);
             values.extend(value);
         }
+        *room = room.saturating_sub(bytes);
         let peer = NodeSet::of(*peer);
         if bytes == 0 && *until < cx.now {
-            self.repair.search = None;
+            self.repair.searches.remove(&stream);
         }
         for value in values {
             self.send_copy(cx, value, peer);

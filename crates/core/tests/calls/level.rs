@@ -88,6 +88,18 @@ fn a_node_gets_the_value_that_it_has_skipped_while_other_keys_are_being_deleted(
 }
 
 #[test]
+fn a_neighbour_that_insists_on_another_stream_in_the_same_rhythm_keeps_no_value_away() {
+    for phase in 0..9 {
+        let mut team = skipped_for_a_successor(false);
+        (0..phase * 137).for_each(|_| team.step());
+        churn(&mut team, 3, true, 1);
+        team.group(&[2, 3]);
+        churn(&mut team, 3, true, 40);
+        assert_eq!(team.get(3, LATEST, "key"), Some(b"first".into()), "{phase}");
+    }
+}
+
+#[test]
 fn a_node_gets_the_value_whose_successor_is_lost_while_its_origin_goes_on_writing() {
     let mut team = skipped_for_a_successor(false);
     team.replace_disk(1, SimDisk::new(8));
