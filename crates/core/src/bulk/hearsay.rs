@@ -2,7 +2,8 @@
 //!
 //! Pruning, carriers and waits for a distant node depend on this. It rides in frames that leave anyway. Each change is
 //! told to every teammate that does not hear its node, whenever that teammate is next in range, in a small share of the
-//! air. What is lost all the same comes with a slow tour of all figures, or in answer to a lower figure.
+//! air. A teammate reports hearing a node for a while after that has left, so it is told the node's last changes again when
+//! it ceases to. What is lost all the same comes with a slow tour of all figures, or in answer to a lower figure.
 //!
 //! An acknowledgement that is passed on only rises, except in a run with carriers, which must learn that a keeper has
 //! lost its disk. There a neighbour that sees one fall counts a *setback*, and figures with fewer are ignored. Whoever
@@ -19,6 +20,7 @@ use super::translate::Stretch;
 use super::{Bulk, Context};
 use crate::bucket::Bucket;
 use crate::store::{Run, Store};
+use crate::tempo::Tempo;
 use crate::wire::{Draft, Item};
 
 const GAP: Duration = Duration::from_secs(2);
@@ -31,6 +33,8 @@ const BURST: Duration = Duration::from_secs(4);
 const LEAST_CHANGES: usize = 4;
 /// How often each teammate is told of a change.
 const TELLINGS: usize = 3;
+/// On the lossiest link, a node reports hearing one that has left for about this many idle beacons.
+const STALE_BEACONS: u32 = 32;
 
 /// A run, and the node that has acknowledged some of it.
 type Pair = (RunNo, NodeId);
@@ -38,6 +42,9 @@ type Pair = (RunNo, NodeId);
 pub struct Hearsay {
     /// Each change, with the nodes that have yet to be told for the first time, the second, and so on.
     untold: BTreeMap<Pair, [NodeSet; TELLINGS]>,
+    /// The changes that were due to listeners while those reported hearing their node, and until when that may prove stale.
+    overheard: BTreeMap<Pair, (NodeSet, Time)>,
+    stale_time: Duration,
     /// Each with the nodes that have told it with too few setbacks, or that may know more for a wait.
     disputed: BTreeMap<Pair, NodeSet>,
     /// For each outlet.
@@ -61,9 +68,11 @@ struct Round {
 }
 
 impl Hearsay {
-    pub fn new(outlets: usize) -> Self {
+    pub fn new(tempo: &Tempo, outlets: usize) -> Self {
         Self {
             untold: BTreeMap::new(),
+            overheard: BTreeMap::new(),
+            stale_time: tempo.idle_beacon * STALE_BEACONS,
             disputed: BTreeMap::new(),
             rounds: vec![Round::default(); outlets],
             air: Bucket::new(SHARE, SHARE * BURST.as_secs_f64(), Time::ZERO),
@@ -83,13 +92,33 @@ impl Hearsay {
         }
     }
 
-    /// Queues the changes that `listeners` have yet to be told, and forgets those that they hear for themselves.
+    /// Plans a node's last changes again for the listeners that have ceased to hear it. They may have missed its own word,
+    /// and have ignored hearsay of what they took for a neighbour.
+    fn follow_departures(&mut self, cx: &Context, listeners: NodeSet, hearers: &[NodeSet]) {
+        let (teammates, present, mut missed) = (cx.store.teammates(), present(cx, listeners), Vec::new());
+        self.overheard.retain(|&pair, (nodes, until)| {
+            let parted = (*nodes & listeners) - hearers[pair.1.index()];
+            missed.extend((!parted.is_empty()).then_some((pair, parted)));
+            *nodes -= if *until < cx.now { parted | present } else { parted };
+            !(*nodes & teammates).is_empty()
+        });
+        missed.into_iter().for_each(|(pair, nodes)| self.plan(pair, nodes));
+    }
+
+    /// Queues the changes that `listeners` have yet to be told, and sets aside those that they hear for themselves.
     fn queue(&mut self, cx: &Context, outlet: usize, listeners: NodeSet, unaware: &[NodeSet]) {
+        let hearers = hearers(cx, listeners);
+        self.follow_departures(cx, listeners, &hearers);
         let (teammates, mut due) = (cx.store.teammates(), Vec::new());
         self.untold.retain(|&pair, untold| {
             if !(untold[TELLINGS - 1] & listeners).is_empty() {
-                let needy =
-                    if says_something(cx.store, pair) { unaware[pair.1.index()] } else { NodeSet::EMPTY };
+                let is_news = says_something(cx.store, pair);
+                let needy = if is_news { unaware[pair.1.index()] } else { NodeSet::EMPTY };
+                let hearing = untold[TELLINGS - 1] & hearers[pair.1.index()];
+                if is_news && !hearing.is_empty() {
+                    let (nodes, until) = self.overheard.entry(pair).or_default();
+                    (*nodes, *until) = (*nodes | hearing, cx.now + self.stale_time);
+                }
                 untold.iter_mut().for_each(|nodes| *nodes -= listeners - needy);
                 let told = untold.iter().position(|nodes| !(*nodes & listeners).is_empty());
                 due.extend(told.map(|told| (told, pair)));
@@ -303,8 +332,7 @@ impl Bulk {
         });
         if let Some(untold) = self.hearsay.untold.get_mut(&(no, node)).filter(|_| fits) {
             // A listener that has fallen silent may have left, or loses many frames. The last telling waits for it.
-            let present: NodeSet =
-                listeners.iter().filter(|listener| !cx.links.session(*listener).is_overdue(cx.now)).collect();
+            let present = present(cx, listeners);
             for telling in (1..TELLINGS).rev() {
                 untold[telling] -= present - untold[telling - 1];
             }
@@ -320,6 +348,18 @@ fn says_something(store: &Store, (no, node): Pair) -> bool {
         |run: &Run| (1..u64::MAX).contains(&run.acked[node.index()]) || store.setbacks(no, node) > 0;
     store.get(no).is_some_and(|run| store.schema.is_bulk(run.name.kind) && has_figure(run))
         && store.keepers(no).contains(node)
+}
+
+/// Those of `listeners` whose next frame is not overdue.
+fn present(cx: &Context, listeners: NodeSet) -> NodeSet {
+    listeners.iter().filter(|listener| !cx.links.session(*listener).is_overdue(cx.now)).collect()
+}
+
+/// For each node, those of `listeners` that report hearing it.
+fn hearers(cx: &Context, listeners: NodeSet) -> Vec<NodeSet> {
+    let of =
+        |node| listeners.iter().filter(|listener| cx.links.session(*listener).hears.contains(node)).collect();
+    (0..cx.store.schema.team.nodes.len()).map(|node| of(NodeId(node as u8))).collect()
 }
 
 /// For each node, those of `listeners` that do not get its own summaries.

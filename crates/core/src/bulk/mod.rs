@@ -185,7 +185,7 @@ impl Bulk {
             queries: Queries::default(),
             teller: Teller::new(audiences, size),
             follow_ups: FollowUps::new(size),
-            hearsay: Hearsay::new(audiences.len()),
+            hearsay: Hearsay::new(&tempo, audiences.len()),
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
             transit: TransitNews::default(),

@@ -1,7 +1,7 @@
 //! Acknowledgements come back promptly over relays and carriers.
 
 use rille_core::{CallId, Notice};
-use rille_types::{NodeId, TypeDef, TypeId};
+use rille_types::{NodeId, NodeSet, TypeDef, TypeId};
 
 use crate::team::*;
 
@@ -104,6 +104,25 @@ fn acknowledgements_come_back_along_a_chain_in_which_every_node_writes() {
     let calls = write_and_wait(&mut team, &kinds);
     team.run(20);
     assert_eq!(open(&team, &calls), 0);
+}
+
+#[test]
+fn an_acknowledgement_comes_from_a_recipient_that_has_just_moved_behind_a_relay() {
+    // If the recipient is the first to notice, the relay tells a writer that still takes it for a neighbour.
+    for (broadcast, lead) in [(true, 0), (false, 0), (true, 1), (true, 2), (false, 2)] {
+        let (mut team, kinds) = busy_team(4, broadcast);
+        kinds.iter().for_each(|kind| team.team.types[kind.index()].to = Some(NodeSet::of(NodeId(3))));
+        (0..4).for_each(|node| team.restart(node));
+        team.run(40);
+        team.cut = vec![(0, 3)];
+        team.run(lead);
+        team.cut = vec![(0, 3), (3, 0)];
+        let receipts: Vec<_> = kinds.iter().map(|kind| team.write(0, *kind, "", b"y")).collect();
+        let wait = |receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        let calls: Vec<_> = receipts.into_iter().map(wait).collect();
+        team.run(10);
+        assert_eq!(open(&team, &calls), 0, "broadcast: {broadcast}, lead: {lead}");
+    }
 }
 
 #[test]

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`wait_replicated` lasts for minutes if the type's recipient has just moved behind a relay.
+"""`wait_replicated` ends soon though the type's recipient has just moved behind a relay.
 
 Four nodes have each written one empty record of 20 types. The link between n0 and n3 goes, and n0 writes a small record for n3 alone.
 Both still hear n1 and n2, and n3's subscriber gets the record. Expected (R3): the wait ends within 40 s of that.
@@ -10,7 +10,6 @@ import os
 import sys
 import time
 
-sys.path.append("/work/shared/bugs/history")
 import rille
 
 from history_lab import Team, now
