@@ -210,6 +210,12 @@ Both rules that ask for a gap now share one test. The gap may end in a later boo
 that any later gap would do, even if the record was held. A boot that no receipt names counts only if a write in between went unanswered. All 15 records pass this check.
 `test_a_gap_may_end_in_a_later_boot_but_must_cover_the_record` has the histories that pass and those that must not.
 
+## A value that comes back after a power cut
+
+One of the four cases of `no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken` wanted no value at all from a node whose own winner a power cut had taken. That winner now
+[comes back from the teammate](bug-new-disk-lacks-own-living-values.md), so the case wants it, in step. All four now also check at every step that the loser is not read. The old demand is kept for a winner that
+no teammate has, in `no_read_goes_back_to_a_teammates_value_if_no_teammate_has_the_own_successor`.
+
 ## A newcomer with an edited list
 
 `sleeper-ignores-fresh-newcomer --edited` gave an edited list to a newcomer that had no log, which now [refuses to start](bug-misplaced-newcomer-takes-anothers-task.md). It now starts once before

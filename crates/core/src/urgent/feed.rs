@@ -33,6 +33,8 @@ pub struct Feed {
     pub origin: NodeId,
     pub boot: BootId,
     pub is_latest: bool,
+    /// Whether this boot of this node writes it. One of its earlier boots is like a teammate's.
+    pub is_own: bool,
     /// Whether it is of the youngest boot of its origin that has written to it, as far as this node knows.
     pub is_current: bool,
     /// Whether its records live long enough to outlast a power cut, and whether a later boot sends them as survivors.
@@ -138,13 +140,14 @@ impl Held {
 }
 
 impl Feed {
-    pub fn new(schema: &Schema, kind: TypeId, origin: NodeId, boot: BootId) -> Self {
+    pub fn new(schema: &Schema, kind: TypeId, origin: NodeId, boot: BootId, is_own: bool) -> Self {
         let (def, team_size) = (&schema[kind], schema.team.nodes.len());
         Self {
             kind,
             origin,
             boot,
             is_latest: def.policy == Policy::Latest,
+            is_own,
             is_current: false,
             is_lasting: def.limits.is_some_and(|limits| limits.expiry > BRIEF),
             has_survived: false,
@@ -190,6 +193,11 @@ impl Feed {
     /// Whether its origin has restarted, and so will not send it any more.
     pub fn is_outlived(&self, links: &Links) -> bool {
         !self.is_current || links.heard.contains(self.origin) && links.session(self.origin).boot != self.boot
+    }
+
+    /// Whether `node` takes its parts. An origin takes back the lasting values of its earlier boots, which it may have lost.
+    pub fn is_for(&self, links: &Links, node: NodeId) -> bool {
+        node != self.origin || self.is_latest && self.is_lasting && links.session(node).boot != self.boot
     }
 
     /// What stands for its boot in a frontier.

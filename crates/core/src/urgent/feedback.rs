@@ -176,7 +176,7 @@ impl Urgent {
                     Frontier::OfBoot(boot, _) => boot == feed.boot_bits(),
                     _ => !feed.is_outlived(links) || feed.is_current && !session.hears.contains(feed.origin),
                 };
-                let (holding, is_own) = (of_origin.find(is_its), feed.origin == self.me);
+                let (holding, is_own) = (of_origin.find(is_its), feed.is_own);
                 // An answer leaves out nothing that its sender has of the node that asked.
                 if holding.is_some() || is_whole || is_own && is_answer {
                     if !acknowledge(feed, from, holding, is_own, covers) {
@@ -207,7 +207,7 @@ impl Urgent {
             }
             (feed.kind, holding)
         };
-        let mut list: Vec<_> = feeds.filter(|feed| feed.origin != self.me).map(holding).collect();
+        let mut list: Vec<_> = feeds.filter(|feed| !feed.is_own).map(holding).collect();
         let rotation = self.questions.rotation % list.len().max(1);
         list.rotate_left(rotation);
         list.sort_by_key(

@@ -136,7 +136,7 @@ impl Urgent {
                 self.repeat_count += u64::from(matches!(reason, Reason::Repeat | Reason::Guess));
                 let feed = &mut self.feeds[feed];
                 feed.note_sent(feed.parts[part].seq, reach, now);
-                if feed.origin != self.me {
+                if !feed.is_own {
                     feed.note_relayed(feed.parts[part].seq, reach, now);
                 }
                 tracing::trace!(

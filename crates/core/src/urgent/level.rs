@@ -113,7 +113,7 @@ impl Urgent {
         let holders = feeds.filter_map(|feed| Some((feed, feed.newest(&owed.key)?)));
         let holders = holders.filter(|(_, (version, _))| *version >= owed.version);
         let Some((feed, (_, newest))) = holders.max_by_key(|(feed, _)| feed.is_current) else { return false };
-        if id.origin == node {
+        if !feed.is_for(links, node) {
             return feed.boot == session.boot;
         }
         owed.part.take_if(|(boot, _)| *boot != feed.boot);

@@ -170,9 +170,7 @@ impl Urgent {
 
     /// Whether this node and those in range write so little that most rounds have nothing to acknowledge.
     pub fn is_sparse(&self, now: Time, links: &Links) -> bool {
-        let near = self
-            .active_feeds()
-            .filter(|(_, feed)| feed.origin == self.me || links.heard.contains(feed.origin));
+        let near = self.active_feeds().filter(|(_, feed)| feed.is_own || links.heard.contains(feed.origin));
         let mut recent = near
             .flat_map(|(_, feed)| feed.parts.iter().rev().take_while(|part| now < part.arrived + DEADLINE));
         recent.nth(SPARSE_PARTS).is_none()
@@ -190,7 +188,8 @@ impl Urgent {
 
     fn open_feed(&mut self, kind: TypeId, origin: NodeId, boot: BootId) -> usize {
         self.find_feed(kind, origin, boot).unwrap_or_else(|index| {
-            self.feeds.insert(index, Feed::new(&self.schema, kind, origin, boot));
+            let is_own = (origin, boot) == (self.me, self.boot);
+            self.feeds.insert(index, Feed::new(&self.schema, kind, origin, boot, is_own));
             index
         })
     }
@@ -201,7 +200,7 @@ impl Urgent {
     }
 
     fn own_feeds(&self) -> impl Iterator<Item = (usize, &Feed)> {
-        self.active_feeds().filter(|(_, feed)| feed.origin == self.me)
+        self.active_feeds().filter(|(_, feed)| feed.is_own)
     }
 
     /// Whether something here waits for a commit.

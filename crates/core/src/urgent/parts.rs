@@ -1,6 +1,6 @@
 //! Puts a held part into a frame, as a delta where its listeners have a base, and keeps them supplied with bases.
 
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{NodeSet, Time};
 
 use super::feed::Feed;
 use super::{Urgent, coding};
@@ -20,10 +20,12 @@ impl Urgent {
     ) -> bool {
         let feed = &mut self.feeds[feed];
         let held = &feed.parts[index];
-        let needs =
-            |node: &_| feed.is_needed(held.seq, *node) && links.session(*node).kinds.shares(feed.kind);
-        let listeners =
-            ((audience & links.neighbours) - NodeSet::of(feed.origin)).iter().filter(needs).collect();
+        let needs = |node: &_| {
+            feed.is_for(links, *node)
+                && feed.is_needed(held.seq, *node)
+                && links.session(*node).kinds.shares(feed.kind)
+        };
+        let listeners = (audience & links.neighbours).iter().filter(needs).collect();
         let delta =
             held.record.as_ref().and_then(|record| feed.bases.delta(links, listeners, held.seq, record));
         let delta = delta.filter(|(_, delta)| coding::saves(delta, &held.bytes));
@@ -36,7 +38,7 @@ impl Urgent {
         }
         let (dead_before, dead_from) = feed.dead_around(now, index);
         let part = Part {
-            relayed: relayed(feed, self.me, held.doubt.as_millis() as u64),
+            relayed: relayed(feed, held.doubt.as_millis() as u64),
             kind: feed.kind,
             seq: held.seq,
             dead_before,
@@ -49,10 +51,10 @@ impl Urgent {
             bytes,
         };
         let fits = draft.push_sparing(&Item::Part(part), spare);
-        if fits && feed.origin == self.me && held.sent.iter().all(|at| *at == Time::ZERO) {
+        if fits && feed.is_own && held.sent.iter().all(|at| *at == Time::ZERO) {
             self.first_bytes[feed.kind.index()] += bytes.len() as u64;
         }
-        if fits && feed.origin == self.me {
+        if fits && feed.is_own {
             self.load.note_sent(feed.kind, bytes.len() as f64 / held.bytes.len().max(1) as f64);
         }
         if let Some(record) = held.record.as_ref().filter(|_| fits) {
@@ -77,7 +79,7 @@ impl Urgent {
             });
             let Some((seq, bytes)) = feed.bases.offer().filter(|_| has_listeners) else { continue };
             let base = Part {
-                relayed: relayed(feed, self.me, 0),
+                relayed: relayed(feed, 0),
                 kind,
                 seq,
                 dead_before: seq,
@@ -96,6 +98,6 @@ impl Urgent {
     }
 }
 
-fn relayed(feed: &Feed, me: NodeId, doubt_millis: u64) -> Option<Relayed> {
-    (feed.origin != me).then_some(Relayed { origin: feed.origin, boot: feed.boot, doubt_millis })
+fn relayed(feed: &Feed, doubt_millis: u64) -> Option<Relayed> {
+    (!feed.is_own).then_some(Relayed { origin: feed.origin, boot: feed.boot, doubt_millis })
 }

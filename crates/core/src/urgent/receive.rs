@@ -30,10 +30,11 @@ impl Urgent {
             part.relayed.map_or((envelope.sender, envelope.boot), |relayed| (relayed.origin, relayed.boot));
         let is_shared = |kind: &_| self.schema.is_urgent(*kind) && self.schema[*kind].policy != Policy::None;
         let Some(kind) = session.kinds.ours(&self.schema, part.kind).filter(is_shared) else { return false };
-        if origin == self.me || origin.index() >= self.schema.team.nodes.len() {
+        let is_taken = origin != self.me || boot != self.boot && self.has_floors(kind);
+        if !is_taken || origin.index() >= self.schema.team.nodes.len() {
             return false;
         }
-        let index = self.open_feed(kind, origin, boot);
+        let mut index = self.open_feed(kind, origin, boot);
         let Some(held) = self.hold(now, index, session, envelope, part) else { return false };
         let is_in_reach = |node: &_| self.is_in_reach(links, envelope.sender, *node);
         let listeners = links.earshot(envelope.sender).iter().filter(is_in_reach).collect();
@@ -68,6 +69,11 @@ impl Urgent {
         self.choose_current(index, part.relayed.is_none());
         let mut outranked = false;
         if let Some(Whole { record, is_ahead, .. }) = whole {
+            if origin == self.me {
+                // It must not replace what this boot has written since. Sending that again may open a feed.
+                self.outrank(now, store, record.version);
+                index = self.open_feed(kind, origin, boot);
+            }
             if record.id.boot != boot {
                 self.note_survivor(index, record.id, part.first() + part.count);
             }
@@ -130,7 +136,7 @@ impl Urgent {
     /// Makes a feed the current one of its type and origin, if that boot has just spoken or has the youngest part.
     fn choose_current(&mut self, index: usize, has_spoken: bool) {
         let feed = &self.feeds[index];
-        if feed.is_current {
+        if feed.is_current || feed.origin == self.me {
             return;
         }
         let (stream, youngest) = ((feed.kind, feed.origin), feed.youngest);
@@ -176,7 +182,7 @@ impl Urgent {
     }
 
     /// Ends the relaying of a key's values from earlier boots, if the current one has replaced them.
-    fn supersede_past(&mut self, Record { id, key, .. }: &Record) {
+    pub(super) fn supersede_past(&mut self, Record { id, key, .. }: &Record) {
         let of_stream = |feed: &Feed| (feed.kind, feed.origin) == (id.kind, id.origin);
         let current = self.feeds.iter().find(|feed| of_stream(feed) && feed.is_current);
         if let Some((version, _)) = current.and_then(|feed| feed.newest(key)) {

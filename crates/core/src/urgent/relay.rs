@@ -5,6 +5,7 @@
 //!   (P6). The helpers' tries cross other links than the origin's, and so fail independently.
 //! - A node beyond the origin's range gets every record of a stream, and a version of a busy key now and then. So does
 //!   one that the origin may not hear, once a record is too old for help.
+//! - An origin gets the lasting values of its earlier boots in the same way, and passes them on like a teammate's.
 //! - Those with the best links to the listener go first.
 
 use std::time::Duration;
@@ -53,9 +54,9 @@ impl Urgent {
         audience: NodeSet,
         pick: &mut impl FnMut(Pick),
     ) {
-        for (index, feed) in self.active_feeds().filter(|(_, feed)| feed.origin != self.me) {
-            let listeners = (audience & links.neighbours) - NodeSet::of(feed.origin);
-            for node in listeners.iter().filter(|node| feed.acks[node.index()].frontier < feed.top()) {
+        for (index, feed) in self.active_feeds().filter(|(_, feed)| !feed.is_own) {
+            let listeners = (audience & links.neighbours).iter().filter(|node| feed.is_for(links, *node));
+            for node in listeners.filter(|node| feed.acks[node.index()].frontier < feed.top()) {
                 let session = links.session(node);
                 // Where groups with backlogs meet, each origin is about to reach the listener itself.
                 let is_new =
@@ -70,7 +71,7 @@ impl Urgent {
                 let has_met = now >= session.since + self.tempo.fast_beacon.max(self.tempo.greeting_gap);
                 if (!self.is_in_reach(links, feed.origin, node) || feed.is_outlived(links)) && has_met {
                     self.pick_far(now, links, index, node, pick);
-                } else if self.schema.team.radio.broadcast {
+                } else if self.schema.team.radio.broadcast && ![node, self.me].contains(&feed.origin) {
                     self.pick_help(now, links, index, node, pick);
                     // An origin that does not hear the listener never learns what it has missed.
                     let is_heard = links.heard.contains(feed.origin) && links.are_linked(feed.origin, node);

@@ -102,7 +102,7 @@ impl Urgent {
         if living.iter().all(|record| record.version > version) {
             return;
         }
-        for own in self.feeds.iter_mut().filter(|feed| feed.origin == store.me) {
+        for own in self.feeds.iter_mut().filter(|feed| feed.is_own) {
             own.parts.iter_mut().for_each(|part| part.superseded = true);
         }
         living.sort_by_key(|record| (record.id.kind, record.id.seq));

@@ -268,18 +268,29 @@ fn writes_of_different_ages_that_take_turns_do_not_age_later_survivors() {
     assert_eq!(team.history(0, kind).last(), Some(&Some(b"warning".to_vec())));
 }
 
+#[test]
+fn a_new_disk_gets_its_own_living_values_back() {
+    assert_own_value_is_back_on_a_new_disk(120);
+}
+
 /// An expected failure, listed in the README's known issues.
 #[test]
-fn a_new_disk_still_lacks_its_own_living_values() {
+#[should_panic = "the lower value is read"]
+fn a_new_disk_still_lacks_its_own_brief_values() {
+    assert_own_value_is_back_on_a_new_disk(10);
+}
+
+fn assert_own_value_is_back_on_a_new_disk(expiry: u64) {
     let mut team = Script::new(2, None);
-    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(120));
-    for (node, payload) in [(1, "older"), (0, "newer")] {
-        team.run(3);
-        team.write(node, kind, "key", payload.as_bytes());
-    }
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(expiry));
     team.run(3);
+    for (node, payload) in [(1, "older"), (0, "newer")] {
+        team.write(node, kind, "key", payload.as_bytes());
+        team.run(1);
+    }
     team.replace_disk(0, SimDisk::new(9));
-    team.run(20);
-    assert_eq!([0, 1].map(|node| team.get(node, kind, "key").unwrap()), [b"older", b"newer"]);
-    assert!(!team.read(0, kind, Keys::One("key".into())).in_step);
+    team.run(5);
+    let values = [0, 1].map(|node| team.get(node, kind, "key").unwrap());
+    assert_eq!(values, [b"newer"; 2], "the lower value is read");
+    assert!(team.read(0, kind, Keys::One("key".into())).in_step);
 }

@@ -9,6 +9,7 @@ mod level;
 mod memory;
 mod nonces;
 mod one_way;
+mod own_values;
 mod recordings;
 mod relays;
 mod reports;

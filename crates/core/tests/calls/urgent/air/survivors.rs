@@ -160,9 +160,18 @@ fn no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken() {
         } else {
             team.restart(1);
         }
-        team.run(3);
+        let end = team.now + Duration::from_secs(3);
+        while team.now < end {
+            team.step();
+            assert_ne!(team.get(restarted, kind, "drill"), Some(b"go".into()), "{expiry} {restarted}");
+        }
         let values = team.read(restarted, kind, Keys::One("drill".into()));
-        assert!(values.records.is_empty() && !values.in_step, "{expiry} {restarted}");
+        if (expiry, restarted) == (60, 1) {
+            // A lasting value comes back from the teammate.
+            assert!(values.records[0].payload == b"stop"[..] && values.in_step);
+        } else {
+            assert!(values.records.is_empty() && !values.in_step, "{expiry} {restarted}");
+        }
         team.write(restarted, kind, "drill", b"wait");
         assert_eq!(team.get(restarted, kind, "drill").unwrap(), b"wait");
     }
