@@ -380,6 +380,17 @@ fn a_newcomer_skips_in_the_end_if_the_origin_stays_behind_relays() {
     assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec())]);
 }
 
+#[test]
+fn a_newcomer_waits_five_and_a_half_minutes_for_an_origin_behind_relays() {
+    let (mut team, finding) = newcomer_beside_pruned_finding(0, &["later"]);
+    team.group(&[0, 1, 2, 3]);
+    team.cut = vec![(0, 3), (3, 0)];
+    team.run(325);
+    assert_eq!(team.history(3, finding), []);
+    team.run(10);
+    assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec())]);
+}
+
 /// An expected failure, listed in the README's known issues.
 #[test]
 fn a_newcomer_still_skips_what_only_an_absent_relay_holds() {
