@@ -7,6 +7,7 @@ mod current;
 mod delivered;
 mod drops;
 mod graph;
+mod heartbeat;
 mod inbound;
 mod interrupts;
 mod latches;

@@ -7,6 +7,7 @@ use anyhow::Result;
 use futures_util::StreamExt;
 use rille_client::Policy;
 use ros2_client::dds::rustdds::dds::ReadResult;
+use ros2_client::dds::rustdds::discovery::ReaderProxy;
 use ros2_client::dds::rustdds::no_key::{DataWriter, DeserializedCacheChange, SimpleDataReader};
 use ros2_client::dds::rustdds::policy::{Durability, History, Reliability};
 use ros2_client::dds::rustdds::{
@@ -99,6 +100,13 @@ impl Ros {
             subscribers.retain(|reader| readers.contains_key(reader));
         }
         subscribers
+    }
+
+    /// Where a writer's subscribers listen.
+    pub fn addresses(&self, writer: GUID) -> Vec<ReaderProxy> {
+        let subscribers = self.matches.borrow().of(writer);
+        let readers = self.participant.discovered_readers().into_iter().map(|it| it.reader_proxy);
+        readers.filter(|it| subscribers.contains(&it.remote_reader_guid)).collect()
     }
 
     /// The writer is being dropped.

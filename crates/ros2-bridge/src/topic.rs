@@ -1,5 +1,7 @@
 //! The topic on which one teammate's messages appear, and what DDS says of its subscribers.
 
+use std::cell::Cell;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -9,6 +11,7 @@ use ros2_client::dds::rustdds::{GUID, RTPSEntity, WriteOptionsBuilder};
 use tokio::time::timeout;
 
 use crate::drops::Drops;
+use crate::heartbeat::{self, Heartbeat};
 use crate::matches::Subscribers;
 use crate::opaque::Message;
 use crate::ros::{Ros, Writer};
@@ -16,12 +19,19 @@ use crate::routes::Route;
 
 /// Far longer than DDS takes to match a new writer with subscribers that it knows of, which needs no network.
 const MATCHING: Duration = Duration::from_secs(5);
+/// The pause between the bridge's own heartbeats doubles from the one to the other.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(320);
+/// More heartbeats than RustDDS sends in such a pause.
+const COUNT_STEP: u32 = 100;
 
 pub struct Topic<'a> {
     pub name: String,
     pub ros: &'a Ros,
     route: &'a Route,
     writer: Writer,
+    /// How many messages the writer has taken.
+    written: Cell<u64>,
     pub drops: Drops,
 }
 
@@ -32,18 +42,24 @@ impl<'a> Topic<'a> {
 
     fn with_writer(ros: &'a Ros, name: &str, route: &'a Route, latched: bool) -> Result<Self> {
         let writer = ros.writer(name, route, latched)?;
-        Ok(Self { name: name.into(), ros, route, writer, drops: Drops::default() })
+        Ok(Self { name: name.into(), ros, route, writer, written: 0.into(), drops: Drops::default() })
     }
 
     /// Replaces the writer, and so its history.
     pub fn renew(&mut self) -> Result<()> {
         self.ros.forget(&self.writer);
         self.writer = self.ros.writer(&self.name, self.route, self.route.is_latched())?;
+        self.written.set(0);
         Ok(())
     }
 
     /// Waits for as long as a reliable subscriber has fallen too far behind.
     pub async fn publish(&self, payload: Bytes) -> Result<()> {
+        // For subscribers whose greeting was given up, or that have come since.
+        if self.written.get() == 0 && self.route.is_latched() {
+            let writer = self.writer.guid();
+            heartbeat::send(&[Heartbeat::first(writer)], &self.ros.addresses(writer));
+        }
         self.write(payload, None).await
     }
 
@@ -67,7 +83,10 @@ impl<'a> Topic<'a> {
             let options =
                 only_for.into_iter().fold(WriteOptionsBuilder::new(), WriteOptionsBuilder::to_single_reader);
             match self.writer.async_write_with_options(message, options.build()).await {
-                Ok(_) => return Ok(()),
+                Ok(_) => {
+                    self.written.update(|count| count + 1);
+                    return Ok(());
+                }
                 Err(WriteError::WouldBlock { data }) => message = data,
                 Err(error) => return Err(anyhow!("cannot publish on {}: {error}", self.name)),
             }
@@ -92,27 +111,60 @@ impl<'a> Topic<'a> {
     ///
     /// A latched writer would keep such messages and hand them to any late subscriber, so a volatile one stands in for it. Only
     /// volatile subscribers need them. Discovery is in order: whoever has found the stand-in has found the older writer.
+    /// It must then hear a heartbeat of that one too, since it skips to the first that it hears.
     pub async fn repeat(&self, subscribers: &Subscribers, payloads: &[Bytes]) -> Result<()> {
-        let mut subscribers = subscribers.clone();
-        let stand_in = if self.route.is_latched() {
-            subscribers.retain(|&reader| self.ros.is_volatile(reader));
-            if subscribers.is_empty() {
-                return Ok(());
-            }
-            let stand_in = Self::with_writer(self.ros, &self.name, self.route, false)?;
-            // A subscriber may have left meanwhile.
-            let _ = timeout(MATCHING, stand_in.subscribers_become(|all| all.is_superset(&subscribers))).await;
-            Some(stand_in)
-        } else {
-            None
-        };
-        let topic = stand_in.as_ref().unwrap_or(self);
-        topic.write(Message::empty().into_payload(), Some(GUID::GUID_UNKNOWN)).await?;
-        topic.flush().await?;
-        for payload in payloads {
-            topic.publish_to(&subscribers, payload).await?;
+        if !self.route.is_latched() {
+            return self.repeat_unlatched(subscribers, payloads).await;
         }
-        topic.flush().await
+        let mut subscribers = subscribers.clone();
+        subscribers.retain(|&reader| self.ros.is_volatile(reader));
+        if subscribers.is_empty() {
+            return Ok(());
+        }
+        let stand_in = Self::with_writer(self.ros, &self.name, self.route, false)?;
+        // A subscriber may have left meanwhile.
+        let _ = timeout(MATCHING, stand_in.subscribers_become(|all| all.is_superset(&subscribers))).await;
+        if self.written.get() == 0 && payloads.is_empty() {
+            return stand_in.introduce(self.writer.guid()).await;
+        }
+        stand_in.repeat_unlatched(&subscribers, payloads).await?;
+        self.flush().await
+    }
+
+    async fn repeat_unlatched(&self, subscribers: &Subscribers, payloads: &[Bytes]) -> Result<()> {
+        self.write_to_nobody().await?;
+        self.flush().await?;
+        for payload in payloads {
+            self.publish_to(subscribers, payload).await?;
+        }
+        self.flush().await
+    }
+
+    /// Has the reliable subscribers hear a heartbeat of an older writer that is `empty`, and so can get no acknowledgement.
+    ///
+    /// It shares its datagrams with heartbeats of this writer, whose counts outrun those of RustDDS. A first acknowledgement
+    /// shows that the subscribers know both writers, and a second that they have read such a datagram since.
+    async fn introduce(&self, empty: GUID) -> Result<()> {
+        let writer = self.writer.guid();
+        let (addresses, mut count) = (self.ros.addresses(writer), 0);
+        for _ in 0..2 {
+            self.write_to_nobody().await?;
+            let (mut flushed, mut pause) = (pin!(self.flush()), FIRST_PAUSE);
+            loop {
+                count = COUNT_STEP.wrapping_add(count);
+                let own = Heartbeat { writer, last: self.written.get(), count };
+                heartbeat::send(&[Heartbeat::first(empty), own], &addresses);
+                match timeout(pause, &mut flushed).await {
+                    Ok(result) => break result?,
+                    Err(_) => pause = LONGEST_PAUSE.min(pause * 2),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_to_nobody(&self) -> Result<()> {
+        self.write(Message::empty().into_payload(), Some(GUID::GUID_UNKNOWN)).await
     }
 
     pub fn subscribers(&self) -> Subscribers {
