@@ -8,6 +8,6 @@
 
 **Fix.** When a time-sensitive message has been held up until its expiry, the bridge replaces the writer. All that it holds is older, so nothing living is lost.
 
-**Cost.** Beside such a subscriber, the topic stands still for one expiry after every 8,192 messages. Bulk topics [still wait](bug-bridge-waits-for-subscriber-of-other-type.md).
+**Cost.** Beside such a subscriber, the topic stood still for one expiry after every 8,192 messages. That is 50 ms since the bridge [acknowledges for it](bug-bridge-waits-for-subscriber-of-other-type.md).
 
 **Test.** `tests/bugs/fixed/bridge-mistyped-subscriber-stops-poses.py`.

@@ -7,7 +7,7 @@
 **Cause.** A volatile subscriber skips to the first heartbeat that it hears of each writer. RustDDS sends an empty writer's only heartbeat before the subscriber knows that writer.
 The bridge greeted a latched topic's subscribers through a stand-in, so the real writer's first heartbeat came amid its messages.
 
-**Fix.** The bridge sends copies of the empty writer's first heartbeat itself (`heartbeat.rs`). Each shares its datagram with a heartbeat of the stand-in, which the subscriber answers.
+**Fix.** The bridge sends copies of the empty writer's first heartbeat itself (`rtps.rs`). Each shares its datagram with a heartbeat of the stand-in, which the subscriber answers.
 After two acknowledgements it knows the real writer and has read such a datagram. If none of them arrives, the stand-in's own heartbeats end the greeting, as before. A writer that has
 messages sends heartbeats by itself, and the greeting waits for their acknowledgement.
 

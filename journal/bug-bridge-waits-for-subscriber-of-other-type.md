@@ -9,7 +9,11 @@ real subscriber beside it, and nothing was logged.
 
 **Fix.** The bridge compares the names of the types, does not count such a subscriber, and logs it as an error. Nothing is lost now.
 
-**Left.** **Open**: a reliable one still stops the backlog until it ends. RustDDS can wait only for the acknowledgements of all the readers
+A reliable one at first still stopped the backlog until it ended. RustDDS can wait only for the acknowledgements of all the readers
 that it has matched, and cannot drop one. Publishing without that proof would turn the stall into a loss, so it was not built.
 
-**Test.** `tests/bugs/open/bridge-waits-for-subscriber-of-other-type.py`. With `--best-effort` it must hold.
+Now a writer that has waited for 50 ms is sent an acknowledgement in that subscriber's name, by the bridge itself (`rtps.rs`). The others must still give theirs.
+
+**Cost.** Those 50 ms, for each batch.
+
+**Test.** `tests/bugs/fixed/bridge-waits-for-subscriber-of-other-type.py`, also with `--best-effort`.

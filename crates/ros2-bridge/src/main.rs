@@ -7,7 +7,6 @@ mod current;
 mod delivered;
 mod drops;
 mod graph;
-mod heartbeat;
 mod inbound;
 mod interrupts;
 mod latches;
@@ -23,6 +22,7 @@ mod ports;
 mod positions;
 mod ros;
 mod routes;
+mod rtps;
 mod state;
 mod topic;
 

@@ -22,6 +22,8 @@ struct Advertised {
     message: String,
     qos: QosPolicies,
     matched: Subscribers,
+    /// The reliable ones that DDS has matched although they have another message type.
+    mistyped: Subscribers,
     /// At how many roll calls each suitable subscriber was there.
     seen: BTreeMap<GUID, u32>,
 }
@@ -29,10 +31,8 @@ struct Advertised {
 impl Matches {
     /// The names are those in DDS.
     pub fn add(&mut self, writer: GUID, topic: String, message: String, qos: QosPolicies) {
-        self.0.insert(
-            writer,
-            Advertised { topic, message, qos, matched: Subscribers::new(), seen: BTreeMap::new() },
-        );
+        let (matched, mistyped, seen) = Default::default();
+        self.0.insert(writer, Advertised { topic, message, qos, matched, mistyped, seen });
     }
 
     pub fn remove(&mut self, writer: GUID) {
@@ -41,6 +41,10 @@ impl Matches {
 
     pub fn of(&self, writer: GUID) -> Subscribers {
         self.0.get(&writer).map(|it| it.matched.clone()).unwrap_or_default()
+    }
+
+    pub fn mistyped(&self, writer: GUID) -> Subscribers {
+        self.0.get(&writer).map(|it| it.mistyped.clone()).unwrap_or_default()
     }
 
     /// Takes DDS's report of a match.
@@ -55,6 +59,7 @@ impl Matches {
         let before = self.count();
         for advertised in self.0.values_mut() {
             advertised.matched.retain(|reader| readers.contains_key(reader));
+            advertised.mistyped.retain(|reader| readers.contains_key(reader));
             advertised.seen.retain(|reader, _| readers.contains_key(reader));
         }
         self.count() != before
@@ -92,9 +97,8 @@ impl Advertised {
         if ours == theirs {
             self.matched.insert(reader);
         } else {
-            let harm =
-                if subscriber.qos().is_reliable() { "; a backlog waits until it has ended" } else { "" };
-            tracing::error!("a program subscribes to {topic} as {theirs}, but its messages are {ours}{harm}");
+            self.mistyped.extend(subscriber.qos().is_reliable().then_some(reader));
+            tracing::error!("a program subscribes to {topic} as {theirs}, but its messages are {ours}");
         }
     }
 }

@@ -18,12 +18,16 @@ pub fn participant(domain: u16) -> Result<DomainParticipant> {
     let mut deaf = Vec::new();
     loop {
         let participant = DomainParticipant::new(domain)?;
-        // RTPS 2.5, section 9.6.2.3.
-        if is_own(7411 + 250 * domain + 2 * participant.participant_id())? {
+        if is_own(of_writers(&participant))? {
             return Ok(participant);
         }
         deaf.push(participant);
     }
+}
+
+/// Where a participant's writers take acknowledgements, by RTPS 2.5, section 9.6.2.3.
+pub fn of_writers(participant: &DomainParticipant) -> u16 {
+    7411 + 250 * participant.domain_id() + 2 * participant.participant_id()
 }
 
 fn is_own(port: u16) -> Result<bool> {

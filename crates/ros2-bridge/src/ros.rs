@@ -21,7 +21,7 @@ use crate::matches::{Matches, Readers, Subscribers};
 use crate::opaque::{Message, Opaque};
 use crate::positions::PublisherId;
 use crate::routes::{Qos, Route};
-use crate::{graph, leases, ports};
+use crate::{graph, leases, ports, rtps};
 
 pub type Writer = DataWriter<Message, Opaque>;
 pub type Sample = ReadResult<DeserializedCacheChange<Message>>;
@@ -107,6 +107,13 @@ impl Ros {
         let subscribers = self.matches.borrow().of(writer);
         let readers = self.participant.discovered_readers().into_iter().map(|it| it.reader_proxy);
         readers.filter(|it| subscribers.contains(&it.remote_reader_guid)).collect()
+    }
+
+    /// Acknowledges a writer's messages up to `last` for its subscribers of another type, which never do.
+    pub fn excuse_mistyped(&self, writer: GUID, last: u64) {
+        for reader in self.matches.borrow().mistyped(writer) {
+            rtps::acknowledge(writer, last, reader, ports::of_writers(&self.participant));
+        }
     }
 
     /// The writer is being dropped.

@@ -11,11 +11,11 @@ use ros2_client::dds::rustdds::{GUID, RTPSEntity, WriteOptionsBuilder};
 use tokio::time::timeout;
 
 use crate::drops::Drops;
-use crate::heartbeat::{self, Heartbeat};
 use crate::matches::Subscribers;
 use crate::opaque::Message;
 use crate::ros::{Ros, Writer};
 use crate::routes::Route;
+use crate::rtps::{self, Heartbeat};
 
 /// Far longer than DDS takes to match a new writer with subscribers that it knows of, which needs no network.
 const MATCHING: Duration = Duration::from_secs(5);
@@ -24,6 +24,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(320);
 /// More heartbeats than RustDDS sends in such a pause.
 const COUNT_STEP: u32 = 100;
+/// How long a subscriber of another message type may hold a writer up.
+const EXCUSE: Duration = Duration::from_millis(50);
 
 pub struct Topic<'a> {
     pub name: String,
@@ -58,7 +60,7 @@ impl<'a> Topic<'a> {
         // For subscribers whose greeting was given up, or that have come since.
         if self.written.get() == 0 && self.route.is_latched() {
             let writer = self.writer.guid();
-            heartbeat::send(&[Heartbeat::first(writer)], &self.ros.addresses(writer));
+            rtps::beat(&[Heartbeat::first(writer)], &self.ros.addresses(writer));
         }
         self.write(payload, None).await
     }
@@ -82,7 +84,7 @@ impl<'a> Topic<'a> {
         loop {
             let options =
                 only_for.into_iter().fold(WriteOptionsBuilder::new(), WriteOptionsBuilder::to_single_reader);
-            match self.writer.async_write_with_options(message, options.build()).await {
+            match self.excusing(self.writer.async_write_with_options(message, options.build())).await {
                 Ok(_) => {
                     self.written.update(|count| count + 1);
                     return Ok(());
@@ -95,8 +97,19 @@ impl<'a> Topic<'a> {
 
     /// Waits until the reliable subscribers have all that was published, or have left.
     pub async fn flush(&self) -> Result<()> {
-        let flushed = self.writer.async_wait_for_acknowledgments().await;
+        let flushed = self.excusing(self.writer.async_wait_for_acknowledgments()).await;
         flushed.map(drop).map_err(|error| anyhow!("cannot publish on {}: {error}", self.name))
+    }
+
+    /// RustDDS waits for every reliable subscriber of the topic, whatever its message type, and cannot drop one.
+    async fn excusing<T>(&self, wait: impl Future<Output = T>) -> T {
+        let mut wait = pin!(wait);
+        loop {
+            match timeout(EXCUSE, &mut wait).await {
+                Ok(result) => return result,
+                Err(_) => self.ros.excuse_mistyped(self.writer.guid(), self.written.get()),
+            }
+        }
     }
 
     /// Waits until the reliable subscribers have found the bridge too.
@@ -153,7 +166,7 @@ impl<'a> Topic<'a> {
             loop {
                 count = COUNT_STEP.wrapping_add(count);
                 let own = Heartbeat { writer, last: self.written.get(), count };
-                heartbeat::send(&[Heartbeat::first(empty), own], &addresses);
+                rtps::beat(&[Heartbeat::first(empty), own], &addresses);
                 match timeout(pause, &mut flushed).await {
                     Ok(result) => break result?,
                     Err(_) => pause = LONGEST_PAUSE.min(pause * 2),
