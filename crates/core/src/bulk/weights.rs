@@ -67,7 +67,9 @@ impl Weights {
             let members = self.types.iter().filter(|kind| kind.class == class);
             let Some(&heaviest) = members.max_by(|a, b| a.aired.total_cmp(&b.aired)) else { continue };
             for kind in self.types.iter_mut().filter(|kind| kind.class == class) {
-                kind.weight = kind.declared * kind.lightness(&heaviest);
+                // A higher priority gets what an equal one would, or its own step. Both at once would forgo most mixes.
+                let as_equal = kind.declared.min(heaviest.declared) * kind.lightness(&heaviest);
+                kind.weight = kind.declared.max(as_equal);
             }
         }
     }
@@ -76,10 +78,6 @@ impl Weights {
 impl TypeWeight {
     /// How much more it counts for beside the `heaviest` type of its class.
     fn lightness(&self, heaviest: &Self) -> f32 {
-        // It goes first already, and a larger step would forgo most mixes.
-        if self.declared > heaviest.declared {
-            return 1.0;
-        }
         // By the air alone a starved type would pass for light, and by the load alone any type that keeps up.
         let ratio = ((heaviest.aired + 1.0) / (self.aired + 1.0)).min(heaviest.load / self.load);
         ratio.powf(LIGHTNESS_POWER).clamp(1.0, MOST_LIGHTNESS)

@@ -1,6 +1,7 @@
 //! Calls and histories that the swarm does not draw, or draws too seldom.
 
 mod aging;
+mod backlogs;
 mod batches;
 mod boots;
 mod budget;

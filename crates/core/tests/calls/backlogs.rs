@@ -1,0 +1,118 @@
+//! Records that few listeners lack, beside bytes without end that more of them do.
+
+use std::time::Duration;
+
+use rille_types::{TypeDef, TypeId};
+
+use crate::team::*;
+
+/// A team on a radio of 1 Mbps.
+fn slow_team(size: usize, change: impl FnOnce(&mut Vec<TypeDef>)) -> Script {
+    let mut script = Script::new(size, None);
+    script.team.radio.rate_bps = 1_000_000;
+    change(&mut script.team.types);
+    (0..size).for_each(|node| script.restart(node));
+    script
+}
+
+/// Node 1 is the only link between the other two.
+fn chain(change: impl FnOnce(&mut Vec<TypeDef>)) -> Script {
+    let mut script = slow_team(3, change);
+    script.cut = vec![(0, 2), (2, 0)];
+    script.run(3);
+    script
+}
+
+/// Plays a twentieth of a second, in which `writer` rewrites a value that takes the radio twice as long.
+fn rewrite(script: &mut Script, writer: usize) {
+    let end = script.now + Duration::from_millis(50);
+    script.write(writer, LATEST, "busy", &[1; 12_000]);
+    while script.now < end {
+        script.step();
+    }
+}
+
+/// Known issue: the best mix serves the most listeners, and both neighbours always lack the relay's own value.
+#[test]
+#[should_panic(expected = "held up")]
+fn a_relay_with_a_busy_key_still_holds_up_a_teammates_value() {
+    let mut script = chain(|_| ());
+    (0..60).for_each(|_| rewrite(&mut script, 1));
+    script.write(0, LATEST, "route", b"shut");
+    (0..300).for_each(|_| rewrite(&mut script, 1));
+    assert!(script.get(1, LATEST, "route").is_some());
+    assert!(script.get(2, LATEST, "route").is_some(), "held up");
+}
+
+/// Whether the last node has a value that it has missed `seconds` after its return, while all the others have backlogs.
+fn reaches_sleeper(size: usize, priority: i32, seconds: u64) -> bool {
+    let (mut script, sleeper) =
+        (slow_team(size, |types| types[LATEST.index()].priority = priority), size - 1);
+    script.run(3);
+    script.in_range[sleeper] = false;
+    script.run(10);
+    script.write(0, LATEST, "route", b"shut");
+    script.run(2);
+    for node in 0..sleeper {
+        script.write_all(node, ALL, &[("", &[1; 16_000][..]); 100]).unwrap();
+    }
+    script.run(2);
+    script.in_range[sleeper] = true;
+    script.run(seconds);
+    script.get(sleeper, LATEST, "route").is_some()
+}
+
+/// Known issue: a light type counts five times at most, which is less than seven listeners.
+#[test]
+#[should_panic(expected = "held up")]
+fn a_node_that_was_away_still_waits_while_seven_others_want_a_backlog() {
+    assert!(reaches_sleeper(9, 0, 15), "held up");
+}
+
+#[test]
+fn a_node_that_was_away_gets_a_higher_priority_beside_backlogs() {
+    assert!(reaches_sleeper(4, 1, 4));
+}
+
+/// Whether a value passes the only link to the last node within 15 s, while `busy` other writers overload it.
+fn passes_busy_teammates(busy: usize) -> bool {
+    let (quiet, far) = (busy, busy + 2);
+    let mut script = slow_team(busy + 3, |_| ());
+    script.cut = (0..=quiet).flat_map(|node| [(node, far), (far, node)]).collect();
+    script.run(5);
+    (0..360).any(|round| {
+        for node in 0..busy {
+            script.call_write(node, LATEST, &[(&format!("busy{node}"), &[1; 12_000])]).unwrap();
+        }
+        if round == 60 {
+            script.write(quiet, LATEST, "route", b"shut");
+        }
+        (0..50).for_each(|_| script.step());
+        script.get(far, LATEST, "route").is_some()
+    })
+}
+
+#[test]
+fn a_relay_passes_on_a_value_beside_the_busy_keys_of_seven_teammates() {
+    assert!(passes_busy_teammates(7));
+}
+
+/// Known issue: a listener is offered the eight oldest runs of a type, and these never end.
+#[test]
+#[should_panic(expected = "held up")]
+fn the_busy_keys_of_eight_teammates_still_hold_up_a_ninth_at_a_relay() {
+    assert!(passes_busy_teammates(8), "held up");
+}
+
+#[test]
+fn a_higher_priority_passes_a_relays_backlog_as_an_equal_one_does() {
+    const COARSE: TypeId = LATEST;
+    for priority in [0, 1] {
+        let mut script = chain(|types| types[COARSE.index()].priority = priority);
+        script.write_all(1, ALL, &[("", &[1; 16_000][..]); 200]).unwrap();
+        script.run(3);
+        script.write(0, COARSE, "tile", &[2; 500]);
+        script.run(2);
+        assert!(script.get(2, COARSE, "tile").is_some(), "priority {priority}");
+    }
+}
