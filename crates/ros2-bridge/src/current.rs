@@ -228,6 +228,7 @@ impl<'a> Outlet<'a> {
             }
             self.topic.publish(payload).await?;
         }
+        self.topic.trim();
         Ok(())
     }
 

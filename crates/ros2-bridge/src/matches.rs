@@ -24,6 +24,8 @@ struct Advertised {
     matched: Subscribers,
     /// The reliable ones that DDS has matched although they have another message type.
     mistyped: Subscribers,
+    /// Of any message type.
+    best_effort: Subscribers,
     /// At how many roll calls each suitable subscriber was there.
     seen: BTreeMap<GUID, u32>,
 }
@@ -31,8 +33,8 @@ struct Advertised {
 impl Matches {
     /// The names are those in DDS.
     pub fn add(&mut self, writer: GUID, topic: String, message: String, qos: QosPolicies) {
-        let (matched, mistyped, seen) = Default::default();
-        self.0.insert(writer, Advertised { topic, message, qos, matched, mistyped, seen });
+        let (matched, mistyped, best_effort, seen) = Default::default();
+        self.0.insert(writer, Advertised { topic, message, qos, matched, mistyped, best_effort, seen });
     }
 
     pub fn remove(&mut self, writer: GUID) {
@@ -45,6 +47,11 @@ impl Matches {
 
     pub fn mistyped(&self, writer: GUID) -> Subscribers {
         self.0.get(&writer).map(|it| it.mistyped.clone()).unwrap_or_default()
+    }
+
+    /// The subscribers that never acknowledge.
+    pub fn silent(&self, writer: GUID) -> Subscribers {
+        self.0.get(&writer).map(|it| &it.mistyped | &it.best_effort).unwrap_or_default()
     }
 
     /// Takes DDS's report of a match.
@@ -60,6 +67,7 @@ impl Matches {
         for advertised in self.0.values_mut() {
             advertised.matched.retain(|reader| readers.contains_key(reader));
             advertised.mistyped.retain(|reader| readers.contains_key(reader));
+            advertised.best_effort.retain(|reader| readers.contains_key(reader));
             advertised.seen.retain(|reader, _| readers.contains_key(reader));
         }
         self.count() != before
@@ -94,10 +102,12 @@ impl Advertised {
     fn admit(&mut self, reader: GUID, subscriber: &SubscriptionBuiltinTopicData) {
         let (topic, ours, theirs) = (&self.topic[2..], &self.message, subscriber.type_name());
         self.seen.insert(reader, ROLL_CALLS);
+        let is_reliable = subscriber.qos().is_reliable();
+        self.best_effort.extend((!is_reliable).then_some(reader));
         if ours == theirs {
             self.matched.insert(reader);
         } else {
-            self.mistyped.extend(subscriber.qos().is_reliable().then_some(reader));
+            self.mistyped.extend(is_reliable.then_some(reader));
             tracing::error!("a program subscribes to {topic} as {theirs}, but its messages are {ours}");
         }
     }

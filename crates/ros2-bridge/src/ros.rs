@@ -111,7 +111,16 @@ impl Ros {
 
     /// Acknowledges a writer's messages up to `last` for its subscribers of another type, which never do.
     pub fn excuse_mistyped(&self, writer: GUID, last: u64) {
-        for reader in self.matches.borrow().mistyped(writer) {
+        self.acknowledge(writer, last, self.matches.borrow().mistyped(writer));
+    }
+
+    /// The same for the best-effort ones too.
+    pub fn excuse_silent(&self, writer: GUID, last: u64) {
+        self.acknowledge(writer, last, self.matches.borrow().silent(writer));
+    }
+
+    fn acknowledge(&self, writer: GUID, last: u64, readers: Subscribers) {
+        for reader in readers {
             rtps::acknowledge(writer, last, reader, ports::of_writers(&self.participant));
         }
     }

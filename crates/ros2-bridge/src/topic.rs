@@ -101,6 +101,11 @@ impl<'a> Topic<'a> {
         flushed.map(drop).map_err(|error| anyhow!("cannot publish on {}: {error}", self.name))
     }
 
+    /// Lets DDS drop the replaced messages. It keeps all that some subscriber has not acknowledged, even one that never does.
+    pub fn trim(&self) {
+        self.ros.excuse_silent(self.writer.guid(), self.written.get());
+    }
+
     /// RustDDS waits for every reliable subscriber of the topic, whatever its message type, and cannot drop one.
     async fn excusing<T>(&self, wait: impl Future<Output = T>) -> T {
         let mut wait = pin!(wait);
