@@ -176,6 +176,8 @@ impl Archive {
 
     /// Skips the bytes that reading has found to be damaged. Returns whether there were any.
     fn skip_damage(&mut self) -> bool {
+        // Looking up commit times finds damage too.
+        self.store.note_damage();
         let mut found = false;
         while let Some(event) = self.store.poll_event() {
             if let Event::Damaged(no) = event {

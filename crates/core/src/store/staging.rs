@@ -197,7 +197,7 @@ impl Store {
     }
 
     /// Makes damaged bytes needed again.
-    pub(super) fn note_damage(&mut self) {
+    pub fn note_damage(&mut self) {
         for no in self.log.take_damaged() {
             if self.get(no).is_none() {
                 continue;

@@ -120,3 +120,24 @@ fn a_crash_and_a_flip_leave_a_batch_whole_or_absent() {
         }
     }
 }
+
+#[test]
+fn a_flip_in_any_frame_leaves_the_records_behind_it_in_an_export() {
+    let mut team = Script::new(2, Some(16 << 20));
+    team.group(&[]);
+    for _ in 0..12 {
+        team.write(0, ALL, "", &[7; 12_000]);
+    }
+    let (name, starts) = frames(&team.disks[0], 0);
+    // A flip in a sealed segment is found only when that is read.
+    while frames(&team.disks[0], 0).0 == name {
+        team.write(0, NONE, "", &[1; 100_000]);
+    }
+    team.run(1);
+    let disk = team.disks[0].snapshot();
+    for frame in starts {
+        team.disks[0] = disk.snapshot();
+        team.disks[0].flip_bits(&name, frame + 17, 1).unwrap();
+        assert!(team.export(0, ALL).iter().flatten().count() >= 11, "{frame}");
+    }
+}
