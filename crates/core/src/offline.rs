@@ -167,6 +167,7 @@ impl Archive {
 
     /// Gives up the run's missing bytes, in memory only, so that the reader goes on to what lies behind them.
     fn skip_holes(&mut self, no: RunNo) {
+        self.store.forget_delivered(no);
         let whole = 0..self.store[no].end;
         if !whole.is_empty() && self.store.put_void(no, &whole) {
             let staged = self.store.take_staged();

@@ -159,6 +159,13 @@ impl Store {
         may_go
     }
 
+    /// Counts what a carrier has let go as missing again.
+    pub fn forget_delivered(&mut self, no: RunNo) {
+        if std::mem::take(&mut self[no].delivered) > 0 {
+            self.recount(no);
+        }
+    }
+
     /// Lets go of what the keepers of a carried run have, and needs again what they have lost.
     pub fn follow_keepers(&mut self, no: RunNo) {
         let delivered = self.presumed_by_all(no).unwrap_or(self.acked_by_all(no)).min(self[no].end);

@@ -323,6 +323,18 @@ fn an_upgraded_carrier_shows_nothing_and_lets_go_of_what_it_has_delivered() {
 }
 
 #[test]
+fn an_upgraded_carrier_exports_what_it_has_delivered_as_a_gap() {
+    let mut team = addressed(None);
+    team.write(0, ALL, "", b"sample");
+    team.write(1, ALL, "", b"own");
+    team.run(40);
+    team.group(&[]);
+    upgrade(&mut team, 2, Some(&[2]));
+    team.run(1);
+    assert_eq!(team.export(1, ALL), [None, Some(b"own".to_vec())]);
+}
+
+#[test]
 fn an_upgraded_carrier_takes_delivered_records_again_only_for_a_recipient_that_lacks_them() {
     for is_saved in [true, false] {
         let mut team = Script::new(4, None);
