@@ -11,6 +11,7 @@ A node logs a teammate's living records again after a restart, behind later ones
 
 ## Fix
 For a teammate's time-sensitive `all` stream, `Archive` first notes where each step starts, and then reads them by version and number. Merging the runs would not do, since one run can be out of order too.
+The order by version has [since been replaced](bug-export-puts-new-disk-first.md).
 
 ## Cost
 Those streams are read twice, once before the export's first line. A gap stays behind the record before it in its run, or comes first.

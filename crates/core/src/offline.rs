@@ -64,8 +64,26 @@ pub struct Archive {
     /// The next step of each open run, earliest first.
     heads: BTreeMap<(u64, RunNo), (Archived, Cursor)>,
     damaged: bool,
-    /// The version and stored key of each time-sensitive record of a teammate so far. A node logs the living ones again after a restart.
-    copies: BTreeSet<(RunName, u64, String)>,
+    /// Each time-sensitive record of a teammate so far, with its key. A node logs the living ones again after a restart, and
+    /// when they come again under higher versions.
+    copies: BTreeSet<(RunName, Label, String)>,
+}
+
+/// What tells a teammate's time-sensitive record from the others of its boot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Label {
+    /// Values have no number, and versions up to 0.4.0 logged none.
+    Version(u64),
+    Number(u64),
+}
+
+/// A teammate's time-sensitive record, as far as its place in the stream goes.
+#[derive(Clone, Copy)]
+struct Logged {
+    boot: BootId,
+    number: Option<u64>,
+    version: u64,
+    saved_ms: u64,
 }
 
 /// A place in one run.
@@ -75,9 +93,9 @@ struct Cursor {
     offset: u64,
     reader: Reader,
     times: VecDeque<(Range<u64>, u64)>,
-    /// Where the last step started, and the version and number of the last record.
+    /// Where the last step started, and the last record if it is a teammate's time-sensitive one.
     start: u64,
-    rank: (u64, u64),
+    last: Option<Logged>,
     /// Where the other steps start, in a stream that is not read in the log's order.
     plan: Option<std::vec::IntoIter<(RunNo, u64)>>,
 }
@@ -130,17 +148,26 @@ impl Archive {
         if !self.store.schema.is_urgent(kind) || !self.store.is_ordered(first) || origin == self.store.me {
             return Ok(None);
         }
-        let (copies, mut runs, mut steps) = (std::mem::take(&mut self.copies), vec![first], Vec::new());
-        while let Some(no) = runs.pop() {
+        let (mut runs, mut boots, mut steps) = (BTreeSet::from([first]), Vec::new(), Vec::new());
+        while let Some(no) = runs.pop_first() {
             self.skip_holes(no);
             let mut cursor = Cursor { no, ..Cursor::default() };
             while self.read(&mut cursor)?.is_some() {
-                steps.push((cursor.rank, (no, cursor.start)));
+                steps.push((cursor.last, (no, cursor.start)));
             }
-            runs.extend(&self.store[no].children);
+            let run = &self.store[no];
+            boots.extend((0..run.span_count()).map(|index| run.span(index).name.boot));
+            runs.extend(&run.children);
         }
-        self.copies = copies;
-        steps.sort_by_key(|(rank, _)| *rank);
+        let records: Vec<_> = steps.iter().filter_map(|(record, _)| *record).collect();
+        let turns = order_boots(boots, &records);
+        let unnumbered: BTreeSet<_> =
+            records.iter().filter(|record| record.number.is_none()).map(|record| record.boot).collect();
+        steps.sort_by_key(|(record, _)| {
+            record.map(|Logged { boot, number, version, .. }| {
+                (turns.get(&boot), unnumbered.contains(&boot).then_some(version), number)
+            })
+        });
         Ok(Some(steps.into_iter().map(|(_, place)| place).collect::<Vec<_>>().into_iter()))
     }
 
@@ -151,14 +178,33 @@ impl Archive {
 
     /// A cursor's next step, or `None` at its end.
     fn advance(&mut self, cursor: &mut Cursor) -> io::Result<Option<Archived>> {
-        match cursor.plan.as_mut().map(Iterator::next) {
-            Some(None) => return Ok(None),
-            Some(Some((no, offset))) if (no, offset) != (cursor.no, cursor.offset) => {
-                *cursor = Cursor { no, offset, plan: cursor.plan.take(), ..Cursor::default() };
+        loop {
+            match cursor.plan.as_mut().map(Iterator::next) {
+                Some(None) => return Ok(None),
+                Some(Some((no, offset))) if (no, offset) != (cursor.no, cursor.offset) => {
+                    *cursor = Cursor { no, offset, plan: cursor.plan.take(), ..Cursor::default() };
+                }
+                _ => {}
             }
-            _ => {}
+            match (self.read(cursor)?, cursor.last) {
+                (Some(Archived::Record { record, .. }), Some(last))
+                    if self.is_repeat(&record, last.number) => {}
+                (step, _) => return Ok(step),
+            }
         }
-        self.read(cursor)
+    }
+
+    /// Notes a teammate's time-sensitive record. Returns whether it has come before.
+    fn is_repeat(&mut self, record: &Record, number: Option<u64>) -> bool {
+        let copy = |label| (RunName::from(record.id), label, record.key.clone());
+        let unnumbered = copy(Label::Version(record.version));
+        match number {
+            // Its first copy may be from before an upgrade.
+            Some(number) => {
+                !self.copies.insert(copy(Label::Number(number))) || self.copies.remove(&unnumbered)
+            }
+            None => !self.copies.insert(unnumbered),
+        }
     }
 
     fn queue(&mut self, step: Archived, cursor: Cursor) {
@@ -204,22 +250,13 @@ impl Archive {
                 Step::Record { mut content, end } => {
                     cursor.offset = end;
                     let id = self.store[no].id_at(end);
-                    let is_copy = self.store.schema.is_urgent(id.kind) && id.origin != self.store.me;
-                    if is_copy
-                        && !self.copies.insert((
-                            RunName { boot: id.boot, ..name },
-                            content.version,
-                            content.key.clone(),
-                        ))
-                    {
-                        continue;
-                    }
-                    if is_copy {
+                    let saved_ms = self.saved_ms(cursor, start..end)?;
+                    if self.store.schema.is_urgent(id.kind) && id.origin != self.store.me {
                         let number = content.key.split_once('\0').and_then(|(_, seq)| seq.parse().ok());
-                        cursor.rank = (content.version, number.unwrap_or(0));
+                        cursor.last =
+                            Some(Logged { boot: id.boot, number, version: content.version, saved_ms });
                         content.key.truncate(unnumbered_key(&content.key).len());
                     }
-                    let saved_ms = self.saved_ms(cursor, start..end)?;
                     return Ok(Some(match content.into_record(id) {
                         Some(record) if let Some(deletion) = Deletion::of(&record) => {
                             Archived::Deletion { deletion, saved_ms }
@@ -258,6 +295,31 @@ impl Archive {
         let parts = times.iter().take_while(|(part, _)| part.start < record.end);
         Ok(parts.map(|(_, wall_ms)| *wall_ms).max().unwrap_or(0))
     }
+}
+
+/// Gives each boot that has any of a stream's `records` its turn. Both lists are in the log's order.
+///
+/// That is the order of the boots, since versions can fall with a lost disk. The exception is a boot that was first logged
+/// in one commit with a higher version, which brought it along as a survivor. It goes by its versions.
+fn order_boots(boots: Vec<BootId>, records: &[Logged]) -> BTreeMap<BootId, usize> {
+    // Each boot's first record and highest version.
+    let mut extents = BTreeMap::new();
+    for (index, record) in records.iter().enumerate() {
+        let (_, top) = extents.entry(record.boot).or_insert((index, 0));
+        *top = record.version.max(*top);
+    }
+    let mut order: Vec<(BootId, u64)> = Vec::new();
+    for boot in boots {
+        let Some((first, top)) = extents.remove(&boot) else { continue };
+        let mut commit =
+            records[first..].iter().take_while(|record| record.saved_ms == records[first].saved_ms);
+        let later = match commit.any(|record| record.version > top) {
+            true => order.iter().rev().take_while(|(_, other)| *other > top).count(),
+            false => 0,
+        };
+        order.insert(order.len() - later, (boot, top));
+    }
+    order.into_iter().enumerate().map(|(turn, (boot, _))| (boot, turn)).collect()
 }
 
 impl Iterator for Archive {

@@ -436,3 +436,60 @@ fn a_teammate_exports_a_stream_in_order_after_it_has_logged_records_again_and_pr
         }
     }
 }
+
+/// Has node 0 write these records, and wait for node 1 to log each.
+fn warn(team: &mut Script, kind: TypeId, numbers: std::ops::Range<u8>) {
+    for number in numbers {
+        let receipt = team.write(0, kind, "", &[number]);
+        team.nodes[0].wait_received(team.now, receipt, rille_types::NodeId(1)).unwrap();
+        team.run(1);
+    }
+}
+
+#[test]
+fn a_teammate_exports_the_records_of_a_new_disk_once_and_last_though_their_versions_were_lower() {
+    let mut team = Script::new(3, None);
+    let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+    let numbers = |team: &Script| team.export(1, kind).into_iter().flatten().flatten().collect::<Vec<_>>();
+    team.wall_ms = START_MS;
+    team.run(5);
+    warn(&mut team, kind, 0..2);
+    team.group(&[0, 1]);
+    team.wall_ms -= 60_000;
+    team.restart(1);
+    team.replace_disk(0, rille_log::SimDisk::new(9));
+    warn(&mut team, kind, 2..4);
+    team.run(5);
+    assert_eq!(numbers(&team), [0, 1, 2, 3]);
+    // The third node outranks them, so that they are sent and logged again.
+    team.group(&[0, 1, 2]);
+    team.run(5);
+    warn(&mut team, kind, 4..5);
+    assert_eq!(numbers(&team), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_teammate_exports_an_earlier_boot_first_though_it_has_logged_that_last() {
+    let mut team = Script::new(3, None);
+    let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+    team.run(5);
+    team.group(&[0, 2]);
+    team.write(0, kind, "", &[0]);
+    team.run(1);
+    team.restart(0);
+    team.group(&[0, 1]);
+    team.run(5);
+    warn(&mut team, kind, 1..2);
+    team.group(&[0, 1, 2]);
+    // A question that comes before the last of these survivors has the earlier boots logged.
+    for _ in 0..500 {
+        team.write(0, kind, "", &[1; 1000]);
+        team.run_lossy(10, 0, 0);
+    }
+    team.wall_ms += 10_000;
+    team.restart_process(0);
+    warn(&mut team, kind, 2..3);
+    let mut numbers: Vec<_> = team.export(1, kind).into_iter().flatten().flatten().collect();
+    numbers.dedup();
+    assert_eq!(numbers, [0, 1, 2]);
+}
