@@ -27,9 +27,23 @@ impl Store {
         if stored_format == 2 {
             self.upgrade_from_format_2();
         }
+        if stored_format < 3 {
+            self.note_earlier_skips();
+        }
         if stored_format < 3 && self.run_count() > 0 {
             // There has been a boot, and it did not note whether it had subscriptions.
             self.log.put(&[table::SUBSCRIBED], &[]);
+        }
+    }
+
+    /// Only its voids show what a node has skipped as pruned under an older format.
+    fn note_earlier_skips(&mut self) {
+        let runs = self.runs().filter(|(_, run)| self.schema.is_bulk(run.name.kind)).map(|(no, _)| no);
+        for no in runs.collect::<Vec<_>>() {
+            let skipped = self.skipped_as_pruned(no);
+            if let Some((first, last)) = skipped.first().zip(skipped.last()) {
+                self.note_skipped(no, first.start..last.end);
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rille_claims::{Claims, Outcome, Request};
-use rille_core::{Keys, Node, Start};
+use rille_core::{Keys, Node, Notice, Start};
 use rille_log::{Log, SimDisk};
 use rille_types::{NodeId, NodeSet};
 
@@ -162,4 +162,33 @@ fn a_disk_that_was_lost_just_before_the_upgrade_counts_as_lost_for_the_claims() 
         answer(&mut team, 2, Request::Claim("pit".into())),
         Some(Outcome::Refused { holder: NodeId(0) })
     );
+}
+
+#[test]
+fn a_newcomer_has_not_received_what_it_skipped_before_the_upgrade() {
+    let mut team = Script::new(2, BUDGET);
+    let pruned = team.write(0, ALL, "", b"before its time");
+    while team.history(0, ALL)[0].is_some() || team.history(1, ALL).first() != Some(&None) {
+        team.fill(0);
+        team.run(5);
+    }
+    team.add_node(SimDisk::new(9));
+    (0..2).for_each(|node| team.restart(node));
+    let kept = team.write(0, ALL, "", b"in its time");
+    team.run(30);
+    for node in 0..3 {
+        team.disks[node].crash(0);
+        let mut log = Log::open(Arc::new(team.disks[node].clone()), None).unwrap();
+        // Format 2 says only that nothing is lost.
+        let entries = log.entries_from(b"Z").filter(|(key, value)| key[0] == b'Z' && value.len() > 4);
+        let keys: Vec<_> = entries.map(|(key, _)| key.to_vec()).collect();
+        keys.iter().for_each(|key| log.put(key, &[0; 4]));
+        log.commit(0).unwrap();
+        restart_from_format(&mut team, node, 2);
+    }
+    let [pruned, kept] =
+        [pruned, kept].map(|receipt| team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap());
+    team.run(30);
+    let told = &team.notices[0];
+    assert!(told.contains(&Notice::Expired(pruned)) && told.contains(&Notice::Replicated(kept)), "{told:?}");
 }
