@@ -220,6 +220,38 @@ async fn a_token_keeps_its_place_in_a_type_that_one_start_lacks() {
 }
 
 #[tokio::test]
+async fn an_acknowledgement_counts_for_types_that_its_start_lacks() {
+    const KINDS: [&str; 2] = ["map.fine", "map.coarse"];
+    let (_team, mut node) = team::alone();
+    let replay = async |client: rille_client::Client| {
+        let (mut replay, mut keys) =
+            (client.replay(KINDS, Start::Cursor("lab".into())).await.unwrap(), vec![]);
+        while let Some(Event::Record(tile)) = replay.next().await.unwrap() {
+            keys.push(tile.key);
+        }
+        (keys, replay.token().clone())
+    };
+    let mut tokens = Vec::new();
+    for key in ["a", "b", "c"] {
+        node.client().write_batch(KINDS.map(|kind| NewRecord::new(kind, key, "tile"))).await.unwrap();
+        tokens.push(replay(node.client()).await.1);
+    }
+    let file = node.path.join("team.toml");
+    let whole = std::fs::read_to_string(&file).unwrap();
+    node.kill();
+    std::fs::write(&file, whole.replace("map.", "other.")).unwrap();
+    node.start();
+    // The earlier one does not move it back.
+    for token in [&tokens[1], &tokens[0]] {
+        node.client().acknowledge("lab", token).await.unwrap();
+    }
+    node.kill();
+    std::fs::write(&file, whole).unwrap();
+    node.start();
+    assert_eq!(replay(node.client()).await.0, ["c", "c"]);
+}
+
+#[tokio::test]
 async fn a_replay_ends_with_every_key_while_its_client_rewrites_them() {
     let (_team, node) = team::alone();
     let client = node.client();

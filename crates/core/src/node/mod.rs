@@ -191,6 +191,7 @@ impl Node {
         node.store.renew_witness()?;
         node.store.start_hold();
         node.store.note_local_ends();
+        node.apply_deferred_marks();
         node.follow_store(now);
         node.step_claims(now);
         Ok(node)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rille_types::{NodeId, Policy, Time, TypeId};
+use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
 use super::Node;
 use super::write::check_name;
@@ -10,7 +10,7 @@ use crate::store::Current;
 use crate::store::{PAGE_BYTES, PAGE_KEYS};
 use crate::subscription::{self, Subscription, cursors, repeats, stamps};
 use crate::{
-    CallId, Deferred, Deletion, Event, Floor, Keys, Notice, Read, Record, RecordId, Refusal, Start,
+    CallId, Deferred, Deletion, Event, Floor, Keys, Mark, Notice, Read, Record, RecordId, Refusal, Start,
     Subscribe, SubscriptionId, Token, Values,
 };
 
@@ -299,18 +299,37 @@ impl Node {
     pub fn set_cursor(&mut self, now: Time, name: &str, token: Option<&Token>) -> Result<CallId, Refusal> {
         check_cursor_name(name)?;
         match token {
-            Some(token) => {
-                self.check_token(token)?;
-                let newest = self.urgent.board.newest.values().map(|(id, _)| *id);
-                cursors::drop_outlived(&mut self.store, name, token, newest);
-                let token = stamps::with_doubts_of(&self.store, token, &cursors::load(&self.store, name).1);
-                cursors::save(&mut self.store, name, &[], &token);
-            }
+            Some(token) => self.move_cursor(name, token)?,
             None => cursors::delete(&mut self.store, name),
         }
         let call = self.next_call();
         self.commits.tell_after(now, Notice::CursorSaved(call));
         Ok(call)
+    }
+
+    /// Adds to a [`set_cursor`](Self::set_cursor) that has just been made the token's marks of a type that the team file
+    /// lacks. They move the cursor when that is back.
+    pub fn defer_marks(&mut self, name: &str, type_name: &str, marks: &[(NodeId, BootId, Mark)]) {
+        cursors::defer(&mut self.store, name, type_name, marks);
+    }
+
+    pub(super) fn apply_deferred_marks(&mut self) {
+        for name in cursors::names(&self.store) {
+            for token in cursors::take_deferred(&mut self.store, &name) {
+                if let Err(refusal) = self.move_cursor(&name, &token) {
+                    tracing::warn!(name, %refusal, "an acknowledgement from a start without its type is dropped");
+                }
+            }
+        }
+    }
+
+    fn move_cursor(&mut self, name: &str, token: &Token) -> Result<(), Refusal> {
+        self.check_token(token)?;
+        let newest = self.urgent.board.newest.values().map(|(id, _)| *id);
+        cursors::drop_outlived(&mut self.store, name, token, newest);
+        let token = stamps::with_doubts_of(&self.store, token, &cursors::load(&self.store, name).1);
+        cursors::save(&mut self.store, name, &[], &token);
+        Ok(())
     }
 }
 

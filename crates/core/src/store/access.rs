@@ -35,6 +35,15 @@ impl Store {
         table::load(&self.log, &table::key(section as u8, key))
     }
 
+    /// An entry, and the fields that may follow it.
+    pub fn load_extended<T: DeserializeOwned, U: DeserializeOwned + Default>(
+        &self,
+        section: Section,
+        key: &[u8],
+    ) -> Option<(T, U)> {
+        self.log.get(&table::key(section as u8, key)).map(table::decode_extended)
+    }
+
     pub fn save(&mut self, section: Section, key: &[u8], value: &impl Serialize) {
         self.save_bytes(section, key, &table::encode(value));
     }

@@ -18,11 +18,66 @@ struct StoredCursor {
     types: Vec<u16>,
     /// Type number, origin, boot, sequence and version.
     marks: Vec<(u16, NodeId, BootId, u64, u64)>,
+    /// What was acknowledged of types while the team file lacked them, oldest first. It is saved after the other fields.
+    #[serde(skip)]
+    deferred: Vec<Deferred>,
+}
+
+/// A type's number, and the origin, boot, sequence and version of each mark.
+type Deferred = (u16, Vec<(NodeId, BootId, u64, u64)>);
+
+/// How many different acknowledgements are kept for a type. Each subscription that shares the cursor has one.
+const MOST_DEFERRED: usize = 16;
+
+impl StoredCursor {
+    fn load(store: &Store, name: &str) -> Self {
+        let (stored, deferred) = store.load_extended(Section::Cursors, name.as_bytes()).unwrap_or_default();
+        Self { deferred, ..stored }
+    }
+
+    fn save(&self, store: &mut Store, name: &str) {
+        match self.deferred.is_empty() {
+            true => store.save(Section::Cursors, name.as_bytes(), self),
+            false => store.save(Section::Cursors, name.as_bytes(), &(self, &self.deferred)),
+        }
+    }
+}
+
+/// Keeps marks of a type that the team file lacks. Only a node that has the type can tell whether they are ahead.
+pub fn defer(store: &mut Store, name: &str, type_name: &str, marks: &[(NodeId, BootId, Mark)]) {
+    let Some(number) = store.stored_type_number(type_name) else { return };
+    let marks = marks.iter().map(|(origin, boot, mark)| (*origin, *boot, mark.seq, mark.version));
+    let (mut stored, entry) = (StoredCursor::load(store, name), (number, marks.collect()));
+    if stored.deferred.contains(&entry) {
+        return;
+    }
+    stored.deferred.push(entry);
+    let of_type = (0..stored.deferred.len()).rev().filter(|at| stored.deferred[*at].0 == number);
+    if let Some(&oldest) = of_type.collect::<Vec<_>>().get(MOST_DEFERRED) {
+        stored.deferred.remove(oldest);
+    }
+    stored.save(store, name);
+}
+
+/// Takes out those whose type is back, as the tokens that they were.
+pub fn take_deferred(store: &mut Store, name: &str) -> Vec<Token> {
+    let (mut stored, mut tokens) = (StoredCursor::load(store, name), Vec::new());
+    stored.deferred.retain(|(number, marks)| {
+        let Some(kind) = store.kind_of(*number) else { return true };
+        let marks =
+            marks.iter().map(|&(origin, boot, seq, version)| ((kind, origin, boot), Mark { seq, version }));
+        tokens.push(Token(marks.collect()));
+        false
+    });
+    if !tokens.is_empty() {
+        stored.save(store, name);
+    }
+    tokens
 }
 
 /// A cursor's types and its place. A new one has neither.
 pub fn load(store: &Store, name: &str) -> (Vec<TypeId>, Token) {
-    let stored: StoredCursor = store.load(Section::Cursors, name.as_bytes()).unwrap_or_default();
+    let stored = StoredCursor::load(store, name);
     let marks = stored.marks.into_iter().filter_map(|(number, origin, boot, seq, version)| {
         Some(((store.kind_of(number)?, origin, boot), Mark { seq, version }))
     });
@@ -32,7 +87,7 @@ pub fn load(store: &Store, name: &str) -> (Vec<TypeId>, Token) {
 /// Adds `kinds` and the token's types to a cursor's, and moves it on in each stream that `token` has a place in. It does
 /// not move back: acknowledgements may be repeated, and may overtake each other.
 pub fn save(store: &mut Store, name: &str, kinds: &[TypeId], token: &Token) {
-    let mut stored: StoredCursor = store.load(Section::Cursors, name.as_bytes()).unwrap_or_default();
+    let mut stored = StoredCursor::load(store, name);
     let number = |kind: &TypeId| store.type_numbers[kind.index()];
     let marks = merge(store, &load(store, name).1, token);
     // The marks of a type that has left the team file stay.
@@ -46,7 +101,7 @@ pub fn save(store: &mut Store, name: &str, kinds: &[TypeId], token: &Token) {
     stored.types.extend(kinds.iter().chain(token.0.keys().map(|(kind, ..)| kind)).map(number));
     stored.types.sort_unstable();
     stored.types.dedup();
-    store.save(Section::Cursors, name.as_bytes(), &stored);
+    stored.save(store, name);
 }
 
 /// The marks of `new`, and those of `old` that say more.
@@ -100,7 +155,7 @@ fn implies(store: &Store, place: RecordId, other: RecordId) -> bool {
 /// Takes out of a cursor the marks of earlier boots of a time-sensitive stream, if `token` has one of the `newest` record's
 /// boot. Their versions do not show that they are earlier if the origin has lost its disk.
 pub fn drop_outlived(store: &mut Store, name: &str, token: &Token, newest: impl Iterator<Item = RecordId>) {
-    let Some(mut stored) = store.load::<StoredCursor>(Section::Cursors, name.as_bytes()) else { return };
+    let mut stored = StoredCursor::load(store, name);
     let count = stored.marks.len();
     for id in newest.filter(|id| token.0.contains_key(&(id.kind, id.origin, id.boot))) {
         let stream = (store.type_numbers[id.kind.index()], id.origin);
@@ -108,7 +163,7 @@ pub fn drop_outlived(store: &mut Store, name: &str, token: &Token, newest: impl 
         stored.marks.retain(|&(number, origin, boot, ..)| (number, origin) != stream || stays(boot));
     }
     if stored.marks.len() < count {
-        store.save(Section::Cursors, name.as_bytes(), &stored);
+        stored.save(store, name);
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rille_claims::{self as claims, Outcome, TaskState, TaskView};
 use rille_client::proto::{self, Empty, TaskRequest, node_server};
-use rille_core::{CallId, Deferred, Node, Notice, Read, Refusal, Token};
+use rille_core::{CallId, Deferred, Node, Notice, Read, Refusal};
 use rille_types::{BootId, Team, Time};
 use tokio_stream::Stream;
 use tonic::{Request, Response, Result, Streaming};
@@ -109,10 +109,21 @@ impl Calls {
         Ok(self.outbox.reply(replies::values(&self.shared, values), share))
     }
 
-    async fn set_cursor(&self, name: &str, token: Option<&Token>, sent_us: Option<u64>) -> Reply<Empty> {
+    async fn set_cursor(
+        &self,
+        name: &str,
+        token: Option<proto::Token>,
+        sent_us: Option<u64>,
+    ) -> Reply<Empty> {
+        let left_out = token.as_ref().map(|token| requests::left_out_marks(self.team(), token));
+        let token = token.map(|token| requests::token(self.team(), token)).transpose()?;
         heed_cancellation(sent_us).await;
         self.cursor_order.admit(&[Subject::of(name)], sent_us, None)?;
-        let (_, _, saved) = self.start(|node, now| node.set_cursor(now, name, token))?;
+        let (_, _, saved) = self.start(|node, now| {
+            let call = node.set_cursor(now, name, token.as_ref())?;
+            left_out.iter().flatten().for_each(|(kind, marks)| node.defer_marks(name, kind, marks));
+            Ok(call)
+        })?;
         saved.await?;
         Ok(Empty {}.into())
     }
@@ -204,7 +215,7 @@ impl node_server::Node for Calls {
         let proto::AcknowledgeRequest { cursor, token, sent_us } = request.into_inner();
         let mut token = token.unwrap_or_default();
         strangers::take_marks(&self.shared, &mut token);
-        self.set_cursor(&cursor, Some(&requests::token(self.team(), token)?), sent_us).await
+        self.set_cursor(&cursor, Some(token), sent_us).await
     }
 
     async fn delete_cursor(&self, request: Request<proto::DeleteCursorRequest>) -> Reply<Empty> {

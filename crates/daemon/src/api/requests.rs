@@ -1,6 +1,6 @@
 //! From the API's messages, which use names, to the node's values, which use numbers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rille_claims::Change;
 use rille_client::proto::{self, subscribe_request};
@@ -122,7 +122,18 @@ pub fn token(team: &Team, token: proto::Token) -> Result<Token> {
     known.map(entry).collect::<Result<_>>().map(Token)
 }
 
-/// So are the floors of such a type.
+/// The marks that [`token`] skips, by the name of their type.
+pub fn left_out_marks(team: &Team, token: &proto::Token) -> BTreeMap<String, Vec<(NodeId, BootId, Mark)>> {
+    let mut by_type: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for mark in token.marks.iter().filter(|mark| team.type_id(&mark.kind).is_none()) {
+        let place = Mark { seq: mark.seq, version: mark.version };
+        let known = team.node_id(&mark.origin).map(|origin| (origin, BootId::from_u64(mark.boot), place));
+        by_type.entry(mark.kind.clone()).or_default().extend(known);
+    }
+    by_type
+}
+
+/// The floors of such a type are skipped too.
 fn floors(team: &Team, floors: Vec<proto::Floor>) -> Result<Vec<Floor>> {
     let known = floors.into_iter().filter_map(|floor| Some((team.type_id(&floor.kind)?, floor)));
     let floor = |(kind, proto::Floor { key, origin, version, .. })| {
