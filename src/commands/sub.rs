@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rille_client::{Client, Error, Start, Subscription, Token};
 use rille_program::interruption_or_hangup;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::client::{Output, Target};
@@ -53,7 +54,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         match (&args.delete_cursor, &args.cursor) {
             (Some(cursor), _) => client.delete_cursor(cursor).await?,
             (_, Some(cursor)) => follow_cursor(&client, cursor, &args).await?,
-            _ => print(open(&client, &args).await?, &args, pending(), |_| {}).await?,
+            _ => drop(print(open(&client, &args).await?, &args, pending(), |_| {}).await?),
         }
         Ok(ExitCode::SUCCESS)
     })
@@ -100,18 +101,39 @@ async fn follow_cursor(client: &Client, cursor: &str, args: &Args) -> Result<()>
         } => never,
     };
     if outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::NodeDown { .. }))) {
-        return outcome;
+        return outcome.map(drop);
     }
+    let (last_line, outcome) = match outcome {
+        Ok(last_line) => (last_line, Ok(())),
+        Err(error) => (None, Err(error)),
+    };
+    let acknowledge_all = async {
+        acknowledge().await?;
+        // The reader may have taken it meanwhile.
+        if let Some(LastLine { writing, token }) = last_line
+            && writing.is_finished()
+            && let Ok(Ok(())) = writing.await
+        {
+            printed.replace(token);
+        }
+        acknowledge().await
+    };
     let interruption = interruption_or_hangup()?;
     let given_up = async {
         interruption.await;
         sleep(LAST_ACKNOWLEDGEMENT_TIME).await;
     };
     tokio::select! {
-        saved = acknowledge() => saved.context("the cursor has not passed all that was printed")?,
+        saved = acknowledge_all => saved.context("the cursor has not passed all that was printed")?,
         () = given_up => bail!("the cursor may not have passed all that was printed"),
     }
     outcome
+}
+
+/// A line that the output had yet to take when the command was stopped, and the place behind it.
+struct LastLine {
+    writing: JoinHandle<io::Result<()>>,
+    token: Token,
 }
 
 /// Prints events until there are no more or `stop` is ready, and tells `passed` how far the output has taken them.
@@ -120,7 +142,7 @@ async fn print(
     args: &Args,
     stop: impl Future<Output = ()>,
     passed: impl Fn(&Token),
-) -> Result<()> {
+) -> Result<Option<LastLine>> {
     let (mut stop, mut left) = (pin!(stop), args.count.unwrap_or(u64::MAX));
     while left > 0 {
         let event = tokio::select! {
@@ -146,7 +168,7 @@ async fn print(
             biased;
             written = &mut writing => written??,
             () = &mut stop => {
-                let Ok(written) = timeout(LAST_LINE_TIME, writing).await else { return Ok(()) };
+                let Ok(written) = timeout(LAST_LINE_TIME, &mut writing).await else { return Ok(Some(LastLine { writing, token: subscription.token().clone() })) };
                 written??;
                 left = 0;
             }
@@ -154,5 +176,5 @@ async fn print(
         passed(subscription.token());
     }
     passed(subscription.token());
-    Ok(())
+    Ok(None)
 }
