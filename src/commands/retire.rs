@@ -15,6 +15,8 @@ const LAST_FRAMES: Duration = Duration::from_secs(1);
 /// A node that has just started or woken has had its neighbours' answers by then. No node is silent for over five seconds.
 const FIRST_FRAMES: Duration = Duration::from_secs(6);
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
+/// A longer time between two answers may be a pause or a sleep, in which the node has not listened.
+const LONGEST_LOOK: Duration = Duration::from_secs(1);
 
 /// Remove a dead node from the team for good: free its tasks and what it is owed, and shrink the majority
 #[derive(clap::Args)]
@@ -63,9 +65,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// Whether `name` is the client's own node, or one that it goes on hearing. A link outlasts its peer by some seconds.
 async fn is_running(client: &Client, name: &str) -> Result<bool> {
     let started = Instant::now();
+    let (mut boot, mut answered, mut listening) = (None, started, started);
     loop {
-        let waited = started.elapsed();
+        let asked = Instant::now();
         let status = client.status().await?;
+        let previous = std::mem::replace(&mut answered, Instant::now());
+        if boot.replace(status.boot) != Some(status.boot) || answered - previous > LONGEST_LOOK {
+            listening = answered;
+        }
+        let (waited, listened) = (asked - started, asked.saturating_duration_since(listening));
         let Some(peer) = status.peers.iter().find(|peer| peer.node == name) else {
             return Ok(status.node == name);
         };
@@ -73,7 +81,7 @@ async fn is_running(client: &Client, name: &str) -> Result<bool> {
             (Link::Up | Link::OneWay, Some(silence)) if silence + LAST_FRAMES < waited => return Ok(true),
             (Link::Up | Link::OneWay, Some(_)) => {}
             // An earlier silence may have been this node's own sleep.
-            (Link::Down, _) if waited < FIRST_FRAMES => {}
+            (Link::Down, _) if listened < FIRST_FRAMES => {}
             _ => return Ok(false),
         }
         tokio::time::sleep(LOOK_PERIOD).await;

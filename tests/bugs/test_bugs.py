@@ -49,6 +49,7 @@ VARIANTS = [
     "refused-start-passes-for-restore --team",
     "repeated-addition-trusts-lost-disks --two",
     "retire-guard-blind-after-start --slow",
+    "retire-guard-counts-wait-as-listening --freeze",
     "rsync-whole-directory-unnoticed --delete",
     "sleeper-ignores-fresh-newcomer --edited",
     "wiped-founders-grant-again --two",
