@@ -198,6 +198,16 @@ pub(crate) fn void_witnesses_if_handled(disk: &dyn Disk, files: &[String]) -> io
 /// Whether one of the directories `above` was renamed after the witness was made. Unlike a change of its mode, owner or
 /// times, that also writes to its parent.
 fn has_moved_since(disk: &dyn Disk, witness: &str, above: &[FileTimes]) -> bool {
+    if is_unmarked(witness) {
+        // Nothing lists the harmless changes of that time, so only a write in the same moment counts.
+        let made = disk.times(witness).map_or(u64::MAX, |times| times.changed);
+        return above.windows(2).any(|times| {
+            let (directory, parent) = (times[0], times[1]);
+            directory.changed > made
+                && !directory.are_from_a_write()
+                && parent.modified.abs_diff(directory.changed) <= ONE_MOMENT
+        });
+    }
     let read = || BadBlocks::default().read_whole(&*disk.open(witness)?, OnError::Fail);
     let noted = read().unwrap_or_default();
     let noted = noted.as_chunks().0.iter().map(|changed| u64::from_le_bytes(*changed));
@@ -207,6 +217,11 @@ fn has_moved_since(disk: &dyn Disk, witness: &str, above: &[FileTimes]) -> bool 
             && !directory.are_from_a_write()
             && parent.modified.saturating_add(ONE_MOMENT) >= directory.changed
     })
+}
+
+/// Whether a valid witness is one of 0.4.0, which has no [`mark`] and holds no times.
+fn is_unmarked(witness: &str) -> bool {
+    witness.strip_prefix(PREFIX).is_some_and(|id| !id.contains('-'))
 }
 
 /// Whether the witnesses among `files`, valid or not, may be of two histories.
@@ -242,6 +257,28 @@ fn witnesses(disk: &dyn Disk) -> io::Result<impl Iterator<Item = String> + use<>
 mod tests {
     use super::*;
     use crate::FsDisk;
+
+    #[test]
+    fn a_witness_without_times_shows_a_later_move_of_a_directory_above() {
+        for moves_last in [false, true] {
+            let home = tempfile::tempdir().unwrap();
+            let (robot, aside) = (home.path().join("robot"), home.path().join("aside"));
+            let log = robot.join("node/log");
+            std::fs::create_dir_all(&log).unwrap();
+            for moves in [!moves_last, moves_last] {
+                // File times advance in ticks.
+                std::thread::sleep(Duration::from_millis(30));
+                match moves {
+                    true => std::fs::rename(&robot, &aside).and_then(|()| std::fs::rename(&aside, &robot)),
+                    false => std::fs::write(log.join("witness-000000000001"), ""),
+                }
+                .unwrap();
+            }
+            let disk = FsDisk::open(log).unwrap();
+            void_witnesses_if_handled(&disk, &[]).unwrap();
+            assert_eq!(witnesses(&disk).unwrap().all(|file| file.ends_with(VOID)), moves_last);
+        }
+    }
 
     #[test]
     fn a_stamp_is_ahead_only_of_a_log_that_ends_before_its_commit() {
