@@ -45,6 +45,9 @@ impl Above {
                 0,
             )?;
             self.listed = seen;
+            // The next commit can make the directory's times durable, and a sync here would delay frames.
+            let list = self.list.try_clone()?;
+            std::thread::Builder::new().spawn(move || list.sync_all())?;
         }
         Ok(())
     }
