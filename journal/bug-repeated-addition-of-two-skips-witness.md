@@ -8,7 +8,8 @@
 
 **Fix.** The silent voters are compared as a set. There may be one, and the call must name it. Two silent newcomers are too many, since each may be the only witness of the other.
 
-**Cost.** If a founder of three and both its newcomers lose their disks, the command stays pending until one of the newcomers runs. A directory without a log does for that, and can be
+**Cost.** If a founder of three loses its disk before the directories of its two newcomers have left it, the command
+[stays pending](bug-lost-founder-blocks-repeated-addition-of-two.md) until one of the newcomers runs. A directory without a log does for that, and can be
 copied from a teammate's with another `node.name`.
 
 **Tests.** `after_lost_disks_an_addition_of_two_is_repeated_only_if_no_witness_is_silent` in `crates/claims/src/tests/team_changes.rs`, and `tests/bugs/fixed/repeated-addition-of-two-skips-witness.py`.

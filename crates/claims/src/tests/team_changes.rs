@@ -268,3 +268,15 @@ fn after_lost_disks_an_addition_of_two_is_repeated_only_if_no_witness_is_silent(
         assert_eq!(call_within(world, present, C, add(&["e", "f"])).is_some(), is_done, "{silent:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the addition is pending")]
+fn a_founders_lost_disk_still_blocks_repeating_an_addition_of_two() {
+    let (world, founders) = (&mut World::settled(3, 1, None), group([A, B, C]));
+    assert_eq!(call_within(world, founders, A, add(&["d", "e"])), Some(Outcome::Done));
+    world.swap_disk(A, Disk::default().showing(DiskState::Behind));
+    world.boot(A);
+    world.lose_past(A, founders);
+    world.settle(founders);
+    assert!(call_within(world, founders, B, add(&["d", "e"])).is_some(), "the addition is pending");
+}
