@@ -124,7 +124,8 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
     for (place, (key, mark)) in old.places().zip(&old.0) {
         let stays = match (streams.get(&(place.kind, place.origin)), new.0.get(key)) {
             _ if stamps::is_stamp(place.boot) => {
-                !new.places().any(|new| new.kind == place.kind && stamps::is_stamp(new.boot))
+                stamps::keeps_all(store, place.kind) && !new.0.contains_key(key)
+                    || !new.places().any(|new| new.kind == place.kind && stamps::is_stamp(new.boot))
             }
             (None, _) => true,
             (Some(others), same) if store.schema.is_urgent(place.kind) => match same {

@@ -2,7 +2,9 @@
 //!
 //! Versions order the boots of a stream. But a token's version may be from a past that the origin has lost, or from
 //! another team, and the node takes no client's word for it. So it withholds no `all` record of a boot that has run since
-//! the token was presented: boots do not overlap, and that one is the later.
+//! the token was presented: boots do not overlap, and that one is the later. If the token has never left this node, it is
+//! enough that the boot has run since the node started, and that the board has nothing of the token's boot behind it. And a boot is
+//! later as a whole: what was withheld of it comes before the first record that is not.
 //!
 //! A `latest` type has [marks of its keys](super::keys). A boot's mark, which version 0.4.0 gave, is a floor for other boots.
 
@@ -13,7 +15,7 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId, UrgentLimits};
 use super::keys::KeyMarks;
 use super::{Floors, stamps};
 use crate::store::Store;
-use crate::urgent::{Board, is_next};
+use crate::urgent::{Board, Post, is_next};
 use crate::{Event, Mark, Record, RecordId, Token};
 
 pub struct PostCursor {
@@ -30,6 +32,12 @@ pub struct PostCursor {
     given: BTreeMap<(TypeId, NodeId, BootId), (u64, Option<Time>)>,
     /// For each origin, the last boot that has written since the subscription began.
     running: BTreeMap<NodeId, BootId>,
+    /// The types of which the token may have marks from another node.
+    travelled: Vec<TypeId>,
+    /// For each `all` stream and boot that seemed to be past, the first post that was withheld.
+    withheld: BTreeMap<(TypeId, NodeId, BootId), u64>,
+    /// The one of those whose posts are being looked at again, and the post before which all others have had their turn.
+    again: Option<((TypeId, NodeId, BootId), u64)>,
 }
 
 /// The entries of the other boots of a record's stream.
@@ -47,7 +55,24 @@ impl PostCursor {
         marks.0.retain(|(kind, _, boot), _| kinds.contains(kind) && !stamps::is_stamp(*boot));
         let keys = KeyMarks::take_from(now, &store.schema, board, &mut marks);
         let (presented, given, running) = (marks.clone(), BTreeMap::new(), BTreeMap::new());
-        Self { kinds, next: 0, first_new: board.next(), began: now, marks, presented, keys, given, running }
+        Self {
+            travelled: kinds
+                .iter()
+                .copied()
+                .filter(|kind| stamps::has_travelled(store, token, *kind))
+                .collect(),
+            kinds,
+            next: 0,
+            first_new: board.next(),
+            began: now,
+            marks,
+            presented,
+            keys,
+            given,
+            running,
+            withheld: BTreeMap::new(),
+            again: None,
+        }
     }
 
     /// Passes over the records that were here when the subscription began.
@@ -64,14 +89,20 @@ impl PostCursor {
         for (number, post) in board.posts_from(self.next) {
             let (record, id) = (&post.record, post.record.id);
             let is_outdated = post.superseded && number < self.first_new;
+            let key = (id.kind, id.origin, id.boot);
+            self.again.take_if(|(_, end)| number >= *end);
             if !self.kinds.contains(&id.kind)
                 || record.expires <= Some(now)
                 || is_outdated
-                || self.is_past(store, record)
+                || self.again.is_some_and(|(boot, _)| boot != key)
+                || self.is_past(store, board, number, post)
             {
                 continue;
             }
-            let key = (id.kind, id.origin, id.boot);
+            if let Some(first) = self.withheld.remove(&key) {
+                (self.next, self.again) = (first, Some((key, number)));
+                return self.next(now, store, board, floors);
+            }
             let event = if store.schema[id.kind].policy == Policy::Latest {
                 if self.keys.had_passed(record)
                     || !floors.admit(id.kind, id.origin, &record.key, record.version)
@@ -115,9 +146,19 @@ impl PostCursor {
 
     /// Whether the subscriber has had a record of a later boot. After a lost disk an origin's versions may start low,
     /// until a neighbour tells it so and it sends its records again.
-    fn is_past(&mut self, store: &Store, record: &Record) -> bool {
-        let id = record.id;
-        let is_claimed = others(&self.presented.0, id).any(|(_, mark)| mark.version >= record.version);
+    fn is_past(&mut self, store: &Store, board: &Board, number: u64, post: &Post) -> bool {
+        let (record, id) = (&post.record, post.record.id);
+        let is_all = store.schema[id.kind].policy == Policy::All;
+        let follows = |(boot, mark): (_, &Mark)| {
+            mark.version > 0 && board.last_of(id.kind, id.origin, boot) > Some(number)
+        };
+        if is_all && others(&self.presented.0, id).any(follows) {
+            return true;
+        }
+        let is_after_token = is_all && post.has_run && !self.travelled.contains(&id.kind);
+        let is_claimed = self.again.is_none()
+            && !is_after_token
+            && others(&self.presented.0, id).any(|(_, mark)| mark.version >= record.version);
         let is_young = |limits: UrgentLimits| record.expires >= Some(self.began + limits.expiry);
         if (id.origin, id.boot) == (store.me, store.boot)
             || store.schema[id.kind].limits.is_some_and(is_young)
@@ -131,7 +172,13 @@ impl PostCursor {
         let outranks = |&(version, expires): &(u64, _)| {
             version >= record.version && !(is_latest && expires > record.expires)
         };
-        is_claimed && !is_later || others(&self.given, id).any(|(_, given)| outranks(given))
+        if others(&self.given, id).any(|(_, given)| outranks(given)) {
+            return true;
+        }
+        if is_claimed && !is_later && is_all {
+            self.withheld.entry((id.kind, id.origin, id.boot)).or_insert(number);
+        }
+        is_claimed && !is_later
     }
 
     /// Keeps two boots of the stream, which is all that [`is_past`](Self::is_past) needs.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{NodeId, Policy, Time, TypeId};
+use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
 use crate::{Record, RecordId};
 
@@ -23,11 +23,15 @@ pub struct Board {
     bytes: BTreeMap<(TypeId, NodeId), usize>,
     /// The newest record of each numbered stream, and its version.
     pub newest: BTreeMap<(TypeId, NodeId), (RecordId, u64)>,
+    /// The last post of each boot of a numbered stream, while that or an earlier post is here.
+    lasts: BTreeMap<(TypeId, NodeId, BootId), u64>,
 }
 
 pub struct Post {
     pub record: Record,
     pub superseded: bool,
+    /// Whether the record's boot is known to have run since this node started.
+    pub has_run: bool,
     keep_until: Time,
 }
 
@@ -70,6 +74,11 @@ impl Board {
         self.posts.range(first..).map(|(number, post)| (*number, post))
     }
 
+    /// The number of a boot's last post in a numbered stream, unless that came before all that are here.
+    pub fn last_of(&self, kind: TypeId, origin: NodeId, boot: BootId) -> Option<u64> {
+        self.lasts.get(&(kind, origin, boot)).copied()
+    }
+
     /// Refuses versions below `version` of a key until `keep_until`.
     pub fn set_floor(&mut self, kind: TypeId, key: String, origin: NodeId, version: u64, keep_until: Time) {
         self.slots.insert((kind, key, origin), Slot { version, post: None, keep_until });
@@ -99,7 +108,7 @@ impl Board {
     }
 
     /// Adds a record, unless a newer version is known.
-    pub fn post(&mut self, now: Time, record: Record, policy: Policy, expiry: Duration) {
+    pub fn post(&mut self, now: Time, record: Record, has_run: bool, policy: Policy, expiry: Duration) {
         let id = record.id;
         if policy != Policy::Latest {
             // A relay may still offer what has come as a survivor.
@@ -110,6 +119,7 @@ impl Board {
                 return;
             }
             self.newest.insert((id.kind, id.origin), (id, record.version));
+            self.lasts.insert((id.kind, id.origin, id.boot), self.next);
         }
         if policy != Policy::All {
             let fresh = Slot {
@@ -129,7 +139,7 @@ impl Board {
             }
         }
         let keep_until = record.expires.unwrap_or(now);
-        let post = Post { record, superseded: false, keep_until };
+        let post = Post { record, superseded: false, has_run, keep_until };
         let (stream, size) = post.charge();
         *self.bytes.entry(stream).or_default() += size;
         self.posts.insert(self.next, post);
@@ -149,6 +159,8 @@ impl Board {
     pub fn sweep(&mut self, now: Time, mut forgotten: impl FnMut(TypeId, &str, NodeId)) {
         let expired = self.posts.extract_if(.., |_, post| post.keep_until <= now);
         expired.for_each(|(_, post)| refund(&mut self.bytes, &post));
+        let first = self.posts.keys().next().unwrap_or(&self.next);
+        self.lasts.retain(|_, last| *last >= *first);
         self.slots.retain(|(kind, key, origin), slot| {
             let keep = slot.keep_until > now;
             if !keep {

@@ -37,6 +37,8 @@ pub struct Feed {
     pub is_own: bool,
     /// Whether it is of the youngest boot of its origin that has written to it, as far as this node knows.
     pub is_current: bool,
+    /// Whether its boot itself has sent this node a part.
+    pub has_spoken: bool,
     /// Whether its records live long enough to outlast a power cut, and whether a later boot sends them as survivors.
     pub is_lasting: bool,
     pub has_survived: bool,
@@ -149,6 +151,7 @@ impl Feed {
             is_latest: def.policy == Policy::Latest,
             is_own,
             is_current: false,
+            has_spoken: false,
             is_lasting: def.limits.is_some_and(|limits| limits.expiry > BRIEF),
             has_survived: false,
             expiry_margin: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / EXPIRY_MARGIN_DIVISOR),

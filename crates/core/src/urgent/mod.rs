@@ -46,7 +46,7 @@ use std::time::Duration;
 use rille_types::{BootId, DEADLINE, NodeId, NodeSet, Time, TypeId, UrgentLimits};
 
 pub use self::announcements::{LONGEST_WAIT, Ticket};
-pub use self::board::Board;
+pub use self::board::{Board, Post};
 use self::budget::Budget;
 pub use self::budget::Channel;
 pub use self::coder::{Coder, Coders};
@@ -177,8 +177,10 @@ impl Urgent {
     }
 
     fn post(&mut self, now: Time, record: Record) {
-        let kind = record.id.kind;
-        self.board.post(now, record, self.schema[kind].policy, self.limits(kind).expiry);
+        let RecordId { kind, origin, boot, .. } = record.id;
+        let has_run = self.is_written_since_start(&record)
+            || self.find_feed(kind, origin, boot).is_ok_and(|feed| self.feeds[feed].has_spoken);
+        self.board.post(now, record, has_run, self.schema[kind].policy, self.limits(kind).expiry);
     }
 
     /// The index of a feed, or else where it belongs.

@@ -53,6 +53,7 @@ impl Urgent {
             feed.tighten(&held);
         }
         self.questions.has_news |= part.relayed.is_none();
+        feed.has_spoken |= part.relayed.is_none();
         feed.note_sent(part.seq, listeners, now);
         if part.relayed.is_some() {
             feed.note_relayed(part.seq, listeners, now);

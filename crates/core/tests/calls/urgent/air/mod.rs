@@ -6,6 +6,7 @@ mod departures;
 mod floors;
 mod freezes;
 mod level;
+mod low_versions;
 mod memory;
 mod nonces;
 mod one_way;

@@ -1,0 +1,115 @@
+//! A new disk's first versions are below those of its node's past.
+
+use rille_core::{Start, Token};
+use rille_log::SimDisk;
+
+use super::*;
+use crate::team::records;
+
+/// Node 0 has written "old", which all have seen.
+fn with_a_past(broadcast: bool, policy: Policy) -> (Script, TypeId) {
+    let (mut team, kind) = team(3, broadcast, policy, 600);
+    team.wall_ms = 1_000_000;
+    team.write(0, kind, "old", b"old");
+    team.run(1);
+    (team, kind)
+}
+
+/// Leaves node 0 alone, with a new disk and a clock that is behind.
+fn lose_disk(team: &mut Script) {
+    team.group(&[]);
+    team.run(5);
+    team.wall_ms = 1;
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(1);
+}
+
+fn meet(team: &mut Script, nodes: &[usize]) {
+    team.group(nodes);
+    team.run(6);
+}
+
+/// The payloads after a token, which moves past them.
+fn read_on(team: &mut Script, node: usize, kind: TypeId, token: &mut Token) -> Vec<Option<Vec<u8>>> {
+    let (subscription, start) = team.subscribe(node, kind, Start::Token(token.clone()));
+    *token = start;
+    let events = team.drain(node, subscription);
+    team.nodes[node].unsubscribe(subscription);
+    events.iter().for_each(|event| token.advance(event));
+    events.into_iter().filter_map(|event| event.record).map(|record| Some(record.payload.into())).collect()
+}
+
+/// A token that has read "old" on `reader`. Node 1 has restarted since, and so knows nothing of that.
+fn token_of_the_past(broadcast: bool, reader: usize) -> (Script, TypeId, Token) {
+    let ((mut team, kind), mut token) = (with_a_past(broadcast, Policy::All), Token::default());
+    assert_eq!(read_on(&mut team, reader, kind, &mut token), records(["old"]));
+    lose_disk(&mut team);
+    team.restart(1);
+    team.write(0, kind, "", b"first");
+    (team, kind, token)
+}
+
+#[test]
+fn a_token_gets_the_records_that_came_while_its_reader_was_away() {
+    for (broadcast, is_written_before_start) in [(false, false), (true, false), (true, true)] {
+        let (mut team, kind, mut token) = token_of_the_past(broadcast, 1);
+        if is_written_before_start {
+            team.run(1);
+            team.restart(1);
+        }
+        meet(&mut team, &[0, 1]);
+        meet(&mut team, &[]);
+        assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["first"]));
+        assert_eq!(read_on(&mut team, 1, kind, &mut token), []);
+    }
+}
+
+#[test]
+fn what_a_token_of_another_node_has_withheld_comes_before_the_next_record() {
+    let (mut team, kind, mut token) = token_of_the_past(true, 2);
+    meet(&mut team, &[0, 1]);
+    let (open, _) = team.subscribe(1, kind, Start::Token(token.clone()));
+    let mut events = team.drain(1, open);
+    team.write(0, kind, "", b"second");
+    team.run(1);
+    events.extend(team.drain(1, open));
+    let payloads = events.into_iter().filter_map(|event| event.record).map(|it| Some(it.payload.to_vec()));
+    assert_eq!(payloads.collect::<Vec<_>>(), records(["first", "second"]));
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["first", "second"]));
+}
+
+#[test]
+fn a_token_repeats_no_earlier_boot_on_any_node() {
+    let ((mut team, kind), mut token) = (with_a_past(true, Policy::All), Token::default());
+    team.group(&[0, 1]);
+    team.restart(0);
+    team.write(0, kind, "", b"new");
+    team.run(5);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["old", "new"]));
+    for node in [1, 2, 2, 1] {
+        assert_eq!(read_on(&mut team, node, kind, &mut token), [], "{node}");
+    }
+}
+
+#[test]
+fn a_token_that_has_read_a_low_version_does_not_get_the_past_again() {
+    let (mut team, kind, mut token) = token_of_the_past(true, 1);
+    meet(&mut team, &[1, 2]);
+    team.restart(2);
+    meet(&mut team, &[0, 2]);
+    meet(&mut team, &[1, 2]);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["first"]));
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), []);
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+#[should_panic = "the record is skipped"]
+fn a_token_still_skips_a_new_disks_record_if_both_nodes_restart_before_they_meet() {
+    let (mut team, kind, mut token) = token_of_the_past(true, 1);
+    team.run(1);
+    team.restart_process(0);
+    team.restart(1);
+    meet(&mut team, &[0, 1]);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["first"]), "the record is skipped");
+}
