@@ -21,6 +21,8 @@ Storing each origin's highest version was the other option. It would be stale af
 
 **Still open.** The node has no sign that the boot has run if it started after the writes, and gets them only from a relay or from the origin's next boot. They are then skipped unless the same boot writes
 a later one. The same holds for a token that has been on another node. Its expected failure is `a_token_still_skips_a_new_disks_record_if_both_nodes_restart_before_they_meet`.
-By reading, a token that has read only low versions can get the lost past's living records again, if its node restarts once more and a teammate brings those first.
+
+A token whose mark is a low version gets the lost past's living records again, if its node restarts once more and a teammate brings those first. That is not new for a subscription that stayed open. One that
+polls had skipped the new records instead. Its expected failure is `a_token_that_has_read_only_low_versions_still_repeats_records_after_a_restart`.
 
 **Tests.** Those of tokens in `crates/core/tests/calls/urgent/air/low_versions.rs`.

@@ -83,7 +83,13 @@ impl Node {
         }
         let found = records.len();
         records.retain(|record| read.each_origin || !self.urgent.may_have_lost(now, record));
-        let in_step = records.len() == found && self.urgent.is_level(now, read.kind);
+        let on_page = |(key, _): &(&str, _)| wanted(key) && next.as_deref().is_none_or(|next| *key < next);
+        let is_missing = |key: &str| {
+            read.each_origin || records.binary_search_by(|record| record.key.as_str().cmp(key)).is_err()
+        };
+        let has_refused = (self.urgent.board.refusals(now, read.kind, first).take_while(on_page))
+            .any(|(key, is_refused)| is_refused && is_missing(key));
+        let in_step = records.len() == found && !has_refused && self.urgent.is_level(now, read.kind);
         Values { records, deletions: Vec::new(), next, in_step }
     }
 

@@ -98,7 +98,7 @@ impl Versions {
     }
 
     /// The version that stands for a Unix time in the present epoch.
-    pub(super) fn at(&self, wall_ms: u64) -> u64 {
+    pub fn at(&self, wall_ms: u64) -> u64 {
         self.standing.epoch * EPOCH_SPAN + wall_ms.min(EPOCH_SPAN / 2)
     }
 

@@ -52,6 +52,8 @@ fn refund(bytes: &mut BTreeMap<(TypeId, NodeId), usize>, post: &Post) {
 struct Slot {
     version: u64,
     post: Option<u64>,
+    /// Until when a value lives that an earlier boot's floor has kept out.
+    refused_until: Time,
     keep_until: Time,
 }
 
@@ -81,7 +83,8 @@ impl Board {
 
     /// Refuses versions below `version` of a key until `keep_until`.
     pub fn set_floor(&mut self, kind: TypeId, key: String, origin: NodeId, version: u64, keep_until: Time) {
-        self.slots.insert((kind, key, origin), Slot { version, post: None, keep_until });
+        self.slots
+            .insert((kind, key, origin), Slot { version, post: None, refused_until: Time::ZERO, keep_until });
     }
 
     pub fn has_value(&self, kind: TypeId, key: &str, origin: NodeId) -> bool {
@@ -107,6 +110,22 @@ impl Board {
         now < self.born + expiry && self.slots.range(of(0)..=of(u8::MAX)).any(beats)
     }
 
+    /// Notes a value that is not shown for its floor's sake, unless this boot has had a better one.
+    pub fn refuse(&mut self, Record { id, key, expires, .. }: &Record) {
+        let slot = self.slots.get_mut(&(id.kind, key.clone(), id.origin));
+        if let Some(slot) = slot.filter(|slot| slot.post.is_none()) {
+            slot.refused_until = expires.unwrap_or(Time::ZERO).max(slot.refused_until);
+        }
+    }
+
+    /// The keys of a type from `first` on, each with whether a living value of it has been refused.
+    pub fn refusals(&self, now: Time, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, bool)> {
+        self.slots
+            .range((kind, first.to_owned(), NodeId(0))..)
+            .take_while(move |((slot_kind, ..), _)| *slot_kind == kind)
+            .map(move |((_, key, _), slot)| (key.as_str(), now < slot.refused_until))
+    }
+
     /// Adds a record, unless a newer version is known.
     pub fn post(&mut self, now: Time, record: Record, has_run: bool, policy: Policy, expiry: Duration) {
         let id = record.id;
@@ -125,12 +144,13 @@ impl Board {
             let fresh = Slot {
                 version: record.version,
                 post: Some(self.next),
+                refused_until: Time::ZERO,
                 keep_until: now + expiry * 2 + LINGER,
             };
-            let vacant = Slot { version: 0, post: None, keep_until: now };
+            let vacant = Slot { version: 0, post: None, refused_until: Time::ZERO, keep_until: now };
             let slot = self.slots.entry((id.kind, record.key.clone(), id.origin)).or_insert(vacant);
             if slot.version > record.version || slot.version == record.version && slot.post.is_some() {
-                return;
+                return self.refuse(&record);
             }
             let old = std::mem::replace(slot, fresh).post.and_then(|number| self.posts.get_mut(&number));
             if let Some(old) = old.filter(|_| policy == Policy::Latest) {

@@ -111,7 +111,9 @@ impl Urgent {
             true => {
                 own.position(own.newest(key).filter(|(version, _)| *version >= self.record_seq(receipt))?.1)
             }
-            false if id.boot != self.boot => own.parts.iter().position(is_its)?,
+            false if id.boot != self.boot => {
+                own.parts.iter().position(|part| !part.superseded && is_its(part))?
+            }
             // Records are in order, after the survivors and those that were sent again with higher versions.
             false => own.parts.partition_point(|part| {
                 part.superseded || part.record_boot != id.boot || part.record_seq < id.seq

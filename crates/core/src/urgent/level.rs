@@ -112,7 +112,11 @@ impl Urgent {
         let feeds = self.feeds.iter().filter(|feed| (feed.kind, feed.origin) == (kind, id.origin));
         let holders = feeds.filter_map(|feed| Some((feed, feed.newest(&owed.key)?)));
         let holders = holders.filter(|(_, (version, _))| *version >= owed.version);
-        let Some((feed, (_, newest))) = holders.max_by_key(|(feed, _)| feed.is_current) else { return false };
+        // The origin sends only the one that has superseded the others.
+        let heir = holders.max_by_key(|(feed, (version, _))| {
+            (feed.is_current, (id.origin == self.me).then_some((*version, feed.youngest)))
+        });
+        let Some((feed, (_, newest))) = heir else { return false };
         if !feed.is_for(links, node) {
             return feed.boot == session.boot;
         }

@@ -47,6 +47,7 @@ impl Urgent {
             self.lateness.note(now, Sign::ExpiredHere, kind, origin);
         }
         let (is_new, born) = (!feed.has(part.seq) && !is_doubtful, held.born);
+        let born_by = held.born_at() + held.doubt;
         if is_new {
             feed.insert(held);
         } else {
@@ -72,7 +73,7 @@ impl Urgent {
         if let Some(Whole { record, is_ahead, .. }) = whole {
             if origin == self.me {
                 // It must not replace what this boot has written since. Sending that again may open a feed.
-                self.outrank(now, store, record.version);
+                self.outrank_value(now, store, &record, born_by);
                 index = self.open_feed(kind, origin, boot);
             }
             if record.id.boot != boot {
@@ -175,6 +176,9 @@ impl Urgent {
             self.feeds[feed].unshown.extend((!part.superseded).then_some(part.first()));
             return;
         }
+        if self.precedes_floor(&record) {
+            return self.board.refuse(&record);
+        }
         self.note_shown(now, store, &record);
         match !self.has_floors(kind) && store.ceiling.admit(record.version) {
             true => self.post(now, record),
@@ -182,12 +186,17 @@ impl Urgent {
         }
     }
 
-    /// Ends the relaying of a key's values from earlier boots, if the current one has replaced them.
+    /// Ends the relaying of a key's values from earlier boots, if the current one has replaced them. On their origin any boot
+    /// does: teammates for which that one is current would never acknowledge the others.
     pub(super) fn supersede_past(&mut self, Record { id, key, .. }: &Record) {
         let of_stream = |feed: &Feed| (feed.kind, feed.origin) == (id.kind, id.origin);
-        let current = self.feeds.iter().find(|feed| of_stream(feed) && feed.is_current);
-        if let Some((version, _)) = current.and_then(|feed| feed.newest(key)) {
-            let past = self.feeds.iter_mut().filter(|feed| of_stream(feed) && !feed.is_current);
+        let heirs =
+            self.feeds.iter().filter(|feed| of_stream(feed) && (feed.is_current || id.origin == self.me));
+        let values =
+            heirs.filter_map(|feed| Some((feed.newest(key)?.0, feed.is_current, feed.youngest, feed.boot)));
+        if let Some((version, .., heir)) = values.max() {
+            let past =
+                self.feeds.iter_mut().filter(|feed| of_stream(feed) && !feed.is_current && feed.boot != heir);
             past.for_each(|feed| feed.supersede_until(key, version));
         }
     }
@@ -200,10 +209,16 @@ impl Urgent {
 
     /// Whether a record is of an earlier boot than its stream's current feed, and has been posted, or one after it has.
     fn is_outdated(&self, feed: usize, Record { id, version, .. }: &Record) -> bool {
+        // A survivor may come again with a higher version.
+        let is_raised = |last: &RecordId| {
+            let sender = self.feeds[feed].boot;
+            id.boot != sender
+                && (last.boot == sender || self.board.last_of(id.kind, id.origin, id.boot).is_some())
+        };
         let is_later = |(last, last_version): &(RecordId, u64)| match last.boot == id.boot {
             true => last.seq >= id.seq,
             // A boot on a lost disk may have had lower versions.
-            false => last_version >= version || self.is_later_boot(feed, *id, last.boot),
+            false => last_version >= version || self.is_later_boot(feed, *id, last.boot) || is_raised(last),
         };
         (id.boot != self.feeds[feed].boot || !self.feeds[feed].is_current)
             && self.board.newest.get(&(id.kind, id.origin)).is_some_and(is_later)

@@ -41,5 +41,6 @@ impl Urgent {
                 self.post(now, record);
             }
         }
+        self.date_survivors(store);
     }
 }

@@ -1,6 +1,6 @@
 //! A new disk's first versions are below those of its node's past.
 
-use rille_core::{Start, Token};
+use rille_core::{Keys, Start, Token};
 use rille_log::SimDisk;
 
 use super::*;
@@ -45,6 +45,7 @@ fn token_of_the_past(broadcast: bool, reader: usize) -> (Script, TypeId, Token) 
     assert_eq!(read_on(&mut team, reader, kind, &mut token), records(["old"]));
     lose_disk(&mut team);
     team.restart(1);
+    team.run(1);
     team.write(0, kind, "", b"first");
     (team, kind, token)
 }
@@ -112,4 +113,133 @@ fn a_token_still_skips_a_new_disks_record_if_both_nodes_restart_before_they_meet
     team.restart(1);
     meet(&mut team, &[0, 1]);
     assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["first"]), "the record is skipped");
+}
+
+fn payloads(team: &mut Script, node: usize, kind: TypeId) -> Vec<Option<Vec<u8>>> {
+    read_on(team, node, kind, &mut Token::default())
+}
+
+#[test]
+fn survivors_go_above_the_past_with_the_records_that_follow_them() {
+    // Node 2 has restarted, and may get them under their low versions first.
+    for (broadcast, is_met_early) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut team, kind) = with_a_past(broadcast, Policy::All);
+        lose_disk(&mut team);
+        team.restart(2);
+        team.write(0, kind, "", b"first");
+        team.restart_process(0);
+        team.write(0, kind, "", b"second");
+        if is_met_early {
+            meet(&mut team, &[0, 2]);
+        }
+        meet(&mut team, &[0, 1]);
+        assert_eq!(payloads(&mut team, 1, kind), records(["old", "first", "second"]), "{broadcast}");
+        meet(&mut team, &[0, 2]);
+        for node in [0, 2] {
+            assert_eq!(payloads(&mut team, node, kind), records(["first", "second"]), "{broadcast} {node}");
+        }
+    }
+}
+
+#[test]
+fn a_value_that_has_survived_beats_the_past_of_its_key() {
+    for (broadcast, is_met_early) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut team, kind) = with_a_past(broadcast, Policy::Latest);
+        lose_disk(&mut team);
+        team.restart(2);
+        team.write(0, kind, "old", b"new");
+        if is_met_early {
+            meet(&mut team, &[0, 2]);
+        }
+        team.restart_process(0);
+        team.group(&[0, 1, 2]);
+        for _ in 0..600 {
+            team.step();
+            assert_eq!(team.get(0, kind, "old").unwrap(), b"new", "{broadcast} {is_met_early}");
+        }
+        for node in 0..3 {
+            let values = team.read(node, kind, Keys::One("old".into()));
+            assert!(values.records[0].payload == b"new"[..] && values.in_step, "{broadcast} {node}");
+        }
+    }
+}
+
+#[test]
+fn the_past_does_not_come_back_in_place_of_a_value_that_a_power_cut_has_taken() {
+    let (mut team, kind) = with_a_past(true, Policy::Latest);
+    lose_disk(&mut team);
+    team.write(0, kind, "old", b"new");
+    team.restart(0);
+    meet(&mut team, &[0, 1, 2]);
+    let values = team.read(0, kind, Keys::One("old".into()));
+    assert!(values.records.is_empty() && !values.in_step);
+}
+
+#[test]
+fn a_value_does_not_go_above_the_teammates_that_has_replaced_it() {
+    for (broadcast, restarts) in [(false, false), (true, false), (true, true)] {
+        let (mut team, kind) = with_a_past(broadcast, Policy::Latest);
+        lose_disk(&mut team);
+        team.restart(2);
+        team.write(0, kind, "drill", b"go");
+        team.write(0, kind, "light", b"on");
+        meet(&mut team, &[0, 2]);
+        team.write(2, kind, "drill", b"stop");
+        team.run(1);
+        if restarts {
+            team.restart_process(0);
+        }
+        meet(&mut team, &[0, 1]);
+        meet(&mut team, &[0, 1, 2]);
+        for node in 0..3 {
+            let values = team.read(node, kind, Keys::One("drill".into()));
+            assert!(values.records[0].payload == b"stop"[..] && values.in_step, "{broadcast} {node}");
+            assert_eq!(team.get(node, kind, "light").unwrap(), b"on");
+        }
+    }
+}
+
+#[test]
+fn the_survivors_of_a_backup_that_went_unnoticed_stay_below_later_writes() {
+    let (mut team, kind) = with_a_past(true, Policy::Latest);
+    let backup = team.disks[0].snapshot();
+    team.wall_ms += 60_000;
+    team.write(0, kind, "old", b"new");
+    team.run(1);
+    team.disks[0] = backup;
+    for _ in 0..2 {
+        team.restart_process(0);
+        team.run(5);
+        assert_eq!(team.get(1, kind, "old").unwrap(), b"new");
+    }
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+#[should_panic = "the replaced value wins"]
+fn a_value_still_goes_above_a_successor_that_its_origin_has_not_heard_of() {
+    let (mut team, kind) = with_a_past(true, Policy::Latest);
+    lose_disk(&mut team);
+    team.restart(2);
+    team.write(0, kind, "drill", b"go");
+    meet(&mut team, &[0, 2]);
+    team.group(&[]);
+    team.write(2, kind, "drill", b"stop");
+    team.wall_ms += 60_000;
+    team.write(0, kind, "light", b"on");
+    meet(&mut team, &[0, 1]);
+    meet(&mut team, &[0, 1, 2]);
+    assert_eq!(team.get(2, kind, "drill").unwrap(), b"stop", "the replaced value wins");
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+#[should_panic = "a record is repeated"]
+fn a_token_that_has_read_only_low_versions_still_repeats_records_after_a_restart() {
+    let (mut team, kind, mut token) = token_of_the_past(true, 1);
+    meet(&mut team, &[0, 1]);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["first"]));
+    team.restart(1);
+    meet(&mut team, &[1, 2]);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), [], "a record is repeated");
 }

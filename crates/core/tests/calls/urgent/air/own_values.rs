@@ -95,3 +95,46 @@ fn no_value_comes_back_whose_successor_a_power_cut_has_taken() {
         assert_eq!(team.history(0, kind), records(["on"]), "{broadcast}");
     }
 }
+
+#[test]
+fn a_read_whose_floor_refuses_a_living_value_is_not_in_step() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 60);
+    team.write(0, kind, "drill", b"go");
+    team.run(1);
+    team.group(&[]);
+    team.write(0, kind, "drill", b"stop");
+    team.restart(0);
+    team.group(&[0, 1]);
+    team.run(5);
+    let is_in_step = |team: &mut Script, key: &str| team.read(0, kind, Keys::One(key.into())).in_step;
+    assert!(!is_in_step(&mut team, "drill") && is_in_step(&mut team, "arm"));
+    team.write(0, kind, "drill", b"wait");
+    assert!(is_in_step(&mut team, "drill"));
+}
+
+#[test]
+fn an_origin_does_not_go_on_sending_values_that_a_later_boot_has_replaced() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = team(3, broadcast, Policy::Latest, 600);
+        for (seed, listeners) in [(0, &[0, 1, 2][..]), (100, &[0, 2])] {
+            team.group(listeners);
+            team.run(3);
+            for key in 0..20 {
+                team.write(0, kind, &key.to_string(), &noise(seed + key, 400));
+                team.run(1);
+            }
+            team.restart(0);
+        }
+        for listeners in [&[0, 1][..], &[0, 1, 2]] {
+            team.group(listeners);
+            team.run(10);
+        }
+        let mut large_frames = 0;
+        play(&mut team, 10_000, |_, _, frame| {
+            large_frames += usize::from(frame.len() > 400);
+            true
+        });
+        assert_eq!(large_frames, 0, "{broadcast}");
+        assert!((0..3).all(|node| team.read(node, kind, Keys::One("0".into())).in_step));
+    }
+}
