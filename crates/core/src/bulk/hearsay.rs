@@ -201,11 +201,14 @@ impl Bulk {
             cx.store.set_setbacks(no, node, setbacks);
             self.hearsay.plan((no, node), cx.store.teammates());
         }
-        // Only runs that go on alike are compared, or each side could find the other's figure too low.
-        let Some(theirs) = acked.filter(|_| stretch.theirs.end == u64::MAX) else { return };
+        // A figure is compared only where both runs have the same bytes, or each side could find the other's too low.
+        let goes_on_alike = stretch.theirs.end == u64::MAX;
+        let Some(theirs) = acked.filter(|acked| goes_on_alike || stretch.theirs.contains(acked)) else {
+            return;
+        };
         if stretch.position(theirs) < cx.store[no].acked[node.index()] {
             self.hearsay.plan((no, node), NodeSet::of(from));
-        } else if let Some(untold) = self.hearsay.untold.get_mut(&(no, node)) {
+        } else if let Some(untold) = self.hearsay.untold.get_mut(&(no, node)).filter(|_| goes_on_alike) {
             untold.iter_mut().for_each(|nodes| nodes.remove(from));
         }
     }

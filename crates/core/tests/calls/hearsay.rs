@@ -145,3 +145,33 @@ fn probes_cross_a_relay_whose_two_links_fade_in_turn() {
     }
     assert_eq!(open(&team, &calls), 0);
 }
+
+#[test]
+fn a_wait_asks_for_a_distant_nodes_acknowledgement_of_what_preceded_a_restore() {
+    for fade_at in [50, 150, 300, 450] {
+        let (mut team, kinds) = busy_team(3, true);
+        let write = |team: &mut Script| kinds.iter().for_each(|kind| _ = team.write(0, *kind, "", b"x"));
+        // The backup does not know that node 2 has these.
+        team.group(&[]);
+        write(&mut team);
+        let backup = team.disks[0].copy_files();
+        team.group(&[0, 1, 2]);
+        for _ in 0..12 {
+            team.restart(0);
+            write(&mut team);
+        }
+        team.run(10);
+        team.group(&[1, 2]);
+        team.run(6);
+        team.replace_disk(0, backup);
+        team.group(&[0, 1, 2]);
+        team.cut = vec![(0, 2), (2, 0)];
+        team.run_lossy(fade_at, 0, 0);
+        team.cut.push((1, 0));
+        team.run_lossy(1500, 0, 0);
+        team.cut.pop();
+        let calls = write_and_wait(&mut team, &kinds);
+        team.run(8);
+        assert_eq!(open(&team, &calls), 0, "{fade_at}");
+    }
+}

@@ -325,17 +325,21 @@ impl Node {
 
     /// Asks the nodes whose acknowledgements are in doubt, and for those of named nodes that have given none.
     pub(super) fn ask_named(&mut self, now: Time) {
+        /// For one wait at a time. A stream from an old log can have a run for each boot.
+        const MOST_ASKED_RUNS: usize = 4;
         self.take_probe_answers(now);
         self.send_probes(now);
         for (call, &node) in &self.waits.named {
-            let Some(&(no, end)) = self.waits.places.get(call) else { continue };
-            let run = &self.store[no];
-            if run.acked[node.index()] >= end {
-                continue;
-            } else if self.links.neighbours.contains(node) {
-                self.bulk.seek_word(now, no, node);
-            } else if !self.store.is_current(no) || end <= run.sent {
-                self.bulk.seek_hearsay(no, node);
+            let Some(&place) = self.waits.places.get(call) else { continue };
+            // An `all` record counts only with everything before it.
+            let before = self.store.ancestors(place.0).take_while(|_| self.store.is_ordered(place.0));
+            let is_lacking = |&(no, end): &(RunNo, u64)| self.store[no].acked[node.index()] < end;
+            for (no, end) in std::iter::once(place).chain(before).filter(is_lacking).take(MOST_ASKED_RUNS) {
+                if self.links.neighbours.contains(node) {
+                    self.bulk.seek_word(now, no, node);
+                } else if !self.store.is_current(no) || end <= self.store[no].sent {
+                    self.bulk.seek_hearsay(no, node);
+                }
             }
         }
     }
