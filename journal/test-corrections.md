@@ -210,6 +210,13 @@ Both rules that ask for a gap now share one test. The gap may end in a later boo
 that any later gap would do, even if the record was held. A boot that no receipt names counts only if a write in between went unanswered. All 15 records pass this check.
 `test_a_gap_may_end_in_a_later_boot_but_must_cover_the_record` has the histories that pass and those that must not.
 
+A model that read this found it laxer than before in two ways, and both are now objected to:
+
+- A gap in a boot that no receipt names counted if any later write went unanswered, even if that boot came before the record. Now the origin must have started or reopened between the record and the end
+  of that call, and no status from before the record may name the boot. The older test's history got the start that it had left out. An earlier boot that was too short for any status still passes
+  beside such a later one, since nothing in the record tells them apart.
+- A gap counted although the export held an unanswered write between the record and the gap's end. Such a write now bounds the gap, if its call failed. One whose application was killed has no known place.
+
 ## A value that comes back after a power cut
 
 One of the four cases of `no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken` wanted no value at all from a node whose own winner a power cut had taken. That winner now

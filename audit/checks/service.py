@@ -1,7 +1,8 @@
 """The API's other promises: true records, clean refusals, and answers once the team has healed."""
 
+import functools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import cast
 
@@ -243,7 +244,16 @@ def _shows_gap(history: History, look: Event, write: Write, least: int) -> bool:
     stream = next(each for each in history.streams if any(other is write for other in each))
     rest = stream[next(index for index, other in enumerate(stream) if other is write) :]
     held = set(look["held"])
-    following = next((other for other in rest if other.name in held), None)
+    # A held record without a receipt has no known place, but precedes those written after its call failed.
+    failed = min(
+        (
+            answered(each.call)
+            for each in _unanswered(history)[write.kind, write.origin]
+            if each.name in held and each.called > answered(write.call)
+        ),
+        default=math.inf,
+    )
+    following = next((other for other in rest if other.name in held or other.called > failed), None)
     if following is write:
         return False
     boots = list(dict.fromkeys(other.boot for other in rest))
@@ -263,13 +273,33 @@ def _may_be_unanswered_boot(
     history: History, boot: tuple[object, ...], write: Write, following: Write | None
 ) -> bool:
     """Whether a boot that no receipt of the stream names may have saved a record between these two."""
-    others = [
-        each for each in history.writes.values() if (each.kind, each.origin) == (write.kind, write.origin)
-    ]
-    until = following.saved if following and following.saved else math.inf
-    return all(each.boot != boot for each in others) and any(
-        not each.id and not _is_refused(each) and write.called < each.called < until for each in others
+    origin, since = write.origin, write.called
+    is_named = any((each.kind, each.boot) == (write.kind, boot) for each in history.writes.values())
+    is_earlier = any(
+        (each["node"], each.get("boot")) == boot and each["t"] < since for each in history.all["status"]
     )
+    if is_named or is_earlier:
+        return False
+    until = following.saved if following and following.saved else math.inf
+    starts = [each["t"] for each in history.all["boot"] if each["node"] == origin and each["t"] > since]
+    ends = (
+        min(answered(each.call), until)
+        for each in _unanswered(history)[write.kind, write.origin]
+        if since < each.called < until
+    )
+    return any(
+        min(starts, default=math.inf) < end or history.may_have_reopened(origin, since, end) for end in ends
+    )
+
+
+@functools.lru_cache(maxsize=1)
+def _unanswered(history: History) -> defaultdict[tuple[str, str], list[Write]]:
+    """For each type and origin, the records that may have been saved without a receipt."""
+    writes = defaultdict(list)
+    for write in history.writes.values():
+        if not write.id and not _is_refused(write):
+            writes[write.kind, write.origin].append(write)
+    return writes
 
 
 def _given_up(history: History, write: Write, t: float) -> bool:

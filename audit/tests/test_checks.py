@@ -541,6 +541,7 @@ def test_a_gap_may_end_in_a_later_boot_but_must_cover_the_record(
     records = {"earlier": story.write("a", ALL)}
     story.boots["a"] = 9
     records |= {"record": story.write("a", ALL), "next": story.write("a", ALL)}
+    story.note("a", "boot")
     if end != "never written":
         story.write("a", ALL, error="OutcomeUnknown")
     story.boots["a"] = 3
@@ -556,6 +557,74 @@ def test_a_gap_may_end_in_a_later_boot_but_must_cover_the_record(
     story.call("a", "wait", {"replicated": False}, name=records["record"]["name"], peer="b")
     gap = ends.get(end, [ALL, "a", 5, 99])
     story.note("b", "inspection", held=[records[held]["name"]] if held else [], gaps=[gap])
+    assert ("P2" not in story.broken()) == sound
+
+
+def _expire_wait(story: Story, cause: str, record: Event, *later: Event) -> None:
+    if cause == "given up":
+        story.call("c", "retire", {}, dead="a")
+    else:
+        story.deliver("a", record, *later, to="cursor")
+        story.acknowledge("a")
+        story.wipe("b")
+    story.call("a", "wait", {"replicated": False}, name=record["name"], peer="b")
+
+
+@pytest.mark.parametrize("cause", ["given up", "skipped"])
+@pytest.mark.parametrize(
+    ("restart", "shown", "sound"),
+    [
+        ("before the call", "never", True),
+        ("before the call", "after the record", True),
+        ("before the call", "before the record", False),
+        ("reopening", "never", True),
+        ("after the call", "never", False),
+        ("none", "never", False),
+    ],
+)
+def test_a_gap_in_a_boot_without_receipts_counts_only_if_that_may_follow_the_record(
+    story: Story, cause: str, restart: str, shown: str, sound: bool
+) -> None:
+    if shown == "before the record":
+        story.status("a", boot=5)
+    story.write("a", ALL, error="OutcomeUnknown")
+    story.boots["a"] = 9
+    record = story.write("a", ALL)
+    if restart == "before the call":
+        story.note("a", "boot")
+    elif restart == "reopening":
+        story.note("a", "outage", fault="full disk", since=story.now)
+    if shown == "after the record":
+        story.status("a", boot=5)
+    story.write("a", ALL, error="OutcomeUnknown")
+    if restart == "after the call":
+        story.note("a", "boot")
+    story.boots["a"] = 3
+    _expire_wait(story, cause, record, story.write("a", ALL))
+    story.note("b", "inspection", held=[], gaps=[[ALL, "a", 5, 99]])
+    assert ("P2" not in story.broken()) == sound
+
+
+@pytest.mark.parametrize("cause", ["given up", "skipped"])
+@pytest.mark.parametrize(
+    ("end", "held", "sound"),
+    [
+        ("record", "between", True),
+        ("later", "before", True),
+        ("later", "after", True),
+        ("later", "between", False),
+    ],
+)
+def test_a_gap_beyond_a_held_record_without_a_receipt_does_not_cover_the_one_before(
+    story: Story, cause: str, end: str, held: str, sound: bool
+) -> None:
+    records = {"before": story.write("a", ALL, error="OutcomeUnknown")}
+    story.boots["a"] = 9
+    records |= {"record": story.write("a", ALL), "between": story.write("a", ALL, error="OutcomeUnknown")}
+    story.boots["a"] = 3
+    records |= {"later": story.write("a", ALL), "after": story.write("a", ALL, error="OutcomeUnknown")}
+    _expire_wait(story, cause, records["record"], records["later"])
+    story.note("b", "inspection", held=[records[held]["name"]], gaps=[records[end]["id"]])
     assert ("P2" not in story.broken()) == sound
 
 
