@@ -209,11 +209,23 @@ class History:
             losses.append((dead, max(alive, default=call["t"])))
         return losses
 
+    def may_have_forgotten_gap(self, node: str, write: Write) -> bool:
+        """Whether a node first handed a record over from a disk that came after its origin's retirement.
+
+        The disk before may have given it up, and the retired node can still bring it to the new one.
+        """
+        retirement = self.retirements.get(write.origin)
+        return retirement is not None and self.lost_disk(
+            node, max(retirement["t"], write.called), write.first_handed_to[node]
+        )
+
     def _still_has(self, node: str, write: Write) -> bool:
         """Whether a node that handed a record over has kept the disk that it came from."""
         since = write.called
-        # A retired node's record is a gap to all or to none, also if it came to a new disk.
+        # A retired node's record is a gap to all or to none, also on a disk that was new by then.
         if write.origin in self.retirements:
+            if self.may_have_forgotten_gap(node, write):
+                return False
             since = max(since, write.handed_to[node] - REFILL_SECONDS)
         return node in self.survivors and not self.lost_disk(node, since)
 

@@ -304,7 +304,8 @@ def _unanswered(history: History) -> defaultdict[tuple[str, str], list[Write]]:
 
 def _given_up(history: History, write: Write, t: float) -> bool:
     """A retired node is not asked about holes, so a bulk record that only it has can be given up."""
-    holders = write.handed_to.keys() - {write.origin}
+    others = write.handed_to.keys() - {write.origin}
+    holders = {node for node in others if not history.may_have_forgotten_gap(node, write)}
     return (
         # Giving it up takes longer than the clocks differ, so the retirement must clearly come first.
         history.is_retired(write.origin, t - history.clock_error)

@@ -726,6 +726,27 @@ def test_a_retired_nodes_record_is_a_gap_to_all_or_none(story: Story, taken: boo
     assert story.broken() == ({"P3"} if taken else set())
 
 
+@pytest.mark.parametrize(
+    ("wiped", "sound"), [("never", False), ("before", False), ("another", False), ("after", True)]
+)
+def test_only_a_disk_lost_after_the_retirement_may_get_a_given_up_record(
+    story: Story, wiped: str, sound: bool
+) -> None:
+    first, second = story.write("a", ALL), story.write("a", ALL)
+    if wiped == "before":
+        story.wipe("b")
+    story.now += 20
+    story.call("b", "retire", {}, dead="a")
+    story.gap("c", first)
+    story.deliver("c", second)
+    story.call("a", "wait", {"replicated": False}, name=first["name"])
+    if wiped in ("after", "another"):
+        story.wipe("b" if wiped == "after" else "c")
+    story.now += 20
+    story.deliver("b", first, to="cursor")
+    assert story.broken() == (set() if sound else {"P2", "P3"})
+
+
 @pytest.mark.parametrize("is_later", [True, False])
 def test_a_gap_that_ends_in_a_later_boot_covers_the_record_of_a_wait(story: Story, is_later: bool) -> None:
     earlier = story.write("a", ALL)
