@@ -149,6 +149,20 @@ impl Store {
         }
     }
 
+    /// Gives up what this node is about to prune of its own run with no teammate left to take it. A later recipient's
+    /// acknowledgement would make it pass for replicated.
+    pub(super) fn give_up_untaken(&mut self, no: RunNo, range: Range<u64>) {
+        let name = self[no].name;
+        let is_shared = self.schema.is_bulk(name.kind) && name.kind != self.schema.claims;
+        if is_shared && name.origin == self.me && self.keepers(no).is_empty() {
+            let untaken = range.start.max(self.known_replicated(no).end)..range.end;
+            if !untaken.is_empty() {
+                self.log.void(no, untaken.clone());
+                self.note_lost(no, untaken, false);
+            }
+        }
+    }
+
     /// Whether the durable record that ends at `end` is here, or has been pruned. `None` if this node cannot tell.
     pub fn is_kept(&mut self, no: RunNo, end: u64) -> Option<bool> {
         let is_whole = self.is_whole(no, end)?;

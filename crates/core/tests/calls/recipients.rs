@@ -117,6 +117,24 @@ fn a_former_carrier_does_not_count_as_having_what_it_has_let_go() {
 }
 
 #[test]
+fn what_was_pruned_without_a_recipient_is_not_replicated_to_a_later_one() {
+    let mut team = addressed(BUDGET);
+    let pruned = team.write(2, ALL, "", b"for its own writer");
+    for _ in 0..120 {
+        team.write(2, ALL, "", &[1; 50_000]);
+        team.run(1);
+    }
+    let kept = team.write(2, ALL, "", b"the last");
+    assert_eq!(team.history(2, ALL)[0], None);
+    readdress(&mut team, &[1]);
+    team.notices[2].clear();
+    let [pruned, kept] = [pruned, kept].map(|it| team.nodes[2].wait_replicated(team.now, it).unwrap());
+    team.run(120);
+    assert_eq!(team.notices[2], [Notice::Expired(pruned), Notice::Replicated(kept)]);
+    assert_eq!(team.history(1, ALL).last(), Some(&Some(b"the last".to_vec())));
+}
+
+#[test]
 fn a_wrong_list_of_recipients_discards_nothing_that_a_node_has_kept() {
     let mut team = addressed(None);
     readdress(&mut team, &[1, 2]);
