@@ -47,6 +47,9 @@ enum Format {
 pub fn run(args: Args) -> Result<ExitCode> {
     let dir = NodeDir::new(&args.dir);
     let (Deployment { team, .. }, me) = Identity::read_keyless(&dir)?;
+    if let Some(path) = &args.output {
+        output::prepare(path, &dir).with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let (team, disk) = (Arc::new(team), FsDisk::open_read_only(dir.log())?);
     let mut archive = Archive::open(team.clone(), me, Arc::new(disk), &kinds(&team, &args.kinds)?)
         .with_context(|| format!("cannot open {}", dir.log().display()))?;

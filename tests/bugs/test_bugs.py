@@ -46,6 +46,8 @@ VARIANTS = [
     "known-10-double-grant-to-copies --disks",
     "misplaced-newcomer-takes-anothers-task --checksum",
     "misplaced-newcomer-takes-anothers-task --early",
+    "own-commands-hide-moved-back-directory --init",
+    "own-commands-hide-moved-back-directory --socket",
     "refused-start-passes-for-restore --team",
     "repeated-addition-trusts-lost-disks --two",
     "retire-guard-blind-after-start --slow",

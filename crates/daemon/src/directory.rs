@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rille_core::Node;
-use rille_log::{FileTimes, FsDisk, void_witnesses};
+use rille_log::{FileTimes, FsDisk};
 use rille_types::{
     Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKey, Transport, parse_toml, read_text_file,
 };
 
 use crate::growth::is_chosen;
+use crate::moves::keep_signs_of_move;
 
 /// Far above any real team file, key or name.
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -232,21 +233,6 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<FsDisk> {
     Ok(disk)
 }
 
-/// Has the log count as put back if the whole directory was moved. Any new or removed file in it erases that sign.
-pub(crate) fn notice_move(dir: &NodeDir) -> io::Result<()> {
-    if !dir.log().is_dir() || FileTimes::of(dir.path())?.are_from_a_write() {
-        return Ok(());
-    }
-    let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::ResourceBusy;
-    match FsDisk::open(dir.log()) {
-        // The log of a running node is its newest. Readers, unlike a node, share their lock.
-        Err(error) if is_busy(&error) && FsDisk::open_read_only(dir.log()).is_err_and(|it| is_busy(&it)) => {
-            Ok(())
-        }
-        disk => void_witnesses(&disk?),
-    }
-}
-
 /// Keeps other processes out of `dir` while the returned handle is open. A crash releases it too.
 pub(crate) fn lock(dir: &NodeDir) -> Result<File> {
     let path = dir.path().display();
@@ -268,8 +254,10 @@ pub fn create_dir(path: &Path, mode: u32) -> Result<()> {
         return Ok(());
     }
     path.parent().map_or(Ok(()), |parent| create_dir(parent, mode))?;
-    let create =
-        || DirBuilder::new().recursive(true).mode(mode).create(path).and_then(|()| sync_parent(path));
+    let create = || {
+        keep_signs_of_move(path, None)?;
+        DirBuilder::new().recursive(true).mode(mode).create(path).and_then(|()| sync_parent(path))
+    };
     create().with_context(|| format!("cannot create {}", path.display()))
 }
 
@@ -277,7 +265,7 @@ pub fn create_dir(path: &Path, mode: u32) -> Result<()> {
 fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
     let draft = path.with_added_extension("new");
     let write = || {
-        notice_move(&NodeDir::new(parent_of(path)))?;
+        keep_signs_of_move(path, None)?;
         // A draft left by a crash might have wider permissions.
         let _ = fs::remove_file(&draft);
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
@@ -300,6 +288,6 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(parent_of(path))?.sync_all()
 }
 
-fn parent_of(path: &Path) -> &Path {
+pub(crate) fn parent_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

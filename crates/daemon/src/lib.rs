@@ -17,6 +17,7 @@ mod growth;
 mod heap;
 mod link;
 mod metrics;
+mod moves;
 mod pauses;
 mod rest;
 mod room;
@@ -40,6 +41,7 @@ pub use directory::{
     read_newcomers, read_team_file, write_key, write_team_file,
 };
 pub use growth::is_chosen;
+pub use moves::keep_signs_of_move;
 
 use crate::clock::{Alarm, Clock};
 use crate::driver::{Driver, Exit, REOPEN_PAUSE};
@@ -95,7 +97,7 @@ async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
         }
     }
     // Without the list, the next start only takes more changes for a restore.
-    let _ = directory::notice_move(dir).and_then(|()| Rest::begin(dir));
+    let _ = moves::notice_move(dir).and_then(|()| Rest::begin(dir));
     tracing::info!("stopped");
     Ok(())
 }
@@ -121,7 +123,8 @@ async fn serve_team(
     let rest = Rest::end(dir);
     room::with_reserve(dir, || {
         if !rest.has_stayed() {
-            directory::notice_move(dir)?;
+            moves::notice_move(dir)?;
+            options.socket.iter().try_for_each(|socket| keep_signs_of_move(socket, Some(dir)))?;
         }
         directory::prepare_first_start(dir, &identity)?;
         Ok(())

@@ -49,7 +49,7 @@ use format::{Entry, SegmentNo};
 use rangemap::RangeSet;
 pub use spare::release_room;
 use store::{Chunk, Suspect};
-pub use witness::{Witness, mark_restored, void_witnesses};
+pub use witness::{Witness, mark_restored, void_witnesses, void_witnesses_if_moved};
 pub use write::{Commit, Committed, is_lack_of_room};
 
 /// The caller's number for a sparse sequence of bytes. Numbers are small and dense.

@@ -187,6 +187,11 @@ pub(crate) fn void_witnesses_if_handled(disk: &dyn Disk, files: &[String]) -> io
             return void_witnesses(disk);
         }
     }
+    void_witnesses_if_moved(disk)
+}
+
+/// The last of those alone.
+pub fn void_witnesses_if_moved(disk: &dyn Disk) -> io::Result<()> {
     let above = disk.times_above()?;
     match witnesses(disk)?.any(|witness| !witness.ends_with(VOID) && has_moved_since(disk, &witness, &above))
     {

@@ -6,9 +6,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use rille_daemon::keep_signs_of_move;
 use rille_types::NodeDir;
 
-/// `exported` is the directory that is being read.
+/// `exported` is the directory that is to be read. Its log must not be open yet.
+pub fn prepare(path: &Path, exported: &NodeDir) -> io::Result<()> {
+    keep_signs_of_move(&resolve(path)?, Some(exported))
+}
+
 pub fn create(path: &Path, exported: &NodeDir) -> Result<File> {
     let target = resolve(path)?;
     // The export may be of a copy, and the path lead into the original.
@@ -21,6 +26,7 @@ pub fn create(path: &Path, exported: &NodeDir) -> Result<File> {
         let is_logged = logged.any(|entry| is_same(&target, &entry.path()));
         ensure!(!is_in_log && !is_logged, "that is inside the log; choose another directory");
         let own = [dir.team_file(), dir.newcomer_file(), dir.key_file(), dir.name_file(), dir.socket()];
+        let own = [&own[..], &[dir.first_start_file(), dir.above_file(), dir.stopped_file()]].concat();
         let is_own = own.iter().any(|own| *own == target || is_same(own, &target));
         ensure!(!is_own, "the node needs that file; choose another name");
     }
