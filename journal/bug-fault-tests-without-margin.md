@@ -57,7 +57,7 @@ What is left there are retransmissions for the lost neighbour, which collide too
 
 With all of that, the 41 cases that have time-sensitive records and check the deadline were replayed under six other seeds, and none of the 246 runs was late. Before, 1 of 410 was, so that
 shows no more than that the changes did no harm. The slowest deliveries took 494 ms in case 53, which has fsyncs of 220 ms, and 463 ms in case 6. Case 45 was 5 ms late on one build without these
-changes: early retransmissions without broadcast built a queue that held up a second try for 332 ms. Nothing was changed for that.
+changes: early retransmissions without broadcast built a queue that held up a second try for 332 ms. [That was narrowed later](bug-retries-jam-own-radio.md).
 
 **Cost.** Bulk stops for about a second whenever a teammate leaves a team without hidden nodes. With the fixes of relaying and of floods, on seeds 1 to 3, `kestrel-short` went from 80.2 / 70.2 to 79.5 / 67.9, nearly all of it
 for that pause. `patchy-short` went from 86.2 / 76.2 to 86.0 / 75.7, and `tube-short` from 70.1 / 42.0 to 70.0 / 41.6. None had a late record.

@@ -48,6 +48,8 @@ const WAY_WAIT: f64 = 0.06;
 const BUSY_WAY_WAIT: f64 = 0.15;
 /// It also does for a teammate that is heard and has missed the tries of this many seconds, as behind a hidden node's bulk.
 const STUCK_TIME: f64 = 0.15;
+/// If this many neighbours, and most of all, miss frames at once, those are taken to wait in this node's radio.
+const JAM_WITNESSES: usize = 3;
 
 /// What the next frame for one teammate is worked out from.
 struct Asking<'a> {
@@ -62,6 +64,7 @@ struct Asking<'a> {
     demand: &'a Demand,
     is_blind: bool,
     is_cut_off: bool,
+    is_jammed: bool,
     /// Until when all bulk waits.
     stalled_until: Time,
 }
@@ -78,6 +81,9 @@ impl Scheduler {
         let (is_blind, stalled_until) =
             (self.is_blind(now, links), stalls.fold(self.unicast.meeting_paid_at, Time::max));
         let is_cut_off = !links.neighbours.is_empty() && self.is_cut_off(now, links);
+        let missing =
+            links.neighbours.iter().filter(|node| self.unicast.peers[node.index()].is_missing_frames());
+        let is_jammed = missing.count() >= JAM_WITNESSES.max(links.neighbours.len() / 2 + 1);
         self.outlets.iter().zip(demands).enumerate().filter_map(move |(index, (outlet, demand))| {
             let (node, scheduler) = (outlet.to?, self);
             let peer = &self.unicast.peers[node.index()];
@@ -93,6 +99,7 @@ impl Scheduler {
                 demand,
                 is_blind,
                 is_cut_off,
+                is_jammed,
                 stalled_until,
             })
         })
@@ -285,8 +292,10 @@ impl Asking<'_> {
     /// When the parts that a teammate has not acknowledged are tried again, though it is heard.
     fn retry_at(&self) -> Time {
         let (peer, Some(records)) = (self.peer, self.demand.unacknowledged) else { return Time::NEVER };
-        let [usual, in_burst] = [self.tries().gap_after_first(), self.tries().in_burst().gap()]
-            .map(|gap| gap.max(self.least_gap()));
+        // The receipts that would show a jam wait behind it, and each further try would add to it.
+        let least = if self.is_jammed { DEADLINE / 4 } else { self.least_gap() };
+        let [usual, in_burst] =
+            [self.tries().gap_after_first(), self.tries().in_burst().gap()].map(|gap| gap.max(least));
         let answer_by = if peer.is_missing_frames() { Time::ZERO } else { peer.answer_by };
         match records.sent <= peer.asked_at {
             true => answer_by.clamp(peer.asked_at + in_burst.min(usual), peer.asked_at + usual),
