@@ -106,4 +106,9 @@ The rise in `faint` comes from [stopping help after a jam](bug-faded-channel-exp
 That was taken back, and `faint` then had 74 late on the five seeds. The other scenarios were not played again.
 `kestrel-short` has lost two points of delivery since the figures above. Which change cost them was not traced. `rille run backlog` was not played again.
 
+## At the release
+
+All 41 short scenarios on seeds 1 to 5, with d6f6ccae: 253 late deliveries, against 346 with 0.4.0, and no other violation. `throng` has 165, `faint` 78, `laggy` 4 and `crowd` 3.
+`alarms`, `roaming` and `kestrel-unicast` have one each. The shares are 81.8 / 74.1 in `kestrel-short`, 85.8 / 75.7 in `patchy-short`, and 72.0 / 46.1 in `tube-short`.
+
 **Tests.** `crates/sim/tests/still_late.rs` plays a scenario for each kind, and fails once one is no longer late.
