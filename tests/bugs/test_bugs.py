@@ -50,6 +50,7 @@ VARIANTS = [
     "own-commands-hide-moved-back-directory --socket",
     "refused-start-passes-for-restore --team",
     "repeated-addition-trusts-lost-disks --two",
+    "restart-after-restamping-expires-records --clock",
     "retire-guard-blind-after-start --slow",
     "retire-guard-counts-wait-as-listening --freeze",
     "rsync-whole-directory-unnoticed --delete",

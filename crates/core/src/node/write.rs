@@ -361,6 +361,8 @@ impl Node {
                 if def.policy != Policy::Latest {
                     self.writer.counts[kind.index()] += 1;
                     id.seq = self.writer.counts[kind.index()];
+                } else if def.is_numbered_by_version() {
+                    id.seq = version;
                 }
                 let (no, place) = write.places.back().expect("the record's place");
                 store.note_birth(now, id, (*no, place.end - (write.encoded.len() - before) as u64), born);

@@ -26,6 +26,8 @@ pub enum Section {
     UrgentFloors = table::FLOOR,
     /// `urgent/versions`.
     UrgentLast = table::LAST,
+    /// `urgent/raised`.
+    UrgentRaised = table::RAISED,
     /// `urgent/traces`.
     UrgentTraces = table::TRACE,
 }

@@ -3,7 +3,7 @@
 
 use rille_types::{NodeId, Policy, Time, TypeId};
 
-use super::{BRIEF, Urgent};
+use super::{BRIEF, Urgent, raised};
 use crate::store::{Section, Store};
 use crate::tempo::Class;
 use crate::{Record, RecordId};
@@ -73,6 +73,9 @@ impl Urgent {
     /// Drops the expired records, and the floors that have outlived their use.
     pub(super) fn sweep_board(&mut self, now: Time, store: &mut Store) {
         self.board.sweep(now, |kind, key, origin| {
+            if origin == self.me {
+                raised::forget_value(store, kind, key);
+            }
             let key = floor_key(store, kind, key, origin);
             if store.load::<u64>(Section::UrgentFloors, &key).is_some() {
                 store.delete(Section::UrgentFloors, &key);

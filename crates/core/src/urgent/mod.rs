@@ -28,6 +28,7 @@ mod past;
 mod pick;
 mod problems;
 mod publish;
+mod raised;
 mod receive;
 mod relay;
 mod repeat;

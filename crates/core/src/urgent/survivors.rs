@@ -6,7 +6,7 @@
 use rille_types::{DEADLINE, Policy, Time};
 
 use super::thinning::Outgoing;
-use super::{Coder, Urgent};
+use super::{Coder, Urgent, raised};
 use crate::store::Store;
 use crate::{Record, RecordId};
 
@@ -23,7 +23,7 @@ impl Urgent {
     pub fn publish_survivors(&mut self, now: Time, store: &mut Store) {
         let schema = self.schema.clone();
         for kind in schema.ids().filter(|kind| schema.is_urgent(*kind)) {
-            for (record, born) in store.survivors(now, kind) {
+            for (record, born) in raised::survivors(now, store, kind) {
                 let record = Record { expires: Some(self.expires(kind, born.0 as i64)), ..record };
                 if record.expires <= Some(now) {
                     continue;

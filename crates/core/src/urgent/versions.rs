@@ -10,7 +10,7 @@ use rille_types::{BootId, DEADLINE, NodeId, Policy, Time};
 
 use super::feed::Feed;
 use super::thinning::Outgoing;
-use super::{Coder, Urgent};
+use super::{Coder, Urgent, raised};
 use crate::store::{Section, Stage, Store};
 use crate::{Mark, Record, RecordId};
 
@@ -58,7 +58,7 @@ impl Versions {
             // Writes that are on their way to the disk must stay above it.
             self.lost = record.version;
             save_last(store, record);
-            store.forget_births(record.id.kind);
+            raised::note(store, record);
         }
     }
 

@@ -1,6 +1,6 @@
 //! A new disk's first versions are below those of its node's past.
 
-use rille_core::{Keys, Start, Token};
+use rille_core::{Keys, Notice, Start, Token};
 use rille_log::SimDisk;
 
 use super::*;
@@ -242,4 +242,97 @@ fn a_token_that_has_read_only_low_versions_still_repeats_records_after_a_restart
     team.restart(1);
     meet(&mut team, &[1, 2]);
     assert_eq!(read_on(&mut team, 1, kind, &mut token), [], "a record is repeated");
+}
+
+#[test]
+fn raised_records_outlive_restarts_under_their_new_versions() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = with_a_past(broadcast, Policy::All);
+        let mut tokens = [(); 3].map(|()| Token::default());
+        lose_disk(&mut team);
+        team.write(0, kind, "", b"first");
+        team.write(0, kind, "", b"second");
+        meet(&mut team, &[0, 1]);
+        team.write(0, kind, "", b"third");
+        team.run(1);
+        for (node, token) in tokens.iter_mut().enumerate() {
+            read_on(&mut team, node, kind, token);
+        }
+        team.group(&[]);
+        for _ in 0..2 {
+            team.restart_process(0);
+            team.run(1);
+        }
+        team.write(0, kind, "", b"fourth");
+        let all = records(["first", "second", "third", "fourth"]);
+        assert_eq!(read_on(&mut team, 0, kind, &mut Token::default()), all);
+        meet(&mut team, &[0, 2]);
+        assert_eq!(read_on(&mut team, 2, kind, &mut tokens[2]), all);
+        meet(&mut team, &[0, 1, 2]);
+        for node in [0, 1] {
+            assert_eq!(read_on(&mut team, node, kind, &mut tokens[node]), records(["fourth"]), "{node}");
+        }
+    }
+}
+
+#[test]
+fn raised_values_outlive_restarts_under_their_new_versions() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = with_a_past(broadcast, Policy::Latest);
+        let value = |team: &mut Script, node, key: &str| {
+            let values = team.read(node, kind, Keys::One(key.into())).records;
+            values.first().map(|value| (value.payload.clone(), value.version))
+        };
+        lose_disk(&mut team);
+        team.write(0, kind, "old", b"new");
+        team.write(0, kind, "light", b"off");
+        meet(&mut team, &[0, 1]);
+        team.write(0, kind, "light", b"on");
+        team.run(1);
+        let shown = ["old", "light"].map(|key| value(&mut team, 1, key));
+        assert_eq!(shown.clone().map(|value| value.unwrap().0), [&b"new"[..], b"on"]);
+        team.group(&[]);
+        for _ in 0..2 {
+            team.restart_process(0);
+            team.run(1);
+        }
+        meet(&mut team, &[0, 2]);
+        for node in [0, 2] {
+            assert_eq!(["old", "light"].map(|key| value(&mut team, node, key)), shown, "{node}");
+        }
+    }
+}
+
+#[test]
+fn no_crash_of_a_busy_writer_that_passes_its_past_loses_or_reorders_a_record() {
+    for policy in [Policy::All, Policy::Latest] {
+        for steps in 30..70 {
+            let (mut team, kind) = with_a_past(true, policy);
+            lose_disk(&mut team);
+            team.slow_commits = true;
+            team.group(&[0, 1]);
+            let mut saved = 0;
+            for number in 0..steps {
+                team.call_write(0, kind, &[("old", &[number])]).unwrap();
+                team.step();
+                saved += team.notices[0].drain(..).filter(|it| matches!(it, Notice::Saved(..))).count() as u8;
+            }
+            team.group(&[]);
+            for _ in 0..2 {
+                team.restart_process(0);
+                team.run(1);
+            }
+            meet(&mut team, &[0, 2]);
+            for node in [0, 2] {
+                let got = read_on(&mut team, node, kind, &mut Token::default()).into_iter().flatten();
+                let got: Vec<_> = got.filter(|payload| payload != b"old").flatten().collect();
+                let end = got.last().map_or(0, |last| last + 1);
+                assert!(end >= saved, "{policy:?} {steps} {node}: {got:?} of {saved}");
+                assert!(
+                    policy == Policy::Latest || got.iter().copied().eq(0..end),
+                    "{steps} {node}: {got:?}"
+                );
+            }
+        }
+    }
 }
