@@ -53,6 +53,12 @@ fn a_claim_after_disk_faults_on_a_slow_radio_is_still_slow() {
 }
 
 #[test]
+fn a_change_of_disk_faults_after_disk_faults_on_a_slow_radio_is_still_slow() {
+    let evidence = "has had no answer to Change";
+    assert_breaks_within(51005636..=51005636, Promise::Service, evidence, "slow-change-after-disk-faults");
+}
+
+#[test]
 fn a_large_team_still_jams_a_slow_radio() {
     assert_still_breaks(Promise::P4, "large-team-jams-slow-radio");
 }
