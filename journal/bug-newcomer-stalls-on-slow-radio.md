@@ -2,8 +2,13 @@
 
 **Found by** the swarm, in seed 910024.
 
-**How it shows.** Half an hour after it has joined 16 nodes on 92 kbps, a newcomer still lacks records, and its call about claims has no answer.
+**How it shows.** Half an hour after it has started beside 16 nodes on 92 kbps, a newcomer has no neighbour and no records, and its call about claims has no answer.
 
-**Cause.** Not traced, for lack of time, and no fix was tried.
+**Cause.** The fault is in the scenario's timeline, and not in a node: nobody ever adds the newcomer. The swarm drew its `join` at 32,000 ms, which is the case's
+`duration`. The timeline's end drops every fault that has not started, so the operator's call is never made. It also ends the absence that goes with a `join`, so the
+newcomer starts, and the checker expects it to catch up. The team is right to ignore it. With the `join` at 31,999 ms, the case settles in 2 minutes and breaks no promise.
+
+**Fix.** Not made, for lack of time to test it. `Timeline::end` should keep a `join` that has not started, or the scenario's checks should refuse one at or after
+`duration` and the swarm should draw none.
 
 **Test.** `crates/sim/tests/still_late.rs` plays `late/newcomer-stalls-on-slow-radio.toml`, and expects it to fail.
