@@ -1,4 +1,4 @@
-# A newcomer stalls on a slow radio (open)
+# A simulated newcomer stalled on a slow radio
 
 **Found by** the swarm, in seed 910024.
 
@@ -8,7 +8,6 @@
 `duration`. The timeline's end drops every fault that has not started, so the operator's call is never made. It also ends the absence that goes with a `join`, so the
 newcomer starts, and the checker expects it to catch up. The team is right to ignore it. With the `join` at 31,999 ms, the case settles in 2 minutes and breaks no promise.
 
-**Fix.** Not made, for lack of time to test it. `Timeline::end` should keep a `join` that has not started, or the scenario's checks should refuse one at or after
-`duration` and the swarm should draw none.
+**Fix.** `Timeline::end` keeps a `join` that has not started.
 
-**Test.** `crates/sim/tests/still_late.rs` plays `late/newcomer-stalls-on-slow-radio.toml`, and expects it to fail.
+**Test.** The case is `crates/sim/tests/regressions/newcomer-stalls-on-slow-radio.toml`. It was an expected failure before the fix.

@@ -271,7 +271,7 @@ impl Timeline {
         }
     }
 
-    /// Ends every sleep and fault early, and drops those that have not started.
+    /// Ends every sleep and fault early, and drops those that have not started. A newcomer gets power now, so it still joins.
     fn end(&mut self, now: Time) {
         self.ready.push_back((now, Change::End));
         let agenda = std::mem::take(&mut self.agenda);
@@ -283,6 +283,11 @@ impl Timeline {
         for ((at, cause), times) in agenda {
             match cause {
                 Cause::SleepEnd(_) | Cause::FaultEnd(_) => (0..times).for_each(|_| self.plan(now, cause)),
+                Cause::FaultStart(index)
+                    if self.scenario.faults[index].kind == FaultKind::Trouble(Trouble::Join) =>
+                {
+                    self.plan(now, cause);
+                }
                 Cause::Awake(_) => self.plan(at, cause),
                 _ => {}
             }

@@ -63,15 +63,10 @@ fn a_large_team_still_jams_a_slow_radio() {
     assert_still_breaks(Promise::P4, "large-team-jams-slow-radio");
 }
 
-/// These three are known only under their own seeds. A change of frames may hide one without curing it.
+/// These two are known only under their own seeds. A change of frames may hide one without curing it.
 #[test]
 fn a_value_still_never_reaches_one_node_of_a_large_team() {
     assert_breaks_within(7710892..=7710892, Promise::P4, "did not end", "value-never-arrives-in-large-team");
-}
-
-#[test]
-fn a_newcomer_still_stalls_on_a_slow_radio() {
-    assert_breaks_within(910024..=910024, Promise::P4, "", "newcomer-stalls-on-slow-radio");
 }
 
 #[test]
