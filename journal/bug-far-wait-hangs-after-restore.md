@@ -17,6 +17,9 @@ Waits for any keeper are left as they were. They ask only neighbours, which the 
 
 **Test.** `a_wait_asks_for_a_distant_nodes_acknowledgement_of_what_preceded_a_restore` in `crates/core/tests/calls/hearsay.rs`.
 
-**What is left.** The tester's script restores the node three times, and opens eight waits in turn. Its first round now holds, but the second still missed its 30 s in 2 of 3 runs. A trace, taken while
-one run was asked about at a time, showed no hang there: each question waited two seconds for its turn. Why asking about four is not enough was not found, and the core did not show it.
-The script is `tests/bugs/open/far-wait-hangs-after-restore.py`, and is expected to fail.
+**What is left.** The tester's script restores the node three times, and opens eight waits in turn. Nothing hangs, but each wait needs its own question, which waits up to two seconds for its turn.
+On a quiet host the slowest round of each of 24 runs took 17 to 21 s. With 16 runs and 16 busy loops on four cores, 3 missed the script's 30 s.
+
+**Tried.** Asking once about the earlier runs of all streams did not help: the slowest round still took 20 s in 9 of 12 runs. A trace showed that the word of the new runs is often missing too.
+
+The script is `tests/bugs/open/far-wait-hangs-after-restore.py`, and is expected to fail. With 30 s as its only limit, the host's load decided whether it did. So it now also objects to a round of over 10 s.

@@ -2,7 +2,8 @@
 """A node is restored from a backup, and starts two hops from n2. Just after it has met the relay, it hears nothing for 1.5 s.
 From then on the links are perfect. It writes findings, which n2 gets.
 
-Expected (R4): `wait_received` for n2 ends. --control leaves the 1.5 s out.
+Expected (R4): `wait_received` for n2 ends, for eight records in turn within 10 s.
+--control leaves the 1.5 s out.
 """
 
 import contextlib
@@ -57,11 +58,10 @@ for fade_at in (0.3, 0.15, 0.45):
     for receipt in receipts:
         with contextlib.suppress(TimeoutError):
             ended += client.wait_received(receipt, "n2", timeout=max(0.3, deadline - time.monotonic()))
+    took = time.monotonic() - (deadline - 30)
     there = {event[0] for event in rille.Client(team.dir("n2")).subscribe(KINDS, follow=False)}
     if not all(receipt.id in there for receipt in receipts):
         team.verdict(2, "n2 lacks the records")
-    if ended < len(receipts):
-        team.verdict(
-            1, f"n2 has all 8 records, and {ended} waits have ended after 30 s (fade at {fade_at} s)"
-        )
+    if ended < len(receipts) or took > 10:
+        team.verdict(1, f"n2 has all 8 records; {ended} waits ended in {took:.0f} s (fade at {fade_at} s)")
 team.verdict(0, "all waits have ended")
