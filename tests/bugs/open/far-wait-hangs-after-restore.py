@@ -3,7 +3,7 @@
 From then on the links are perfect. It writes findings, which n2 gets.
 
 Expected (R4): `wait_received` for n2 ends, for eight records in turn within 10 s.
---control leaves the 1.5 s out.
+--control leaves the restore and the 1.5 s out.
 """
 
 import contextlib
@@ -45,7 +45,8 @@ for fade_at in (0.3, 0.15, 0.45):
     client.wait_received(receipts[-1], "n2", timeout=30)
     time.sleep(2)
     team.kill("n0")
-    team.restore("n0")
+    if "--control" not in sys.argv:
+        team.restore("n0")
     team.links(LINE)
     time.sleep(6)
     (client := boot()).status()
