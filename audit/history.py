@@ -215,9 +215,11 @@ class History:
         The disk before may have given it up, and the retired node can still bring it to the new one.
         """
         retirement = self.retirements.get(write.origin)
-        return retirement is not None and self.lost_disk(
-            node, max(retirement["t"], write.called), write.first_handed_to[node]
-        )
+        if retirement is None:
+            return False
+        since, until = max(retirement["t"], write.called), write.first_handed_to[node]
+        faults = (event for event in self.all["disk"] if event["action"] != "join")
+        return any(event["node"] == node and since <= event["t"] <= until for event in faults)
 
     def _still_has(self, node: str, write: Write) -> bool:
         """Whether a node that handed a record over has kept the disk that it came from."""

@@ -233,7 +233,7 @@ the edit, with nobody in range. So it still has not met the team, and the sleepe
 One run in 69 said that the team had a gap for three records of the retired node, which one survivor had. All survivors had given them up, that one too. Half a minute later its disk was put back from a backup,
 and its cursor then got them. Only the retired node, which was running, had held them. `docs/disk-faults.md` says that such a record is a gap to all or to none "unless one loses its disk as well", and the audit lacked that exception.
 
-A survivor now does not count as a holder if it lost its disk after the retirement and the write, and before it first handed the record over. A disk that was lost before the retirement counts as it did.
+A survivor now does not count as a holder if it lost its disk after the retirement and the write, and before it first handed the record over. A disk that was lost before the retirement counts as it did. So does a newcomer, which the first version excused, as a reader found.
 `test_only_a_disk_lost_after_the_retirement_may_get_a_given_up_record` has the histories.
 
 ## What a reader found still loose

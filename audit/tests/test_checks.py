@@ -727,7 +727,8 @@ def test_a_retired_nodes_record_is_a_gap_to_all_or_none(story: Story, taken: boo
 
 
 @pytest.mark.parametrize(
-    ("wiped", "sound"), [("never", False), ("before", False), ("another", False), ("after", True)]
+    ("wiped", "sound"),
+    [("never", False), ("before", False), ("another", False), ("joined", False), ("after", True)],
 )
 def test_only_a_disk_lost_after_the_retirement_may_get_a_given_up_record(
     story: Story, wiped: str, sound: bool
@@ -742,6 +743,8 @@ def test_only_a_disk_lost_after_the_retirement_may_get_a_given_up_record(
     story.call("a", "wait", {"replicated": False}, name=first["name"])
     if wiped in ("after", "another"):
         story.wipe("b" if wiped == "after" else "c")
+    elif wiped == "joined":
+        story.wipe("b", "join")
     story.now += 20
     story.deliver("b", first, to="cursor")
     assert story.broken() == (set() if sound else {"P2", "P3"})
