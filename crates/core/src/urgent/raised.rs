@@ -50,6 +50,13 @@ pub(super) fn note(store: &mut Store, record: &Record) {
     store.save(Section::UrgentRaised, &key, &Raised { boot, seq, version: record.version });
 }
 
+/// Whether a record is a `latest` value that owes its version to a raise.
+pub(super) fn is_raised_value(store: &Store, record: &Record) -> bool {
+    let saved: Option<Raised> = store.load(Section::UrgentRaised, &entry_key(store, record));
+    store.schema[record.id.kind].policy == Policy::Latest
+        && saved.is_some_and(|saved| (saved.boot, saved.version) == (record.id.boot, record.version))
+}
+
 /// Drops the entry of a value that has expired.
 pub(super) fn forget_value(store: &mut Store, kind: TypeId, key: &str) {
     let key = value_key(store, kind, key);

@@ -336,3 +336,28 @@ fn no_crash_of_a_busy_writer_that_passes_its_past_loses_or_reorders_a_record() {
         }
     }
 }
+
+#[test]
+fn a_restart_does_not_raise_a_value_again_above_its_successor() {
+    let (mut team, kind) = with_a_past(true, Policy::Latest);
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    team.run(3);
+    team.replace_disk(2, SimDisk::new(8));
+    team.run(10);
+    team.write(0, pose, "", b"old");
+    team.run(1);
+    lose_disk(&mut team);
+    team.write(0, kind, "gate", b"go");
+    team.write(0, pose, "", b"here");
+    meet(&mut team, &[0, 1, 2]);
+    team.run(10);
+    team.group(&[1, 2]);
+    team.write(1, kind, "gate", b"stop");
+    team.run(2);
+    team.restart_process(0);
+    team.write(0, pose, "", b"there");
+    meet(&mut team, &[0, 1, 2]);
+    for node in 0..3 {
+        assert_eq!(team.get(node, kind, "gate").unwrap(), b"stop", "{node}");
+    }
+}
