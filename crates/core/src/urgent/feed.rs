@@ -3,7 +3,7 @@
 //! A listener's *frontier* is the first part that it still needs, and its *islands* are what it has beyond. Each part
 //! says which before it are dead, which lets the frontier pass what has expired or been superseded.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ pub struct Feed {
     /// Whether its records live long enough to outlast a power cut, and whether a later boot sends them as survivors.
     pub is_lasting: bool,
     pub has_survived: bool,
+    /// The earlier boots whose survivors have come in it.
+    pub follows: BTreeSet<BootId>,
     expiry_margin: Duration,
     /// In order. Superseded parts stay a moment, because they show how long a neighbour has gone without.
     pub parts: VecDeque<Held>,
@@ -154,6 +156,7 @@ impl Feed {
             has_spoken: false,
             is_lasting: def.limits.is_some_and(|limits| limits.expiry > BRIEF),
             has_survived: false,
+            follows: BTreeSet::new(),
             expiry_margin: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / EXPIRY_MARGIN_DIVISOR),
             parts: VecDeque::new(),
             recent_time: def.limits.map_or(NEAR_TIME, |limits| NEAR_TIME.min(limits.expiry + DEADLINE)),

@@ -212,8 +212,11 @@ impl Urgent {
         // A survivor may come again with a higher version.
         let is_raised = |last: &RecordId| {
             let sender = self.feeds[feed].boot;
+            let follows = |later: usize| self.feeds[later].follows.contains(&id.boot);
             id.boot != sender
-                && (last.boot == sender || self.board.last_of(id.kind, id.origin, id.boot).is_some())
+                && (last.boot == sender
+                    || self.find_feed(id.kind, id.origin, last.boot).is_ok_and(follows)
+                    || self.board.last_of(id.kind, id.origin, id.boot).is_some())
         };
         let is_later = |(last, last_version): &(RecordId, u64)| match last.boot == id.boot {
             true => last.seq >= id.seq,

@@ -14,6 +14,7 @@ impl Urgent {
     /// Notes that a teammate's feed has a survivor, which ends before part `end`.
     pub(super) fn note_survivor(&mut self, feed: usize, id: RecordId, end: u64) {
         self.feeds[feed].survivors_end = self.feeds[feed].survivors_end.max(end);
+        self.feeds[feed].follows.insert(id.boot);
         if let Ok(past) = self.find_feed(id.kind, id.origin, id.boot) {
             self.feeds[past].has_survived = true;
         }

@@ -361,3 +361,24 @@ fn a_restart_does_not_raise_a_value_again_above_its_successor() {
         assert_eq!(team.get(node, kind, "gate").unwrap(), b"stop", "{node}");
     }
 }
+
+#[test]
+fn raised_survivors_do_not_follow_a_record_of_a_later_boot() {
+    let (mut team, kind) = team(4, true, Policy::All, 600);
+    team.wall_ms = 1_000_000;
+    team.group(&[0, 1, 3]);
+    team.write(0, kind, "", b"0");
+    team.run(1);
+    lose_disk(&mut team);
+    team.write(0, kind, "", b"1");
+    team.write(0, kind, "", b"2");
+    team.restart_process(0);
+    team.write(0, kind, "", b"3");
+    for nodes in [[0, 2], [1, 2], [0, 3]] {
+        meet(&mut team, &nodes);
+    }
+    team.restart_process(0);
+    meet(&mut team, &[0, 1]);
+    let got: Vec<_> = read_on(&mut team, 1, kind, &mut Token::default()).into_iter().flatten().collect();
+    assert!(got.is_sorted_by(|first, next| first < next) && got.contains(&b"3".to_vec()), "{got:?}");
+}
