@@ -107,9 +107,9 @@ impl Store {
         self.log.refresh_room();
     }
 
-    /// Whether the log needs a commit soon to seal or compact, or to save the team's epoch.
+    /// Whether the log needs a commit soon to seal or compact, or to save the team's epoch or a raised version.
     pub fn wants_upkeep(&self) -> bool {
-        self.log.wants_upkeep() || self.versions.is_unsaved()
+        self.log.wants_upkeep() || self.versions.is_unsaved() || self.has_unsaved_raise
     }
 
     /// Whether anything waits for a commit.
@@ -118,7 +118,7 @@ impl Store {
     }
 
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
-        self.wall_ms = wall_ms;
+        (self.wall_ms, self.has_unsaved_raise) = (wall_ms, false);
         table::save(&mut self.log, &[table::CLOCK], &self.clock.top());
         self.versions.save(&mut self.log, self.me);
         self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));

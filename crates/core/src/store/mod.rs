@@ -132,6 +132,8 @@ pub struct Store {
     given_up: GivenUpByRun,
     living: BTreeMap<RunNo, Living>,
     births: births::Births,
+    /// Whether a version has been raised since the last commit began. Clients and teammates are told of that at once.
+    pub has_unsaved_raise: bool,
     sweeps: BTreeMap<RunNo, prune::Sweep>,
     pub versions: Versions,
     pub digests: Digests,

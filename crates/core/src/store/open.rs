@@ -62,6 +62,7 @@ impl Store {
             given_up: GivenUpByRun::default(),
             living: BTreeMap::new(),
             births: Default::default(),
+            has_unsaved_raise: false,
             sweeps: BTreeMap::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
             versions: Versions::load(&log, me, size, schema.types.len()),

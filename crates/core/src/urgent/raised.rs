@@ -36,6 +36,7 @@ fn entry_key(store: &Store, Record { id, key, .. }: &Record) -> Vec<u8> {
 pub(super) fn note(store: &mut Store, record: &Record) {
     let (RecordId { kind, boot, seq, .. }, key) = (record.id, entry_key(store, record));
     let saved: Option<Raised> = store.load(Section::UrgentRaised, &key);
+    store.has_unsaved_raise = true;
     // Keys may be many. Like their floors, they stay out of the room that poses and the transit rely on.
     if saved.is_none()
         && store.schema[kind].policy == Policy::Latest

@@ -382,3 +382,52 @@ fn raised_survivors_do_not_follow_a_record_of_a_later_boot() {
     let got: Vec<_> = read_on(&mut team, 1, kind, &mut Token::default()).into_iter().flatten().collect();
     assert!(got.is_sorted_by(|first, next| first < next) && got.contains(&b"3".to_vec()), "{got:?}");
 }
+
+/// Has node 0 write a value in each step while it is told of its past, and crash `rest` steps after the last write.
+/// Returns whether its value is then below the last receipt.
+fn is_below_receipt_after_crash(rest: usize) -> bool {
+    let (mut team, kind) = with_a_past(true, Policy::Latest);
+    lose_disk(&mut team);
+    team.slow_commits = true;
+    team.group(&[0, 1]);
+    for number in 0..60 {
+        team.call_write(0, kind, &[("old", &[number]), ("light", &[number])]).unwrap();
+        team.step();
+    }
+    (0..rest).for_each(|_| team.step());
+    let receipts = team.notices[0].iter().rev().find_map(|notice| match notice {
+        Notice::Saved(_, receipts) => Some(receipts.clone()),
+        _ => None,
+    });
+    team.group(&[]);
+    team.restart_process(0);
+    let values = team.read(0, kind, Keys::One("light".into())).records;
+    values.first().map(|value| value.version) < Some(receipts.unwrap()[1].version)
+}
+
+#[test]
+fn a_raised_version_is_saved_at_once() {
+    assert!(!is_below_receipt_after_crash(5));
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+#[should_panic = "the value is below its receipt"]
+fn a_crash_in_the_commit_after_a_raise_still_lowers_a_version() {
+    assert!(!is_below_receipt_after_crash(1), "the value is below its receipt");
+}
+
+/// An expected failure, listed in the README's known issues.
+#[test]
+#[should_panic = "a gap stands for nothing"]
+fn a_gap_still_comes_between_the_raised_records_of_two_boots() {
+    let (mut team, kind) = with_a_past(true, Policy::All);
+    lose_disk(&mut team);
+    team.write(0, kind, "", b"first");
+    team.restart_process(0);
+    team.write(0, kind, "", b"second");
+    meet(&mut team, &[0, 1]);
+    let events = team.history(1, kind);
+    assert!(events.contains(&Some(b"first".to_vec())));
+    assert!(events.ends_with(&records(["first", "second"])), "a gap stands for nothing");
+}
