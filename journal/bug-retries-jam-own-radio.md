@@ -14,6 +14,8 @@ for a burst of loss on every link, and put 31 retries of one value into its radi
 
 So it narrows this fault, and the other cases show no clear change. Case 45 still has little margin. Delivery changed by under one point on those cases.
 
+Neighbours that have left [no longer count](bug-teammates-sleep-makes-warnings-late.md).
+
 **Cost.** If most links really lose a burst at once, a record gets fewer tries before the teammates count as doubtful.
 
 **Test.** That case, which is late without the fix.

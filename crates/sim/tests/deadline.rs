@@ -172,3 +172,26 @@ fn a_backlog_goes_first_to_the_neighbour_that_returned_first() {
         load = [{ type = "warning", nodes = ["a"], every = "50ms", arrivals = "periodic", bytes = 700 }]"#;
     assert_eq!(late_deliveries("abcd", 4, body), 0);
 }
+
+#[test]
+fn teammates_that_leave_together_do_not_slow_the_retries_on_a_lossy_link() {
+    let loss = r#"loss = [{ between = ["a", "b"], loss = 0.35 }]"#;
+    let turn = |at| {
+        format!(r#"{{ at = "{at}s", {loss} }}, {{ at = "{}s", groups = [["a", "b"]], {loss} }},"#, at + 6)
+    };
+    let body = format!(
+        r#"duration = "600s"
+        radio = {{ broadcast = false, unicast_retries = 0 }}
+        load = [{{ type = "warning", nodes = ["a"], every = "100ms", arrivals = "periodic", bytes = 40 }}]
+        topology = [{}]"#,
+        (0..600).step_by(10).map(turn).collect::<String>()
+    );
+    // Such a link makes a few records late in any case, so this judges the tail.
+    let p99 = |seed| {
+        let mut scenario = scenario("abcde", &body);
+        scenario.seed = seed;
+        start(&scenario).finish().report.urgent.delay_ms.p99.unwrap()
+    };
+    let mean = (1..=6).map(p99).sum::<f64>() / 6.0;
+    assert!(mean < 117.0, "{mean} ms");
+}

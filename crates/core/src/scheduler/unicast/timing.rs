@@ -48,7 +48,7 @@ const WAY_WAIT: f64 = 0.06;
 const BUSY_WAY_WAIT: f64 = 0.15;
 /// It also does for a teammate that is heard and has missed the tries of this many seconds, as behind a hidden node's bulk.
 const STUCK_TIME: f64 = 0.15;
-/// If this many neighbours, and most of all, miss frames at once, those are taken to wait in this node's radio.
+/// If this many neighbours, and most of all, are heard and miss frames at once, those are taken to wait in this node's radio.
 const JAM_WITNESSES: usize = 3;
 
 /// What the next frame for one teammate is worked out from.
@@ -81,8 +81,9 @@ impl Scheduler {
         let (is_blind, stalled_until) =
             (self.is_blind(now, links), stalls.fold(self.unicast.meeting_paid_at, Time::max));
         let is_cut_off = !links.neighbours.is_empty() && self.is_cut_off(now, links);
-        let missing =
-            links.neighbours.iter().filter(|node| self.unicast.peers[node.index()].is_missing_frames());
+        let missing = links.neighbours.iter().filter(|node| {
+            self.unicast.peers[node.index()].is_missing_frames() && !links.session(*node).is_overdue(now)
+        });
         let is_jammed = missing.count() >= JAM_WITNESSES.max(links.neighbours.len() / 2 + 1);
         self.outlets.iter().zip(demands).enumerate().filter_map(move |(index, (outlet, demand))| {
             let (node, scheduler) = (outlet.to?, self);
