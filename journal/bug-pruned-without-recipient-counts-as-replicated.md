@@ -6,7 +6,7 @@
 
 **Cause.** With nobody to take them, the origin pruned records without an acknowledgement. The new recipient skipped them as pruned, and what was pruned counted as replicated.
 
-**Fix.** The origin gives up what it prunes while no teammate is left to take it, except what it has noted as replicated.
+**Fix.** The origin gives up what it prunes while no teammate is left to take it, except what it has noted as replicated. That [gave up too much](bug-replicated-records-given-up-with-recipient.md), and has been narrowed.
 
 **Cost.** That note is saved every 30 s. So a record that was replicated just before its last recipient was retired stays `expired` too. What was pruned before this version is not noted.
 

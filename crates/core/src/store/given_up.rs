@@ -149,18 +149,49 @@ impl Store {
         }
     }
 
-    /// Gives up what this node is about to prune of its own run with no teammate left to take it. A later recipient's
-    /// acknowledgement would make it pass for replicated.
-    pub(super) fn give_up_untaken(&mut self, no: RunNo, range: Range<u64>) {
+    /// Notes what this node is about to prune of its own run with no teammate left to take it. A later recipient's
+    /// acknowledgement would make it pass for replicated. Only what has never been sent is given up.
+    pub(super) fn note_untaken(&mut self, no: RunNo, range: Range<u64>) {
         let name = self[no].name;
         let is_shared = self.schema.is_bulk(name.kind) && name.kind != self.schema.claims;
-        if is_shared && name.origin == self.me && self.keepers(no).is_empty() {
-            let untaken = range.start.max(self.known_replicated(no).end)..range.end;
-            if !untaken.is_empty() {
-                self.log.void(no, untaken.clone());
-                self.note_lost(no, untaken, false);
-            }
+        if !is_shared || name.origin != self.me || !self.keepers(no).is_empty() {
+            return;
         }
+        self.note_taken(no, self.schema[name.kind].to);
+        let (taken, mut unproven) = self.load_untaken(no);
+        let start = range.start.max(taken).max(self.known_replicated(no).end).min(range.end);
+        let unsent = if self.is_current(no) { self[no].sent.clamp(start, range.end) } else { range.end };
+        if start < unsent {
+            match unproven.last_mut() {
+                Some(last) if last.end == start => last.end = unsent,
+                _ => unproven.push(start..unsent),
+            }
+            table::save(&mut self.log, &untaken_key(no), &(taken, unproven));
+        }
+        if unsent < range.end {
+            self.log.void(no, unsent..range.end);
+            self.note_lost(no, unsent..range.end, false);
+        }
+    }
+
+    /// Remembers how much of an own run one of the recipients `to` has acknowledged, when they cease to count.
+    pub(super) fn note_taken(&mut self, no: RunNo, to: Option<NodeSet>) {
+        let recipients = to.unwrap_or(self.schema.team.everyone()) - NodeSet::of(self.me);
+        let acked = recipients.iter().filter_map(|node| self[no].acked.get(node.index()).copied()).max();
+        let (taken, unproven) = self.load_untaken(no);
+        if let Some(acked) = acked.filter(|acked| self[no].name.origin == self.me && *acked > taken) {
+            table::save(&mut self.log, &untaken_key(no), &(acked, unproven));
+        }
+    }
+
+    /// Whether this node has pruned the own record that ends at `end` without knowing if a teammate has it.
+    pub fn is_unproven(&self, no: RunNo, end: u64) -> bool {
+        end <= self[no].pruned && self.load_untaken(no).1.iter().any(|bytes| bytes.contains(&(end - 1)))
+    }
+
+    /// The prefix that a former recipient has acknowledged, and the bytes that are [unproven](Self::is_unproven).
+    fn load_untaken(&self, no: RunNo) -> (u64, Vec<Range<u64>>) {
+        table::load(&self.log, &untaken_key(no)).unwrap_or_default()
     }
 
     /// Whether the durable record that ends at `end` is here, or has been pruned. `None` if this node cannot tell.
@@ -191,4 +222,8 @@ fn key(no: RunNo) -> Vec<u8> {
 
 fn successors_key(no: RunNo) -> Vec<u8> {
     [key(no), vec![0]].concat()
+}
+
+fn untaken_key(no: RunNo) -> Vec<u8> {
+    [key(no), vec![2]].concat()
 }

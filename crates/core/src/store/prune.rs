@@ -133,7 +133,7 @@ impl Store {
             self.obstacles.in_windows.remove(&no);
         }
         if end > self[no].pruned {
-            self.give_up_untaken(no, self[no].pruned..end);
+            self.note_untaken(no, self[no].pruned..end);
             self.log.discard(no, 0..end);
             self[no].pruned = end;
             self.save_run(no);

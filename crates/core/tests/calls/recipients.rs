@@ -134,6 +134,59 @@ fn what_was_pruned_without_a_recipient_is_not_replicated_to_a_later_one() {
     assert_eq!(team.history(1, ALL).last(), Some(&Some(b"the last".to_vec())));
 }
 
+/// Has the first node prune its oldest records while it is their only recipient.
+fn prune_without_recipient(team: &mut Script) {
+    readdress(team, &[0]);
+    for _ in 0..120 {
+        team.write(0, ALL, "", &[1; 50_000]);
+        team.run(1);
+    }
+    assert_eq!(team.history(0, ALL)[0], None);
+}
+
+#[test]
+fn what_a_former_recipient_holds_is_not_given_up() {
+    // In a second, the writer has not saved the acknowledgement.
+    for seconds in [1, 40] {
+        let mut team = addressed(BUDGET);
+        team.group(&[]);
+        let receipt = team.write(0, ALL, "", b"sample");
+        team.restart(0);
+        team.group(&[0, 2]);
+        while team.history(2, ALL).is_empty() {
+            team.run(1);
+        }
+        team.run(seconds);
+        team.group(&[]);
+        prune_without_recipient(&mut team);
+
+        // The new recipient's no does not speak for the one that is away.
+        readdress(&mut team, &[1, 2]);
+        team.group(&[0, 1]);
+        let any = team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
+        team.run(120);
+        assert!(!team.notices[0].contains(&Notice::Expired(any)));
+        team.group(&[0, 1, 2]);
+        team.run(120);
+        let named = team.nodes[0].wait_received(team.now, receipt, LAST).unwrap();
+        team.run(30);
+        assert_eq!(team.notices[0], [Notice::Replicated(any), Notice::Replicated(named)]);
+    }
+}
+
+#[test]
+fn what_never_reached_its_former_recipient_is_not_replicated_to_a_later_one() {
+    let mut team = addressed(BUDGET);
+    team.group(&[]);
+    let receipt = team.write(0, ALL, "", b"sample");
+    prune_without_recipient(&mut team);
+    readdress(&mut team, &[1, 2]);
+    team.group(&[0, 1, 2]);
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(120);
+    assert_eq!(team.notices[0], [Notice::Expired(call)]);
+}
+
 #[test]
 fn a_wrong_list_of_recipients_discards_nothing_that_a_node_has_kept() {
     let mut team = addressed(None);

@@ -200,7 +200,7 @@ impl Node {
         let verdict = match self.store.is_ordered(no) {
             _ if nodes.is_empty() => Verdict::Lost,
             _ if is_named && acknowledged(&self.store, no, nodes) < end => Verdict::Open,
-            true => self.judge_record(no, end, is_named.then_some(call)),
+            true => self.judge_record(no, end, call, is_named),
             false => self.judge_value(no, end, &self.waits.receipts[&(no, end, call)].clone(), is_named),
         };
         match &verdict {
@@ -233,7 +233,7 @@ impl Node {
     }
 
     /// What has become of an `all` record whose place a peer has acknowledged. A peer acknowledges a void too.
-    fn judge_record(&mut self, no: RunNo, end: u64, named: Option<CallId>) -> Verdict {
+    fn judge_record(&mut self, no: RunNo, end: u64, call: CallId, is_named: bool) -> Verdict {
         let store = &mut self.store;
         let confirmation =
             needs_confirmation(store, no, end).then(|| self.bulk.confirmations.verdict(no, end));
@@ -242,10 +242,11 @@ impl Node {
             Some(true) => store.has_lost_base(no, end).map(|is_lost| !is_lost),
             other => other,
         };
-        // What was skipped as pruned has been replicated, and only a named node's own word is in doubt.
+        // What was skipped as pruned has been replicated, unless it had no recipient then. So mostly, only a named
+        // node's own word is in doubt.
         let is_in_doubt =
             store.may_be_skipped(no, end) || confirmation.is_some() && store.given_up(no).has_losses();
-        if let Some(call) = named.filter(|_| is_in_doubt && is_kept != Some(false)) {
+        if (is_named && is_in_doubt || store.is_unproven(no, end)) && is_kept != Some(false) {
             let RecordId { boot, seq, .. } = store[no].id_at(end);
             return match self.waits.questions.get(&call).and_then(|question| question.answer) {
                 None => Verdict::Doubtful(Subject::Record { boot, seq }),

@@ -24,15 +24,17 @@ pub struct Question {
     /// When to ask next. `None` while acknowledgements may still do.
     due: Option<Time>,
     gap: Duration,
-    /// For an `all` record, what the named node has said.
+    /// For an `all` record, whether one of the nodes that the wait is for has it.
     pub answer: Option<bool>,
+    /// Those that have said no.
+    lacking: NodeSet,
     /// The value of which a copy has been sent.
     copied: Option<Current>,
 }
 
 impl Question {
     pub fn new(subject: Subject) -> Self {
-        Self { subject, due: None, gap: FIRST_GAP, answer: None, copied: None }
+        Self { subject, due: None, gap: FIRST_GAP, answer: None, lacking: NodeSet::EMPTY, copied: None }
     }
 
     pub fn start_asking(&mut self) {
@@ -80,9 +82,17 @@ impl Node {
             match (&subject, answer) {
                 (Subject::Record { .. }, _) => {
                     let runs: Vec<_> = calls.iter().map(|call| self.waits.places[call].0).collect();
-                    self.change_questions(&calls, |question| {
-                        (question.answer, question.due) = (answer, None)
-                    });
+                    for call in calls {
+                        let asked = self.waited_for(call);
+                        self.change_questions(&[call], |question| {
+                            if answer == Some(false) {
+                                question.lacking |= nodes;
+                            }
+                            if answer == Some(true) || question.lacking.covers(asked) {
+                                (question.answer, question.due) = (answer, None);
+                            }
+                        });
+                    }
                     self.check_waits(&runs);
                 }
                 (_, Some(true)) => {
