@@ -61,10 +61,11 @@ impl<'a> Outbound<'a> {
 
     /// Takes the topic's messages as they come. Returns only with an error.
     pub async fn listen(&self, ros: &Ros, arrivals: &Arrivals) -> Result<()> {
+        let mut room = 0;
         if self.route.has_latches() {
             // Places are given out once it is known which are free. Publishers keep their messages meanwhile.
             sleep(DISCOVERY).await;
-            self.roll_call(ros);
+            self.roll_call(ros, &mut room)?;
         }
         let reader = ros.reader(self.route)?;
         let mut samples = pin!(reader.as_async_stream().ready_chunks(DEPTH as usize));
@@ -81,7 +82,7 @@ impl<'a> Outbound<'a> {
                         self.outbox.borrow_mut().receive(position, payload, arrivals.earliest());
                     }
                 }
-                _ = roll_call.tick(), if self.route.has_latches() => self.roll_call(ros),
+                _ = roll_call.tick(), if self.route.has_latches() => self.roll_call(ros, &mut room)?,
             }
             self.changed.notify_waiters();
         }
@@ -107,8 +108,15 @@ impl<'a> Outbound<'a> {
         messages.into_iter().map(|(_, position, payload)| (position, payload))
     }
 
-    fn roll_call(&self, ros: &Ros) {
+    /// DDS has `room` for the messages of so many publishers.
+    fn roll_call(&self, ros: &Ros, room: &mut usize) -> Result<()> {
         self.outbox.borrow_mut().roll_call(&ros.publishers(), clock::now());
+        let publishers = ros.count_publishers(self.route).min(latches::MAX_PUBLISHERS);
+        if publishers > *room {
+            *room = publishers;
+            ros.make_room(self.route, publishers)?;
+        }
+        Ok(())
     }
 
     /// Writes each message as a record, whose key is the topic's name. Never returns.

@@ -35,6 +35,10 @@ pub const DISCOVERY: std::time::Duration = std::time::Duration::from_secs(3);
 pub const DEPTH: i32 = 1000;
 /// The same where the robot's messages are small. It is above the 5,000 that Fast DDS lets a publisher be ahead.
 const DEPTH_OF_SMALL: i32 = 8192;
+/// Messages that DDS keeps for each publisher of a topic with latches, if there are `MANY`. Otherwise it keeps 64 in all.
+const DEPTH_PER_PUBLISHER: i32 = 128;
+/// Two may be a program and its successor, whose large messages would then take too much memory.
+const MANY: usize = 3;
 
 pub struct Ros {
     _announcement: Box<dyn Any>,
@@ -190,6 +194,21 @@ impl Ros {
     /// that were read, so large messages would take too much memory.
     pub fn deepen(&self, route: &Route) -> Result<()> {
         self.topic(&route.topic, route, History::KeepLast { depth: DEPTH_OF_SMALL }).map(drop)
+    }
+
+    /// How many publishers the robot's own topic has.
+    pub fn count_publishers(&self, route: &Route) -> usize {
+        let (writers, name) = (self.participant.discovered_writers(), dds_name(&route.topic));
+        writers.iter().filter(|writer| writer.publication_topic_data.topic_name == name).count()
+    }
+
+    /// Has DDS keep the histories of so many publishers, for good. They come at once, and it discards the oldest even if unread.
+    pub fn make_room(&self, route: &Route, publishers: usize) -> Result<()> {
+        if publishers < MANY {
+            return Ok(());
+        }
+        let depth = DEPTH_PER_PUBLISHER * publishers as i32;
+        self.topic(&route.topic, route, History::KeepLast { depth }).map(drop)
     }
 
     /// Advertises a teammate's topic. It is reliable, since that suits subscribers of either kind.
