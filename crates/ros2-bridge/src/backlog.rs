@@ -168,6 +168,7 @@ impl Delivery<'_> {
                 self.served.borrow_mut().entry(message.id.clone()).or_default().extend(&stayed);
             }
             if stayed == audience {
+                self.topic.settle();
                 return Ok(());
             }
             self.gather(greeted).await?;

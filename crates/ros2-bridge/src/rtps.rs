@@ -1,6 +1,7 @@
 //! The datagrams of DDS that RustDDS has no call for. Their format is in RTPS 2.5, section 9.4. Any of them may be lost.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
 
 use ros2_client::dds::rustdds::GUID;
 use ros2_client::dds::rustdds::discovery::ReaderProxy;
@@ -13,6 +14,9 @@ const INFO_SRC: &[u8] = &[0x0c, 1, 20, 0];
 const INFO_DST: &[u8] = &[0x0e, 1, 12, 0];
 const HEARTBEAT: &[u8] = &[0x07, 1, 28, 0];
 const ACKNACK: &[u8] = &[0x06, 1, 24, 0];
+const GAP: &[u8] = &[0x08, 1, 28, 0];
+/// So many fit in a frame of Ethernet.
+const GAPS_PER_DATAGRAM: usize = 40;
 const ANY_READER: &[u8] = &[0; 4];
 /// The part of a GUID that names the participant.
 const PREFIX_BYTES: usize = 12;
@@ -43,9 +47,20 @@ pub fn beat(heartbeats: &[Heartbeat], subscribers: &[ReaderProxy]) {
             datagram.extend([HEARTBEAT, ANY_READER, &writer.to_bytes()[PREFIX_BYTES..]].concat());
             datagram.extend([&number(1)[..], &number(last), &count.to_le_bytes()].concat());
         }
-        for &locator in subscriber.unicast_locator_list.iter().filter(|locator| locator.is_udp()) {
-            send(&datagram, locator.into());
+        send_to(subscriber, &datagram);
+    }
+}
+
+/// Tells a subscriber not to wait for the writer's messages with these numbers.
+pub fn skip(writer: GUID, gaps: &[Range<u64>], subscriber: &ReaderProxy) {
+    let (writer, reader) = (writer.to_bytes(), subscriber.remote_reader_guid.to_bytes());
+    let ((own, writer), (other, reader)) = (writer.split_at(PREFIX_BYTES), reader.split_at(PREFIX_BYTES));
+    for gaps in gaps.chunks(GAPS_PER_DATAGRAM) {
+        let mut datagram = [PROTOCOL, VERSION, own, INFO_DST, other].concat();
+        for gap in gaps {
+            datagram.extend([GAP, reader, writer, &number(gap.start), &number(gap.end), &[0; 4]].concat());
         }
+        send_to(subscriber, &datagram);
     }
 }
 
@@ -63,6 +78,12 @@ pub fn acknowledge(writer: GUID, last: u64, reader: GUID, port: u16) {
 /// A sequence number has its upper half first.
 fn number(number: u64) -> [u8; 8] {
     number.rotate_left(32).to_le_bytes()
+}
+
+fn send_to(subscriber: &ReaderProxy, datagram: &[u8]) {
+    for &locator in subscriber.unicast_locator_list.iter().filter(|locator| locator.is_udp()) {
+        send(datagram, locator.into());
+    }
 }
 
 fn send(datagram: &[u8], address: SocketAddr) {

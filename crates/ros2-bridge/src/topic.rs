@@ -1,6 +1,7 @@
 //! The topic on which one teammate's messages appear, and what DDS says of its subscribers.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(320);
 const COUNT_STEP: u32 = 100;
 /// How long a subscriber of another message type may hold a writer up.
 const EXCUSE: Duration = Duration::from_millis(50);
+/// RustDDS may send a larger message in fragments.
+const WHOLE_BYTES: usize = 1024;
 
 pub struct Topic<'a> {
     pub name: String,
@@ -34,6 +37,11 @@ pub struct Topic<'a> {
     writer: Writer,
     /// How many messages the writer has taken.
     written: Cell<u64>,
+    /// The numbers of a latched writer's large messages for single subscribers. RustDDS neither sends those to a late
+    /// subscriber nor tells it to skip them.
+    private: RefCell<Vec<Range<u64>>>,
+    /// Nobody needs the messages up to this one any more.
+    settled: Cell<u64>,
     pub drops: Drops,
 }
 
@@ -44,7 +52,16 @@ impl<'a> Topic<'a> {
 
     fn with_writer(ros: &'a Ros, name: &str, route: &'a Route, latched: bool) -> Result<Self> {
         let writer = ros.writer(name, route, latched)?;
-        Ok(Self { name: name.into(), ros, route, writer, written: 0.into(), drops: Drops::default() })
+        Ok(Self {
+            name: name.into(),
+            ros,
+            route,
+            writer,
+            written: 0.into(),
+            private: RefCell::default(),
+            settled: 0.into(),
+            drops: Drops::default(),
+        })
     }
 
     /// Replaces the writer, and so its history.
@@ -52,6 +69,8 @@ impl<'a> Topic<'a> {
         self.ros.forget(&self.writer);
         self.writer = self.ros.writer(&self.name, self.route, self.route.is_latched())?;
         self.written.set(0);
+        self.private.take();
+        self.settled.set(0);
         Ok(())
     }
 
@@ -68,9 +87,34 @@ impl<'a> Topic<'a> {
     /// Publishes to some of the subscribers.
     pub async fn publish_to(&self, subscribers: &Subscribers, payload: &Bytes) -> Result<()> {
         for &reader in subscribers {
+            let start = self.written.get() + 1;
             self.write(payload.clone(), Some(reader)).await?;
+            let (mut private, end) = (self.private.borrow_mut(), self.written.get() + 1);
+            if self.route.is_latched() && payload.len() > WHOLE_BYTES && start < end {
+                match private.last_mut() {
+                    Some(last) if last.end == start => last.end = end,
+                    _ => private.push(start..end),
+                }
+            }
         }
         Ok(())
+    }
+
+    /// All that was published has reached those that it is owed to.
+    pub fn settle(&self) {
+        self.settled.set(self.written.get());
+    }
+
+    /// Lets late subscribers pass the messages that were for others.
+    fn skip_private(&self) {
+        let (writer, mut gaps) = (self.writer.guid(), self.private.borrow().clone());
+        gaps.retain_mut(|gap| {
+            gap.end = gap.end.min(self.settled.get() + 1);
+            gap.start < gap.end
+        });
+        if !gaps.is_empty() {
+            self.ros.addresses(writer).iter().for_each(|subscriber| rtps::skip(writer, &gaps, subscriber));
+        }
     }
 
     async fn write(&self, payload: Bytes, only_for: Option<GUID>) -> Result<()> {
@@ -114,6 +158,7 @@ impl<'a> Topic<'a> {
                 Ok(result) => return result,
                 Err(_) => self.ros.excuse_mistyped(self.writer.guid(), self.written.get()),
             }
+            self.skip_private();
         }
     }
 
