@@ -22,7 +22,7 @@ use super::client::records::{add_deletion, add_payload};
 
 /// Write the records in a stopped node's directory as MCAP or JSON Lines
 ///
-/// The directory is not changed. Exits with 3 if damage has cost records; all the others are still written.
+/// No record is changed. Exits with 3 if damage has cost records; all the others are still written.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's directory

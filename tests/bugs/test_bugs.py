@@ -42,6 +42,8 @@ VARIANTS = [
     "bridge-stale-after-own-pause --long",
     "bridge-volatile-misses-second-publisher --busy",
     "bridge-waits-for-subscriber-of-other-type --best-effort",
+    "export-locks-sibling-logs --moved",
+    "export-locks-sibling-logs --read-only",
     "export-mcap-out-of-order --clock",
     "known-10-double-grant-to-copies --disks",
     "misplaced-newcomer-takes-anothers-task --checksum",

@@ -22,8 +22,20 @@ pub fn keep_signs_of_move(file: &Path, node: Option<&NodeDir>) -> io::Result<()>
     let node = node.filter(|dir| dir.path().canonicalize().is_ok_and(|path| path.starts_with(&home)));
     let below = fs::read_dir(&home).into_iter().flatten().flatten().map(|entry| entry.path());
     let nodes = below.chain([home]).map(NodeDir::new).chain(node.cloned());
-    let mut nodes = nodes.filter(|dir| dir.name_file().exists() && !Rest::end(dir).has_stayed());
-    nodes.try_for_each(|dir| notice_moves(&dir))
+    nodes.filter(|dir| dir.name_file().exists() && may_lose_sign(dir)).try_for_each(|dir| {
+        notice_moves(&dir).map_err(|error| {
+            let reason = format!("it would hide whether {} was moved back: {error}", dir.path().display());
+            io::Error::new(error.kind(), reason)
+        })
+    })
+}
+
+/// Not so for a node that has stayed, nor for a copy whose `log/` has a sign of its own.
+fn may_lose_sign(dir: &NodeDir) -> bool {
+    let rest = Rest::end(dir);
+    let has_own_sign = FileTimes::of(&dir.log()).is_ok_and(|times| !times.are_from_a_write());
+    // A true list could come to excuse that sign.
+    !rest.has_stayed() && (rest.is_as_listed || !has_own_sign)
 }
 
 /// Has the log count as put back if the node's directory was moved, or one above it.
@@ -45,12 +57,8 @@ fn idle_log(dir: &NodeDir) -> io::Result<Option<FsDisk>> {
     if !dir.log().is_dir() {
         return Ok(None);
     }
-    let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::ResourceBusy;
-    match FsDisk::open(dir.log()) {
-        // Readers, unlike a node, share their lock.
-        Err(error) if is_busy(&error) && FsDisk::open_read_only(dir.log()).is_err_and(|it| is_busy(&it)) => {
-            Ok(None)
-        }
+    match FsDisk::open_beside_readers(dir.log()) {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(None),
         disk => disk.map(Some),
     }
 }

@@ -18,6 +18,8 @@ const NODE_DIR: &str = "..";
 #[derive(Default)]
 pub struct Rest {
     pub harmless: Vec<HarmlessChange>,
+    /// Whether the list is true of the log and of the two directories above it.
+    pub is_as_listed: bool,
 }
 
 impl Rest {
@@ -44,7 +46,8 @@ impl Rest {
             Some(HarmlessChange { file, from: from.parse().ok()?, to })
         };
         let harmless = found.into_iter().zip(list.lines()).map(change).collect::<Option<_>>();
-        Self { harmless: harmless.filter(|_| !may_have_moved(dir, above)).unwrap_or_default() }
+        let is_as_listed = harmless.is_some();
+        Self { harmless: harmless.filter(|_| !may_have_moved(dir, above)).unwrap_or_default(), is_as_listed }
     }
 
     /// Whether the node's directory is known to be where it was.

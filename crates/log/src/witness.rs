@@ -174,7 +174,11 @@ pub fn mark_restored(disk: &dyn Disk) -> io::Result<()> {
 pub fn void_witnesses(disk: &dyn Disk) -> io::Result<()> {
     // Their number still shows a [mixture](crate::mixture).
     let mut valid = witnesses(disk)?.filter(|file| !file.ends_with(VOID));
-    valid.try_for_each(|file| disk.rename(&file, &format!("{file}{VOID}")))?;
+    valid.try_for_each(|file| match disk.rename(&file, &format!("{file}{VOID}")) {
+        // Another process has just done the same.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    })?;
     disk.sync_names()
 }
 

@@ -88,6 +88,11 @@ impl FsDisk {
         Self::lock(path.as_ref(), false)
     }
 
+    /// The same, but only to [void the witnesses](crate::void_witnesses), which disturbs no reader.
+    pub fn open_beside_readers(path: impl AsRef<Path>) -> io::Result<Self> {
+        Ok(Self { writable: true, ..Self::open_read_only(path)? })
+    }
+
     /// Has these changes count as no sign of a restore.
     pub fn overlooking(self, harmless: Vec<HarmlessChange>) -> Self {
         Self { harmless, ..self }
