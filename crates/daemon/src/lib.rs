@@ -96,8 +96,9 @@ async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
             Err(Failure::ToStart(error) | Failure::ToRun(error)) => return Err(error),
         }
     }
-    // Without the list, the next start only takes more changes for a restore.
-    let _ = moves::notice_move(dir).and_then(|()| Rest::begin(dir));
+    // The list must not vouch for a log that was moved back under the node. Without it, the next start
+    // only takes more changes for a restore.
+    let _ = moves::notice_moves(dir).and_then(|()| Rest::begin(dir));
     tracing::info!("stopped");
     Ok(())
 }

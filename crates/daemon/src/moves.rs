@@ -39,7 +39,7 @@ fn may_lose_sign(dir: &NodeDir) -> bool {
 }
 
 /// Has the log count as put back if the node's directory was moved, or one above it.
-fn notice_moves(dir: &NodeDir) -> io::Result<()> {
+pub(crate) fn notice_moves(dir: &NodeDir) -> io::Result<()> {
     notice_move(dir)?;
     idle_log(dir)?.map_or(Ok(()), |disk| void_witnesses_if_moved(&disk.overlooking_above(Above::seen(dir))))
 }
