@@ -42,6 +42,7 @@ VARIANTS = [
     "bridge-stale-after-own-pause --long",
     "bridge-volatile-misses-second-publisher --busy",
     "bridge-waits-for-subscriber-of-other-type --best-effort",
+    "chmod-hides-moved-back-directory --chown",
     "clean-stop-excuses-moved-back-directory --export",
     "export-locks-sibling-logs --moved",
     "export-locks-sibling-logs --read-only",

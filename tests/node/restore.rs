@@ -150,6 +150,19 @@ async fn new_modes_hide_no_move_of_a_directory_above() {
 }
 
 #[tokio::test]
+async fn a_mode_from_before_the_stop_and_a_write_to_the_parent_pass_for_no_move() {
+    let team = Team::pair();
+    shell(&team, "mkdir robot; mv a robot; ln -s robot/a a; sleep 0.1; chmod g-w robot");
+    let (a, b) = (team.start("a").await, team.start("b").await);
+    eventually("catching up", async || a.client.get("map.coarse", "key").await).await;
+    a.client.write("map.coarse", "key", "saved after it").await.unwrap();
+    drop(b);
+    a.stop().await;
+    shell(&team, "sleep 0.1; touch notes");
+    assert!(!is_behind(&team.start("a").await).await);
+}
+
+#[tokio::test]
 async fn a_start_that_a_reader_of_the_log_keeps_out_hides_no_move() {
     let restore = format!("rm -r a; mv aside a; flock --shared a/log sh -c \"! '{RILLE}' node a\"");
     assert_noticed(&[("mv a aside; cp -a aside a", &restore)], false).await;

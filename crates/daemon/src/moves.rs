@@ -44,9 +44,9 @@ pub(crate) fn notice_moves(dir: &NodeDir) -> io::Result<()> {
     idle_log(dir)?.map_or(Ok(()), |disk| void_witnesses_if_moved(&disk.overlooking_above(Above::seen(dir))))
 }
 
-/// The same for the node's directory alone.
+/// The same for the moves that opening the log would miss: of the node's directory, and those that a clean stop's list shows.
 pub(crate) fn notice_move(dir: &NodeDir) -> io::Result<()> {
-    if !dir.log().is_dir() || FileTimes::of(dir.path())?.are_from_a_write() {
+    if !dir.log().is_dir() || FileTimes::of(dir.path())?.are_from_a_write() && !Rest::end(dir).has_moved {
         return Ok(());
     }
     idle_log(dir)?.map_or(Ok(()), |disk| void_witnesses(&disk))

@@ -20,6 +20,8 @@ pub struct Rest {
     pub harmless: Vec<HarmlessChange>,
     /// Whether the list is true of the log and of the two directories above it.
     pub is_as_listed: bool,
+    /// Whether a directory above has been handled and its parent written to, as by a move and then `chmod`.
+    pub has_moved: bool,
 }
 
 impl Rest {
@@ -28,7 +30,9 @@ impl Rest {
         // Made first, because that changes the directory. A list that a power cut tears is not true.
         let mut list = File::create(dir.stopped_file())?;
         let lines = survey(dir)?.into_iter().map(|(_, facts, changed)| format!("{changed} {facts}\n"));
-        let above = FileTimes::above(dir.path())?.into_iter().map(|times| format!("{} ", times.modified));
+        let above = FileTimes::above(dir.path())?
+            .into_iter()
+            .map(|times| format!("{}:{} ", times.modified, times.changed));
         list.write_all(above.chain(["\n".into()]).chain(lines).collect::<String>().as_bytes())
     }
 
@@ -45,9 +49,18 @@ impl Rest {
             let (from, _) = line.split_once(' ').filter(|(_, listed)| *listed == facts)?;
             Some(HarmlessChange { file, from: from.parse().ok()?, to })
         };
-        let harmless = found.into_iter().zip(list.lines()).map(change).collect::<Option<_>>();
+        let changes: Vec<_> = found.into_iter().zip(list.lines()).map(change).collect();
+        let Ok(suspects) = suspects(dir, above) else { return Self::default() };
+        // The last two are outside the log. If the log differs, the list may be from before its last boot.
+        let has_moved =
+            suspects.contains(&Handled::Since) && changes.iter().rev().skip(2).all(Option::is_some);
+        let harmless: Option<Vec<_>> = changes.into_iter().collect();
         let is_as_listed = harmless.is_some();
-        Self { harmless: harmless.filter(|_| !may_have_moved(dir, above)).unwrap_or_default(), is_as_listed }
+        Self {
+            harmless: harmless.filter(|_| suspects.is_empty()).unwrap_or_default(),
+            is_as_listed,
+            has_moved,
+        }
     }
 
     /// Whether the node's directory is known to be where it was.
@@ -56,13 +69,28 @@ impl Rest {
     }
 }
 
-/// Whether a directory above was handled, and its parent written to since the modification times were `listed`.
-fn may_have_moved(dir: &NodeDir, listed: &str) -> bool {
-    let Ok(above) = FileTimes::above(dir.path()) else { return true };
-    above
-        .windows(2)
-        .zip(listed.split(' ').skip(1))
-        .any(|(times, listed)| !times[0].are_from_a_write() && times[1].modified.to_string() != listed)
+/// When a directory was last moved, or given a mode, an owner or times.
+#[derive(PartialEq)]
+enum Handled {
+    /// Before the stop, for all that the list says.
+    Before,
+    Since,
+}
+
+/// The directories above that were handled, and whose parent has been written to since the times were `listed`.
+fn suspects(dir: &NodeDir, listed: &str) -> io::Result<Vec<Handled>> {
+    let listed = listed.split(' ').map(|times| times.split_once(':').unwrap_or((times, "")));
+    let above: Vec<_> = FileTimes::above(dir.path())?.into_iter().zip(listed).collect();
+    let suspect = |pair: &[(FileTimes, (&str, &str))]| {
+        let ((directory, (_, changed)), (parent, (modified, _))) = (pair[0], pair[1]);
+        let is_new = changed.parse().is_ok_and(|changed: u64| changed != directory.changed);
+        (!directory.are_from_a_write() && parent.modified.to_string() != modified).then_some(if is_new {
+            Handled::Since
+        } else {
+            Handled::Before
+        })
+    };
+    Ok(above.windows(2).filter_map(suspect).collect())
 }
 
 /// For each file and directory: its name, all that a harmless change leaves alone, and its change time.
