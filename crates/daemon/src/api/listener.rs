@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -15,12 +15,23 @@ const OWNER_AND_GROUP: u32 = 0o660;
 const BACKLOG: i32 = 1024;
 
 /// Removes the socket's file when dropped, unless the disk has no other inode for the next start's.
-pub struct SocketFile(PathBuf);
+pub struct SocketFile {
+    path: PathBuf,
+    /// Its device and inode. The path may come to lead into a directory that was moved back, where a removal would erase the
+    /// sign of that.
+    identity: Option<(u64, u64)>,
+}
+
+fn identity_of(path: &Path) -> Option<(u64, u64)> {
+    fs::symlink_metadata(path).ok().map(|found| (found.dev(), found.ino()))
+}
 
 impl Drop for SocketFile {
     fn drop(&mut self) {
-        if !rustix::fs::statvfs(&self.0).is_ok_and(|disk| disk.f_files > 0 && disk.f_favail == 0) {
-            let _ = fs::remove_file(&self.0);
+        let is_needed =
+            rustix::fs::statvfs(&self.path).is_ok_and(|disk| disk.f_files > 0 && disk.f_favail == 0);
+        if !is_needed && identity_of(&self.path) == self.identity {
+            let _ = fs::remove_file(&self.path);
         }
     }
 }
@@ -28,7 +39,7 @@ impl Drop for SocketFile {
 /// Listens at `path`. It replaces a socket that a crash has left there, and nothing else.
 pub fn listen(path: &Path) -> anyhow::Result<(UnixListener, SocketFile)> {
     let listener = bind(path).with_context(|| format!("cannot listen at {}", path.display()))?;
-    Ok((listener, SocketFile(path.to_owned())))
+    Ok((listener, SocketFile { path: path.to_owned(), identity: identity_of(path) }))
 }
 
 fn bind(path: &Path) -> anyhow::Result<UnixListener> {
