@@ -5,8 +5,8 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rille_log::FileTimes;
@@ -20,6 +20,8 @@ pub struct Above {
     /// Kept open, since its name may come to stand for the list of a directory that was moved back.
     list: File,
     log: PathBuf,
+    /// The device and inode of the log that this boot has open.
+    identity: (u64, u64),
     listed: Vec<u64>,
 }
 
@@ -33,13 +35,16 @@ impl Above {
     /// The log must be open, so that it has noted any sign.
     pub fn open(dir: &NodeDir) -> io::Result<Self> {
         let list = File::options().write(true).create(true).truncate(false).open(dir.above_file())?;
-        Ok(Self { list, log: dir.log(), listed: Self::seen(dir) })
+        Ok(Self { list, log: dir.log(), identity: identity_of(&dir.log())?, listed: Self::seen(dir) })
     }
 
     pub fn look(&mut self) -> io::Result<()> {
         let handled = FileTimes::above(&self.log)?.into_iter().filter(|times| !times.are_from_a_write());
         let seen: Vec<_> = handled.map(|times| times.changed).collect();
-        if !seen.iter().all(|changed| self.listed.contains(changed)) {
+        // If `log` is a link, another log can be moved into its place while the list stays.
+        if !seen.iter().all(|changed| self.listed.contains(changed))
+            && identity_of(&self.log)? == self.identity
+        {
             self.list.write_all_at(
                 &seen.iter().flat_map(|changed| changed.to_le_bytes()).collect::<Vec<_>>(),
                 0,
@@ -51,4 +56,8 @@ impl Above {
         }
         Ok(())
     }
+}
+
+fn identity_of(path: &Path) -> io::Result<(u64, u64)> {
+    fs::metadata(path).map(|found| (found.dev(), found.ino()))
 }
