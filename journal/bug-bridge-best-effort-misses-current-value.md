@@ -1,4 +1,4 @@
-# A best-effort subscriber never got the current map
+# A best-effort subscriber never gets the current map (open)
 
 **Found by** a model tester of clients and connectors.
 
@@ -7,11 +7,8 @@
 **Cause.** The bridge publishes a held message once its subscribers have acknowledged a greeting. A best-effort one acknowledges nothing, so the message
 went out before it had found the writer.
 
-**Fix.** A writer's first message stays held until three seconds after its last best-effort subscriber was matched, and 15 s after the first at most.
-The origin's newer messages of that topic wait with it, to keep their order. Other teammates' do not.
+**Tried, and undone.** Commit 80158f4c held a writer's first message until three seconds after its last best-effort subscriber was matched. A model tester who reviewed it showed two worse faults, both for
+reliable subscribers beside a best-effort one. They got none of the messages of short-lived latched publishers, and no map at all while best-effort subscribers kept coming and going.
+Publishing at once, and again later for best-effort subscribers alone, was not tried.
 
-**Cost.** Those three seconds, also for reliable subscribers beside it.
-
-**Left.** A best-effort subscriber that takes longer to find the writer, or that joins after the message went out to another, has to wait for the next.
-
-**Test.** `tests/bugs/fixed/bridge-best-effort-misses-current-value.py`. It uses Fast DDS, on which it failed in five of five runs before the fix. On Cyclone DDS it failed in two of five.
+**Test.** `tests/bugs/open/bridge-best-effort-misses-current-value.py` is expected to fail. It uses Fast DDS, on which it failed in five of five runs. On Cyclone DDS it failed in two of five.

@@ -11,7 +11,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use rille_client::{Deletion, Event, Policy, Record, Start, clock};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::bridge::Bridge;
 use crate::latches;
@@ -58,11 +58,9 @@ pub async fn publish(
         // It is made first, so that a match during the releases is not missed.
         let matched = ros.next_match();
         let is_discovery = std::mem::replace(&mut discoveries, ros.discoveries()) != discoveries;
-        let mut due = None;
         for (origin, _) in teammates {
             let places = outlets.range_mut((origin.as_str(), 0)..=(origin.as_str(), usize::MAX));
-            let rest = release_in_order(places.map(|(_, outlet)| outlet).collect(), is_discovery).await?;
-            due = due.into_iter().chain(rest).min();
+            release_in_order(places.map(|(_, outlet)| outlet).collect(), is_discovery).await?;
         }
         if let Some(life) = route.expiry.filter(|_| route.policy == Policy::All) {
             try_join_all(outlets.values_mut().map(|outlet| outlet.greet(life / 4))).await?;
@@ -76,7 +74,6 @@ pub async fn publish(
             }
             event = events.next() => event?,
             () = matched => continue,
-            () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => continue,
         };
         match event {
             Some(Event::Record(record)) => {
@@ -125,33 +122,24 @@ fn left(until: Duration) -> Duration {
 }
 
 /// Releases one origin's messages from the oldest on. A new writer must not be passed while DDS is still matching it.
-///
-/// If one waits for best-effort subscribers to find its writer, so do the newer ones. Says until when.
-async fn release_in_order(mut outlets: Vec<&mut Outlet<'_>>, is_discovery: bool) -> Result<Option<Instant>> {
+async fn release_in_order(mut outlets: Vec<&mut Outlet<'_>>, is_discovery: bool) -> Result<()> {
     let is_new = |outlet: &Outlet| outlet.is_held && !outlet.is_used;
     let must_wait = outlets.len() > 1 && outlets.iter().any(|outlet| is_new(outlet));
     let audience: Subscribers =
         outlets.iter().filter(|_| must_wait).flat_map(|it| it.topic.subscribers()).collect();
     outlets.sort_by_key(|outlet| outlet.version);
-    let mut due = None;
     for outlet in outlets {
-        let is_awaited = due.is_none() && is_new(outlet) && !audience.is_empty();
+        let is_awaited = is_new(outlet) && !audience.is_empty();
         if is_awaited {
             let _ =
                 timeout(GREETING, outlet.topic.subscribers_become(|all| all.is_superset(&audience))).await;
-        }
-        if due.is_none() && is_new(outlet) {
-            due = outlet.topic.found_at(PATIENT_GREETING).filter(|&found| found > Instant::now());
-        }
-        if due.is_some() && outlet.is_held {
-            continue;
         }
         outlet.release(is_discovery).await?;
         if is_awaited {
             timeout(GREETING, outlet.topic.flush()).await.unwrap_or(Ok(()))?;
         }
     }
-    Ok(due)
+    Ok(())
 }
 
 impl<'a> Outlet<'a> {

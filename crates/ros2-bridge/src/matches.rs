@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ros2_client::dds::rustdds::discovery::SubscriptionBuiltinTopicData;
 use ros2_client::dds::rustdds::{GUID, QosPolicies};
-use tokio::time::Instant;
 
 /// A subscriber that suits a writer at so many roll calls has been matched to it, since that needs no network.
 const ROLL_CALLS: u32 = 5;
@@ -25,8 +24,8 @@ struct Advertised {
     matched: Subscribers,
     /// The reliable ones that DDS has matched although they have another message type.
     mistyped: Subscribers,
-    /// Of any message type, and when each was matched.
-    best_effort: BTreeMap<GUID, Instant>,
+    /// Of any message type.
+    best_effort: Subscribers,
     /// At how many roll calls each suitable subscriber was there.
     seen: BTreeMap<GUID, u32>,
 }
@@ -52,16 +51,7 @@ impl Matches {
 
     /// The subscribers that never acknowledge.
     pub fn silent(&self, writer: GUID) -> Subscribers {
-        let silent = |it: &Advertised| it.mistyped.iter().chain(it.best_effort.keys()).copied().collect();
-        self.0.get(&writer).map(silent).unwrap_or_default()
-    }
-
-    /// When the first and the last of the best-effort subscribers were matched.
-    pub fn best_effort_arrivals(&self, writer: GUID) -> Option<(Instant, Instant)> {
-        let advertised = self.0.get(&writer)?;
-        let times =
-            advertised.matched.iter().filter_map(|reader| advertised.best_effort.get(reader)).copied();
-        times.clone().min().zip(times.max())
+        self.0.get(&writer).map(|it| &it.mistyped | &it.best_effort).unwrap_or_default()
     }
 
     /// Takes DDS's report of a match.
@@ -77,7 +67,7 @@ impl Matches {
         for advertised in self.0.values_mut() {
             advertised.matched.retain(|reader| readers.contains_key(reader));
             advertised.mistyped.retain(|reader| readers.contains_key(reader));
-            advertised.best_effort.retain(|reader, _| readers.contains_key(reader));
+            advertised.best_effort.retain(|reader| readers.contains_key(reader));
             advertised.seen.retain(|reader, _| readers.contains_key(reader));
         }
         self.count() != before
@@ -113,9 +103,7 @@ impl Advertised {
         let (topic, ours, theirs) = (&self.topic[2..], &self.message, subscriber.type_name());
         self.seen.insert(reader, ROLL_CALLS);
         let is_reliable = subscriber.qos().is_reliable();
-        if !is_reliable {
-            self.best_effort.entry(reader).or_insert_with(Instant::now);
-        }
+        self.best_effort.extend((!is_reliable).then_some(reader));
         if ours == theirs {
             self.matched.insert(reader);
         } else {

@@ -15,7 +15,7 @@ use ros2_client::dds::rustdds::{
     RTPSEntity, StatusEvented, Subscriber, Topic, TopicKind,
 };
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::matches::{Matches, Readers, Subscribers};
 use crate::opaque::{Message, Opaque};
@@ -104,11 +104,6 @@ impl Ros {
             subscribers.retain(|reader| readers.contains_key(reader));
         }
         subscribers
-    }
-
-    /// When a writer's first and last best-effort subscribers were matched.
-    pub fn best_effort_arrivals(&self, writer: GUID) -> Option<(Instant, Instant)> {
-        self.matches.borrow().best_effort_arrivals(writer)
     }
 
     /// Where a writer's subscribers listen.

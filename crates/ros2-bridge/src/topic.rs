@@ -9,12 +9,12 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use ros2_client::dds::rustdds::dds::WriteError;
 use ros2_client::dds::rustdds::{GUID, RTPSEntity, WriteOptionsBuilder};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::drops::Drops;
 use crate::matches::Subscribers;
 use crate::opaque::Message;
-use crate::ros::{DISCOVERY, Ros, Writer};
+use crate::ros::{Ros, Writer};
 use crate::routes::Route;
 use crate::rtps::{self, Heartbeat};
 
@@ -228,12 +228,6 @@ impl<'a> Topic<'a> {
 
     async fn write_to_nobody(&self) -> Result<()> {
         self.write(Message::empty().into_payload(), Some(GUID::GUID_UNKNOWN)).await
-    }
-
-    /// When the best-effort subscribers, which cannot be greeted, should have found the writer. The first waits `limit` at most.
-    pub fn found_at(&self, limit: Duration) -> Option<Instant> {
-        let (first, last) = self.ros.best_effort_arrivals(self.writer.guid())?;
-        Some((last + DISCOVERY).min(first + limit))
     }
 
     pub fn subscribers(&self) -> Subscribers {
