@@ -6,8 +6,8 @@
 
 **Cause.** The teammate's echo named the pose's raised version. The pose had expired, so no survivor had that version, and the node took its own last boot for a lost past.
 
-**Fix.** An echo does not raise a value that an earlier boot has raised. A lost value of its own key still does.
+**Fix.** The disk keeps the highest version that it has raised a record to, and a later boot ignores echoes up to that. The first fix [ignored too many](bug-raised-value-stays-below-later-past.md).
 
-**Cost.** If a teammate that is met later knows a higher past, such a value stays below that, and a token that has read that past skips it.
+**What is left,** by reading. A record that is written after the raise, but before the new epoch has begun, can still be taken for a lost past once it has expired.
 
 **Tests.** `a_restart_does_not_raise_a_value_again_above_its_successor` fails without the fix. `tests/bugs/fixed/restart-raises-value-above-successor.py` is the tester's script.

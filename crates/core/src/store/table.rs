@@ -37,6 +37,7 @@ pub const HEAD: u8 = b'H';
 /// Type number: the version of the last record that the node wrote of this time-sensitive type.
 pub const LAST: u8 = b'N';
 /// Type number, and a boot or a `latest` key: the last own time-sensitive record whose version has been raised.
+/// Alone: the highest such version.
 pub const RAISED: u8 = b'^';
 /// Type number, run number and start: when own time-sensitive records were [born](super::births).
 pub const BIRTHS: u8 = b'g';

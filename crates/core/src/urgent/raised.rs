@@ -12,6 +12,9 @@ use crate::store::{Section, Store};
 use crate::tempo::Class;
 use crate::{Record, RecordId};
 
+/// The entry for [`highest`].
+const HIGHEST: &[u8] = &[];
+
 /// The last record that has been raised.
 #[derive(Serialize, Deserialize)]
 struct Raised {
@@ -37,6 +40,7 @@ pub(super) fn note(store: &mut Store, record: &Record) {
     let (RecordId { kind, boot, seq, .. }, key) = (record.id, entry_key(store, record));
     let saved: Option<Raised> = store.load(Section::UrgentRaised, &key);
     store.has_unsaved_raise = true;
+    store.save(Section::UrgentRaised, HIGHEST, &highest(store).max(record.version));
     // Keys may be many. Like their floors, they stay out of the room that poses and the transit rely on.
     if saved.is_none()
         && store.schema[kind].policy == Policy::Latest
@@ -51,11 +55,9 @@ pub(super) fn note(store: &mut Store, record: &Record) {
     store.save(Section::UrgentRaised, &key, &Raised { boot, seq, version: record.version });
 }
 
-/// Whether a record is a `latest` value that owes its version to a raise.
-pub(super) fn is_raised_value(store: &Store, record: &Record) -> bool {
-    let saved: Option<Raised> = store.load(Section::UrgentRaised, &entry_key(store, record));
-    store.schema[record.id.kind].policy == Policy::Latest
-        && saved.is_some_and(|saved| (saved.boot, saved.version) == (record.id.boot, record.version))
+/// The highest version that this disk has raised a record to.
+pub(super) fn highest(store: &Store) -> u64 {
+    store.load(Section::UrgentRaised, HIGHEST).unwrap_or(0)
 }
 
 /// Drops the entry of a value that has expired.

@@ -29,8 +29,6 @@ pub struct Versions {
     survivors_follow: u64,
     /// Whether this boot has found a fault, so that its floors may lack its node's last writes.
     has_old_floors: bool,
-    /// The versions of the values that an earlier boot has raised. An echo above one may be of that very boot.
-    settled: BTreeSet<u64>,
 }
 
 /// What is known here of one boot of an origin.
@@ -50,7 +48,6 @@ impl Versions {
             lost: 0,
             survivors_follow: 0,
             has_old_floors: false,
-            settled: BTreeSet::new(),
         }
     }
 
@@ -105,9 +102,8 @@ impl Urgent {
 
     /// Finds out whether the survivors, which are on the board, were written after a fault. Those of a backup were not.
     pub(super) fn date_survivors(&mut self, store: &mut Store) {
-        let posts = self.board.posts_from(0).map(|(_, post)| &post.record);
-        let settled = posts.filter(|record| raised::is_raised_value(store, record));
-        self.versions.settled = settled.map(|record| record.version).collect();
+        // An echo up to there has been passed, or is of the boot that passed it.
+        self.versions.lost = raised::highest(store);
         self.versions.has_old_floors = store.first_stage() == Some(Stage::Behind);
         let behind: Option<BootId> = store.load(Section::UrgentLast, BEHIND_BOOT);
         let is_behind =
@@ -162,10 +158,8 @@ impl Urgent {
         let (mut living, mut survivors): (Vec<_>, Vec<_>) =
             own.cloned().partition(|record| record.id.boot == self.boot);
         survivors.retain(|record| self.is_survivor(record));
-        let is_own_echo = survivors.iter().any(|record| record.version == version);
-        survivors.retain(|record| !self.versions.settled.contains(&record.version));
         let is_lost = version < self.versions.survivors_follow
-            && !is_own_echo
+            && survivors.iter().all(|record| record.version != version)
             && survivors.iter().any(|record| record.version < version);
         if !is_lost {
             survivors.clear();
