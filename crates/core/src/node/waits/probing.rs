@@ -56,7 +56,9 @@ impl Node {
         let most = (self.schema.team.radio.rate_bps / RATE_BPS).clamp(1, MOST_AT_ONCE);
         for (_, call) in due.into_iter().take(most as usize) {
             let Some(&Receipt { id, .. }) = self.waits.receipt(call) else { continue };
-            let nodes = match self.waits.named.contains_key(&call) {
+            // Nothing is sent again for an `all` record, so only the word of its recipients ends the wait.
+            let is_record = matches!(self.waits.questions[&call].subject, Subject::Record { .. });
+            let nodes = match is_record || self.waits.named.contains_key(&call) {
                 true => self.waited_for(call),
                 false => self.waited_for(call) & neighbours,
             };
