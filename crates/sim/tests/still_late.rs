@@ -63,10 +63,15 @@ fn a_large_team_still_jams_a_slow_radio() {
     assert_still_breaks(Promise::P4, "large-team-jams-slow-radio");
 }
 
-/// These two are known only under their own seeds. A change of frames may hide one without curing it.
+/// These three are known only under their own seeds. A change of frames may hide one without curing it.
 #[test]
 fn a_value_still_never_reaches_one_node_of_a_large_team() {
     assert_breaks_within(7710892..=7710892, Promise::P4, "did not end", "value-never-arrives-in-large-team");
+}
+
+#[test]
+fn two_neighbours_still_differ_on_a_key() {
+    assert_breaks_within(54005023..=54005023, Promise::Service, "differs from", "neighbours-differ-on-a-key");
 }
 
 #[test]
