@@ -11,4 +11,5 @@ went out before it had found the writer.
 reliable subscribers beside a best-effort one. They got none of the messages of short-lived latched publishers, and no map at all while best-effort subscribers kept coming and going.
 Publishing at once, and again later for best-effort subscribers alone, was not tried.
 
-**Test.** `tests/bugs/open/bridge-best-effort-misses-current-value.py` is expected to fail. It uses Fast DDS, on which it failed in five of five runs. On Cyclone DDS it failed in two of five.
+**Test.** `tests/bugs/open/bridge-best-effort-misses-current-value.py` is expected to fail. It is a race. With six topics it failed in seven of nine runs on Fast DDS, and in two of five on Cyclone DDS.
+So it has 20 topics on Fast DDS, and failed in six of six.

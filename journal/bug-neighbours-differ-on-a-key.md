@@ -1,6 +1,6 @@
 # Two neighbours differ on a key after brief contacts (open)
 
-**Found by** the swarm, in seed 54005023 of `--focus contacts`.
+**Found by** the swarm, in seed 54005023 of `--focus contacts`. Seed 54004513 shows the same.
 
 **How it shows.** At 219 s, n2 has a value of n0's map, and its neighbour n4 has none.
 
