@@ -21,8 +21,10 @@ BINARY = Path(os.environ.get("RILLE_BINARY", HERE.parents[1] / "target/debug/ril
 LONG = 360
 # Some open bugs are races, which one run may miss.
 TRIES = 3
-# Or another script could take the port of a node that is down.
-OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@" || exit 2', "sh"]
+# Or another script could take the port of a node that is down. And a killed process leaves faketime's
+# semaphore in /dev/shm, which stops the next one with its process id.
+SET_UP = 'ip link set lo up && mount -t tmpfs shm /dev/shm && exec "$@" || exit 2'
+OWN_NAMESPACES = ["unshare", "--net", "--mount", "sh", "-c", SET_UP, "sh"]
 # Further ways to play a script, which must hold.
 VARIANTS = [
     "bad-block-loses-neighbours --once",
@@ -89,7 +91,7 @@ def play(case: str, scratch: Path) -> None:
     log = scratch / "output"
     with log.open("w") as output:
         script = subprocess.Popen(
-            [*OWN_NETWORK, sys.executable, next(HERE.glob(f"*/{name}.py")), *options],
+            [*OWN_NAMESPACES, sys.executable, next(HERE.glob(f"*/{name}.py")), *options],
             env=environment,
             stdin=subprocess.DEVNULL,
             stdout=output,
