@@ -25,7 +25,7 @@ sources of tonic 0.14.11 and h2 0.4.21. Rows marked † rest on what I know, and
   silence.
 - **A clock that is not slewed.** Chosen; the others were dropped on paper. It costs three reads of the vDSO in place of
   one. Timers and the clients' last check still go by `CLOCK_BOOTTIME`, so during a slew they are off by that share of what
-  is left of the wait or the expiry (expiries [now allow for it](bug-known-24.md)). The tests use made-up readings, because slewing a shared host's clock would disturb
+  is left of the wait or the expiry (expiries [now allow for it](bugs/time-sensitive/known-24.md)). The tests use made-up readings, because slewing a shared host's clock would disturb
   others.
 
 ## Checked, and sound

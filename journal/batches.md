@@ -28,4 +28,4 @@ therefore leave a part of it, as damage alone can. At first any damage kept the 
 a flipped bit that was 12 s older than the batch. The log now says which entries were put after the last commit that it
 skipped, and those marks hold.
 
-[Repeating the marks](bug-crash-and-flip-tear-batch.md) has since replaced that rule.
+[Repeating the marks](bugs/log/crash-and-flip-tear-batch.md) has since replaced that rule.

@@ -36,7 +36,7 @@ load average of 50 to 80.
 | `patchy-short` | 86.4 / 78.9 | 86.1 / 76.7 |
 | `tube-short` | 71.9 / 48.1 | 72.2 / 46.4 |
 
-Most of the loss over several hops came with [the flatter bids](bug-fault-tests-without-margin.md).
+Most of the loss over several hops came with [the flatter bids](bugs/radio/fault-tests-without-margin.md).
 
 ## A throng's first second
 
@@ -57,15 +57,15 @@ in `crates/sim/tests/large_teams.rs`, which counts 234 late with the fix and 799
 
 ## Later attempts
 
-The cures for [a teammate that leaves or returns](bug-fault-tests-without-margin.md#the-first-hundred-seeds) also reached the shipped scenarios. On seeds 1 to 5, `laggy` went from 7 late deliveries to 1, `chain` from 2 to 1,
+The cures for [a teammate that leaves or returns](bugs/radio/fault-tests-without-margin.md#the-first-hundred-seeds) also reached the shipped scenarios. On seeds 1 to 5, `laggy` went from 7 late deliveries to 1, `chain` from 2 to 1,
 `patchy-short` from 3 to 0, `roaming` from 2 to 1, `star-wifi` from 2 to 0, and `faint` from 74 to 72. `kestrel-unicast` and `slow` kept 1 each. The others were not played again.
-[Floods](bug-accepted-flood-is-late.md) and [large records](bug-record-longer-than-deadline.md) have files of their own. The rest stay open:
+[Floods](bugs/time-sensitive/accepted-flood-is-late.md) and [large records](bugs/time-sensitive/record-longer-than-deadline.md) have files of their own. The rest stay open:
 
 | fault | what a trace showed | attempt |
 | --- | --- | --- |
 | `loss-bursts-without-broadcast` (46) | A late record had 17 tries, and each is lost with a chance of 0.9 after the first. They are priced as four each, since the radio might retransmit. | Twice and four times the air for probes: 28 and 13 late on one seed, against 33. That is more air than a radio which does retransmit has. Help by a third node, whose link fails independently, was not built. |
 | `hidden-nodes-with-jitter` (47) | The halved rate is never measured, because all of the jitter is taken off each wait. So frames outlast their slots, and 22% collide. The jitter alone makes no record late, and the halved rate alone 50 of 19,040. | Taking off only a part of the jitter, from none to 35%: 218 to 274 late on six seeds, against 225. The estimate then reached 1.4 at times, and never 2. Dropped. |
-| `faded-channel-is-late` (28) | Guesses take up to three times the air of first copies, and the queue swings between nothing and 200 ms. | [Two attempts](bug-faded-channel-expires-waits.md) left 0.5% late. |
+| `faded-channel-is-late` (28) | Guesses take up to three times the air of first copies, and the queue swings between nothing and 200 ms. | [Two attempts](bugs/waits/faded-channel-expires-waits.md) left 0.5% late. |
 | `large-team-meets` (44) | Not traced again. | None beyond those above. |
 | `slow-disk` (48) | A write waits for the running fsync and then for its own. | None. Refusing such writes would leave a rover with a slow card no poses at all. Sending before the fsync would show records that a crash can take, and give the next boot's stream a false gap. |
 
@@ -102,7 +102,7 @@ Neither version had any other violation.
 | `patchy-short` | 86.4 / 78.9 | 85.8 / 76.2 |
 | `tube-short` | 71.9 / 48.1 | 72.0 / 45.9 |
 
-The rise in `faint` comes from [stopping help after a jam](bug-faded-channel-expires-waits.md): seeds 1 to 4 have 56 late without that, and 317 with it.
+The rise in `faint` comes from [stopping help after a jam](bugs/waits/faded-channel-expires-waits.md): seeds 1 to 4 have 56 late without that, and 317 with it.
 That was taken back, and `faint` then had 74 late on the five seeds. The other scenarios were not played again.
 `kestrel-short` has lost two points of delivery since the figures above. Which change cost them was not traced. `rille run backlog` was not played again.
 

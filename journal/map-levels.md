@@ -91,7 +91,7 @@ type seems as light as can be, which is the strict priority of the first table. 
 and that of `patchy` to 0.948 / 0.905. A cut of 100 minutes showed a fifth of that loss. In the rule that stayed, a type must
 be light by both measures, and one of a higher priority than the heaviest gains nothing. Seed 1 of the three shifts is then
 within half a point of fixed weights, and 100 uneven workloads have 0.682 / 0.641 against 0.648 / 0.641.
-That exception starved light types of a higher priority, and [has been replaced](bug-higher-priority-waits-for-backlog.md).
+That exception starved light types of a higher priority, and [has been replaced](bugs/waits/higher-priority-waits-for-backlog.md).
 
 Raising a hole's worth with the time that its listener has been stuck gained 0.2 points, which is within the noise, and so
 did discounting the bytes beyond it.

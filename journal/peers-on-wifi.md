@@ -91,7 +91,7 @@ guarded two seconds earlier, and had no burst, so its cause is not known. With 9
 second after links first began to fail.
 
 130e6cc's layouts ran on quieter hosts than 9dfba39's tube and chain, so their further gain of 4 to 7% may be the host's.
-The final build, 6afc1f6, is in [Performance](../docs/performance.md). It was late less often than 130e6cc, and delivered up to 4%
+The final build, 6afc1f6, is in [Performance](../docs/reference/performance.md). It was late less often than 130e6cc, and delivered up to 4%
 less with more collisions. The two ran on different hosts, and which change costs this was not traced.
 
 | | 130e6cc | collided, % | 6afc1f6 | collided, % |

@@ -1,7 +1,7 @@
 # The ROS 2 bridge
 
 What happens after the patience, and when a subscriber leaves, has since been replaced: see
-[bug-bridge-subscriber-respawn-loses.md](bug-bridge-subscriber-respawn-loses.md).
+[bug-bridge-subscriber-respawn-loses.md](bugs/bridge/bridge-subscriber-respawn-loses.md).
 
 **Bytes, not messages.** `ros2-client`'s publishers need a type that serde can serialize, so the bridge takes its node
 and its names from there, and its readers and writers from the RustDDS beneath, with an adapter that copies bytes.

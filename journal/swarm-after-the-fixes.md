@@ -14,8 +14,8 @@ failures below, and the default focus had the time for only 1,500. The machine w
 | default | 11,000,000 to 11,000,999, the first | about `00b1263` | 19 | 2 |
 | default | 13,000,000 to 13,001,499, the last | about `ac93e6f` | 16 | 0 |
 
-The earlier ranges found [a stale bid](bug-stale-bid-starves-neighbours.md), [a repeated deletion](bug-copy-repeats-deletion.md),
-[an answer for the wrong boot](bug-level-answer-for-last-boot.md), faults of full disks, and two [wrong checks](test-corrections.md). Seed
+The earlier ranges found [a stale bid](bugs/radio/stale-bid-starves-neighbours.md), [a repeated deletion](bugs/values/copy-repeats-deletion.md),
+[an answer for the wrong boot](bugs/values/level-answer-for-last-boot.md), faults of full disks, and two [wrong checks](test-corrections.md). Seed
 11000571 of the default focus, a needless `OverRate`, passed after a change of timing and was not traced.
 
 ## What the last ranges still show

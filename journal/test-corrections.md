@@ -88,7 +88,7 @@ only if useful bytes took a tenth of the rate in the last 30 s, and fails after 
 ## A wait for a node that has only a gap
 
 Contact seed 12002068 restored a node whose teammate had pruned a record. The wait for that node ended `expired`,
-[as it should](bug-received-by-newcomer-as-gap.md), and the checker took it for the origin's word that the record was lost. It is now told which
+[as it should](bugs/teams/received-by-newcomer-as-gap.md), and the checker took it for the origin's word that the record was lost. It is now told which
 node such a wait named. It allows the answer only for a bulk `all` record, where nodes may prune, and a node that was added or has lost a disk since the write. Every
 teammate must have had the record, as for any gap of pruning, and the named node's application must not get it from that disk, before or after. The checker sees no disks,
 so it cannot tell that the neighbours did prune it.
@@ -164,7 +164,7 @@ A simulated newcomer starts before the team has chosen it, so unlike one from `r
 
 One run of the audit said that a node had lost 23 local records. Its directory had been made anew a second before they were written, and the cursor had gone with it. The node
 then reopened its log for a newcomer, and pruned them within a second, just before the cursor's stalling subscriber came back. f31bc5f5 excused every record that was
-written between a wipe and the cursor's return. That was wrong: the node [had broken its promise](bug-restart-prunes-within-ten-seconds.md) to wait 10 s, and the audit was right.
+written between a wipe and the cursor's return. That was wrong: the node [had broken its promise](bugs/room/restart-prunes-within-ten-seconds.md) to wait 10 s, and the audit was right.
 
 The audit now objects to that run again. It excuses a record only if, between its write and the look that missed it, a node without its cursor had been up for 10 s.
 It cannot tell when a teammate's record arrived, so the write's time stands in for that. A model's review found it still laxer than the promise. From then until the
@@ -173,13 +173,13 @@ cursor is back, it also lets through pruning while there is room, the overtaking
 ## Values that wait for room on a disk that others have filled
 
 Room seed 23004411 said that a node was catching up although its disk was intact. Other files had filled that disk just after a teammate's new key had come, and the node was then restarted.
-It [cannot tell whether it had shown that value](bug-shown-value-unlisted-after-restart.md), so it refuses reads of the type until it has room to list it, as `docs/limits.md` says. It answered again within
+It [cannot tell whether it had shown that value](bugs/values/shown-value-unlisted-after-restart.md), so it refuses reads of the type until it has room to list it, as `docs/limits.md` says. It answered again within
 a tick of the room's return. The simulator excused this one refusal, "no room to list", only under a lowered budget. It now also does so while the scenario leaves the disk less free than a third of what the node takes, or a sixteenth of its budget. A model reviewer found that a first version excused it whatever was free. Any other
 "catching up" on an intact disk is still a violation.
 
 ## The audit's waits across a restart
 
-The audit let any restart end a time-sensitive wait in `expired`. Since [a restart keeps living records](bug-known-9.md), it allows that only after a reboot of the host, or 250 ms early.
+The audit let any restart end a time-sensitive wait in `expired`. Since [a restart keeps living records](bugs/time-sensitive/known-9.md), it allows that only after a reboot of the host, or 250 ms early.
 
 ## The audit's inference from a later record
 
@@ -220,12 +220,12 @@ A model that read this found it laxer than before in two ways, and both are now 
 ## A value that comes back after a power cut
 
 One of the four cases of `no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken` wanted no value at all from a node whose own winner a power cut had taken. That winner now
-[comes back from the teammate](bug-new-disk-lacks-own-living-values.md), so the case wants it, in step. All four now also check at every step that the loser is not read. The old demand is kept for a winner that
+[comes back from the teammate](bugs/waits/new-disk-lacks-own-living-values.md), so the case wants it, in step. All four now also check at every step that the loser is not read. The old demand is kept for a winner that
 no teammate has, in `no_read_goes_back_to_a_teammates_value_if_no_teammate_has_the_own_successor`.
 
 ## A newcomer with an edited list
 
-`sleeper-ignores-fresh-newcomer --edited` gave an edited list to a newcomer that had no log, which now [refuses to start](bug-misplaced-newcomer-takes-anothers-task.md). It now starts once before
+`sleeper-ignores-fresh-newcomer --edited` gave an edited list to a newcomer that had no log, which now [refuses to start](bugs/teams/misplaced-newcomer-takes-anothers-task.md). It now starts once before
 the edit, with nobody in range. So it still has not met the team, and the sleeper must still not take up its list.
 
 ## The audit's given-up record on a disk that went back

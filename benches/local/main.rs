@@ -1,6 +1,6 @@
 //! One node's speed for its own applications, beside a bare file and SQLite: `cargo bench --bench local -- [PART]...`
 //!
-//! `docs/local-speed.md` describes the parts. Files go under `TMPDIR`.
+//! `docs/reference/local-speed.md` describes the parts. Files go under `TMPDIR`.
 
 mod calls;
 mod contention;

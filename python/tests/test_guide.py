@@ -1,4 +1,4 @@
-"""The examples of docs/choosing-types.md, taken from the page itself."""
+"""The examples of docs/guide/choosing-types.md, taken from the page itself."""
 
 import json
 import re
@@ -13,7 +13,7 @@ import rille
 
 
 def blocks(language: str) -> list[str]:
-    page = (REPOSITORY / "docs/choosing-types.md").read_text()
+    page = (REPOSITORY / "docs/guide/choosing-types.md").read_text()
     return re.findall(f"```{language}\n(.*?)```", page, re.DOTALL)
 
 

@@ -113,7 +113,7 @@ def test_fixed(case: str, tmp_path: Path) -> None:
     play(case, tmp_path)
 
 
-@pytest.mark.xfail(raises=BugShown, reason="see the README's known issues")
+@pytest.mark.xfail(raises=BugShown, reason="see the known issues")
 @pytest.mark.parametrize("case", names("open") + OPEN_VARIANTS)
 def test_open(case: str, tmp_path: Path) -> None:
     if "btrfs" in case and "btrfs" not in Path("/proc/filesystems").read_text():
@@ -122,6 +122,6 @@ def test_open(case: str, tmp_path: Path) -> None:
         play(case, tmp_path)
 
 
-def test_the_readme_lists_each_open_bug() -> None:
-    readme = (HERE.parents[1] / "README.md").read_text()
-    assert [name for name in names("open") + OPEN_VARIANTS if f"`{name}`" not in readme] == []
+def test_the_known_issues_list_each_open_bug() -> None:
+    page = (HERE.parents[1] / "docs/known-issues.md").read_text()
+    assert [name for name in names("open") + OPEN_VARIANTS if f"`{name}`" not in page] == []

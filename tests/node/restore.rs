@@ -102,7 +102,7 @@ async fn only_the_bytes_that_differ_are_noticed_after_a_clean_stop() {
     assert!(is_behind(&team.start("a").await).await);
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[tokio::test]
 async fn a_restore_by_checksum_is_still_unnoticed_if_no_stamp_is_ahead() {
     // As after a power cut within the second, and under version 0.4.0.

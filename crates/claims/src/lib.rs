@@ -10,7 +10,7 @@
 //!
 //! One more register holds the team's voters, so the same rounds change the team (`succession`).
 //!
-//! `docs/claims.md` has the whole protocol, its assumptions and its formats.
+//! `docs/internals/claims.md` has the whole protocol, its assumptions and its formats.
 
 mod api;
 mod barrier;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rille_claims::{Outcome, TaskView};
 use rille_types::{BootId, NodeId, Time, TypeId};
 
-use crate::store::tombstone::deleted_key;
+use crate::store::values::tombstone::deleted_key;
 
 /// A version from a client counts only up to this, which leaves room above it for ever. Twice as much is refused.
 pub const MAX_VERSION: u64 = 1 << 55;

@@ -7,7 +7,7 @@ use rille_types::{MAX_RECORD_BYTES, Team};
 
 use crate::Write;
 use crate::store::Store;
-use crate::store::payload::{Base, Coded, Payload};
+use crate::store::deltas::payload::{Base, Coded, Payload};
 
 /// The most that is read of one batch's bases, on the node's thread: a few milliseconds' worth.
 const MOST_BASES: usize = 256;

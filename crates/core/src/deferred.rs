@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rille_types::MAX_RECORD_BYTES;
 
-use crate::store::payload::Payload;
+use crate::store::deltas::payload::Payload;
 use crate::store::record::Content;
 use crate::{Event, Record, RecordId, Values};
 

@@ -18,6 +18,7 @@ mod bucket;
 mod bulk;
 mod codec;
 mod deferred;
+mod intervals;
 mod link;
 mod node;
 mod offline;
@@ -26,7 +27,6 @@ mod schema;
 mod status;
 mod store;
 mod subscription;
-mod tempo;
 mod urgent;
 mod wire;
 

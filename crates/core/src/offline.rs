@@ -9,9 +9,9 @@ use rille_log::{Disk, Log, RunNo};
 use rille_types::{BootId, NodeId, Policy, Team, TypeId};
 
 use crate::schema::Schema;
-use crate::store::reader::{Reader, Step};
 use crate::store::record::{is_obsolete, unnumbered_key};
-use crate::store::{Event, Store};
+use crate::store::runs::reader::{Reader, Step};
+use crate::store::{Store, StoreEvent};
 use crate::wire::RunName;
 use crate::{Deletion, OpenError, Record, RecordId};
 
@@ -66,12 +66,12 @@ pub struct Archive {
     damaged: bool,
     /// Each time-sensitive record of a teammate so far, with its key. A node logs the living ones again after a restart, and
     /// when they come again under higher versions.
-    copies: BTreeSet<(RunName, Label, String)>,
+    copies: BTreeSet<(RunName, UrgentIdentity, String)>,
 }
 
 /// What tells a teammate's time-sensitive record from the others of its boot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Label {
+enum UrgentIdentity {
     /// Values have no number, and versions up to 0.4.0 logged none.
     Version(u64),
     Number(u64),
@@ -197,11 +197,11 @@ impl Archive {
     /// Notes a teammate's time-sensitive record. Returns whether it has come before.
     fn is_repeat(&mut self, record: &Record, number: Option<u64>) -> bool {
         let copy = |label| (RunName::from(record.id), label, record.key.clone());
-        let unnumbered = copy(Label::Version(record.version));
+        let unnumbered = copy(UrgentIdentity::Version(record.version));
         match number {
             // Its first copy may be from before an upgrade.
             Some(number) => {
-                !self.copies.insert(copy(Label::Number(number))) || self.copies.remove(&unnumbered)
+                !self.copies.insert(copy(UrgentIdentity::Number(number))) || self.copies.remove(&unnumbered)
             }
             None => !self.copies.insert(unnumbered),
         }
@@ -227,7 +227,7 @@ impl Archive {
         self.store.note_damage();
         let mut found = false;
         while let Some(event) = self.store.poll_event() {
-            if let Event::Damaged(no) = event {
+            if let StoreEvent::Damaged(no) = event {
                 self.skip_holes(no);
                 found = true;
             }

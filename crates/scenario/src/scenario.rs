@@ -1,4 +1,4 @@
-//! A checked scenario. `docs/scenarios.md` describes the keys.
+//! A checked scenario. `docs/reference/scenarios.md` describes the keys.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;

@@ -16,7 +16,10 @@ fn assert_still_breaks(promise: Promise, name: &str) {
 fn assert_breaks_within(seeds: RangeInclusive<u64>, promise: Promise, evidence: &str, name: &str) {
     let root = env!("CARGO_MANIFEST_DIR");
     let read = |path: &str| std::fs::read_to_string(format!("{root}/{path}")).unwrap();
-    assert!(read("../../README.md").contains(&format!("`{name}`")), "the README does not list {name}");
+    assert!(
+        read("../../docs/known-issues.md").contains(&format!("`{name}`")),
+        "the known issues do not list {name}"
+    );
     let mut scenario = Scenario::parse(&read(&format!("tests/late/{name}.toml"))).unwrap();
     let is_shown = seeds.into_iter().any(|seed| {
         scenario.seed = seed;

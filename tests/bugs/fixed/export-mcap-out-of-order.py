@@ -1,7 +1,7 @@
 """X3: an export keeps each stream's order.
 
 A rover writes 300 findings over a link that loses a fifth of its frames. The lander, which has them all, is stopped
-and exported as MCAP, and the file is read with the very lines of docs/export.md. Expected: the keys 0 to 299 in order.
+and exported as MCAP, and the file is read with the very lines of export.md. Expected: the keys 0 to 299 in order.
 With --control the link loses nothing. With --clock it loses nothing either, but the lander restarts half-way with its
 clock an hour back. Needs the package mcap.
 """

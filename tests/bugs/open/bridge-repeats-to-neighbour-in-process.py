@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, B3; docs/ros2.md: the messages of a subscriber that leaves "go to the subscribers that have come since, and to no others again".
+"""O4, B3; ros2.md: the messages of a subscriber that leaves "go to the subscribers that have come since, and to no others again".
 
 Two programs subscribe to a bulk `all` topic. One crashes, and its subscriber is loaded into the other program, as into a component
 container. Expected: the healthy subscriber gets each message once. With --control the new one has a process of its own. Shown on Cyclone DDS.

@@ -37,7 +37,7 @@ impl Dropped {
 }
 
 /// Bytes that were dropped here, and the node whose mix counted on them.
-pub type Report = (RunNo, Range<u64>, NodeId);
+pub type DropReport = (RunNo, Range<u64>, NodeId);
 
 impl Bulk {
     /// Plans to tell `from` which bytes of a mix that could not be decoded have been dropped here.

@@ -4,39 +4,13 @@
 //! (`learn`, `ask`), and fills each frame with the bytes that they lack most (`survey`, `offer`, `clique`, `mix`).
 //! Every message only adds to what is known, so one that is lost, repeated or late costs air and never an answer.
 
-mod ask;
-mod bisect;
-mod clique;
-mod confirm;
 mod dropped;
-mod duty;
-mod fairness;
-mod hearsay;
-mod holes;
-mod inquiry;
-mod large;
-mod learn;
-mod level;
-mod lineage;
-mod matching;
-mod mix;
 mod mix_cache;
-mod names;
-mod offer;
-mod probes;
-mod queries;
-mod repair;
-mod route;
-mod spread;
-mod standing;
-mod survey;
-mod tell;
-mod transit;
-mod translate;
-mod tries;
+mod recovery;
+mod send;
+mod summary;
 mod unmix;
-mod weights;
-mod worth;
+mod values;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -45,32 +19,32 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
 
-use self::ask::FollowUps;
-use self::confirm::Confirmations;
-use self::dropped::{Dropped, Report};
-use self::fairness::Fairness;
-use self::hearsay::Hearsay;
-use self::holes::Holes;
-use self::inquiry::Inquiries;
-use self::large::LargeFrames;
-pub use self::level::Level;
-use self::lineage::Lineage;
+use self::dropped::{DropReport, Dropped};
 use self::mix_cache::MixCache;
-use self::names::Names;
-pub use self::offer::Offers;
-use self::probes::Probes;
-use self::queries::Queries;
-use self::repair::Repair;
-use self::spread::Spread;
-use self::standing::Standings;
-use self::survey::Survey;
-use self::tell::Teller;
-use self::transit::TransitNews;
-use self::tries::Tries;
-use self::weights::Weights;
+use self::recovery::confirm::HoldChecks;
+use self::recovery::holes::Holes;
+use self::recovery::inquiry::Inquiries;
+use self::recovery::probes::Probes;
+use self::recovery::queries::Queries;
+use self::recovery::standing::Standings;
+use self::recovery::transit::TransitNews;
+use self::send::fairness::Fairness;
+use self::send::large::LargeFrames;
+pub use self::send::offer::Offers;
+use self::send::survey::Survey;
+use self::send::tries::Tries;
+use self::send::weights::Weights;
+use self::summary::ask::FollowUps;
+use self::summary::lineage::Lineage;
+use self::summary::names::Names;
+use self::summary::relayed_acks::RelayedAcks;
+use self::summary::spread::Spread;
+use self::summary::tell::Teller;
+pub use self::values::level::Level;
+use self::values::repair::Repair;
+use crate::intervals::{Class, Intervals};
 use crate::link::Links;
 use crate::store::Store;
-use crate::tempo::{Class, Tempo};
 use crate::wire::Draft;
 
 /// A run is a steady flow once it has grown for this long without such a pause.
@@ -80,7 +54,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 const ALONE: Duration = Duration::from_secs(8);
 
 pub struct Bulk {
-    tempo: Tempo,
+    intervals: Intervals,
     /// For each run, what is known of it elsewhere.
     views: Vec<View>,
     /// For each type, the runs of which a neighbour may lack something.
@@ -94,16 +68,16 @@ pub struct Bulk {
     queries: Queries,
     teller: Teller,
     follow_ups: FollowUps,
-    hearsay: Hearsay,
+    hearsay: RelayedAcks,
     holes: Holes,
     inquiries: Inquiries,
     transit: TransitNews,
     mix_cache: MixCache,
-    reports: Vec<Report>,
+    reports: Vec<DropReport>,
     standings: Standings,
     pub level: Level,
     repair: Repair,
-    pub confirmations: Confirmations,
+    pub confirmations: HoldChecks,
     pub probes: Probes,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
@@ -172,20 +146,20 @@ pub struct Context<'a> {
 }
 
 impl Bulk {
-    pub fn new(store: &Store, tempo: Tempo, audiences: &[NodeSet]) -> Self {
+    pub fn new(store: &Store, intervals: Intervals, audiences: &[NodeSet]) -> Self {
         let size = store.schema.team.nodes.len();
         Self {
             views: Vec::new(),
             active: vec![BTreeSet::new(); store.schema.types.len()],
             neighbours: NodeSet::EMPTY,
-            weights: Weights::new(&store.schema, tempo.frame_bytes),
+            weights: Weights::new(&store.schema, intervals.frame_bytes),
             fairness: Fairness::new(store.schema.team.radio.rate_bps as f32 / 8.0),
             names: Names::new(size),
             lineage: Lineage::default(),
             queries: Queries::default(),
             teller: Teller::new(audiences, size),
             follow_ups: FollowUps::new(size),
-            hearsay: Hearsay::new(&tempo, audiences.len()),
+            hearsay: RelayedAcks::new(&intervals, audiences.len()),
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
             transit: TransitNews::default(),
@@ -194,12 +168,12 @@ impl Bulk {
             standings: Standings::new(size),
             level: Level::new(store),
             repair: Repair::default(),
-            confirmations: Confirmations::default(),
+            confirmations: HoldChecks::default(),
             probes: Probes::default(),
             news: false,
             ahead_of_key: 0,
             large_frames: LargeFrames::default(),
-            tempo,
+            intervals,
         }
     }
 
@@ -259,7 +233,7 @@ impl Bulk {
     fn summary_delay(&self, cx: &Context, no: RunNo) -> Duration {
         let steady =
             |View { growing, .. }: &View| growing.start + STEADY < cx.now && cx.now < growing.end + PAUSE;
-        self.tempo.summary_delay(cx.class(no), self.views.get(no as usize).is_some_and(steady))
+        self.intervals.summary_delay(cx.class(no), self.views.get(no as usize).is_some_and(steady))
     }
 
     /// Notes that damage has taken bytes of a run, which peers must send again.
@@ -362,7 +336,7 @@ impl Bulk {
         self.add_views(cx);
         self.standings.fill(cx, listeners, draft);
         self.names.fill(listeners, draft);
-        self.lineage.fill(cx.store, cx.now, self.tempo.fast_beacon, listeners, draft);
+        self.lineage.fill(cx.store, cx.now, self.intervals.fast_beacon, listeners, draft);
         self.fill_summaries(cx, outlet, listeners, draft);
         self.fill_transit(cx, listeners, draft);
         self.fill_reports(cx, listeners, draft);

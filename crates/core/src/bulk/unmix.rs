@@ -165,7 +165,7 @@ fn unmix(
     }
     let mut bytes = body[place.clone()].to_vec();
     for (no, at, range) in overlaps {
-        super::mix::xor(&mut bytes[at..], &cx.store.read(no, range)?);
+        super::send::mix::xor(&mut bytes[at..], &cx.store.read(no, range)?);
     }
     Some(bytes)
 }

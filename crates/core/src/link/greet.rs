@@ -6,8 +6,8 @@ use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::Links;
 use super::Session;
+use crate::intervals::ms;
 use crate::schema::{Schema, fingerprint};
-use crate::tempo::ms;
 use crate::wire::{Draft, Echo, Envelope, Item};
 
 /// Greetings come this many times, and then only in frames that leave anyway.
@@ -183,7 +183,7 @@ impl Links {
                 self.greet(now, node);
             }
         }
-        self.fill_namesake(now, draft);
+        self.fill_duplicate_node(now, draft);
         self.fill_report(now, audience, draft);
     }
 

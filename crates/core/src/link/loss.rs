@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, Team};
 
-use crate::tempo::{Tempo, ms};
+use crate::intervals::{Intervals, ms};
 
 /// The share of lost frames covers about this many frames.
 const SHARE_FRAMES: f64 = 100.0;
@@ -43,7 +43,7 @@ pub struct Losses {
 }
 
 impl Losses {
-    pub fn new(team: &Team, tempo: &Tempo) -> Self {
+    pub fn new(team: &Team, intervals: &Intervals) -> Self {
         // A radio repeats a frame that has one addressee.
         let (share, frames) = if team.radio.broadcast { (0.1, SHARE_FRAMES) } else { (0.002, FIRST_FRAMES) };
         let radio = Tally {
@@ -56,9 +56,9 @@ impl Losses {
             caution: 1.0,
         };
         let speed = PRIOR_ROUND
-            .div_duration_f64(tempo.beacon_round)
-            .min(PRIOR_FRAME.div_duration_f64(tempo.full_frame));
-        let is_frugal = !team.radio.broadcast && tempo.beacon_round > PRIOR_ROUND * 2;
+            .div_duration_f64(intervals.beacon_round)
+            .min(PRIOR_FRAME.div_duration_f64(intervals.full_frame));
+        let is_frugal = !team.radio.broadcast && intervals.beacon_round > PRIOR_ROUND * 2;
         let prior_persistence = if is_frugal { 0.0 } else { PRIOR_PERSISTENCE * speed.min(1.0) };
         Self { radio, links: vec![radio; team.nodes.len()], prior_persistence, is_frugal }
     }

@@ -5,12 +5,12 @@
 
 pub mod clock;
 mod distance;
+mod duplicate_node;
 mod greet;
 mod health;
 mod kinds;
 mod layout;
 mod loss;
-mod namesake;
 mod quality;
 mod session;
 
@@ -19,15 +19,15 @@ use std::time::Duration;
 
 use rille_types::{BootId, NodeId, NodeSet, Radio, Time, TypeId};
 
+use self::duplicate_node::DuplicateNode;
 use self::greet::{GREETINGS, PRESSED_TIME};
 pub use self::kinds::Kinds;
 use self::layout::Layout;
 use self::loss::Losses;
-use self::namesake::Namesake;
 pub use self::session::Session;
+use crate::intervals::{Class, Intervals, ms};
 use crate::schema::Schema;
-use crate::tempo::{Class, Tempo, ms};
-use crate::wire::{Echo, Envelope, Item, Preamble, Receipt, Schedule};
+use crate::wire::{Echo, Envelope, FrameReceipt, Item, Preamble, Schedule};
 
 pub struct Links {
     schema: Arc<Schema>,
@@ -51,7 +51,7 @@ pub struct Links {
     /// When a node last came into range.
     pub met_at: Time,
     pub losses: Losses,
-    namesake: Option<Namesake>,
+    duplicate_node: Option<DuplicateNode>,
     /// The nodes that are owed an echo.
     unanswered: NodeSet,
     /// For each type, the nodes known to have it.
@@ -65,7 +65,7 @@ pub struct Peer {
     pub session: Option<Session>,
     /// Its newest frame, and when that came. It may be of a boot without a session.
     newest: Option<(Envelope, Time)>,
-    reports: quality::Reports,
+    reports: quality::QualityReports,
     /// When its frames began to come, after a silence or from another boot.
     pub called_at: Time,
     greetings_left: u8,
@@ -98,16 +98,16 @@ pub enum Arrival {
 }
 
 impl Links {
-    pub fn new(schema: Arc<Schema>, tempo: &Tempo, me: NodeId, boot: BootId, born: Time) -> Self {
+    pub fn new(schema: Arc<Schema>, intervals: &Intervals, me: NodeId, boot: BootId, born: Time) -> Self {
         Self {
             peers: schema.team.nodes.iter().map(|_| Peer::default()).collect(),
-            losses: Losses::new(&schema.team, tempo),
+            losses: Losses::new(&schema.team, intervals),
             type_askers: vec![NodeSet::EMPTY; schema.types.len()],
             sharing: vec![NodeSet::EMPTY; schema.types.len()],
             writers: 0,
-            echo_round: tempo.echo_round,
-            pressed_gap: tempo.answer_gap.max(ms(5)),
-            report_gap: tempo.idle_beacon * 3,
+            echo_round: intervals.echo_round,
+            pressed_gap: intervals.answer_gap.max(ms(5)),
+            report_gap: intervals.idle_beacon * 3,
             schema,
             me,
             boot,
@@ -116,7 +116,7 @@ impl Links {
             neighbours: NodeSet::EMPTY,
             layout: Layout::default(),
             met_at: Time::ZERO,
-            namesake: None,
+            duplicate_node: None,
             unanswered: NodeSet::EMPTY,
         }
     }
@@ -140,12 +140,12 @@ impl Links {
     }
 
     /// A receipt for the newest frame of `node`.
-    pub fn receipt(&self, now: Time, node: NodeId) -> Option<Receipt> {
-        self.peer(node).newest.and_then(|(envelope, at)| Receipt::new(envelope.stamp, now - at))
+    pub fn receipt(&self, now: Time, node: NodeId) -> Option<FrameReceipt> {
+        self.peer(node).newest.and_then(|(envelope, at)| FrameReceipt::new(envelope.stamp, now - at))
     }
 
     /// The receipt among a frame's items, and when this node made the frame that it names.
-    pub fn receipt_in(&self, now: Time, items: &[Item]) -> Option<(Receipt, Time)> {
+    pub fn receipt_in(&self, now: Time, items: &[Item]) -> Option<(FrameReceipt, Time)> {
         let newest = Time::ZERO + (now + ms(5) - self.born);
         items.iter().find_map(|item| match item {
             Item::Schedule(Schedule::Receipt(receipt)) => {

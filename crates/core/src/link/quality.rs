@@ -17,7 +17,7 @@ const FAINT: f64 = 0.5;
 
 /// What is known of the reports that have gone each way between this node and one teammate.
 #[derive(Default)]
-pub struct Reports {
+pub struct QualityReports {
     /// From its last: four bits for how well it hears each node, and four for its distance.
     shares: Vec<u8>,
     hops: Vec<u8>,
@@ -26,7 +26,7 @@ pub struct Reports {
     next_at: Time,
 }
 
-impl Reports {
+impl QualityReports {
     pub fn hops(&self, target: NodeId) -> Option<u8> {
         unpack(&self.hops, target)
     }

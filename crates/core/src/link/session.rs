@@ -6,7 +6,7 @@ use rille_types::{BootId, NodeSet, Radio, Time};
 
 use super::Kinds;
 use super::clock::{Anchor, LagMeter};
-use crate::tempo::ms;
+use crate::intervals::ms;
 use crate::wire::{Echo, Envelope, Preamble};
 
 /// The bound on a neighbour's clock loosens by a millisecond a second, and a slow echo gives a loose one.

@@ -18,12 +18,12 @@ const BURST_SECONDS: f64 = 2.0;
 pub struct Admission {
     /// For each time-sensitive type, its budget of records.
     budgets: Vec<Option<Bucket>>,
-    waiting: Vec<Waiting>,
+    waiting: Vec<AdmissionWait>,
     /// When the next of those is decided at the latest.
     pub due: Time,
 }
 
-struct Waiting {
+struct AdmissionWait {
     call: CallId,
     since: Time,
     wall_ms: u64,
@@ -95,7 +95,7 @@ impl Node {
                 let mut kinds: Vec<_> = records.iter().map(|record| record.kind).collect();
                 kinds.sort_unstable();
                 kinds.dedup();
-                self.admission.waiting.push(Waiting {
+                self.admission.waiting.push(AdmissionWait {
                     call,
                     since: now,
                     wall_ms,

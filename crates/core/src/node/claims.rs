@@ -16,9 +16,9 @@ use self::watch::Watch;
 use super::Node;
 use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
+use crate::intervals::Class;
 use crate::store::{Section, Stage, Store};
 use crate::subscription::{Floors, RunCursor, cursors};
-use crate::tempo::Class;
 use crate::{CallId, Deferred, Notice, Refusal, Token};
 
 pub struct ClaimsHost {

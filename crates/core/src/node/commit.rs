@@ -9,7 +9,7 @@ use rille_types::Time;
 
 use super::Node;
 use super::write::Accepted;
-use crate::tempo::{Class, ms};
+use crate::intervals::{Class, ms};
 use crate::{Coders, Notice, store, urgent};
 
 /// How long changes may wait that a restart would simply make again.
@@ -44,7 +44,7 @@ pub struct Commits {
 struct Running {
     started: Time,
     ranges: store::Staged,
-    urgent: urgent::Staged,
+    urgent: urgent::AfterCommit,
     writes: Vec<Accepted>,
     notices: Vec<Notice>,
 }

@@ -35,12 +35,12 @@ use self::schedule::Outbox;
 use self::waits::Waits;
 use self::write::Writer;
 use crate::bulk::{Bulk, Context};
+use crate::intervals::{Class, Intervals};
 use crate::link::Links;
 use crate::scheduler::{Scheduler, Tuning};
 use crate::schema::Schema;
-use crate::store::{self, AbsentReaders, Event, Store};
+use crate::store::{self, AbsentReaders, Store, StoreEvent};
 use crate::subscription::{Subscription, cursors};
-use crate::tempo::{Class, Tempo};
 use crate::urgent::Urgent;
 use crate::wire::Sealer;
 use crate::{CallId, Counters, FrameBytes, Notice, SubscriptionId};
@@ -103,7 +103,7 @@ pub struct Transmit {
 /// 4. sleeps until the next input or [`poll_at`](Self::poll_at).
 pub struct Node {
     schema: Arc<Schema>,
-    tempo: Tempo,
+    intervals: Intervals,
     sealer: Sealer,
     store: Store,
     links: Links,
@@ -145,18 +145,18 @@ impl Node {
     /// Starts a boot.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
         let Config { team, key, me, boot, clock, team_changed } = config;
-        let (schema, tempo) = (Arc::new(Schema::new(team.clone())), Tempo::new(&team));
+        let (schema, intervals) = (Arc::new(Schema::new(team.clone())), Intervals::new(&team));
         let mut store =
             Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot, team_changed)?;
         store.load_births(now, clock);
-        let scheduler = Scheduler::new(&team, &tempo, Tuning::DEFAULT, me, now);
+        let scheduler = Scheduler::new(&team, &intervals, Tuning::DEFAULT, me, now);
         let audiences: Vec<_> = scheduler.audiences().collect();
         let mut node = Self {
             sealer: Sealer::new(&key),
-            links: Links::new(schema.clone(), &tempo, me, boot, now),
+            links: Links::new(schema.clone(), &intervals, me, boot, now),
             scheduler,
-            urgent: Urgent::new(&store, tempo.clone(), now),
-            bulk: Bulk::new(&store, tempo.clone(), &audiences),
+            urgent: Urgent::new(&store, intervals.clone(), now),
+            bulk: Bulk::new(&store, intervals.clone(), &audiences),
             claims: ClaimsHost::new(&mut store, now),
             introductions: Default::default(),
             admission: Admission::new(&schema.types, now),
@@ -176,7 +176,7 @@ impl Node {
             counters: Counters::default(),
             scratch: Vec::new(),
             schema,
-            tempo,
+            intervals,
             store,
         };
         let runs: Vec<_> = node.store.runs().map(|(no, _)| no).collect();
@@ -251,10 +251,10 @@ impl Node {
     fn follow_store(&mut self, now: Time) {
         while let Some(event) = self.store.poll_event() {
             match event {
-                Event::Damaged(no) => self.repair(now, no),
-                Event::ValuesLost => self.bar_older_values(),
-                Event::LostPast => self.bulk.level.fall_behind(&mut self.store),
-                Event::HoldMoved => self.follow_hold(now),
+                StoreEvent::Damaged(no) => self.repair(now, no),
+                StoreEvent::ValuesLost => self.bar_older_values(),
+                StoreEvent::LostPast => self.bulk.level.fall_behind(&mut self.store),
+                StoreEvent::HoldMoved => self.follow_hold(now),
             }
         }
         if let Some(class) = self.store.staged_class() {

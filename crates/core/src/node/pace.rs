@@ -17,10 +17,10 @@ use std::time::Duration;
 use rille_types::{Policy, Time, TypeDef, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::intervals::ms;
 use crate::schema::Schema;
-use crate::store::tombstone::plain_key;
+use crate::store::values::tombstone::plain_key;
 use crate::store::{Section, Store};
-use crate::tempo::ms;
 use crate::{CallId, Notice, Receipt, Refusal, Write};
 
 /// The time that one version stands for.

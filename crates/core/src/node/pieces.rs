@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rille_types::{BootId, NodeId};
 
 use crate::Event;
-use crate::store::payload::Payload;
+use crate::store::deltas::payload::Payload;
 use crate::store::record::Content;
 
 const PIECE_BYTES: usize = 8 << 10;

@@ -4,9 +4,9 @@ use rille_types::{NodeId, Time, TypeId};
 
 use super::Node;
 use crate::bulk::Context;
+use crate::intervals::Class;
 use crate::link::Arrival;
 use crate::scheduler::Heard;
-use crate::tempo::Class;
 use crate::urgent::Channel;
 use crate::wire::{self, Envelope, Feedback, Item, Preamble};
 
@@ -35,7 +35,7 @@ impl Node {
             Some((envelope, (_, items))) if envelope.sender == self.store.me => {
                 if envelope.boot != self.store.boot {
                     self.counters.frames_replayed += 1;
-                    if self.links.hear_namesake(now, envelope, &items) {
+                    if self.links.hear_duplicate_node(now, envelope, &items) {
                         self.claims.machine.hear_copy(now);
                     }
                 }
@@ -74,7 +74,7 @@ impl Node {
         });
         let heard = Heard { from, arrived, bytes: size, preamble, items };
         let arrival =
-            self.links.receive(now, arrived, envelope, preamble, echo, self.tempo.packet_time(size));
+            self.links.receive(now, arrived, envelope, preamble, echo, self.intervals.packet_time(size));
         // Without broadcast, a node that does not hear this one asks only while it has a record for it.
         let is_question = !self.schema.team.radio.broadcast
             && items.iter().any(|item| matches!(item, Item::Feedback(Feedback::Ask(_))));

@@ -5,8 +5,8 @@ use std::time::Duration;
 use rille_types::{NodeId, Radio, Time};
 
 use super::Node;
+use crate::intervals::Class;
 use crate::subscription::cursors;
-use crate::tempo::Class;
 use crate::{Counters, Link, PeerStatus, Status, TypeBytes};
 
 /// A channel that has less than this share of its declared rate is worth a word.
@@ -87,7 +87,7 @@ impl Node {
         let [owed_mission_critical, owed_key] = owed;
         let loss = self.links.losses.share(node);
         let frames = (owed_mission_critical + owed_key) as f64
-            / (self.tempo.frame_bytes as f64 * 0.9 * (1.0 - loss).max(0.01));
+            / (self.intervals.frame_bytes as f64 * 0.9 * (1.0 - loss).max(0.01));
         // While this node is sending at its limit, that is the share to expect. Otherwise it would get most of the air.
         let share =
             if self.scheduler.has_backlog() && link == Link::Up { self.scheduler.share() } else { 0.8 };
@@ -101,7 +101,7 @@ impl Node {
             missing: self.store.missing_of(node),
             owed_time_sensitive: self.urgent.owed(now, node),
             waiting: self.urgent.reports.waiting(now, node),
-            drain: self.tempo.full_frame.mul_f64(frames / share),
+            drain: self.intervals.full_frame.mul_f64(frames / share),
         }
     }
 
@@ -221,7 +221,7 @@ impl Node {
             }),
             self.query_problem(now),
             self.claims_problem(now),
-            self.namesake_problem(now),
+            self.duplicate_node_problem(now),
             self.store.retired.contains(self.store.me).then(|| "The team has retired this node.".into()),
         ];
         problems.into_iter().flatten()

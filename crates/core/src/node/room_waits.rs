@@ -17,14 +17,14 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct RoomWaits {
-    queue: VecDeque<Waiting>,
+    queue: VecDeque<RoomWait>,
     /// The types of all that has waited since the queue was last empty.
     kinds: BTreeSet<TypeId>,
     /// When pruning last spared readers, and the most bytes that it left for them.
     spared: (Time, u64),
 }
 
-struct Waiting {
+struct RoomWait {
     call: CallId,
     since: Time,
     wall_ms: u64,
@@ -56,7 +56,7 @@ impl Node {
         }
         let call = self.next_call();
         self.room_waits.kinds.extend(records.iter().map(|record| record.kind));
-        self.room_waits.queue.push_back(Waiting { call, since: now, wall_ms, batch });
+        self.room_waits.queue.push_back(RoomWait { call, since: now, wall_ms, batch });
         // Its refusal is what has the readers give way.
         self.decide_room_waits(now, false);
         Ok(call)

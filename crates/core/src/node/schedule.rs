@@ -6,8 +6,8 @@ use rille_types::{NodeSet, Time};
 
 use super::{Node, Transmit};
 use crate::bulk::Offers;
+use crate::intervals::ms;
 use crate::scheduler::{Demand, Grant, Reason, Scheduler, Traffic, Tuning};
-use crate::tempo::ms;
 use crate::urgent::Filled;
 use crate::wire::LAST_STAMP;
 
@@ -30,13 +30,13 @@ const SPARE_FRAMES: u64 = 64;
 
 /// What waits for the outlets, beside what `urgent` and `bulk` keep.
 pub struct Outbox {
-    outlets: Vec<Waiting>,
+    outlets: Vec<WaitingContent>,
     /// When a key or mission-critical record of this node's last became durable.
     wrote_at: Time,
 }
 
 #[derive(Clone, Copy)]
-struct Waiting {
+struct WaitingContent {
     audience: NodeSet,
     /// Whether this node has claim messages of its own that have not been sent here.
     has_claims: bool,
@@ -53,7 +53,7 @@ struct Waiting {
     quiet_until: Time,
 }
 
-impl Waiting {
+impl WaitingContent {
     /// For how many frames of bulk that counts which the last frame has left behind.
     fn overflow_frames(&self) -> u64 {
         if self.spare_room > 0 { SPARE_FRAMES } else { self.has_more_reports.into() }
@@ -62,7 +62,7 @@ impl Waiting {
 
 impl Outbox {
     pub fn new(audiences: &[NodeSet]) -> Self {
-        let waiting = |&audience| Waiting {
+        let waiting = |&audience| WaitingContent {
             audience,
             has_claims: false,
             has_more_urgent: false,
@@ -87,7 +87,7 @@ impl Outbox {
 
     /// The room that the next frame keeps for a part.
     pub fn reserved_room(&self, outlet: usize, is_long: bool) -> usize {
-        let Waiting { crowded_out, spare_room, .. } = self.outlets[outlet];
+        let WaitingContent { crowded_out, spare_room, .. } = self.outlets[outlet];
         if crowded_out == 0 && is_long { spare_room } else { crowded_out }
     }
 
@@ -152,7 +152,7 @@ impl Node {
 
     /// Gives a node that has just been opened other constants, to see what they are worth.
     pub fn tune(&mut self, now: Time, tuning: Tuning) {
-        self.scheduler = Scheduler::new(&self.schema.team, &self.tempo, tuning, self.store.me, now);
+        self.scheduler = Scheduler::new(&self.schema.team, &self.intervals, tuning, self.store.me, now);
     }
 
     /// When a frame may next be due.
@@ -170,12 +170,15 @@ impl Node {
         let urgent = self.urgent.due(now, &self.links, waiting.audience);
         let to = waiting.audience.iter().next().filter(|_| !self.schema.team.radio.broadcast);
         let greeting = self.links.due(now, waiting.audience, self.greeting_gap(now));
-        let answer =
-            if urgent.is_asked { self.scheduler.after(index, self.tempo.answer_gap) } else { Time::NEVER };
+        let answer = if urgent.is_asked {
+            self.scheduler.after(index, self.intervals.answer_gap)
+        } else {
+            Time::NEVER
+        };
         let (mut report, mut bulk) = (Time::NEVER, Time::NEVER);
         if !(waiting.audience & self.links.neighbours).is_empty() {
             let (summary, claims_summary) = self.bulk.due(index);
-            let summary = summary.max(self.scheduler.after(index, self.tempo.fast_beacon));
+            let summary = summary.max(self.scheduler.after(index, self.intervals.fast_beacon));
             report = if waiting.has_claims { Time::ZERO } else { summary.min(claims_summary) };
             bulk = if waiting.overflow_frames() > 0 { Time::ZERO } else { waiting.quiet_until };
         }
@@ -208,7 +211,7 @@ impl Node {
         let listeners = grant.audience & self.links.neighbours;
         let (bulk, cx) = self.bulk(now);
         let offers = bulk.offers(&cx, listeners, false);
-        let frame = self.tempo.frame_bytes as u64;
+        let frame = self.intervals.frame_bytes as u64;
         let overflow = frame * waiting.overflow_frames();
         let size = if offers.size() > 0 { offers.size() + offers.unsurveyed } else { 0 } + overflow;
 
@@ -217,7 +220,7 @@ impl Node {
         let is_plenty = overflow > 0 || size >= frame * if now < writes_end { GATHER_FRAMES } else { 1 };
         let gathered_at = (last_bulk + GATHER_TIME).min(writes_end);
         let due = match size {
-            0 => now + self.tempo.fast_beacon,
+            0 => now + self.intervals.fast_beacon,
             _ if is_plenty => now,
             _ if grant.reason == Reason::Bulk => gathered_at.max(last_bulk + SCRAP_GAP),
             _ => gathered_at,
@@ -245,13 +248,13 @@ impl Node {
             && self.urgent.is_sparse(now, &self.links)
         {
             // A part that arrives is acknowledged in the next home slot all the same.
-            (self.scheduler.round() * 2).min(SPARSE_PACE).max(self.tempo.fast_beacon)
+            (self.scheduler.round() * 2).min(SPARSE_PACE).max(self.intervals.fast_beacon)
         } else if is_alone || self.urgent.is_active(now) {
-            self.tempo.fast_beacon
+            self.intervals.fast_beacon
         } else if self.bulk.is_receiving(now) {
-            self.tempo.receiving_beacon
+            self.intervals.receiving_beacon
         } else {
-            self.tempo.idle_beacon
+            self.intervals.idle_beacon
         }
     }
 
@@ -260,13 +263,16 @@ impl Node {
         // No listener can use a time-sensitive record before it has an echo, so their writers greet more often.
         let is_pressed = self.schema.team.radio.broadcast && self.urgent.is_racing(now);
         // Their echoes then take half of the air at most.
-        let echoes =
-            self.tempo.echo_round * 2 * self.urgent.origins() as u32 / self.schema.team.nodes.len() as u32;
+        let echoes = self.intervals.echo_round * 2 * self.urgent.origins() as u32
+            / self.schema.team.nodes.len() as u32;
         // In a throng an echo is repeated only when it is asked for, so rounds get shorter as nodes are met.
         let unmet = 1.0 - self.links.neighbours.len() as f64 / self.schema.team.nodes.len() as f64;
         let echoes = if self.links.is_thronged(now) { echoes.mul_f64(unmet.sqrt()) } else { echoes };
-        let gap =
-            if is_pressed { self.tempo.pressed_greeting_gap.max(echoes) } else { self.tempo.greeting_gap };
+        let gap = if is_pressed {
+            self.intervals.pressed_greeting_gap.max(echoes)
+        } else {
+            self.intervals.greeting_gap
+        };
         gap.max(self.scheduler.queue(now) * 3 / 2)
     }
 }

@@ -6,8 +6,8 @@ use rille_types::Time;
 
 use super::{Node, Transmit};
 use crate::bulk::Offers;
+use crate::intervals::Class;
 use crate::scheduler::{Grant, Reason, Reports, Sent, Traffic};
-use crate::tempo::Class;
 use crate::urgent::Filled;
 use crate::wire::{Draft, Envelope, Item, TICK_MICROS};
 
@@ -82,7 +82,7 @@ impl Node {
 
     /// Whether a grant is for a home slot as long as a frame. The slowest radios have no other slots.
     fn is_whole_home(&self, grant: &Grant) -> bool {
-        grant.is_home && grant.is_guarded && grant.bytes + SLACK_BYTES >= self.tempo.frame_bytes
+        grant.is_home && grant.is_guarded && grant.bytes + SLACK_BYTES >= self.intervals.frame_bytes
     }
 
     /// Adds greetings and time-sensitive parts.
@@ -141,7 +141,7 @@ impl Node {
             // A frame that is not full is worth less for its air, but not by all of the room that it leaves.
             self.scheduler.note_value(value / room.min(draft.bytes.bulk as f32 * 1.5), &self.links);
         }
-        let has_more_reports = self.bulk.due(grant.outlet).0 + self.tempo.fast_beacon <= now;
+        let has_more_reports = self.bulk.due(grant.outlet).0 + self.intervals.fast_beacon <= now;
         if has_offers {
             self.outbox.note_bulk(grant.outlet, has_more_reports && draft.bytes.bulk == 0);
         }

@@ -9,7 +9,7 @@ use rille_types::{NodeId, NodeSet, Team, Time};
 use super::{Node, OpenError};
 use crate::Floor;
 use crate::store::record::Content;
-use crate::store::tombstone::plain_key;
+use crate::store::values::tombstone::plain_key;
 use crate::store::{self, Current, Stage};
 use crate::subscription::Subscription;
 use crate::wire::RunName;

@@ -9,11 +9,11 @@ use rille_log::RunNo;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId};
 
 use super::Node;
-use crate::store::payload::{Coded, Payload};
+use crate::intervals::Class;
+use crate::store::deltas::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
-use crate::store::tombstone::{deleted_key, tombstone_key};
+use crate::store::values::tombstone::{deleted_key, tombstone_key};
 use crate::store::{Section, Store};
-use crate::tempo::Class;
 use crate::urgent::{self, Coder};
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
 

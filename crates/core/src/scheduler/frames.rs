@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::clock::SlotClock;
+use super::slotted::clock::SlotClock;
 use super::{Grant, Heard, Reason, Scheduler, Sent, Traffic};
+use crate::intervals::ms;
 use crate::link::Links;
-use crate::tempo::ms;
 use crate::wire::{Clock, Congestion, Draft, Item, Preamble, Schedule};
 
 /// A node stays pressed for this long after time-sensitive parts did not fit its frame.
@@ -38,7 +38,7 @@ impl Scheduler {
             });
         let (count, pace) = (self.outlets[grant.outlet].count, self.pace(traffic));
         let mut draft =
-            Draft::new(Preamble { count, pace, hears: links.heard, congestion }, self.tempo.frame_bytes);
+            Draft::new(Preamble { count, pace, hears: links.heard, congestion }, self.intervals.frame_bytes);
         if let Some(millis) = self.pause_for(now, links, node, standing) {
             draft.push(&Item::Schedule(Schedule::Pause { node, millis }));
         }
@@ -100,7 +100,7 @@ impl Scheduler {
             // together, and the retransmission that follows must not wait for each again.
             let waits = u32::from(!grant.is_home && !sent.is_bulk && grant.reason != Reason::Overflow);
             self.own_queue.push(now, air, grant.is_home || sent.is_bulk);
-            self.served_at = self.served_at.max(now) + air + queue.min(self.tempo.full_frame * 2) * waits;
+            self.served_at = self.served_at.max(now) + air + queue.min(self.intervals.full_frame * 2) * waits;
         } else {
             self.sent_addressed(now, links, grant, sent, air);
         }
@@ -137,7 +137,7 @@ impl Scheduler {
         let (clock, mut entries) = (self.clock_in(heard), &[][..]);
         self.slots.note_air(
             from,
-            Some(air).filter(|_| !has_bulk || bytes < self.tempo.frame_bytes / 4),
+            Some(air).filter(|_| !has_bulk || bytes < self.intervals.frame_bytes / 4),
             clock.is_some(),
         );
         for item in items {
@@ -163,7 +163,7 @@ impl Scheduler {
 
     fn hear_congestion(&mut self, now: Time, heard: &Heard, wait: Duration) {
         let Heard { from, arrived, bytes, preamble: Preamble { congestion, .. }, .. } = *heard;
-        let (bytes_time, wait) = (self.tempo.packet_time(bytes).as_secs_f64(), wait.as_secs_f64());
+        let (bytes_time, wait) = (self.intervals.packet_time(bytes).as_secs_f64(), wait.as_secs_f64());
         let reported = congestion.map_or(0.0, |congestion| f64::from(congestion.queue) / 1000.0);
         if now - arrived < STALE_TIME {
             self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
@@ -185,6 +185,9 @@ impl Scheduler {
             Item::Schedule(Schedule::Clock(clock)) => Some(*clock),
             _ => None,
         })?;
-        Some((clock, self.slots.clock.lead(heard.arrived, clock.micros, self.tempo.packet_time(heard.bytes))))
+        Some((
+            clock,
+            self.slots.clock.lead(heard.arrived, clock.micros, self.intervals.packet_time(heard.bytes)),
+        ))
     }
 }

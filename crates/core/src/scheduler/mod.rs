@@ -11,21 +11,15 @@
 //!
 //! `timing` puts their answers together, and `frames` tells them of each frame that is sent or heard.
 
-mod clock;
 mod delay;
 mod demand;
-mod election;
 mod frames;
-mod grid;
-mod hidden;
 mod outlet;
 mod own_queue;
 mod pacer;
-mod plan;
 mod share;
-mod slots;
+mod slotted;
 mod slowdown;
-mod table;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -43,13 +37,13 @@ use self::outlet::Outlet;
 use self::own_queue::OwnQueue;
 use self::pacer::{Conditions, Pacer};
 use self::share::Worth;
-use self::slots::Slots;
+use self::slotted::slots::Slots;
 use self::slowdown::Slowdown;
 use self::timing::Timer;
 pub use self::tuning::Tuning;
 use self::unicast::Unicast;
+use crate::intervals::{Intervals, ms};
 use crate::link::Links;
-use crate::tempo::{Tempo, ms};
 use crate::wire::Bid;
 
 /// P6's limit does not follow the frames' length, so the queue's target counts in frames within these seconds.
@@ -69,7 +63,7 @@ pub struct Scheduler {
     me: NodeId,
     teammates: NodeSet,
     broadcast: bool,
-    tempo: Tempo,
+    intervals: Intervals,
     tuning: Tuning,
     outlets: Vec<Outlet>,
     pacer: Pacer,
@@ -105,19 +99,19 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(team: &Team, tempo: &Tempo, tuning: Tuning, me: NodeId, now: Time) -> Self {
+    pub fn new(team: &Team, intervals: &Intervals, tuning: Tuning, me: NodeId, now: Time) -> Self {
         let size = team.nodes.len();
         Self {
             me,
             teammates: team.everyone() - NodeSet::of(me),
             broadcast: team.radio.broadcast,
-            tempo: tempo.clone(),
+            intervals: intervals.clone(),
             tuning,
             outlets: Outlet::all(team, me),
             pacer: Pacer::new(tuning, now),
             delay: Delay::new(tuning, now),
-            slowdown: Slowdown::new(tempo.packet_time(tempo.frame_bytes)),
-            slots: Slots::new(me, size, tempo, tuning, now),
+            slowdown: Slowdown::new(intervals.packet_time(intervals.frame_bytes)),
+            slots: Slots::new(me, size, intervals, tuning, now),
             unicast: Unicast::new(me, size, tuning, now),
             worth: Worth::new(team.radio.broadcast, &tuning),
             pressed_until: Time::ZERO,
@@ -182,7 +176,7 @@ impl Scheduler {
         let latency = self.latency().as_secs_f64();
         if std::mem::replace(&mut self.is_alone, links.neighbours.is_empty()) {
             // When links return, everybody has greetings and warnings to send at once.
-            self.pacer.pause(now, self.tempo.greeting_gap.as_secs_f64() + latency);
+            self.pacer.pause(now, self.intervals.greeting_gap.as_secs_f64() + latency);
         }
         let (mut bids, mut known) = ([Bid::default(); MAX_NODES], NodeSet::of(self.me));
         for (node, bid) in
@@ -204,7 +198,7 @@ impl Scheduler {
                 has_slots: self.broadcast,
                 has_reuse: self.is_guarded(),
                 queue: self.delay.queue(now) / self.queue_target(),
-                burst: self.tempo.full_frame.as_secs_f64().max(QUEUE_UNIT[0] / 2.0) * frames,
+                burst: self.intervals.full_frame.as_secs_f64().max(QUEUE_UNIT[0] / 2.0) * frames,
                 has_backlog: has_backlog && !self.is_alone,
                 latency,
             },
@@ -222,7 +216,7 @@ impl Scheduler {
     }
 
     fn queue_target(&self) -> f64 {
-        let unit = self.tempo.full_frame.as_secs_f64().clamp(QUEUE_UNIT[0], QUEUE_UNIT[1]);
+        let unit = self.intervals.full_frame.as_secs_f64().clamp(QUEUE_UNIT[0], QUEUE_UNIT[1]);
         let frames = match self.broadcast {
             true if self.is_guarded() => self.tuning.hidden_target,
             false if self.has_writers => (self.unicast.longest_wait() / unit)
@@ -235,7 +229,7 @@ impl Scheduler {
 
     fn bid(&self, now: Time, links: &Links) -> Bid {
         let bytes = self.outlets.iter().map(|outlet| outlet.backlog).fold(0, u64::saturating_add);
-        let backlog = share::backlog(bytes.div_ceil(self.tempo.frame_bytes as u64));
+        let backlog = share::backlog(bytes.div_ceil(self.intervals.frame_bytes as u64));
         match now < self.pressed_until {
             true => Bid { worth: Bid::PRESSED, backlog: Bid::MOST_BACKLOG },
             false => Bid { worth: self.worth.of(links), backlog },
@@ -245,14 +239,15 @@ impl Scheduler {
     /// What a frame takes of the channel. The radio's overhead may be far below the guess, as its latency shows.
     fn airtime(&self, bytes: usize) -> Duration {
         let measured = self.slots.clock.latency().map(|latency| latency.mul_f64(self.tuning.overhead));
-        let overhead = measured.map_or(Tempo::FRAME_OVERHEAD, |measured| measured.min(Tempo::FRAME_OVERHEAD));
-        overhead + self.tempo.packet_time(bytes).mul_f64(self.slots.slowdown())
+        let overhead =
+            measured.map_or(Intervals::FRAME_OVERHEAD, |measured| measured.min(Intervals::FRAME_OVERHEAD));
+        overhead + self.intervals.packet_time(bytes).mul_f64(self.slots.slowdown())
     }
 
     /// The largest UDP payload that takes no more than `air`.
     fn bytes_in(&self, air: Duration) -> usize {
         let time = air.saturating_sub(self.airtime(0)).div_f64(self.slots.slowdown());
-        self.tempo.bytes_in(time).min(self.tempo.frame_bytes)
+        self.intervals.bytes_in(time).min(self.intervals.frame_bytes)
     }
 
     /// Notes the bytes of bulk that wait for an outlet.
@@ -272,7 +267,7 @@ impl Scheduler {
 
     /// Stops bulk while an origin works through a backlog, or saves a record from being late. Returns until when.
     pub fn make_way(&mut self, now: Time) -> Time {
-        let time = self.tempo.full_frame * 3 + self.delay.long_wait().min(WAY_MARGIN) + WAY_MARGIN;
+        let time = self.intervals.full_frame * 3 + self.delay.long_wait().min(WAY_MARGIN) + WAY_MARGIN;
         let has_had_turn = now >= self.way.start + LONGEST_WAY + BULKS_TURN;
         if has_had_turn || now > self.way.end && self.way.end < self.way.start + LONGEST_WAY {
             self.way.start = now;
@@ -296,7 +291,7 @@ impl Scheduler {
     pub fn latency(&self) -> Duration {
         self.delay.long_wait()
             + self.slots.clock.latency().unwrap_or_default() * 2
-            + self.tempo.full_frame
+            + self.intervals.full_frame
             + ms(1)
     }
 

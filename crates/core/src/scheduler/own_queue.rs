@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rille_types::{MAX_NODES, NodeId, Time};
 
-use crate::tempo::ms;
+use crate::intervals::ms;
 
 /// While nothing is heard, every origin may be retransmitting into the same outage. Together they take this share of
 /// the air, after a first burst of this much.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rille_types::{MAX_NODES, NodeId, Time};
 
-use super::grid::Grid;
+use super::slotted::grid::Grid;
 
 /// An estimate rests on this many large frames at least. It is believed once this many small ones among them have
 /// found the channel free, since a large one then will have too.

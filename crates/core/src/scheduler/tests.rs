@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Radio, Team, Time};
 
-use super::clock::SlotClock;
 use super::delay::Delay;
-use super::election::Election;
-use super::grid::Grid;
-use super::plan::{Plan, Round};
+use super::slotted::clock::SlotClock;
+use super::slotted::election::Election;
+use super::slotted::grid::Grid;
+use super::slotted::plan::{Plan, Round};
+use super::slotted::table::{Entry, Table};
 use super::slowdown::Slowdown;
-use super::table::{Entry, Table};
 use super::{Scheduler, Tuning, share};
-use crate::tempo::{Tempo, ms};
+use crate::intervals::{Intervals, ms};
 use crate::wire::{Bid, Schedule};
 
 const TUNING: &Tuning = &Tuning::DEFAULT;
@@ -31,7 +31,7 @@ fn team(nodes: usize, rate_bps: u64, mtu: usize) -> Team {
 }
 
 fn grid(nodes: usize, rate_bps: u64, mtu: usize) -> Grid {
-    Grid::new(&Tempo::new(&team(nodes, rate_bps, mtu)), nodes, 0, TUNING)
+    Grid::new(&Intervals::new(&team(nodes, rate_bps, mtu)), nodes, 0, TUNING)
 }
 
 /// Eight nodes in a row, each of which hears the next, with endless backlogs.
@@ -171,7 +171,7 @@ fn a_slow_channel_is_told_from_a_queue() {
 #[test]
 fn a_backlog_that_never_ends_leaves_turns_for_bulk() {
     let team = team(2, 1_000_000, 1500);
-    let mut scheduler = Scheduler::new(&team, &Tempo::new(&team), *TUNING, NodeId(0), Time::ZERO);
+    let mut scheduler = Scheduler::new(&team, &Intervals::new(&team), *TUNING, NodeId(0), Time::ZERO);
     let is_free = |now: &Time| {
         scheduler.make_way(*now);
         scheduler.pacer.paused_until() <= *now

@@ -10,8 +10,8 @@ use rille_types::{DEADLINE, Time};
 use super::outlet::Outlet;
 use super::unicast::Awaited;
 use super::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
+use crate::intervals::ms;
 use crate::link::Links;
-use crate::tempo::ms;
 
 /// This many frames of a large new record may wait in a radio that has the channel to itself.
 const NEW_FRAMES: u32 = 2;
@@ -104,7 +104,7 @@ impl Scheduler {
         let may_ride = match is_guarded {
             // A node that is not known to hear this one may be hearing others during the body.
             true => !is_home || !links.is_greeting(now) && demand.last_call > now,
-            false => bytes > self.tempo.frame_bytes / 4,
+            false => bytes > self.intervals.frame_bytes / 4,
         };
         let is_starved = now > self.reports_at + REPORT_PATIENCE;
         let reports = match () {
@@ -158,7 +158,7 @@ impl Scheduler {
     fn bulk_at(&self, now: Time, links: &Links, outlet: &Outlet, debt: f64) -> Time {
         let is_there = |node| !links.session(node).is_overdue(now - self.latency());
         if (outlet.audience & links.neighbours).iter().any(is_there) {
-            self.pacer.ready_at(debt * self.tempo.full_frame.as_secs_f64())
+            self.pacer.ready_at(debt * self.intervals.full_frame.as_secs_f64())
         } else {
             Time::NEVER
         }
@@ -166,15 +166,16 @@ impl Scheduler {
 
     /// The size below which a frame of bulk is not cut.
     fn least_bytes(&self) -> usize {
-        let share = (self.tempo.frame_bytes as f64 * self.tuning.least_cut) as usize;
-        share.max(LEAST_CUT_BYTES).min(self.tempo.frame_bytes)
+        let share = (self.intervals.frame_bytes as f64 * self.tuning.least_cut) as usize;
+        share.max(LEAST_CUT_BYTES).min(self.intervals.frame_bytes)
     }
 
     /// What a frame leaves of its slot, so that the queue drains. Between guarded slots a long queue comes from far nodes
     /// that the radio does not let send at once, and then frames had better be fewer than shorter.
     fn trim(&self) -> Duration {
         let most = if self.is_guarded() { self.tuning.guarded_trim } else { 1.0 / 3.0 };
-        Duration::from_secs_f64(self.delay.seen() * self.tuning.trim).min(self.tempo.full_frame.mul_f64(most))
+        Duration::from_secs_f64(self.delay.seen() * self.tuning.trim)
+            .min(self.intervals.full_frame.mul_f64(most))
     }
 }
 
@@ -220,7 +221,7 @@ impl Asking<'_> {
     /// The next frame outside the home slot.
     fn in_slots(&self) -> (Time, Reason) {
         let Self { scheduler, now, links, outlet, demand, .. } = *self;
-        let Scheduler { slots, tempo, tuning, .. } = scheduler;
+        let Scheduler { slots, intervals, tuning, .. } = scheduler;
         let fit = |due: Time, air, may_borrow| match due {
             Time::NEVER => due,
             _ => slots.next_fit(due.max(now).max(scheduler.own_queue.drained_at()), air, may_borrow),
@@ -230,7 +231,7 @@ impl Asking<'_> {
         let held_until = self.home_from(now) - Duration::from_secs_f64(tuning.hold * patience);
         let least_air = scheduler.airtime(scheduler.least_bytes());
         // Where slots may overlap, a frame that cannot be cut leaves if half of it fits.
-        let least_air = if slots.is_guarded() { least_air } else { least_air.min(tempo.full_frame / 2) };
+        let least_air = if slots.is_guarded() { least_air } else { least_air.min(intervals.full_frame / 2) };
         let pressing = self.pressing().map(|(due, reason)| match reason {
             Reason::Record | Reason::Repeat if due >= held_until => (Time::NEVER, reason),
             _ if reason == Reason::LastCall && !demand.is_surging
@@ -263,7 +264,7 @@ impl Asking<'_> {
         } else {
             0.0
         }));
-        let drained_at = scheduler.own_queue.drained_at() - scheduler.tempo.full_frame * NEW_FRAMES;
+        let drained_at = scheduler.own_queue.drained_at() - scheduler.intervals.full_frame * NEW_FRAMES;
         let new_at = self.room_at(1.0);
         [
             (demand.overflow.max(drained_at).max(new_at), Reason::Overflow),
@@ -275,8 +276,8 @@ impl Asking<'_> {
 
     /// When no more than so many of this node's frames wait in its radio.
     fn room_at(&self, frames: f64) -> Time {
-        let Scheduler { own_queue, tempo, delay, .. } = self.scheduler;
-        let frame = tempo.full_frame.clamp(FRAME_BOUNDS[0], FRAME_BOUNDS[1]);
+        let Scheduler { own_queue, intervals, delay, .. } = self.scheduler;
+        let frame = intervals.full_frame.clamp(FRAME_BOUNDS[0], FRAME_BOUNDS[1]);
         own_queue.empty_at() - frame.mul_f64(frames) - Duration::from_secs_f64(delay.jitter())
     }
 

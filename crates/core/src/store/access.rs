@@ -20,7 +20,7 @@ pub enum Section {
     Cursors = table::CURSOR,
     /// `node/pace`.
     Lead = b'v',
-    /// `bulk/probes`.
+    /// `bulk/recovery/probes`.
     Probes = b'x',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,

@@ -10,9 +10,9 @@ use rille_log::RunNo;
 use rille_types::{BootId, Policy, Time, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::reader::{Reader, Step};
+use super::runs::reader::{Reader, Step};
 use super::{Stage, Store, table};
-use crate::tempo::ms;
+use crate::intervals::ms;
 use crate::{Record, RecordId};
 
 /// The births under one note lie within this share of a lifetime, or this time. A record can so expire that much early.
@@ -26,11 +26,11 @@ const MOST_NOTES: usize = 4 * SPREAD_DIVISOR as usize;
 pub struct Births {
     clock: Option<u64>,
     /// For each type, oldest first.
-    notes: BTreeMap<TypeId, VecDeque<Note>>,
+    notes: BTreeMap<TypeId, VecDeque<BirthNote>>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Note {
+struct BirthNote {
     clock: u64,
     /// The place of its first record, and that record's boot and sequence.
     run: RunNo,
@@ -51,7 +51,7 @@ impl Store {
     pub fn note_birth(&mut self, now: Time, id: RecordId, (run, start): (RunNo, u64), born: Time) {
         let (Some(clock), Some(limits)) = (self.births.clock, self.schema[id.kind].limits) else { return };
         let expires = (born + limits.expiry).0;
-        let first = Note {
+        let first = BirthNote {
             clock,
             run,
             start,
@@ -65,7 +65,7 @@ impl Store {
         let mut notes = self.births.notes.remove(&id.kind).unwrap_or_default();
         let (spread, is_full) =
             ((limits.expiry / SPREAD_DIVISOR).max(LEAST_SPREAD), notes.len() >= MOST_NOTES);
-        let covers = |last: &&mut Note| {
+        let covers = |last: &&mut BirthNote| {
             let is_near = Time(last.youngest.max(born.0)) - Time(last.born.min(born.0)) <= spread;
             (last.boot, last.run) == (id.boot, run) && (is_near || is_full && now <= Time(last.made) + spread)
         };
@@ -97,7 +97,7 @@ impl Store {
         self.births.clock = clock;
         let stored =
             table::tagged(&self.log, table::BIRTHS).map(|(key, note)| (key.to_vec(), table::decode(note)));
-        for (key, note) in stored.collect::<Vec<(_, Note)>>() {
+        for (key, note) in stored.collect::<Vec<(_, BirthNote)>>() {
             let is_dated =
                 Some(note.clock) == clock && note.born <= now.0 && self.first_stage != Some(Stage::Behind);
             let kind = self.kind_of(u16::from_be_bytes([key[0], key[1]]));
@@ -156,23 +156,23 @@ impl Store {
         let newest: BTreeMap<_, _> = (found.iter().filter(|_| is_latest))
             .map(|(record, _)| (record.key.clone(), record.version))
             .collect();
-        let lives = |(record, note): &(Record, &Note)| {
+        let lives = |(record, note): &(Record, &BirthNote)| {
             note.expires > now.0 && newest.get(&record.key).is_none_or(|version| *version == record.version)
         };
         // Every node reckons from the birth, so that is put back by as much as the type's lifetime has been raised.
         let expiry = self.schema[kind].limits.map_or(0, |limits| limits.expiry.as_micros() as u64);
-        let dated = |(record, note): (Record, &Note)| {
+        let dated = |(record, note): (Record, &BirthNote)| {
             Some((record, Time(note.expires.checked_sub(expiry)?.min(note.born))))
         };
         found.into_iter().filter(lives).filter_map(dated).collect()
     }
 
-    fn save_note(&mut self, kind: TypeId, note: &Note) {
+    fn save_note(&mut self, kind: TypeId, note: &BirthNote) {
         let key = self.note_key(kind, note);
         table::save(&mut self.log, &key, note);
     }
 
-    fn note_key(&self, kind: TypeId, note: &Note) -> Vec<u8> {
+    fn note_key(&self, kind: TypeId, note: &BirthNote) -> Vec<u8> {
         [&[table::BIRTHS][..], &self.type_prefix(kind), &note.run.to_be_bytes(), &note.start.to_be_bytes()]
             .concat()
     }

@@ -6,7 +6,7 @@ use super::Store;
 
 /// In the order in which they are handed out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Event {
+pub enum StoreEvent {
     /// The run has lost bytes to damage, for the protocol to fetch again.
     Damaged(RunNo),
     /// Damage has taken current values for good.
@@ -19,7 +19,7 @@ pub enum Event {
 
 impl Store {
     /// The next event. One that occurs again before it is handed out counts once.
-    pub fn poll_event(&mut self) -> Option<Event> {
+    pub fn poll_event(&mut self) -> Option<StoreEvent> {
         self.events.pop_first()
     }
 
@@ -27,6 +27,6 @@ impl Store {
     pub fn note_lost_past(&mut self) {
         self.end_earlier_inquiries();
         self.note_all_missed(false);
-        self.events.insert(Event::LostPast);
+        self.events.insert(StoreEvent::LostPast);
     }
 }

@@ -11,54 +11,19 @@
 //! - A run has bytes only if its own ancestry is known.
 //! - Only teammates and this node's own writes add to a stream. No token or receipt does.
 
-mod absent;
 mod access;
-mod acks;
 mod births;
-mod carry;
-mod ceiling;
-mod chain;
-mod chains;
-mod claim_room;
-pub mod clock;
-mod contested;
-mod current;
-mod deltas;
-pub mod digest;
-mod enter;
+pub mod deltas;
 mod event;
-mod given_up;
-mod hold;
-mod intake;
 mod invariants;
-mod left_out;
-mod living;
-mod loans;
-mod missing;
 mod open;
-mod overdraft;
-mod pages;
-pub mod payload;
-mod pins;
-mod pledge;
-mod prune;
-pub mod reader;
 pub mod record;
 mod restore;
 mod room;
-mod run;
-mod seek;
-mod spans;
-mod staging;
-mod stale;
+pub mod runs;
 mod table;
-pub mod tombstone;
-mod transit;
-mod unfinished;
 mod upgrade;
-mod versions;
-mod wounds;
-mod written;
+pub mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, Range};
@@ -67,28 +32,28 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
-pub use absent::AbsentReaders;
 pub use access::Section;
-pub use current::{PAGE_BYTES, PAGE_KEYS};
-pub use deltas::Place;
-pub use event::Event;
-pub use hold::{Answer, Stage, mark_newcomer};
+pub use deltas::join::Place;
+pub use event::StoreEvent;
 pub use open::{check_identity, format, has_place};
-pub use run::Run;
-pub use seek::Presence;
-pub use spans::Span;
+pub use room::absent::AbsentReaders;
+pub use room::transit::Transit;
+pub use runs::run::Run;
+pub use runs::seek::Presence;
+pub use runs::spans::Span;
 pub use table::Current;
-pub use transit::Transit;
-pub use versions::{Standing, epoch_of};
+pub use values::current::{PAGE_BYTES, PAGE_KEYS};
+pub use values::hold::{Answer, Stage, mark_newcomer};
+pub use values::versions::{Standing, epoch_of};
 
-use self::ceiling::Ceiling;
-use self::digest::Digests;
-use self::given_up::GivenUpByRun;
-use self::hold::Hold;
-use self::living::Living;
-use self::pledge::Pledges;
-use self::versions::Versions;
-use self::wounds::Wounds;
+use self::room::living::Living;
+use self::runs::given_up::GivenUpByRun;
+use self::runs::pledge::Pledges;
+use self::values::ceiling::Ceiling;
+use self::values::damage::Damage;
+use self::values::digest::Digests;
+use self::values::hold::Hold;
+use self::values::versions::Versions;
 use crate::RecordId;
 use crate::schema::Schema;
 use crate::wire::{Ancestry, RunName};
@@ -109,7 +74,7 @@ pub struct Store {
     /// The runs by their first boots, and those that have later ones.
     by_name: BTreeMap<RunName, RunNo>,
     extended: BTreeSet<(TypeId, NodeId, RunNo)>,
-    unsaved_pages: pages::Unsaved,
+    unsaved_pages: runs::pages::Unsaved,
     /// The boots that teammates are being asked about: each with the place, and the boot in which that began.
     sought: BTreeMap<RunName, (RecordId, BootId)>,
     /// For each type, its runs in order.
@@ -123,18 +88,18 @@ pub struct Store {
     unsaved_acks: BTreeSet<RunNo>,
     pledges: Pledges,
     transit: Option<Transit>,
-    obstacles: room::Obstacles,
+    obstacles: room::shares::Obstacles,
     /// Runs whose values cannot be entered until the table has room.
     waiting_for_room: BTreeSet<RunNo>,
     /// How far an earlier boot may have entered each run that the start could not enter whole.
     unentered_at_start: BTreeMap<RunNo, u64>,
-    pub contested: contested::Contested,
+    pub contested: values::contested::Contested,
     given_up: GivenUpByRun,
     living: BTreeMap<RunNo, Living>,
     births: births::Births,
     /// Whether a version has been raised since the last commit began. Clients and teammates are told of that at once.
     pub has_unsaved_raise: bool,
-    sweeps: BTreeMap<RunNo, prune::Sweep>,
+    sweeps: BTreeMap<RunNo, room::prune::Sweep>,
     pub versions: Versions,
     pub digests: Digests,
     hold: Option<Hold>,
@@ -142,18 +107,18 @@ pub struct Store {
     first_stage: Option<Stage>,
     /// Whether this boot has found an older format.
     pub is_upgraded: bool,
-    spare_witness: seek::SpareWitness,
-    last_records: missing::LastRecords,
-    wounds: Wounds,
-    chains: chains::Chains,
-    pins: pins::Pins,
+    spare_witness: runs::seek::SpareWitness,
+    last_records: runs::missing::LastRecords,
+    damage: Damage,
+    chains: deltas::bases::Chains,
+    pins: deltas::pins::Pins,
     /// How many of this disk's values have lost to one from another disk of this node, in this boot.
     pub values_overtaken: u64,
-    pub clock: clock::Clock,
+    pub clock: values::clock::VersionClock,
     pub ceiling: Ceiling,
     /// The Unix time at the start of the last commit.
     wall_ms: u64,
-    events: BTreeSet<Event>,
+    events: BTreeSet<StoreEvent>,
 }
 
 impl Store {

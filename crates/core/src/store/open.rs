@@ -8,16 +8,17 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
-use super::ceiling::Ceiling;
-use super::clock::Clock;
-use super::digest::Digests;
-use super::given_up::GivenUpByRun;
-use super::hold::Hold;
-use super::pledge::Pledges;
+use super::runs::given_up::GivenUpByRun;
+use super::runs::pages;
+use super::runs::pledge::Pledges;
 use super::table::{self, Identity, StoredRun, StoredType};
-use super::versions::Versions;
-use super::wounds::Wounds;
-use super::{Run, Stage, Store, pages, restore};
+use super::values::ceiling::Ceiling;
+use super::values::clock::VersionClock;
+use super::values::damage::Damage;
+use super::values::digest::Digests;
+use super::values::hold::Hold;
+use super::values::versions::Versions;
+use super::{Run, Stage, Store, restore};
 use crate::OpenError;
 use crate::schema::Schema;
 use crate::wire::{Ancestry, RunName};
@@ -46,11 +47,13 @@ impl Store {
         format(&mut log, &schema.team, me);
         let (damaged, restored) = (log.opened_damaged(), restore::is_restored(&log));
         let size = schema.team.nodes.len();
-        super::unfinished::discard(&mut log);
+        super::runs::unfinished::discard(&mut log);
         let ceiling = Ceiling::load(&log, &schema);
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
-            clock: Clock::above(table::load(&log, &[table::CLOCK]).unwrap_or(0).max(ceiling.durable())),
+            clock: VersionClock::above(
+                table::load(&log, &[table::CLOCK]).unwrap_or(0).max(ceiling.durable()),
+            ),
             ceiling,
             wall_ms: 0,
             pledges: Pledges::load(&log),
@@ -72,7 +75,7 @@ impl Store {
             is_upgraded: stored_format.is_some_and(|format| format < table::FORMAT),
             spare_witness: Default::default(),
             last_records: Default::default(),
-            wounds: Wounds::default(),
+            damage: Damage::default(),
             chains: Default::default(),
             pins: Default::default(),
             values_overtaken: 0,
@@ -92,7 +95,7 @@ impl Store {
             unsaved_acks: BTreeSet::new(),
             events: BTreeSet::new(),
         };
-        super::written::review(&mut store.log);
+        super::runs::written::review(&mut store.log);
         let was_behind = store.is_behind();
         let missed_damage = store.take_missed();
         if damaged || was_behind {

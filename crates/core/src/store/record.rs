@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES};
 
-use super::payload::Payload;
-use super::tombstone::plain_key;
+use super::deltas::payload::Payload;
+use super::values::tombstone::plain_key;
 use crate::codec::{Put, Take, varint_len};
 use crate::wire::RunName;
 use crate::{Record, RecordId};

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Store, table};
 
 #[derive(Serialize, Deserialize)]
-enum Note {
+enum RestoreNote {
     Witness(Witness),
     /// The operator's word, as version 0.4.0 kept it.
     Restored,
@@ -22,15 +22,15 @@ enum Note {
 /// Whether the log may be a backup.
 pub(super) fn is_restored(log: &Log) -> bool {
     match table::load(log, &[table::WITNESS]) {
-        Some(Note::Witness(witness)) => !log.has_witness(&witness),
-        Some(Note::Restored) => true,
+        Some(RestoreNote::Witness(witness)) => !log.has_witness(&witness),
+        Some(RestoreNote::Restored) => true,
         None => log.has_void_witness(),
     }
 }
 
 /// Whether a file with this change time has not been touched since the last boot began.
 pub(super) fn precedes_last_boot(log: &Log, changed: u64) -> bool {
-    matches!(table::load(log, &[table::WITNESS]), Some(Note::Witness(witness)) if changed < witness.changed && log.has_witness(&witness))
+    matches!(table::load(log, &[table::WITNESS]), Some(RestoreNote::Witness(witness)) if changed < witness.changed && log.has_witness(&witness))
 }
 
 impl Store {
@@ -43,11 +43,11 @@ impl Store {
             self.log.sync_segments()?;
         }
         let noted = match table::load(&self.log, &[table::WITNESS]) {
-            Some(Note::Witness(witness)) => Some(witness),
+            Some(RestoreNote::Witness(witness)) => Some(witness),
             _ => None,
         };
         match self.log.renew_witness(self.boot.to_u64(), noted.as_ref()) {
-            Ok(witness) => table::save(&mut self.log, &[table::WITNESS], &Note::Witness(witness)),
+            Ok(witness) => table::save(&mut self.log, &[table::WITNESS], &RestoreNote::Witness(witness)),
             // A full disk must still open. The earlier note goes on counting.
             Err(error) => tracing::warn!(%error, "cannot make the file by which the log notices a restore"),
         }

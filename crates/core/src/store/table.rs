@@ -1,4 +1,4 @@
-//! The keys and values that the core keeps in the log's table, as `docs/disk-format.md` lists them.
+//! The keys and values that the core keeps in the log's table, as `docs/internals/disk-format.md` lists them.
 
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, Policy};
@@ -16,7 +16,7 @@ pub const IDENTITY: u8 = b'I';
 pub const BEHIND: u8 = b'B';
 /// The [`Standing`](super::Standing), and the highest bulk `latest` version that this node has given out.
 pub const STANDING: u8 = b'e';
-/// The [hold](super::hold), if it must last through a restart.
+/// The [hold](super::values::hold), if it must last through a restart.
 pub const HOLD: u8 = b'h';
 /// Alone: present once the disk has noticed a fault. Type number: the run and the end of the first byte written since.
 pub const FRESH: u8 = b'f';
@@ -28,7 +28,7 @@ pub const MISSED: u8 = b'l';
 pub const WITNESS: u8 = b'b';
 /// The highest version that this node has given out, of shared time-sensitive types.
 pub const CLOCK: u8 = b'V';
-/// The [ceiling](super::ceiling) of the time-sensitive versions that have been shown.
+/// The [ceiling](super::values::ceiling) of the time-sensitive versions that have been shown.
 pub const CEILING: u8 = b'c';
 /// Type name: [`StoredType`].
 pub const TYPE: u8 = b'T';
@@ -61,7 +61,7 @@ pub const HEARD_END: u8 = b'E';
 pub const ACKED: u8 = b'A';
 /// Type number: the `to` of an `all` type at the last start, if it had one.
 pub const RECIPIENTS: u8 = b'o';
-/// Run number: how much of it this node held when it became a [carrier](super::carry).
+/// Run number: how much of it this node held when it became a [carrier](super::runs::carry).
 pub const KEPT: u8 = b'y';
 /// Run number: the end and the start of the bytes that a peer acknowledged while their boot was running.
 pub const REPLICATED: u8 = b'P';
@@ -81,7 +81,7 @@ pub const CURRENT: u8 = b'L';
 pub const REPLACED: u8 = b'r';
 /// Run number and start: the end of a superseded own record that is kept until every peer has it.
 pub const STALE: u8 = b'S';
-/// Run number and start: the place of a copy whose room is a [loan](super::loans).
+/// Run number and start: the place of a copy whose room is a [loan](super::room::loans).
 pub const LOAN: u8 = b'+';
 /// Run number and start of a `latest` delta: its place, and that of its base.
 pub const BASE: u8 = b'a';
@@ -98,7 +98,7 @@ pub const TRACE: u8 = b'~';
 pub const INCARNATION: u8 = b'i';
 /// Present while the node has subscriptions, or waits for those of an earlier boot.
 pub const SUBSCRIBED: u8 = b'j';
-/// The budget that the log works to, with its [overdraft](super::overdraft).
+/// The budget that the log works to, with its [overdraft](super::room::overdraft).
 pub const BUDGET: u8 = b'$';
 /// Cursor name: its types and marks.
 pub const CURSOR: u8 = b'U';

@@ -6,7 +6,7 @@
 use rille_types::NodeSet;
 
 use super::table::{self, Current};
-use super::versions::Standing;
+use super::values::versions::Standing;
 use super::{Stage, Store};
 
 /// Run number and start of a value that was sent again: its next place, as a [`Current`].

@@ -20,11 +20,11 @@ struct StoredCursor {
     marks: Vec<(u16, NodeId, BootId, u64, u64)>,
     /// What was acknowledged of types while the team file lacked them, oldest first. It is saved after the other fields.
     #[serde(skip)]
-    deferred: Vec<Deferred>,
+    deferred: Vec<DeferredMarks>,
 }
 
 /// A type's number, and the origin, boot, sequence and version of each mark.
-type Deferred = (u16, Vec<(NodeId, BootId, u64, u64)>);
+type DeferredMarks = (u16, Vec<(NodeId, BootId, u64, u64)>);
 
 /// How many different acknowledgements are kept for a type. Each subscription that shares the cursor has one.
 const MOST_DEFERRED: usize = 16;

@@ -11,7 +11,7 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
 use super::stamps;
 use crate::schema::Schema;
-use crate::store::digest::key_hash;
+use crate::store::values::digest::key_hash;
 use crate::urgent::Board;
 use crate::{Mark, Record, RecordId, Token};
 

@@ -19,22 +19,22 @@ pub const LOCAL_MARKS: usize = 16;
 const REPLAY_REACH: usize = 2 * LOCAL_MARKS;
 
 /// A stream, a run and the start of a span.
-type Key = (TypeId, NodeId, RunNo, u64);
+type SpanKey = (TypeId, NodeId, RunNo, u64);
 
 /// The marks of a token whose boots are known here, each with its position.
 #[derive(Default)]
 pub struct Marks {
-    positions: BTreeMap<Key, u64>,
+    positions: BTreeMap<SpanKey, u64>,
     /// Whether the token never leaves this disk, which therefore always knows its boots.
     pub is_local: bool,
 }
 
-fn key(run: &Run, no: RunNo, start: u64) -> Key {
+fn key(run: &Run, no: RunNo, start: u64) -> SpanKey {
     (run.name.kind, run.name.origin, no, start)
 }
 
 /// The keys of the spans that start before `end`, which is not 0.
-fn before(run: &Run, no: RunNo, end: u64) -> RangeInclusive<Key> {
+fn before(run: &Run, no: RunNo, end: u64) -> RangeInclusive<SpanKey> {
     key(run, no, 0)..=key(run, no, end - 1)
 }
 
@@ -78,8 +78,9 @@ impl Marks {
             is_anchored = true;
             if limit > 0 {
                 // A mark beyond where the chain leaves its boot says more than the chain does.
-                let is_implied =
-                    |&(.., start): &Key, position: &mut u64| *position <= run.span_at(start).end.min(limit);
+                let is_implied = |&(.., start): &SpanKey, position: &mut u64| {
+                    *position <= run.span_at(start).end.min(limit)
+                };
                 let implied = self.positions.extract_if(before(run, no, limit), is_implied);
                 dropped.extend(implied.map(|((.., start), _)| run.span_at(start).name.boot));
             }

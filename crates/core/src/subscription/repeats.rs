@@ -7,7 +7,7 @@ use rille_types::{MAX_NODES, NodeId, TypeId};
 
 use super::Floors;
 use crate::RecordId;
-use crate::store::tombstone::tombstone_key;
+use crate::store::values::tombstone::tombstone_key;
 use crate::store::{Current, Store};
 
 /// The bits of a sequence that an offset may use.

@@ -15,9 +15,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::marks::{Marks, widely_known};
 use super::{Floors, places, repeats};
-use crate::store::reader::{Reader, Step};
 use crate::store::record::Content;
-use crate::store::tombstone::deleted_key;
+use crate::store::runs::reader::{Reader, Step};
+use crate::store::values::tombstone::deleted_key;
 use crate::store::{Current, Span, Store};
 use crate::wire::{Ancestry, RunName};
 use crate::{Deferred, Event, Mark, Record, RecordId, Token};

@@ -8,11 +8,11 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::feed::{Feed, Held};
-use super::pick::{Pick, Reason};
+use super::pick::{Pick, Purpose};
 use super::{DEADLINE, Urgent};
+use crate::intervals::ms;
 use crate::link::Links;
 use crate::scheduler::Unacknowledged;
-use crate::tempo::ms;
 use crate::wire::{Draft, Feedback, Item};
 
 /// A replaced version is finished if at most one in this many of its parts is missing.
@@ -45,7 +45,7 @@ impl Urgent {
             }
             let found = found.get_or_insert(Unacknowledged { born, sent, unsent_frames: 0.0 });
             (found.born, found.sent) = (found.born.min(born), found.sent.min(sent));
-            found.unsent_frames += unsent.div_ceil(self.tempo.frame_bytes) as f64;
+            found.unsent_frames += unsent.div_ceil(self.intervals.frame_bytes) as f64;
         }
         found
     }
@@ -66,9 +66,9 @@ impl Urgent {
     /// asks, which takes a fraction of the air.
     pub(super) fn is_queued(&self, now: Time, pick: &Pick) -> bool {
         let feed = &self.feeds[pick.feed];
-        pick.reason == Reason::Guess
+        pick.reason == Purpose::Guess
             && now < pick.waits_since + FLOOD_QUEUE
-            && feed.parts[pick.part].bytes.len() > self.tempo.frame_bytes / 4
+            && feed.parts[pick.part].bytes.len() > self.intervals.frame_bytes / 4
             && self.load.is_surging(now, feed.kind)
     }
 
@@ -115,24 +115,24 @@ struct Lack<'a> {
 impl Lack<'_> {
     /// An `all` record waits for every living one before it, so they are all as pressing as the newest.
     fn pick_stream(&self, start: u64, pick: &mut impl FnMut(Pick)) {
-        let Self { urgent: Urgent { tempo, budget, .. }, now, node, feed, .. } = *self;
+        let Self { urgent: Urgent { intervals, budget, .. }, now, node, feed, .. } = *self;
         let living = || feed.owed(now, node, start);
         let mut bytes = 0;
         let can_cross = living().all(|(_, part)| {
             bytes += part.bytes.len();
-            tempo.bytes_time(bytes) < DEADLINE
+            intervals.bytes_time(bytes) < DEADLINE
         });
         let is_awaited = can_cross && newest_awaited(now, feed, node).is_some();
         let closing = || feed.closing(now, node).filter(|(_, part)| part.seq >= start);
         let wanted = || closing().chain(living()).take(WINDOW);
         let in_flight = wanted().filter(|(_, part)| !self.is_needed(part)).map(|(_, part)| part.bytes.len());
-        let mut room = (FLIGHT_FRAMES * tempo.frame_bytes).saturating_sub(in_flight.sum());
+        let mut room = (FLIGHT_FRAMES * intervals.frame_bytes).saturating_sub(in_flight.sum());
         for (place, part) in wanted() {
             if self.is_fresh(part) || !self.is_needed(part) || is_awaited && part.is_young(now) {
                 pick(self.pick(place));
             } else if room > 0 && self.links.heard.contains(node) {
                 room = room.saturating_sub(part.bytes.len());
-                let reason = if is_awaited { Reason::Backlog } else { Reason::Late };
+                let reason = if is_awaited { Purpose::Backlog } else { Purpose::Late };
                 let at = budget.open_at(reason);
                 let may_open = is_awaited || self.links.neighbours.contains(node);
                 let worth_at = if may_open { at } else { Time::NEVER };
@@ -160,7 +160,7 @@ impl Lack<'_> {
         let old = feed.lacking(node).take_while(|(_, part)| !is_recent(part));
         let old = old.filter(|(_, part)| part.is_live(now)).chain(feed.closing(now, node));
         for (place, _) in old.take(WINDOW).filter(|(_, part)| self.is_denied(part)) {
-            pick(Pick::new(Reason::Spare, self.index, place, urgent.budget.open_at(Reason::Spare)));
+            pick(Pick::new(Purpose::Spare, self.index, place, urgent.budget.open_at(Purpose::Spare)));
         }
     }
 
@@ -169,9 +169,9 @@ impl Lack<'_> {
         let part = &self.feed.parts[place];
         let from = |reason, at| Pick { worth_at: at, ..Pick::new(reason, self.index, place, at) };
         match () {
-            () if self.is_fresh(part) => from(Reason::Fresh, part.arrived),
-            () if self.is_needed(part) => Pick { hasty_at: self.now, ..from(Reason::Repeat, self.now) },
-            () => Pick { waits_since: part.sent[self.node.index()], ..from(Reason::Guess, Time::NEVER) },
+            () if self.is_fresh(part) => from(Purpose::Fresh, part.arrived),
+            () if self.is_needed(part) => Pick { hasty_at: self.now, ..from(Purpose::Repeat, self.now) },
+            () => Pick { waits_since: part.sent[self.node.index()], ..from(Purpose::Guess, Time::NEVER) },
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rille_types::{NodeSet, Time, TypeId};
 
 use super::load::MOST_SHARE;
-use crate::tempo::ms;
+use crate::intervals::ms;
 
 /// No write waits longer. The largest batch takes half of the deadline to cross, and this leaves it 100 ms for the fsync and
 /// retransmissions.

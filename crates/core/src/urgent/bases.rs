@@ -25,7 +25,7 @@ const KEPT: usize = 2;
 #[derive(Default)]
 pub struct Bases {
     /// In order of their parts.
-    bases: Vec<Base>,
+    bases: Vec<PartBase>,
     /// The part of the base that a delta was last made or restored with.
     in_use: u64,
     /// The bytes that the newest base would have saved since it was last sent.
@@ -39,7 +39,7 @@ pub struct Bases {
     answers: Vec<(NodeId, u64)>,
 }
 
-struct Base {
+struct PartBase {
     seq: u64,
     record: Bytes,
     /// The size of the form in which it is sent.
@@ -47,7 +47,7 @@ struct Base {
     confirmed: Vec<(NodeId, BootId)>,
 }
 
-impl Base {
+impl PartBase {
     fn is_confirmed(&self, links: &Links, listeners: NodeSet) -> bool {
         listeners.iter().all(|node| self.confirmed.contains(&(node, links.session(node).boot)))
     }
@@ -103,8 +103,9 @@ impl Bases {
         record: &[u8],
     ) -> Option<(u64, Vec<u8>)> {
         // With no listener known, the first to come may be new.
-        let is_usable =
-            |base: &&Base| !listeners.is_empty() && base.seq <= seq && base.is_confirmed(links, listeners);
+        let is_usable = |base: &&PartBase| {
+            !listeners.is_empty() && base.seq <= seq && base.is_confirmed(links, listeners)
+        };
         let base = self.bases.iter().rfind(is_usable)?;
         Some((base.seq, coding::delta(record, &base.record)?))
     }
@@ -153,7 +154,7 @@ impl Bases {
     fn add(&mut self, seq: u64, record: Bytes) {
         if let Err(place) = self.bases.binary_search_by_key(&seq, |base| base.seq) {
             let size = coding::delta(&record, &[]).map_or(record.len(), |sparse| sparse.len());
-            self.bases.insert(place, Base { seq, record, size, confirmed: Vec::new() });
+            self.bases.insert(place, PartBase { seq, record, size, confirmed: Vec::new() });
             let kept_from = self.bases[self.bases.len().saturating_sub(KEPT)].seq;
             self.bases.retain(|base| base.seq >= kept_from || base.seq == self.in_use);
         }

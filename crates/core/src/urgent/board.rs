@@ -18,7 +18,7 @@ pub struct Board {
     pub born: Time,
     posts: BTreeMap<u64, Post>,
     next: u64,
-    slots: BTreeMap<(TypeId, String, NodeId), Slot>,
+    slots: BTreeMap<(TypeId, String, NodeId), KeySlot>,
     /// The memory that the posts of each type and origin take, but for the superseded ones.
     bytes: BTreeMap<(TypeId, NodeId), usize>,
     /// The newest record of each numbered stream, and its version.
@@ -49,7 +49,7 @@ fn refund(bytes: &mut BTreeMap<(TypeId, NodeId), usize>, post: &Post) {
 }
 
 /// The newest version of a key. It outlasts its record for as long as an older one could still arrive.
-struct Slot {
+struct KeySlot {
     version: u64,
     post: Option<u64>,
     /// Until when a value lives that an earlier boot's floor has kept out.
@@ -83,8 +83,10 @@ impl Board {
 
     /// Refuses versions below `version` of a key until `keep_until`.
     pub fn set_floor(&mut self, kind: TypeId, key: String, origin: NodeId, version: u64, keep_until: Time) {
-        self.slots
-            .insert((kind, key, origin), Slot { version, post: None, refused_until: Time::ZERO, keep_until });
+        self.slots.insert(
+            (kind, key, origin),
+            KeySlot { version, post: None, refused_until: Time::ZERO, keep_until },
+        );
     }
 
     pub fn has_value(&self, kind: TypeId, key: &str, origin: NodeId) -> bool {
@@ -104,7 +106,7 @@ impl Board {
     /// Whether an earlier boot has shown a value that beats this one, and that may still live.
     pub fn was_beaten(&self, now: Time, Record { id, key, version, .. }: &Record, expiry: Duration) -> bool {
         let of = |origin| (id.kind, key.clone(), NodeId(origin));
-        let beats = |((.., origin), slot): (&(_, _, NodeId), &Slot)| {
+        let beats = |((.., origin), slot): (&(_, _, NodeId), &KeySlot)| {
             slot.post.is_none() && (slot.version, *origin) > (*version, id.origin)
         };
         now < self.born + expiry && self.slots.range(of(0)..=of(u8::MAX)).any(beats)
@@ -141,13 +143,13 @@ impl Board {
             self.lasts.insert((id.kind, id.origin, id.boot), self.next);
         }
         if policy != Policy::All {
-            let fresh = Slot {
+            let fresh = KeySlot {
                 version: record.version,
                 post: Some(self.next),
                 refused_until: Time::ZERO,
                 keep_until: now + expiry * 2 + LINGER,
             };
-            let vacant = Slot { version: 0, post: None, refused_until: Time::ZERO, keep_until: now };
+            let vacant = KeySlot { version: 0, post: None, refused_until: Time::ZERO, keep_until: now };
             let slot = self.slots.entry((id.kind, record.key.clone(), id.origin)).or_insert(vacant);
             if slot.version > record.version || slot.version == record.version && slot.post.is_some() {
                 return self.refuse(&record);

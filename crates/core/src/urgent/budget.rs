@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rille_types::{Team, Time};
 
-use super::pick::Reason;
+use super::pick::Purpose;
 use crate::bucket::Bucket;
-use crate::tempo::{Tempo, ms};
+use crate::intervals::{Intervals, ms};
 
 /// The whole team's shares of the air: for help that may not be needed, for all that is relayed, and for the late parts
 /// of streams.
@@ -53,7 +53,7 @@ pub struct Channel {
 
 /// Each bucket holds the whole team's seconds of air. A node pays as if all the others sent as much.
 pub struct Budget {
-    tempo: Tempo,
+    intervals: Intervals,
     team_size: f64,
     /// For other origins' parts, and for old values.
     spare: Bucket,
@@ -70,9 +70,9 @@ pub struct Budget {
 }
 
 impl Budget {
-    pub fn new(team: &Team, tempo: &Tempo, now: Time) -> Self {
+    pub fn new(team: &Team, intervals: &Intervals, now: Time) -> Self {
         Self {
-            tempo: tempo.clone(),
+            intervals: intervals.clone(),
             team_size: team.nodes.len() as f64,
             spare: Bucket::new(SPARE_SHARE, SPARE_BURST, now),
             help: Bucket::new(HELP_SHARE, HELP_SHARE * BURST, now),
@@ -83,8 +83,8 @@ impl Budget {
             jammed_until: Time::ZERO,
             guesses_from: Time::ZERO,
             channel: Channel {
-                round: tempo.fast_beacon,
-                latency: tempo.full_frame,
+                round: intervals.fast_beacon,
+                latency: intervals.full_frame,
                 queue: Duration::ZERO,
                 lasting_queue: Duration::ZERO,
                 capacity: 1.0,
@@ -124,19 +124,19 @@ impl Budget {
     }
 
     /// From when there is air for parts that are sent for this reason.
-    pub fn open_at(&self, reason: Reason) -> Time {
+    pub fn open_at(&self, reason: Purpose) -> Time {
         match reason {
-            Reason::Fresh | Reason::Repeat | Reason::Backlog => Time::ZERO,
-            Reason::Guess => self.jammed_until.max(self.guesses_from),
-            Reason::Late => self.late.solvent_at().max(self.jammed_until),
-            Reason::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
-            Reason::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
+            Purpose::Fresh | Purpose::Repeat | Purpose::Backlog => Time::ZERO,
+            Purpose::Guess => self.jammed_until.max(self.guesses_from),
+            Purpose::Late => self.late.solvent_at().max(self.jammed_until),
+            Purpose::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
+            Purpose::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
         }
     }
 
     /// From when a small part may ride in a frame that leaves anyway. In a lasting jam every part is in doubt, and their
     /// copies would fill each frame and keep the queue long. In a passing one a lossy link needs them.
-    pub fn ride_at(&self, reason: Reason) -> Time {
+    pub fn ride_at(&self, reason: Purpose) -> Time {
         if self.has_lasting_queue() { self.open_at(reason) } else { Time::ZERO }
     }
 
@@ -147,9 +147,12 @@ impl Budget {
 
     /// Pays for one of `bytes`, as one of `sharers`.
     pub fn pay_guess(&mut self, now: Time, bytes: usize, opens_frame: bool, sharers: u32) {
-        let air =
-            if opens_frame { self.tempo.airtime(bytes + FRAME_BYTES) } else { self.tempo.bytes_time(bytes) }
-                .as_secs_f64();
+        let air = if opens_frame {
+            self.intervals.airtime(bytes + FRAME_BYTES)
+        } else {
+            self.intervals.bytes_time(bytes)
+        }
+        .as_secs_f64();
         let price = if self.channel.is_idle { GUESS_SHARE / IDLE_GUESS_SHARE } else { 1.0 };
         let crowding = 1.0 + self.channel.queue.div_duration_f64(GUESS_QUEUE);
         self.guesses.spend(now, air * f64::from(sharers) * crowding * price / self.channel.capacity);
@@ -165,23 +168,23 @@ impl Budget {
     }
 
     /// Pays for a part of `bytes`, as one of `origins`. `opens_frame`: whether the frame leaves for it.
-    pub fn pay(&mut self, now: Time, reason: Reason, bytes: usize, opens_frame: bool, origins: usize) {
-        let air =
-            if opens_frame { self.tempo.airtime(bytes) } else { self.tempo.bytes_time(bytes) }.as_secs_f64();
+    pub fn pay(&mut self, now: Time, reason: Purpose, bytes: usize, opens_frame: bool, origins: usize) {
+        let air = if opens_frame { self.intervals.airtime(bytes) } else { self.intervals.bytes_time(bytes) }
+            .as_secs_f64();
         match reason {
             // Each such frame asks for answers, which are frames too, unless they ride in one that leaves anyway.
-            Reason::Late if opens_frame => {
-                self.late.spend(now, (air + self.tempo.answer_gap.as_secs_f64() / 4.0) * origins as f64)
+            Purpose::Late if opens_frame => {
+                self.late.spend(now, (air + self.intervals.answer_gap.as_secs_f64() / 4.0) * origins as f64)
             }
-            Reason::Late => self.late.spend(now, air * origins as f64),
-            Reason::Help => {
+            Purpose::Late => self.late.spend(now, air * origins as f64),
+            Purpose::Help => {
                 if self.help_at(2) <= now {
                     self.help.spend(now, air * self.team_size);
                 }
                 self.spare.spend(now, air * self.team_size)
             }
-            Reason::Spare => self.spare.spend(now, air * self.team_size),
-            Reason::Fresh | Reason::Repeat | Reason::Guess | Reason::Backlog => true,
+            Purpose::Spare => self.spare.spend(now, air * self.team_size),
+            Purpose::Fresh | Purpose::Repeat | Purpose::Guess | Purpose::Backlog => true,
         };
     }
 }

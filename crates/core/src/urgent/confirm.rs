@@ -11,11 +11,11 @@ use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::feed::{Feed, Held};
 use super::{BRIEF, Urgent, assemble};
+use crate::intervals::ms;
 use crate::link::Links;
 use crate::store::Store;
-use crate::store::payload::Payload;
+use crate::store::deltas::payload::Payload;
 use crate::store::record::{Content, numbered_key};
-use crate::tempo::ms;
 use crate::wire::{Draft, Envelope, Item, RunName};
 use crate::{CallId, Notice, Receipt, Record, RecordId};
 
@@ -32,11 +32,11 @@ pub struct Confirmations {
     /// Not yet reported, each with the time at which it became durable.
     pub(super) saved: Vec<(Save, Time)>,
     /// The last record that was logged of each boot's stream, or of each key of a `latest` type.
-    logged: BTreeMap<(TypeId, NodeId, BootId, String), Logged>,
+    logged: BTreeMap<(TypeId, NodeId, BootId, String), LoggedPart>,
 }
 
 #[derive(Default)]
-struct Logged {
+struct LoggedPart {
     rank: (u64, u64),
     /// By when it has expired, with a margin for the doubt about its age.
     until: Time,

@@ -15,7 +15,7 @@ use rille_types::{NodeSet, Time};
 
 use super::load::MOST_SHARE;
 use super::thinning::VERSION_GAP;
-use crate::tempo::ms;
+use crate::intervals::ms;
 
 /// Eight nodes that flood within this share have no late record. At twice as much they do.
 pub const FIRST_SHARE: f64 = MOST_SHARE / 2.0;
@@ -30,7 +30,7 @@ const FLOOD_FACTOR: f64 = 1.5;
 const FLOOD_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Congestion {
+pub struct Backpressure {
     /// How far the limit is above [`FIRST_SHARE`], as of when.
     rise: (f64, Time),
     /// How long frames wait in the radios.
@@ -39,7 +39,7 @@ pub struct Congestion {
     behind: (NodeSet, Time),
 }
 
-impl Congestion {
+impl Backpressure {
     /// Follows the share of the air that the team asks for, and the radios' queue.
     pub fn follow(&mut self, now: Time, used: f64, queue: Duration) {
         self.queue = queue;
@@ -81,7 +81,7 @@ impl Congestion {
 
 /// What a flow would need if none of its writes were refused.
 #[derive(Default)]
-pub struct Offer {
+pub struct OfferedLoad {
     /// A share of the air, averaged over [`VERSION_GAP`] so that it shows a flood before the allowance is used up.
     share: (f64, Time),
     /// When each busy key last counted.
@@ -89,7 +89,7 @@ pub struct Offer {
     floods_until: Time,
 }
 
-impl Offer {
+impl OfferedLoad {
     /// Whether a new version of a key is one that P6 demands.
     pub fn counts_version(&mut self, now: Time, key: &str) -> bool {
         let counts = self.keys.get(key).is_none_or(|counted| now >= *counted + VERSION_GAP);

@@ -10,8 +10,8 @@ use rille_types::{MAX_NODES, NodeId, NodeSet, Time, TypeId};
 use super::feed::Feed;
 use super::lateness::Sign;
 use super::{Channel, Urgent};
+use crate::intervals::ms;
 use crate::link::Links;
-use crate::tempo::ms;
 use crate::wire::{Draft, Envelope, Feedback, Frontier, Holding, Item, TICK_MICROS};
 
 /// A [`Frontier::Near`] is taken to be at most this far beyond the newest part known here.
@@ -197,7 +197,7 @@ impl Urgent {
             feed.is_outlived(links) || !links.heard.contains(feed.origin) && now > feed.updated + UNHEARD_TIME
         };
         let askers = self.questions.askers(audience);
-        let asked_islands = (self.tempo.frame_bytes / 8).min(ASKED_ISLANDS);
+        let asked_islands = (self.intervals.frame_bytes / 8).min(ASKED_ISLANDS);
         let feeds = self.active_feeds().map(|(_, feed)| feed);
         let holding = |feed: &Feed| {
             let islands = if askers.contains(feed.origin) { asked_islands } else { USUAL_ISLANDS };

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use rille_types::{NodeSet, Time};
 
 use super::Urgent;
-use super::pick::{Pick, Reason};
+use super::pick::{Pick, Purpose};
 use crate::link::Links;
 use crate::wire::{Draft, Feedback, Item, Part};
 
@@ -46,7 +46,7 @@ impl Urgent {
         let is_due = |pick: &Pick| {
             pick.at <= now
                 || insists
-                    && matches!(pick.reason, Reason::Guess | Reason::Repeat)
+                    && matches!(pick.reason, Purpose::Guess | Purpose::Repeat)
                     && !self.is_queued(now, pick)
         };
         let mut keep = |pick| picks.extend(Some(pick).filter(is_due));
@@ -71,7 +71,7 @@ impl Urgent {
         // Feedback goes ahead of pressing parts only when it is asked for. Otherwise a little room is kept for it.
         let mut holdings = Some(self.holdings(now, links, audience));
         if !draft.release() && self.questions.is_open(audience) {
-            let wanted = picks.first().filter(|pick| pick.reason < Reason::Guess);
+            let wanted = picks.first().filter(|pick| pick.reason < Purpose::Guess);
             let spare =
                 wanted.map_or(0, |pick| self.feeds[pick.feed].parts[pick.part].bytes.len() + Part::OVERHEAD);
             self.fill_feedback(
@@ -88,19 +88,20 @@ impl Urgent {
         let (mut crowded_out, mut has_late, mut spare_room, mut passed_over) = (0, false, 0, None);
         for Pick { reason, feed, part, worth_at, asks, guessers, .. } in picks {
             let pressed = worth_at <= now;
-            if let Some(holdings) = holdings.take_if(|_| reason == Reason::Spare && !sent.is_empty()) {
+            if let Some(holdings) = holdings.take_if(|_| reason == Purpose::Spare && !sent.is_empty()) {
                 self.fill_feedback(audience, holdings, ASK_BYTES, draft);
             }
-            if matches!(reason, Reason::Help | Reason::Spare) && self.budget.open_at(reason) > now {
+            if matches!(reason, Purpose::Help | Purpose::Spare) && self.budget.open_at(reason) > now {
                 continue;
             }
             let (size, record) =
                 (self.feeds[feed].parts[part].bytes.len(), (feed, self.feeds[feed].parts[part].first()));
             // A short last part would commit a relay to a version that may be replaced before the rest has room.
-            if reason == Reason::Spare && passed_over == Some(record) {
+            if reason == Purpose::Spare && passed_over == Some(record) {
                 continue;
             }
-            let is_long = draft.bytes.urgent as usize + size > self.tempo.frame_bytes / 4 && !sent.is_empty();
+            let is_long =
+                draft.bytes.urgent as usize + size > self.intervals.frame_bytes / 4 && !sent.is_empty();
             if guessers > 0 && is_long && self.budget.guess_at() > now {
                 continue;
             }
@@ -114,26 +115,26 @@ impl Urgent {
                 let room = draft.room();
                 if !self.push_part(now, links, audience, (feed, part), spare, draft) {
                     // Late parts that others have kept out must not call for frame after frame of those.
-                    let is_left = reason == Reason::Fresh
-                        || pressed && reason != Reason::Guess && (reason != Reason::Late || has_late);
+                    let is_left = reason == Purpose::Fresh
+                        || pressed && reason != Purpose::Guess && (reason != Purpose::Late || has_late);
                     let needed = size + Part::OVERHEAD * 3 / 4;
                     if (is_left || pressed) && crowded_out == 0 && draft.bytes.urgent < size as u64 {
                         crowded_out = needed;
                     }
                     passed_over = Some(record);
-                    if reason == Reason::Spare && spare_room == 0 {
+                    if reason == Purpose::Spare && spare_room == 0 {
                         spare_room = needed;
                     }
                     left = left.max(is_left.then_some(reason));
                     continue;
                 }
                 sent.push((feed, part));
-                has_late |= reason == Reason::Late;
+                has_late |= reason == Purpose::Late;
                 self.budget.pay(now, reason, room - draft.room(), pressed && sent.len() == 1, self.origins());
                 if guessers > 0 {
                     self.budget.pay_guess(now, room - draft.room(), pressed && sent.len() == 1, guessers);
                 }
-                self.repeat_count += u64::from(matches!(reason, Reason::Repeat | Reason::Guess));
+                self.repeat_count += u64::from(matches!(reason, Purpose::Repeat | Purpose::Guess));
                 let feed = &mut self.feeds[feed];
                 feed.note_sent(feed.parts[part].seq, reach, now);
                 if !feed.is_own {
@@ -158,12 +159,12 @@ impl Urgent {
         }
         self.load.congestion.note_frame(now, audience, links.neighbours, left.is_some());
         let is_behind = left.is_some() && self.load.congestion.is_lagging(now) && self.budget.may_pause(now);
-        let needs_way = needs_way || is_behind || left == Some(Reason::Backlog);
+        let needs_way = needs_way || is_behind || left == Some(Purpose::Backlog);
         if needs_way {
             draft.push(&Item::Feedback(Feedback::More));
         }
-        if left != Some(Reason::Repeat) {
-            self.questions.ask(now, asked, left == Some(Reason::Backlog), draft);
+        if left != Some(Purpose::Repeat) {
+            self.questions.ask(now, asked, left == Some(Purpose::Backlog), draft);
         }
         self.fill_bases(links, audience, draft);
         self.lateness.fill(audience, draft);

@@ -4,8 +4,8 @@
 use rille_types::{NodeId, Policy, Time, TypeId};
 
 use super::{BRIEF, Urgent, raised};
+use crate::intervals::Class;
 use crate::store::{Section, Store};
-use crate::tempo::Class;
 use crate::{Record, RecordId};
 
 fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {

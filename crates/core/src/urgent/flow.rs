@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rille_types::{DEADLINE, Time};
 
-use super::congestion::Offer;
+use super::congestion::OfferedLoad;
 use super::thinning::VERSION_GAP;
-use crate::wire::Demand;
+use crate::wire::AirDemand;
 
 /// A meter that has only begun to rise is taken to show at least this share of its flow, from this many writes on.
 const LEAST_FILLED: f64 = 0.15;
@@ -16,7 +16,7 @@ const LEAST_WRITES: u64 = 3;
 #[derive(Default)]
 pub struct Flow {
     pub priority: i32,
-    pub offer: Offer,
+    pub offer: OfferedLoad,
     /// Whether it floods, and a neighbour is slow to acknowledge its records.
     pub is_in_arrears: bool,
     pub accepted: Usage,
@@ -76,7 +76,7 @@ impl Flow {
 
     /// Notes a write that is about to be charged.
     pub fn note_write(&mut self, now: Time) {
-        if self.wanted().needed.read(now) < Demand::UNIT {
+        if self.wanted().needed.read(now) < AirDemand::UNIT {
             (self.quiet_at, self.writes) = (now, 0);
         }
         self.writes += 1;

@@ -13,7 +13,7 @@ use crate::Record;
 use crate::link::Links;
 
 #[derive(Default)]
-pub struct Level {
+pub struct UrgentLevel {
     /// For each type that a neighbour has named, how many records had been staged by then.
     answered: BTreeMap<TypeId, usize>,
     /// How many staged records have gone into commits, and how many of those have been posted.
@@ -21,17 +21,17 @@ pub struct Level {
     pub posted: usize,
     /// For each type, until when a value lives that was acknowledged and may not be shown.
     withheld: BTreeMap<TypeId, Time>,
-    questions: BTreeMap<NodeId, Question>,
+    questions: BTreeMap<NodeId, UrgentQuestion>,
 }
 
-struct Question {
+struct UrgentQuestion {
     boot: BootId,
     at: Time,
-    owed: BTreeMap<TypeId, Vec<Owed>>,
+    owed: BTreeMap<TypeId, Vec<OwedValue>>,
 }
 
 /// A value that was here at a question.
-struct Owed {
+struct OwedValue {
     key: String,
     origin: NodeId,
     version: u64,
@@ -40,7 +40,7 @@ struct Owed {
     part: Option<(BootId, u64)>,
 }
 
-impl Level {
+impl UrgentLevel {
     pub(super) fn withhold(&mut self, record: &Record) {
         let until = self.withheld.entry(record.id.kind).or_default();
         *until = record.expires.unwrap_or(*until).max(*until);
@@ -50,7 +50,7 @@ impl Level {
 impl Urgent {
     /// Whether this node has shown all the values that a neighbour had, at some time since it booted.
     pub fn is_level(&self, now: Time, kind: TypeId) -> bool {
-        let Level { answered, posted, withheld, .. } = &self.level;
+        let UrgentLevel { answered, posted, withheld, .. } = &self.level;
         self.schema[kind].policy != Policy::Latest
             || answered.get(&kind).is_some_and(|staged| staged <= posted)
                 && withheld.get(&kind).is_none_or(|until| *until <= now)
@@ -69,11 +69,11 @@ impl Urgent {
     pub fn note_level_question(&mut self, now: Time, links: &Links, from: NodeId) {
         let session = links.session(from);
         let is_same =
-            |question: &Question| question.boot == session.boot && question.at >= session.heard_since;
+            |question: &UrgentQuestion| question.boot == session.boot && question.at >= session.heard_since;
         if self.level.questions.get(&from).is_some_and(is_same) {
             return;
         }
-        let note = |Record { id, key, version, expires, .. }: &Record| Owed {
+        let note = |Record { id, key, version, expires, .. }: &Record| OwedValue {
             key: key.clone(),
             origin: id.origin,
             version: *version,
@@ -82,13 +82,13 @@ impl Urgent {
         };
         let owed =
             self.latest_types().map(|kind| (kind, self.board.values(now, kind, "").map(note).collect()));
-        let question = Question { boot: session.boot, at: now, owed: owed.collect() };
+        let question = UrgentQuestion { boot: session.boot, at: now, owed: owed.collect() };
         self.level.questions.insert(from, question);
     }
 
     /// The types of which a node has all that was here at its question.
     pub fn level_types(&mut self, now: Time, links: &Links, node: NodeId) -> Vec<TypeId> {
-        let is_current = |question: &Question| question.boot == links.session(node).boot;
+        let is_current = |question: &UrgentQuestion| question.boot == links.session(node).boot;
         let Some(mut question) = self.level.questions.remove(&node).filter(is_current) else {
             return Vec::new();
         };
@@ -100,7 +100,14 @@ impl Urgent {
         kinds
     }
 
-    fn has_reached(&self, now: Time, links: &Links, node: NodeId, kind: TypeId, owed: &mut Owed) -> bool {
+    fn has_reached(
+        &self,
+        now: Time,
+        links: &Links,
+        node: NodeId,
+        kind: TypeId,
+        owed: &mut OwedValue,
+    ) -> bool {
         let mut values = self.board.values(now, kind, &owed.key).take_while(|value| value.key == owed.key);
         let value = values.find(|value| value.id.origin == owed.origin);
         let Some(id) = value.filter(|_| owed.expires > Some(now)).map(|value| value.id) else { return true };

@@ -4,9 +4,9 @@
 //! version of each key in [`VERSION_GAP`], with their expected retransmissions. Its other versions are *optional*.
 //!
 //! - The needs of the team stay within [`MOST_SHARE`]. A write beyond its flow's allowance is refused.
-//! - Optional versions get what the needs leave of that. They and floods get less while there is [`Congestion`].
+//! - Optional versions get what the needs leave of that. They and floods get less while there is [`Backpressure`].
 //! - Both go to higher priorities first, and max-min fairly within one. Every node works out the same allowances from
-//!   the team's [`Reports`].
+//!   the team's [`TeamReports`].
 //! - Reports lag. So a node's need exceeds what its neighbours know of it by no more than its part of
 //!   [`UNANNOUNCED_SHARE`]. A write beyond that waits until it has been announced, and is then judged beside the writes
 //!   that others have announced meanwhile.
@@ -21,15 +21,15 @@ use rille_types::{DEADLINE, LONGEST_AIR, NodeSet, Policy, Time, TypeId, UrgentLi
 
 use super::announcements::{Announcements, Ticket};
 use super::budget::Channel;
-use super::congestion::{Congestion, FIRST_SHARE};
+use super::congestion::{Backpressure, FIRST_SHARE};
 use super::flow::{Charge, Flow, Slot, Usage};
-use super::reports::Reports;
+use super::reports::TeamReports;
 use super::sizes::Measured;
 use super::thinning::VERSION_GAP;
+use crate::intervals::Intervals;
 use crate::link::Links;
 use crate::schema::Schema;
-use crate::tempo::Tempo;
-use crate::wire::Demand;
+use crate::wire::AirDemand;
 use crate::{Refusal, Write};
 
 /// The most of the air that time-sensitive records are given. At 70% their retransmissions came too late, and other
@@ -64,7 +64,7 @@ const WORST_LOSS: f64 = 0.5;
 const LISTED_FLOWS: usize = 8;
 
 pub struct Load {
-    tempo: Tempo,
+    intervals: Intervals,
     broadcast: bool,
     /// This node's flows that have had a write.
     flows: BTreeMap<TypeId, Flow>,
@@ -82,7 +82,7 @@ pub struct Load {
     /// The deadline of the last burst.
     pub burst_until: Time,
     pub announcements: Announcements,
-    pub congestion: Congestion,
+    pub congestion: Backpressure,
 }
 
 /// What accepting a write would add to the flows.
@@ -95,17 +95,17 @@ struct Bill<'a> {
 
 /// What a write is judged by.
 #[derive(Clone, Copy)]
-pub struct Context<'a> {
+pub struct WriteContext<'a> {
     pub now: Time,
     pub schema: &'a Schema,
     pub links: &'a Links,
-    pub reports: &'a Reports,
+    pub reports: &'a TeamReports,
 }
 
 impl Load {
-    pub fn new(schema: &Schema, tempo: Tempo) -> Self {
+    pub fn new(schema: &Schema, intervals: Intervals) -> Self {
         Self {
-            tempo,
+            intervals,
             broadcast: schema.team.radio.broadcast,
             flows: BTreeMap::new(),
             copies: 1.0,
@@ -116,16 +116,16 @@ impl Load {
             usual_bytes: UrgentLimits::new(DEADLINE, None, None, &schema.team.radio).max_bytes,
             burst_until: Time::ZERO,
             announcements: Announcements::default(),
-            congestion: Congestion::default(),
+            congestion: Backpressure::default(),
         }
     }
 
     /// The air that one copy of a record of this [size](super::sizes) takes in full frames. Without broadcast, one that
     /// is too large to share a frame also costs the headers of its own, and an answer.
     pub fn air(&self, size: usize) -> Duration {
-        let frames = (size + RECORD_HEADER_BYTES) as f64 / self.tempo.frame_bytes as f64;
+        let frames = (size + RECORD_HEADER_BYTES) as f64 / self.intervals.frame_bytes as f64;
         let bare_frames = if self.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
-        (self.tempo.full_frame.mul_f64(frames) + self.tempo.airtime(ANNOUNCEMENT_BYTES) * bare_frames)
+        (self.intervals.full_frame.mul_f64(frames) + self.intervals.airtime(ANNOUNCEMENT_BYTES) * bare_frames)
             .div_f64(self.capacity)
     }
 
@@ -166,7 +166,7 @@ impl Load {
     /// `is_behind` a write that waits.
     pub fn admit(
         &mut self,
-        cx: Context,
+        cx: WriteContext,
         records: Measured,
         is_behind: bool,
     ) -> Result<Option<Ticket>, Refusal> {
@@ -189,7 +189,7 @@ impl Load {
     }
 
     /// Whether a write that is unannounced is more than the ripple of a steady flow, or of a light load.
-    fn is_burst(&self, Context { now, reports, .. }: Context, records: Measured) -> bool {
+    fn is_burst(&self, WriteContext { now, reports, .. }: WriteContext, records: Measured) -> bool {
         let is_rising = |flow: &Flow| flow.is_new(now) || flow.offer.is_flood(now);
         let air: Duration = records.shared().map(|(_, size)| self.air(size)).sum();
         air.div_duration_f64(DEADLINE) * self.tries > BURST_SHARE
@@ -198,7 +198,12 @@ impl Load {
     }
 
     /// Judges the first waiting write of its types again. Returns whether it is accepted, or else waits on.
-    pub fn admit_waiting(&mut self, cx: Context, records: Measured, is_due: bool) -> Result<bool, Refusal> {
+    pub fn admit_waiting(
+        &mut self,
+        cx: WriteContext,
+        records: Measured,
+        is_due: bool,
+    ) -> Result<bool, Refusal> {
         let Bill { charges, is_unannounced } = self.bill(cx, records, |flow| &flow.accepted)?;
         let is_accepted = is_due || !is_unannounced;
         for (kind, charge) in charges.into_iter().filter(|_| is_accepted) {
@@ -211,7 +216,7 @@ impl Load {
     pub fn note_collisions(
         &mut self,
         now: Time,
-        reports: &Reports,
+        reports: &TeamReports,
         kind: TypeId,
         collide: impl FnOnce() -> bool,
     ) {
@@ -237,7 +242,7 @@ impl Load {
     /// Refuses a record that would be late even if it had the channel to itself.
     fn check_size(
         &self,
-        Context { schema, links, .. }: Context,
+        WriteContext { schema, links, .. }: WriteContext,
         Write { kind, key, .. }: &Write,
         size: usize,
     ) -> Result<(), Refusal> {
@@ -247,7 +252,7 @@ impl Load {
             false => (DEADLINE, DEADLINE, 1.0),
         };
         let tries = self.copies + (self.tries - self.copies) * weight;
-        let (least, air) = (self.tempo.bytes_time(size), self.air(size).mul_f64(tries));
+        let (least, air) = (self.intervals.bytes_time(size), self.air(size).mul_f64(tries));
         let why = |air: Duration, how, longest: Duration| {
             format!(
                 "this {:?} record would take {} ms of air {how}, and may take {} ms if it is to arrive within {DEADLINE:?}; \
@@ -267,8 +272,8 @@ impl Load {
     }
 
     /// Opens the flows of a new write, and notes what it asks of them.
-    fn note_offer(&mut self, cx: Context, records: Measured) {
-        let Context { now, schema, .. } = cx;
+    fn note_offer(&mut self, cx: WriteContext, records: Measured) {
+        let WriteContext { now, schema, .. } = cx;
         let mut offered = BTreeMap::<TypeId, Duration>::new();
         for (Write { kind, key, .. }, size) in records.shared() {
             let air = self.air(size).mul_f64(self.tries);
@@ -297,11 +302,11 @@ impl Load {
     /// flows of one priority share. It is paid when the meter has fallen so far that the flow keeps to its limit on average.
     fn bill<'a>(
         &mut self,
-        cx: Context,
+        cx: WriteContext,
         records: Measured<'a>,
         usage: fn(&Flow) -> &Usage,
     ) -> Result<Bill<'a>, Refusal> {
-        let Context { now, schema, .. } = cx;
+        let WriteContext { now, schema, .. } = cx;
         let mut bill = Bill::default();
         for (Write { kind, key, .. }, size) in records.shared() {
             let (flow, air) = (&self.flows[kind], self.air(size));
@@ -367,20 +372,20 @@ impl Load {
     }
 
     /// Notes a frame for `audience`. Returns whether its report must be told as news, since a write waits for that.
-    pub fn note_frame(&mut self, cx: Context, audience: NodeSet, channel: Channel) -> bool {
-        let Context { now, links, reports, .. } = cx;
+    pub fn note_frame(&mut self, cx: WriteContext, audience: NodeSet, channel: Channel) -> bool {
+        let WriteContext { now, links, reports, .. } = cx;
         let own = self.flows.values().map(|flow| self.demand(now, flow));
         let used = own.chain(reports.demands(now)).map(|demand| demand.total()).sum();
         self.congestion.follow(now, used, channel.queue);
         // Every node may be announcing at once, and a hidden one is heard of through a neighbour's home frame.
         let relay = if links.has_hidden(now) { channel.round } else { Duration::ZERO };
-        let round_trip = channel.latency * 2 + self.tempo.beacon_round + relay;
+        let round_trip = channel.latency * 2 + self.intervals.beacon_round + relay;
         let needs = self.flows.iter().map(|(kind, flow)| (*kind, flow.wanted().needed.read(now)));
         self.announcements.note_frame(now, (audience, links.neighbours), round_trip, needs)
     }
 
     /// The share of the air for one copy of each version that a `latest` type sends, if it must be thinned.
-    pub fn thinned_share(&mut self, now: Time, reports: &Reports, kind: TypeId) -> Option<f64> {
+    pub fn thinned_share(&mut self, now: Time, reports: &TeamReports, kind: TypeId) -> Option<f64> {
         let flow = self.flows.get(&kind)?;
         let rivals = self.rivals(now, reports, kind);
         let needs = rivals.iter().map(|rival| rival.need).sum::<f64>() + self.demand(now, flow).need;
@@ -400,13 +405,16 @@ impl Load {
 
     /// What this node tells the team. Teammates hear of it late, so a flow that has just begun says where it is heading,
     /// up to an equal share.
-    pub fn demands(&self, now: Time) -> Vec<Demand> {
+    pub fn demands(&self, now: Time) -> Vec<AirDemand> {
         let heading = |flow: &Flow| {
             let demand = self.demand(now, flow);
-            Demand { need: (demand.need / flow.filled(now)).min(self.equal_share).max(demand.need), ..demand }
+            AirDemand {
+                need: (demand.need / flow.filled(now)).min(self.equal_share).max(demand.need),
+                ..demand
+            }
         };
         let all = self.flows.values().map(heading);
-        let mut demands: Vec<_> = all.filter(|demand| demand.total() >= Demand::UNIT).collect();
+        let mut demands: Vec<_> = all.filter(|demand| demand.total() >= AirDemand::UNIT).collect();
         demands.sort_by(|a, b| b.total().total_cmp(&a.total()));
         for small in demands.split_off(demands.len().min(LISTED_FLOWS)) {
             let last = &mut demands[LISTED_FLOWS - 1];
@@ -435,14 +443,14 @@ impl Load {
     }
 
     /// A flow's part of `air`, beside the needs of all the others.
-    fn need_allowance(&self, Context { now, reports, .. }: Context, kind: TypeId, air: f64) -> f64 {
+    fn need_allowance(&self, WriteContext { now, reports, .. }: WriteContext, kind: TypeId, air: f64) -> f64 {
         let needs = self.rivals(now, reports, kind).into_iter().map(|rival| (rival.priority, rival.need));
         allowance(air, self.flows[&kind].priority, needs)
     }
 
     /// The need beyond which a flow's writes are refused. In a flood there is no time to ask who lacks a part, so as many
     /// copies again are sent blindly, and it leaves room for those.
-    fn refusal_limit(&self, cx: Context, kind: TypeId) -> f64 {
+    fn refusal_limit(&self, cx: WriteContext, kind: TypeId) -> f64 {
         match self.flows[&kind].offer.is_flood(cx.now) {
             true if self.flows[&kind].is_in_arrears => 0.0,
             true => {
@@ -454,13 +462,13 @@ impl Load {
     }
 
     /// The need up to which a flow takes writes at once.
-    fn unannounced_allowance(&self, Context { now, links, .. }: Context, kind: TypeId) -> f64 {
+    fn unannounced_allowance(&self, WriteContext { now, links, .. }: WriteContext, kind: TypeId) -> f64 {
         if links.neighbours.is_empty() {
             return f64::INFINITY;
         }
         let part = UNANNOUNCED_SHARE * self.present / ((links.heard | links.layout.beyond).len() + 1) as f64;
         let announcement =
-            self.tempo.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE) * 3.0 * self.copies;
+            self.intervals.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE) * 3.0 * self.copies;
         // A need that grows only because neighbours return is no burst.
         let known = |kind| self.announcements.known(now, kind) * self.tries;
         let others = self.flows.iter().filter(|(other, _)| **other != kind).map(|(other, flow)| {
@@ -469,19 +477,19 @@ impl Load {
         known(kind) + allowance(part.max(announcement), self.flows[&kind].priority, others)
     }
 
-    fn demand(&self, now: Time, flow: &Flow) -> Demand {
+    fn demand(&self, now: Time, flow: &Flow) -> AirDemand {
         let Usage { needed, optional, .. } = flow.wanted();
         let (need, optional) = (needed.read(now) * self.tries, optional.read(now) * self.copies);
-        Demand { priority: flow.priority, need, optional }
+        AirDemand { priority: flow.priority, need, optional }
     }
 
-    fn team_need(&self, now: Time, reports: &Reports) -> f64 {
+    fn team_need(&self, now: Time, reports: &TeamReports) -> f64 {
         let own = self.flows.values().map(|flow| self.demand(now, flow));
         own.chain(reports.demands(now)).map(|demand| demand.need).sum()
     }
 
     /// The team's flows, but for this node's of `kind`.
-    fn rivals(&self, now: Time, reports: &Reports, kind: TypeId) -> Vec<Demand> {
+    fn rivals(&self, now: Time, reports: &TeamReports, kind: TypeId) -> Vec<AirDemand> {
         let own = self.flows.iter().filter(|(other, _)| **other != kind);
         own.map(|(_, flow)| self.demand(now, flow)).chain(reports.demands(now)).collect()
     }

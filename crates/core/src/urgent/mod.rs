@@ -56,20 +56,20 @@ use self::feed::Feed;
 use self::feedback::Questions;
 pub use self::fill::Filled;
 use self::lateness::Lateness;
-use self::level::Level;
+use self::level::UrgentLevel;
 use self::load::Load;
-use self::reports::Reports;
+use self::reports::TeamReports;
 pub use self::sizes::{Measured, Sizes};
 use self::thinning::Thinning;
 use self::traces::Traces;
-use self::versions::Versions;
+use self::versions::UrgentVersions;
 pub use self::versions::{is_next, seq_after};
 use crate::codec::Take;
+use crate::intervals::{Intervals, ms};
 use crate::link::Links;
 use crate::link::clock::DRIFT_DIVISOR;
 use crate::schema::Schema;
 use crate::store::Store;
-use crate::tempo::{Tempo, ms};
 use crate::{Record, RecordId};
 
 /// The last moment after its birth at which a repeat can still arrive in time.
@@ -81,7 +81,7 @@ const SPARSE_PARTS: usize = 4;
 
 pub struct Urgent {
     schema: Arc<Schema>,
-    tempo: Tempo,
+    intervals: Intervals,
     me: NodeId,
     boot: BootId,
     /// When this boot began.
@@ -90,14 +90,14 @@ pub struct Urgent {
     feeds: Vec<Feed>,
     pub board: Board,
     traces: Traces,
-    versions: Versions,
+    versions: UrgentVersions,
     confirmations: Confirmations,
     questions: Questions,
     budget: Budget,
     load: Load,
     lateness: Lateness,
-    level: Level,
-    pub reports: Reports,
+    level: UrgentLevel,
+    pub reports: TeamReports,
     /// For each `latest` type that this boot has written.
     thinning: BTreeMap<TypeId, Thinning>,
     /// For each node, when it last came into range or said that it hears this one.
@@ -111,13 +111,13 @@ pub struct Urgent {
 
 /// What the end of a commit sets off here.
 #[derive(Default)]
-pub struct Staged {
+pub struct AfterCommit {
     posts: Vec<Record>,
     saves: Vec<confirm::Save>,
 }
 
 impl Urgent {
-    pub fn new(store: &Store, tempo: Tempo, now: Time) -> Self {
+    pub fn new(store: &Store, intervals: Intervals, now: Time) -> Self {
         let (schema, size) = (store.schema.clone(), store.schema.team.nodes.len());
         let mut urgent = Self {
             me: store.me,
@@ -126,21 +126,21 @@ impl Urgent {
             feeds: Vec::new(),
             board: Board::new(now),
             traces: Traces::load(store, now),
-            versions: Versions::new(size, store.boot),
+            versions: UrgentVersions::new(size, store.boot),
             confirmations: Confirmations::default(),
             questions: Questions::default(),
-            budget: Budget::new(&schema.team, &tempo, now),
+            budget: Budget::new(&schema.team, &intervals, now),
             lateness: Lateness::default(),
-            level: Level::default(),
-            load: Load::new(&schema, tempo.clone()),
-            reports: Reports::new(&schema.team, &tempo, store.me),
+            level: UrgentLevel::default(),
+            load: Load::new(&schema, intervals.clone()),
+            reports: TeamReports::new(&schema.team, &intervals, store.me),
             thinning: BTreeMap::new(),
             mutual_at: vec![now; size],
             repeat_count: 0,
             first_bytes: vec![0; store.schema.types.len()],
             staged: Vec::new(),
             schema,
-            tempo,
+            intervals,
         };
         urgent.load_floors(store, now);
         urgent
@@ -216,16 +216,16 @@ impl Urgent {
         self.traces.is_unsaved
     }
 
-    pub fn take_staged(&mut self) -> Staged {
+    pub fn take_staged(&mut self) -> AfterCommit {
         self.traces.is_unsaved = false;
         self.level.taken += self.staged.len();
-        Staged {
+        AfterCommit {
             posts: std::mem::take(&mut self.staged),
             saves: std::mem::take(&mut self.confirmations.staged),
         }
     }
 
-    pub fn settle(&mut self, now: Time, staged: Staged) {
+    pub fn settle(&mut self, now: Time, staged: AfterCommit) {
         self.level.posted += staged.posts.len();
         staged.posts.into_iter().for_each(|record| self.post(now, record));
         self.confirmations.saved.extend(staged.saves.into_iter().map(|save| (save, now)));

@@ -4,7 +4,7 @@ use rille_types::{NodeSet, Time};
 
 /// Why a part is sent, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Reason {
+pub enum Purpose {
     Fresh,
     /// A neighbour has denied it, and it can still arrive in time.
     Repeat,
@@ -22,7 +22,7 @@ pub enum Reason {
 
 /// A part that may be sent from `at` on.
 pub struct Pick {
-    pub reason: Reason,
+    pub reason: Purpose,
     pub feed: usize,
     pub part: usize,
     pub at: Time,
@@ -41,14 +41,14 @@ pub struct Pick {
 
 impl Pick {
     /// Its place in a frame. A repeat that only rides along must not take the room of one that the frame leaves for.
-    pub fn rank(&self, now: Time, broadcast: bool) -> (Reason, bool) {
+    pub fn rank(&self, now: Time, broadcast: bool) -> (Purpose, bool) {
         let rides = self.worth_at > now
-            && (self.reason == Reason::Guess || self.reason == Reason::Repeat && broadcast);
-        (if rides { Reason::Guess } else { self.reason }, rides)
+            && (self.reason == Purpose::Guess || self.reason == Purpose::Repeat && broadcast);
+        (if rides { Purpose::Guess } else { self.reason }, rides)
     }
 
     /// One that asks for no frame as a repeat.
-    pub fn new(reason: Reason, feed: usize, part: usize, at: Time) -> Self {
+    pub fn new(reason: Purpose, feed: usize, part: usize, at: Time) -> Self {
         Self {
             reason,
             feed,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rille_types::{DEADLINE, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::feed::Held;
-use super::load::Context;
+use super::load::WriteContext;
 use super::relay::GOOD_DELIVERY;
 use super::thinning::Outgoing;
 use super::versions::save_last;
@@ -66,7 +66,7 @@ impl Urgent {
     ) -> Result<Option<Ticket>, Refusal> {
         self.note_arrears(now, links, records);
         self.load.admit(
-            Context { now, schema: &self.schema, links, reports: &self.reports },
+            WriteContext { now, schema: &self.schema, links, reports: &self.reports },
             records,
             is_behind,
         )
@@ -82,7 +82,7 @@ impl Urgent {
         is_due: bool,
     ) -> Result<bool, Refusal> {
         self.note_arrears(now, links, records);
-        let cx = Context { now, schema: &self.schema, links, reports: &self.reports };
+        let cx = WriteContext { now, schema: &self.schema, links, reports: &self.reports };
         self.load.admit_waiting(cx, records, is_due)
     }
 
@@ -126,7 +126,7 @@ impl Urgent {
     pub(super) fn fill_report(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
         self.load.follow_links(now, links);
         self.release_all(now);
-        let cx = Context { now, schema: &self.schema, links, reports: &self.reports };
+        let cx = WriteContext { now, schema: &self.schema, links, reports: &self.reports };
         let channel = Channel {
             queue: self.budget.channel.queue.max(self.own_queue(now, links)),
             ..self.budget.channel
@@ -237,13 +237,13 @@ impl Urgent {
 
     /// The most bytes of a record that stays whole. A part must fit the body of a cell, which is shorter than a frame.
     fn part_bytes(&self) -> usize {
-        let room = self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES;
+        let room = self.intervals.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES;
         (if room > SMALL_FRAME_BYTES { room * 7 / 10 } else { room }) - Part::OVERHEAD
     }
 
     /// The size of the parts of a record. Those of a larger one are half a frame, so that two still fill one.
     fn cut_bytes(&self, record_bytes: usize) -> usize {
-        let room = self.tempo.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES;
+        let room = self.intervals.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES;
         let is_halved = room > SMALL_FRAME_BYTES && record_bytes > self.part_bytes();
         if is_halved { room / 2 - Part::OVERHEAD } else { self.part_bytes() }
     }

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use rille_types::{BootId, Policy, Time, TypeId};
 use serde::{Deserialize, Serialize};
 
+use crate::intervals::Class;
 use crate::store::{Section, Store};
-use crate::tempo::Class;
 use crate::{Record, RecordId};
 
 /// The entry for [`highest`].

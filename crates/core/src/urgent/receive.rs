@@ -10,7 +10,7 @@ use super::lateness::Sign;
 use super::{DEADLINE, Urgent, Whole, assemble, assemble_whole, coding, is_next};
 use crate::link::{Links, Session};
 use crate::store::Store;
-use crate::store::clock::Stamp;
+use crate::store::values::clock::Stamp;
 use crate::wire::{Coding, Envelope, Part};
 use crate::{Mark, Record, RecordId};
 

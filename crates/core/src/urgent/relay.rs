@@ -14,10 +14,10 @@ use rille_types::{NodeId, NodeSet, Time};
 
 use super::budget::Channel;
 use super::feed::{Feed, Held};
-use super::pick::{Pick, Reason};
+use super::pick::{Pick, Purpose};
 use super::{DEADLINE, LAST_CALL, Urgent};
+use crate::intervals::ms;
 use crate::link::Links;
-use crate::tempo::ms;
 
 /// A link that delivers less is left alone where there is a better one.
 pub const GOOD_DELIVERY: f64 = 0.5;
@@ -68,7 +68,8 @@ impl Urgent {
                     continue;
                 }
                 // A node that has just come into range may not have heard the origin yet.
-                let has_met = now >= session.since + self.tempo.fast_beacon.max(self.tempo.greeting_gap);
+                let has_met =
+                    now >= session.since + self.intervals.fast_beacon.max(self.intervals.greeting_gap);
                 if (!self.is_in_reach(links, feed.origin, node) || feed.is_outlived(links)) && has_met {
                     self.pick_far(now, links, index, node, pick);
                 } else if self.schema.team.radio.broadcast && ![node, self.me].contains(&feed.origin) {
@@ -141,12 +142,12 @@ impl Urgent {
         }
         for (part, held) in feed.lacking(node).filter(serves).take(HELP_WINDOW) {
             // At a meeting every node lacks something of every origin, and large parts would jam the channel.
-            if held.bytes.len() > self.tempo.frame_bytes / 4 && now < session.since + DEADLINE {
+            if held.bytes.len() > self.intervals.frame_bytes / 4 && now < session.since + DEADLINE {
                 continue;
             }
             let gap =
-                (last_call(oldest) - now).mul_f64(HELP_GAP) + self.tempo.bytes_time(held.bytes.len()) * 2;
-            pick(Pick::new(Reason::Help, index, part, open_at.max(held.sent[node.index()] + gap)));
+                (last_call(oldest) - now).mul_f64(HELP_GAP) + self.intervals.bytes_time(held.bytes.len()) * 2;
+            pick(Pick::new(Purpose::Help, index, part, open_at.max(held.sent[node.index()] + gap)));
         }
     }
 
@@ -203,7 +204,7 @@ impl Urgent {
         picks.sort_unstable();
         for (waits_since, part) in picks.into_iter().take(WINDOW) {
             if self.rank(links, feed, feed.parts[part].first(), node) < MOST_RELAYS {
-                pick(Pick { waits_since, ..Pick::new(Reason::Spare, index, part, now) });
+                pick(Pick { waits_since, ..Pick::new(Purpose::Spare, index, part, now) });
             }
         }
     }

@@ -11,9 +11,9 @@ use rille_types::{NodeId, NodeSet, Team, Time};
 
 use super::load::MOST_SHARE;
 use crate::Waiting;
+use crate::intervals::{Intervals, ms};
 use crate::link::Links;
-use crate::tempo::{Tempo, ms};
-use crate::wire::{Demand, Draft, Envelope, Feedback, Item, Owed, Report};
+use crate::wire::{AirDemand, Draft, Envelope, Feedback, Item, Owed, Report};
 
 /// The share of the air for all first-hand reports, and as much again for those that are passed on.
 const REPORT_SHARE: f64 = 0.001;
@@ -30,17 +30,17 @@ const FRESH_GAP: Duration = ms(400);
 const NEWS_TIME: Duration = ms(300);
 const NEWS_GAP: Duration = ms(100);
 
-pub struct Reports {
+pub struct TeamReports {
     me: NodeId,
     /// The gaps between a node's own reports, and between those of a teammate that it passes on.
     period: Duration,
     relay_period: Duration,
-    entries: Vec<Option<Entry>>,
+    entries: Vec<Option<ReportEntry>>,
 }
 
-struct Entry {
+struct ReportEntry {
     waiting: Owed,
-    demands: Vec<Demand>,
+    demands: Vec<AirDemand>,
     /// The earliest that it can have been made, in microseconds of our clock, which may have started later.
     made_at: i64,
     /// The total demand when it was last news, and when that was.
@@ -49,21 +49,22 @@ struct Entry {
     told: Vec<Time>,
 }
 
-impl Entry {
+impl ReportEntry {
     fn age(&self, now: Time) -> Duration {
         Duration::from_micros((now.0 as i64 - self.made_at).max(0) as u64)
     }
 
     fn total(&self) -> f64 {
-        self.demands.iter().map(Demand::total).sum()
+        self.demands.iter().map(AirDemand::total).sum()
     }
 }
 
-impl Reports {
-    pub fn new(team: &Team, tempo: &Tempo, me: NodeId) -> Self {
+impl TeamReports {
+    pub fn new(team: &Team, intervals: &Intervals, me: NodeId) -> Self {
         let size = team.nodes.len() as u32;
         let copies = if team.radio.broadcast { 1 } else { size - 1 };
-        let round = (tempo.bytes_time(REPORT_BYTES + size as usize) * size * copies).div_f64(REPORT_SHARE);
+        let round =
+            (intervals.bytes_time(REPORT_BYTES + size as usize) * size * copies).div_f64(REPORT_SHARE);
         Self {
             me,
             period: round.max(LEAST_PERIOD),
@@ -81,9 +82,9 @@ impl Reports {
     }
 
     /// `is_news`: whether to tell them at once, however little they have changed.
-    pub fn set_demands(&mut self, now: Time, demands: Vec<Demand>, is_news: bool) {
+    pub fn set_demands(&mut self, now: Time, demands: Vec<AirDemand>, is_news: bool) {
         if is_news {
-            self.entry(self.me).news = (demands.iter().map(Demand::total).sum(), now);
+            self.entry(self.me).news = (demands.iter().map(AirDemand::total).sum(), now);
         }
         self.update(now, self.me, now.0 as i64, demands);
     }
@@ -122,11 +123,11 @@ impl Reports {
 
     /// The teammates' flows. One whose report is old may be back at any moment, so it keeps its demand for a while, up
     /// to an equal share among the writers.
-    pub fn demands(&self, now: Time) -> impl Iterator<Item = Demand> {
+    pub fn demands(&self, now: Time) -> impl Iterator<Item = AirDemand> {
         let equal_share = MOST_SHARE / (self.writers(now, self.me).count() + 1) as f64;
         self.writers(now, self.me).flat_map(move |entry| {
             let kept = if entry.age(now) < FRESH_TIME { 1.0 } else { (equal_share / entry.total()).min(1.0) };
-            let scaled = move |&demand: &Demand| Demand {
+            let scaled = move |&demand: &AirDemand| AirDemand {
                 need: demand.need * kept,
                 optional: demand.optional * kept,
                 ..demand
@@ -136,7 +137,7 @@ impl Reports {
     }
 
     /// The reports of the nodes other than `node` that have a demand.
-    fn writers(&self, now: Time, node: NodeId) -> impl Iterator<Item = &Entry> {
+    fn writers(&self, now: Time, node: NodeId) -> impl Iterator<Item = &ReportEntry> {
         let others = self.known().filter(move |(other, _)| *other != node).map(|(_, entry)| entry);
         others.filter(move |entry| !entry.demands.is_empty() && entry.age(now) < ABSENCE)
     }
@@ -208,8 +209,8 @@ impl Reports {
         fits
     }
 
-    fn update(&mut self, now: Time, node: NodeId, made_at: i64, demands: Vec<Demand>) {
-        let (least_news, total) = (self.least_news(), demands.iter().map(Demand::total).sum::<f64>());
+    fn update(&mut self, now: Time, node: NodeId, made_at: i64, demands: Vec<AirDemand>) {
+        let (least_news, total) = (self.least_news(), demands.iter().map(AirDemand::total).sum::<f64>());
         let entry = self.entry(node);
         // A steady flow's meter ripples by up to a third.
         if (total - entry.news.0).abs() > least_news.max(total.max(entry.news.0) / 3.0) {
@@ -223,9 +224,9 @@ impl Reports {
         MOST_SHARE / 4.0 / self.entries.len().min(8) as f64
     }
 
-    fn entry(&mut self, node: NodeId) -> &mut Entry {
+    fn entry(&mut self, node: NodeId) -> &mut ReportEntry {
         let size = self.entries.len();
-        self.entries[node.index()].get_or_insert_with(|| Entry {
+        self.entries[node.index()].get_or_insert_with(|| ReportEntry {
             waiting: Owed::default(),
             demands: Vec::new(),
             made_at: 0,
@@ -234,7 +235,7 @@ impl Reports {
         })
     }
 
-    fn known(&self) -> impl Iterator<Item = (NodeId, &Entry)> {
+    fn known(&self) -> impl Iterator<Item = (NodeId, &ReportEntry)> {
         (0..).zip(&self.entries).filter_map(|(node, entry)| Some((NodeId(node), entry.as_ref()?)))
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::feed::{Feed, Held};
-use super::pick::{Pick, Reason};
+use super::pick::{Pick, Purpose};
 use super::{DEADLINE, Urgent};
+use crate::intervals::{Intervals, ms};
 use crate::link::Links;
-use crate::tempo::{Tempo, ms};
 
 /// The room for a question or an answer about replication, which must follow the parts.
 const CONFIRMATION_BYTES: usize = 12;
@@ -64,33 +64,33 @@ impl Urgent {
             due.bytes += ANSWER_BYTES;
         }
         // In a crowd the beacons are rounds apart, and a frame from everybody in each round would cost too much.
-        let is_crowd = self.tempo.fast_beacon >= self.budget.channel.round * 2;
+        let is_crowd = self.intervals.fast_beacon >= self.budget.channel.round * 2;
         if self.questions.has_news && self.schema.team.radio.broadcast && !is_crowd {
             due.soon = due.soon.min(now);
         }
         let mut counted = Vec::new();
         self.pick_own(now, links, audience, &mut |pick| {
             let feed = &self.feeds[pick.feed];
-            let is_old_guess = pick.reason == Reason::Guess
+            let is_old_guess = pick.reason == Purpose::Guess
                 && self.schema.team.radio.broadcast
                 && now > feed.parts[pick.part].aired + GUESS_ROOM_AGE;
-            if (pick.worth_at <= now || (pick.reason == Reason::Repeat || is_old_guess) && pick.at <= now)
+            if (pick.worth_at <= now || (pick.reason == Purpose::Repeat || is_old_guess) && pick.at <= now)
                 && !counted.contains(&(pick.feed, pick.part))
-                && due.bytes < self.tempo.frame_bytes
+                && due.bytes < self.intervals.frame_bytes
             {
                 counted.push((pick.feed, pick.part));
                 due.bytes += feed.parts[pick.part].bytes.len() + PART_HEADER_BYTES;
             }
             due.hasty = due.hasty.min(pick.worth_at.max(pick.hasty_at));
             match pick.reason {
-                Reason::Fresh if feed.is_latest && feed.parts[pick.part].count == 1 => {
+                Purpose::Fresh if feed.is_latest && feed.parts[pick.part].count == 1 => {
                     due.soon = due.soon.min(pick.at);
                 }
-                Reason::Fresh => due.fresh = due.fresh.min(pick.at),
+                Purpose::Fresh => due.fresh = due.fresh.min(pick.at),
                 _ if pick.hasty_at <= now => {}
                 _ => due.repeat = due.repeat.min(pick.worth_at),
             }
-            if self.schema.team.radio.broadcast && matches!(pick.reason, Reason::Repeat | Reason::Guess) {
+            if self.schema.team.radio.broadcast && matches!(pick.reason, Purpose::Repeat | Purpose::Guess) {
                 due.soon = due.soon.min(pick.at);
             }
         });
@@ -159,7 +159,7 @@ impl Urgent {
                         asks,
                         worth_at: part.arrived,
                         hasty_at: part.born_at() + FRESH_PATIENCE,
-                        ..Pick::new(Reason::Fresh, feed, index, part.arrived)
+                        ..Pick::new(Purpose::Fresh, feed, index, part.arrived)
                     });
                 }
             }
@@ -177,7 +177,7 @@ impl Urgent {
     fn pick_for_returners(&self, now: Time, links: &Links, pick: &mut impl FnMut(Pick)) {
         let has_left = |node: &NodeId| links.peer(*node).session.is_some() && !links.may_be_near(now, *node);
         let Some(node) = links.usual(now).iter().find(has_left) else { return };
-        let (mut room, open_at) = (RETURNER_BYTES, self.budget.open_at(Reason::Guess));
+        let (mut room, open_at) = (RETURNER_BYTES, self.budget.open_at(Purpose::Guess));
         for (feed, own) in self.own_feeds() {
             let young = own.parts.iter().enumerate().rev().take_while(|(_, part)| part.is_young(now));
             for (index, part) in young.filter(|(_, part)| part.count == 1 && part.is_live(now)) {
@@ -185,7 +185,7 @@ impl Urgent {
                 if let Some(left) = room.checked_sub(part.bytes.len()).filter(|_| sent > Time::ZERO) {
                     room = left;
                     let at = open_at.max(sent + self.budget.channel.round * 9 / 10);
-                    pick(Pick { waits_since: now, ..Pick::new(Reason::Guess, feed, index, at) });
+                    pick(Pick { waits_since: now, ..Pick::new(Purpose::Guess, feed, index, at) });
                 }
             }
         }
@@ -202,13 +202,13 @@ impl Urgent {
     ) {
         let Some(node) = audience.iter().next() else { return };
         let Some(session) = &links.peer(node).session else { return };
-        let mut room = self.tempo.bytes_in(Tempo::FRAME_OVERHEAD / 2);
+        let mut room = self.intervals.bytes_in(Intervals::FRAME_OVERHEAD / 2);
         for (feed, own) in self.own_feeds().filter(|(_, own)| session.kinds.shares(own.kind)) {
             let young = own.lacking(node).rev().take_while(|(_, part)| part.is_young(now));
             for (index, part) in young.filter(|(_, part)| part.count == 1 && part.is_live(now)) {
                 if let Some(left) = room.checked_sub(part.bytes.len() + PART_HEADER_BYTES) {
                     room = left;
-                    pick(Pick::new(Reason::Guess, feed, index, now));
+                    pick(Pick::new(Purpose::Guess, feed, index, now));
                 }
             }
         }

@@ -11,7 +11,7 @@ use rille_types::Time;
 
 use super::Coder;
 use crate::Record;
-use crate::tempo::ms;
+use crate::intervals::ms;
 use crate::wire::Part;
 
 /// The longest gap between two versions of a busy key. It leaves 350 ms of the deadline for the way.

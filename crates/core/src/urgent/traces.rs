@@ -12,7 +12,7 @@ use rille_types::{NodeId, Time, TypeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Record;
-use crate::store::digest::key_hash;
+use crate::store::values::digest::key_hash;
 use crate::store::{Section, Store};
 
 /// A trace outlasts a short absence of its origin, whose first values would otherwise be shown before it is saved again.

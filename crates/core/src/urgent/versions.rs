@@ -17,7 +17,7 @@ use crate::{Mark, Record, RecordId};
 /// The entry of [`Section::UrgentLast`] that names the last boot that has started with a known fault, and no teammate's answer.
 const BEHIND_BOOT: &[u8] = &[];
 
-pub struct Versions {
+pub struct UrgentVersions {
     /// For each origin, the highest versions seen of the two boots with the highest, in falling order.
     highest: Vec<[Sighting; 2]>,
     /// For each origin, the highest version of an earlier boot that a later boot has fallen below, and until when
@@ -40,7 +40,7 @@ struct Sighting {
     since: Time,
 }
 
-impl Versions {
+impl UrgentVersions {
     pub fn new(team_size: usize, boot: BootId) -> Self {
         Self {
             highest: vec![[Sighting { boot, version: 0, since: Time::NEVER }; 2]; team_size],

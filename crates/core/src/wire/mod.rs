@@ -1,4 +1,4 @@
-//! The frame format, as `docs/wire-format.md` describes it. The protocol sees only parsed values.
+//! The frame format, as `docs/internals/wire-format.md` describes it. The protocol sees only parsed values.
 
 mod boots;
 mod fields;
@@ -23,7 +23,7 @@ pub use label::{Ancestry, Label, Meaning, RunName};
 pub use preamble::{Congestion, Preamble};
 pub use probe::{Probe, ShortKey, Subject};
 pub use runs::*;
-pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, Receipt, Schedule, TableEntry};
+pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, FrameReceipt, Schedule, TableEntry};
 pub use seal::{Envelope, LAST_STAMP, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use urgent::*;
 pub use values::*;

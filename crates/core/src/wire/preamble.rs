@@ -7,7 +7,7 @@ use rille_types::NodeSet;
 
 use super::Bid;
 use crate::codec::Take;
-use crate::tempo::ms;
+use crate::intervals::ms;
 
 /// The bits of a frame's count that are sent.
 const COUNT_MASK: u8 = 0x7f;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fields::{tag, take_node, take_nodes, take_offset};
 use crate::codec::{Put, Take};
-use crate::store::digest::key_hash;
+use crate::store::values::digest::key_hash;
 
 /// The first byte of a probe.
 pub(super) const TAG: u8 = tag::VALUES | 12 << 4;

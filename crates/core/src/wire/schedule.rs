@@ -22,7 +22,7 @@ pub enum Schedule {
         node: NodeId,
         ticks: u32,
     },
-    Receipt(Receipt),
+    Receipt(FrameReceipt),
     /// Asks `node` to pause its bulk, because its frames wait in its radio.
     Pause {
         node: NodeId,
@@ -32,13 +32,13 @@ pub enum Schedule {
 
 /// Without broadcast, names the newest frame that has come from the addressee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt {
+pub struct FrameReceipt {
     /// The low bits of its stamp, which last for eight seconds.
     ticks: u16,
     held_millis: u8,
 }
 
-impl Receipt {
+impl FrameReceipt {
     /// For a frame that came `held` ago, unless that is too long to name it.
     pub fn new(stamp: Time, held: Duration) -> Option<Self> {
         let held_millis = held.as_millis().try_into().unwrap_or(u8::MAX);
@@ -119,7 +119,7 @@ impl Schedule {
                 out.extend([tagged(tag::SCHEDULE, &[false, true]), node.0]);
                 out.extend(&ticks.to_le_bytes()[..3]);
             }
-            Self::Receipt(Receipt { ticks, held_millis }) => {
+            Self::Receipt(FrameReceipt { ticks, held_millis }) => {
                 out.push(tagged(tag::SCHEDULE, &[false, true, true]));
                 out.extend(ticks.to_le_bytes());
                 out.push(*held_millis);
@@ -138,7 +138,7 @@ impl Schedule {
             });
             entries.collect::<Option<_>>().map(Self::Table)
         } else if flags[1] && flags[2] {
-            Some(Self::Receipt(Receipt {
+            Some(Self::Receipt(FrameReceipt {
                 ticks: u16::from_le_bytes(input.array()?),
                 held_millis: input.byte()?,
             }))

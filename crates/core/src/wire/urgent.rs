@@ -256,7 +256,7 @@ pub struct Report {
     /// An upper bound at the frame's stamp.
     pub age: Duration,
     pub waiting: Owed,
-    pub demands: Vec<Demand>,
+    pub demands: Vec<AirDemand>,
 }
 
 /// The bytes that a node holds and teammates have not acknowledged. Each number is sent as one byte, within 5%.
@@ -290,7 +290,7 @@ impl Owed {
 
 /// The shares of the air that one time-sensitive type of a node asks for.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Demand {
+pub struct AirDemand {
     pub priority: i32,
     /// For what P6 demands.
     pub need: f64,
@@ -299,9 +299,9 @@ pub struct Demand {
 }
 
 /// Shares are never NaN.
-impl Eq for Demand {}
+impl Eq for AirDemand {}
 
-impl Demand {
+impl AirDemand {
     /// Shares are sent as multiples of this.
     pub const UNIT: f64 = 0.001;
 
@@ -322,7 +322,7 @@ impl Report {
         for demand in &self.demands {
             out.put_varint(demand.priority.cast_unsigned().into());
             for share in [demand.need, demand.optional] {
-                out.put_varint(((share / Demand::UNIT).round() as u32).into());
+                out.put_varint(((share / AirDemand::UNIT).round() as u32).into());
             }
         }
     }
@@ -335,8 +335,8 @@ impl Report {
         let mut number = || u32::try_from(input.varint()?).ok();
         let demand = |_| {
             let priority = number()?.cast_signed();
-            let [need, optional] = [number()?, number()?].map(|units| f64::from(units) * Demand::UNIT);
-            Some(Demand { priority, need, optional })
+            let [need, optional] = [number()?, number()?].map(|units| f64::from(units) * AirDemand::UNIT);
+            Some(AirDemand { priority, need, optional })
         };
         Some(Self { node, age, waiting, demands: (0..count).map(demand).collect::<Option<_>>()? })
     }

@@ -471,7 +471,7 @@ fn small_node_beside_open_windows() -> (Script, SubscriptionId) {
     (team, reader)
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 fn the_windows_of_teammates_without_a_budget_still_make_a_node_pass_its_own() {
     let (team, _) = small_node_beside_open_windows();

@@ -391,7 +391,7 @@ fn a_newcomer_waits_five_and_a_half_minutes_for_an_origin_behind_relays() {
     assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec())]);
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 fn a_newcomer_still_skips_what_only_an_absent_relay_holds() {
     let (mut team, finding) = newcomer_beside_pruned_finding(1, &[]);

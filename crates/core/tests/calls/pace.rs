@@ -100,13 +100,13 @@ fn nodes_that_share_a_busy_key_do_not_drive_it_ever_further_ahead() {
     }
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 fn nodes_that_share_a_busy_time_sensitive_key_still_drive_it_ahead() {
     assert!(lead_of_shared_key(true, [900; 3]) > Duration::from_secs(10));
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 fn a_write_on_top_of_a_teammates_unanswered_burst_still_beats_a_later_one() {
     let mut team = Script::new(3, None);

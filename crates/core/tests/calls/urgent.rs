@@ -273,7 +273,7 @@ fn a_new_disk_gets_its_own_living_values_back() {
     assert_own_value_is_back_on_a_new_disk(120);
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 #[should_panic = "the lower value is read"]
 fn a_new_disk_still_lacks_its_own_brief_values() {

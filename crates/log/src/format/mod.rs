@@ -1,4 +1,4 @@
-//! The bytes and names of the files, as `docs/disk-format.md` describes them.
+//! The bytes and names of the files, as `docs/internals/disk-format.md` describes them.
 
 mod entry;
 mod frame;

@@ -22,11 +22,11 @@ use std::time::Duration;
 
 use rille_types::{DEADLINE, NodeId, Time};
 
-use self::peer::Peer;
+use self::peer::Addressee;
 pub use self::probes::Awaited;
-use self::probes::Probes;
+use self::probes::PresenceProbes;
 use self::radio::RadioQueue;
-use self::tries::Tries;
+use self::tries::AddressedTries;
 use self::writers::Writers;
 use super::{Grant, Heard, Reason, Scheduler, Sent, Traffic, Tuning};
 use crate::link::Links;
@@ -55,9 +55,9 @@ const JITTER_FACTOR: f64 = 2.0;
 
 pub struct Unicast {
     /// For each node.
-    peers: Vec<Peer>,
+    peers: Vec<Addressee>,
     radio: RadioQueue,
-    probes: Probes,
+    probes: PresenceProbes,
     writers: Writers,
     frames_heard: u64,
     /// When any frame last came.
@@ -71,9 +71,9 @@ pub struct Unicast {
 impl Unicast {
     pub fn new(me: NodeId, team_size: usize, tuning: Tuning, now: Time) -> Self {
         Self {
-            peers: vec![Peer::default(); team_size],
+            peers: vec![Addressee::default(); team_size],
             radio: RadioQueue::new(now),
-            probes: Probes::new(team_size, tuning),
+            probes: PresenceProbes::new(team_size, tuning),
             writers: Writers::new(me, team_size, now),
             frames_heard: 0,
             heard_at: now,
@@ -121,8 +121,8 @@ impl Scheduler {
             WAITING_TIME / (copies * self.tries(risk).count()) - self.airtime(0).as_secs_f64() * OWN_FRAMES;
     }
 
-    fn tries(&self, risk: f64) -> Tries {
-        Tries::new(risk, self.slots.clock.latency().unwrap_or_default())
+    fn tries(&self, risk: f64) -> AddressedTries {
+        AddressedTries::new(risk, self.slots.clock.latency().unwrap_or_default())
     }
 
     /// Whether all links seem to be down: nobody has been heard since two neighbours, or all, promised a frame.
@@ -159,7 +159,7 @@ impl Scheduler {
         let Some(to) = grant.to else { return };
         let (queue, own_air) = (self.queue(now), self.airtime(sent.frame.len() - sent.optional_bytes));
         let is_blind = self.is_blind(now, links);
-        let answer_time = self.latency() + queue + self.tempo.answer_gap;
+        let answer_time = self.latency() + queue + self.intervals.answer_gap;
         let Unicast { peers, radio, probes, writers, meeting_paid_at, .. } = &mut self.unicast;
         let peer = &mut peers[to.index()];
         peer.unacknowledged = Duration::ZERO;
@@ -182,7 +182,7 @@ impl Scheduler {
             peer.send_bulk(
                 now,
                 air,
-                grant.reason == Reason::Bulk && sent.asks && grant.bytes < self.tempo.frame_bytes,
+                grant.reason == Reason::Bulk && sent.asks && grant.bytes < self.intervals.frame_bytes,
             );
         }
         if sent.is_bulk || grant.reason == Reason::Report {

@@ -12,7 +12,7 @@ use crate::scheduler::outlet::Outlet;
 const MOST_REPLIES: u8 = 6;
 
 #[derive(Clone)]
-pub struct Peer {
+pub struct Addressee {
     /// When a frame last left for a new time-sensitive record, and its airtime without the bulk.
     pub last_record: Time,
     pub record_air: Duration,
@@ -33,7 +33,7 @@ pub struct Peer {
     pub unacknowledged: Duration,
 }
 
-impl Default for Peer {
+impl Default for Addressee {
     fn default() -> Self {
         Self {
             last_record: Time::ZERO,
@@ -51,7 +51,7 @@ impl Default for Peer {
     }
 }
 
-impl Peer {
+impl Addressee {
     /// Notes a question whose answer is due by `answer_by`.
     pub fn ask(&mut self, now: Time, answer_by: Time) {
         (self.asked_at, self.answer_by, self.silent_at) = (now, answer_by, self.silent_at.min(answer_by));

@@ -37,7 +37,7 @@ pub enum Awaited {
     Here,
 }
 
-pub struct Probes {
+pub struct PresenceProbes {
     tuning: Tuning,
     /// When the probes so far are paid for: those that no record waits for, and the others.
     paid_at: [Time; 2],
@@ -48,7 +48,7 @@ pub struct Probes {
     was_short: bool,
 }
 
-impl Probes {
+impl PresenceProbes {
     pub fn new(team_size: usize, tuning: Tuning) -> Self {
         Self {
             tuning,
@@ -118,10 +118,10 @@ impl Probes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tempo::ms;
+    use crate::intervals::ms;
 
     /// Probes `NodeId(1)` as often as there is air for until `until`, and returns how often that was.
-    fn chase(probes: &mut Probes, from: Time, until: Time, is_blind: bool) -> u32 {
+    fn chase(probes: &mut PresenceProbes, from: Time, until: Time, is_blind: bool) -> u32 {
         let (mut now, mut count) = (from, 0);
         while now < until {
             probes.pay(now, NodeId(1), Awaited::Here, ms(1), 2.0, is_blind);
@@ -133,7 +133,7 @@ mod tests {
     #[test]
     fn probes_keep_to_their_share_and_leave_air_for_a_first_try() {
         for is_blind in [false, true] {
-            let (mut probes, start) = (Probes::new(8, Tuning::DEFAULT), Time::ZERO + ms(1000));
+            let (mut probes, start) = (PresenceProbes::new(8, Tuning::DEFAULT), Time::ZERO + ms(1000));
             let end = start + ms(10_000);
             let air = f64::from(chase(&mut probes, start, end, is_blind)) * 0.001 * VAIN_TRIES;
             assert!((air / 10.0 - Tuning::DEFAULT.probe_share / 2.0).abs() < 0.01, "{air}");

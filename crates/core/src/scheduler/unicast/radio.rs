@@ -26,7 +26,7 @@ const WAIT_STEP: f64 = 0.05;
 /// The least round trip creeps up by this much with each, in case the path has changed.
 const TRIP_CREEP: f64 = 0.0001;
 
-struct Frame {
+struct QueuedFrame {
     /// The time of its stamp.
     sent: Time,
     to: NodeId,
@@ -39,7 +39,7 @@ struct Frame {
 
 pub struct RadioQueue {
     /// The frames after the last that is known to have left, and when that did.
-    frames: VecDeque<Frame>,
+    frames: VecDeque<QueuedFrame>,
     left_at: Time,
     /// When they will all have left, and what the last of them takes.
     empty_at: Time,
@@ -78,7 +78,7 @@ impl RadioQueue {
 
     /// When no more than so many frames are left, if other nodes have stopped sending.
     pub fn ready_alone_at(&self, frames: f64) -> Time {
-        let air = |frame: &Frame| Duration::from_secs_f64(frame.tries * frame.air);
+        let air = |frame: &QueuedFrame| Duration::from_secs_f64(frame.tries * frame.air);
         let empty_at = self.frames.iter().fold(self.left_at, |left, frame| left.max(frame.sent) + air(frame));
         empty_at - self.frames.back().map_or(Duration::ZERO, air).mul_f64(frames)
     }
@@ -95,7 +95,7 @@ impl RadioQueue {
         (-(now - self.contention.1).as_secs_f64() / CONTENTION_MEMORY).exp()
     }
 
-    fn time(&self, frame: &Frame) -> Duration {
+    fn time(&self, frame: &QueuedFrame) -> Duration {
         Duration::from_secs_f64(frame.tries * (frame.air + self.contention.0 * self.freshness(frame.sent)))
     }
 
@@ -120,7 +120,7 @@ impl RadioQueue {
     }
 
     pub fn push(&mut self, sent: Time, to: NodeId, air: Duration, tries: f64) {
-        let frame = Frame { sent, to, air: air.as_secs_f64(), tries, answer_by: Time::NEVER };
+        let frame = QueuedFrame { sent, to, air: air.as_secs_f64(), tries, answer_by: Time::NEVER };
         while self.frames.front().is_some_and(|old| old.sent + MEMORY < frame.sent) {
             self.left_at = self.predict(1);
             self.frames.pop_front();
@@ -179,7 +179,7 @@ impl RadioQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tempo::ms;
+    use crate::intervals::ms;
 
     fn at(millis: u64) -> Time {
         Time::ZERO + ms(millis)

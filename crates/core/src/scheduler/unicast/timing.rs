@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use rille_types::{DEADLINE, NodeId, Time};
 
-use super::peer::Peer;
-use super::tries::Tries;
+use super::peer::Addressee;
+use super::tries::AddressedTries;
 use super::{Awaited, VAIN_TRIES};
 use crate::link::Links;
 use crate::scheduler::outlet::Outlet;
@@ -52,7 +52,7 @@ const STUCK_TIME: f64 = 0.15;
 const JAM_WITNESSES: usize = 3;
 
 /// What the next frame for one teammate is worked out from.
-struct Asking<'a> {
+struct AskingPeer<'a> {
     scheduler: &'a Scheduler,
     now: Time,
     links: &'a Links,
@@ -60,7 +60,7 @@ struct Asking<'a> {
     index: usize,
     node: NodeId,
     outlet: &'a Outlet,
-    peer: &'a Peer,
+    peer: &'a Addressee,
     demand: &'a Demand,
     is_blind: bool,
     is_cut_off: bool,
@@ -76,7 +76,7 @@ impl Scheduler {
         links: &'a Links,
         demands: &'a [Demand],
         traffic: &'a Traffic,
-    ) -> impl Iterator<Item = Asking<'a>> {
+    ) -> impl Iterator<Item = AskingPeer<'a>> {
         let stalls = self.unicast.peers.iter().map(|peer| peer.stalled_until(self.window(now, links)));
         let (is_blind, stalled_until) =
             (self.is_blind(now, links), stalls.fold(self.unicast.meeting_paid_at, Time::max));
@@ -88,7 +88,7 @@ impl Scheduler {
         self.outlets.iter().zip(demands).enumerate().filter_map(move |(index, (outlet, demand))| {
             let (node, scheduler) = (outlet.to?, self);
             let peer = &self.unicast.peers[node.index()];
-            Some(Asking {
+            Some(AskingPeer {
                 scheduler,
                 now,
                 links,
@@ -157,9 +157,9 @@ impl Scheduler {
             audience: asking.outlet.audience,
             reason,
             bytes: if is_check {
-                CHECK_BYTES.min(self.tempo.frame_bytes - 1)
+                CHECK_BYTES.min(self.intervals.frame_bytes - 1)
             } else {
-                self.tempo.frame_bytes
+                self.intervals.frame_bytes
             },
             is_guarded: false,
             is_home: false,
@@ -187,7 +187,7 @@ impl Scheduler {
     }
 
     /// Whether other nodes' frames hold up this node's records for too long.
-    fn needs_way(&self, now: Time, all: &[Asking]) -> bool {
+    fn needs_way(&self, now: Time, all: &[AskingPeer]) -> bool {
         let awaited = || all.iter().filter_map(|asking| Some((asking, asking.demand.unacknowledged?)));
         let tries = awaited()
             .map(|(asking, records)| if asking.is_doubtful() { VAIN_TRIES } else { records.unsent_frames });
@@ -201,7 +201,7 @@ impl Scheduler {
     }
 }
 
-impl Asking<'_> {
+impl AskingPeer<'_> {
     fn timer(&self) -> Timer {
         let radio = &self.scheduler.unicast.radio;
         let is_confirmed = self.scheduler.queue(self.now) > seconds(PATIENCE) / 2;
@@ -250,13 +250,13 @@ impl Asking<'_> {
     /// From when each kind of content wants a frame for a teammate that is not doubtful.
     fn wants(&self) -> [(Time, Reason); 9] {
         let Self { scheduler, now, outlet, peer, demand, .. } = *self;
-        let (tempo, backed_off) = (&scheduler.tempo, self.backed_off());
-        let answer = if demand.is_asked { outlet.after(tempo.answer_gap) } else { Time::NEVER };
+        let (intervals, backed_off) = (&scheduler.intervals, self.backed_off());
+        let answer = if demand.is_asked { outlet.after(intervals.answer_gap) } else { Time::NEVER };
         let paused = scheduler.pacer.paused_until().max(scheduler.unicast.meeting_paid_at);
         let report = match peer.unacknowledged.as_secs_f64() >= scheduler.tuning.window / 2.0 {
             // The teammate's window needs a frame to stay open.
             true => now,
-            false => demand.report.max(outlet.after(tempo.claims_gap)).max(backed_off).max(paused),
+            false => demand.report.max(outlet.after(intervals.claims_gap)).max(backed_off).max(paused),
         };
         [
             (demand.overflow, Reason::Overflow),
@@ -347,7 +347,7 @@ impl Asking<'_> {
         (self.scheduler.queue(self.now) * 2).min(DEADLINE / 4)
     }
 
-    fn tries(&self) -> Tries {
+    fn tries(&self) -> AddressedTries {
         self.scheduler.tries(self.links.losses.risk(self.node).max(self.scheduler.unicast.unknown_risk()))
     }
 
@@ -389,11 +389,11 @@ impl Asking<'_> {
 
     /// When bulk may leave, if `debt` full frames of it may be sent ahead of time.
     fn bulk_at(&self, debt: f64) -> Time {
-        let Scheduler { pacer, tempo, .. } = self.scheduler;
+        let Scheduler { pacer, intervals, .. } = self.scheduler;
         match self.links.neighbours.contains(self.node)
             && self.peer.has_window(self.scheduler.window(self.now, self.links))
         {
-            true => pacer.ready_at(debt * tempo.full_frame.as_secs_f64()).max(self.stalled_until),
+            true => pacer.ready_at(debt * intervals.full_frame.as_secs_f64()).max(self.stalled_until),
             false => Time::NEVER,
         }
     }

@@ -16,13 +16,13 @@ const BURST_POWER: f64 = 0.1;
 const MOST_RISK: f64 = 0.87;
 
 #[derive(Clone, Copy)]
-pub struct Tries {
+pub struct AddressedTries {
     /// The chance that one try fails.
     risk: f64,
     span: Duration,
 }
 
-impl Tries {
+impl AddressedTries {
     /// `latency`: the steady time that a frame takes. There are two tries at least.
     pub fn new(risk: f64, latency: Duration) -> Self {
         let span = Duration::from_secs_f64(SPAN).saturating_sub(latency).max(DEADLINE / 4);

@@ -1,7 +1,7 @@
 //! Keeps the types that the team file leaves out as they are, so that putting the file right brings all of them back.
 //!
 //! Their runs are not loaded. So whatever the node does to all its types after a disk fault passes them by, and is
-//! noted for their return: catching up, entering damaged runs anew, and [lifting held writes](crate::store::hold).
+//! noted for their return: catching up, entering damaged runs anew, and [lifting held writes](crate::store::values::hold).
 
 use rille_log::RunNo;
 use rille_types::{Policy, TypeId};

@@ -16,11 +16,11 @@ use rille_types::{NodeId, NodeSet, Time};
 
 use super::budget::{Budget, Channel};
 use super::feed::{Feed, Held};
-use super::pick::{Pick, Reason};
+use super::pick::{Pick, Purpose};
 use super::relay;
 use super::{DEADLINE, Urgent};
+use crate::intervals::Intervals;
 use crate::link::Links;
-use crate::tempo::Tempo;
 
 /// A link that delivers less is left to the helpers.
 const FAINT_DELIVERY: f64 = 0.35;
@@ -44,7 +44,7 @@ struct Lag {
 /// One teammate's need of one of this node's feeds.
 struct Need<'a> {
     now: Time,
-    tempo: &'a Tempo,
+    intervals: &'a Intervals,
     budget: &'a Budget,
     channel: Channel,
     feed: &'a Feed,
@@ -93,7 +93,7 @@ impl Urgent {
         let pace = session.map_or(channel.round, |session| session.expected_by - session.heard_at);
         let mut need = Need {
             now,
-            tempo: &self.tempo,
+            intervals: &self.intervals,
             budget: &self.budget,
             channel,
             feed,
@@ -149,7 +149,7 @@ impl Need<'_> {
                 (true, _) if is_backlog && room == 0 => {}
                 (true, _) if is_backlog => {
                     room = room.saturating_sub(part.bytes.len());
-                    let reason = if lag.is_some() { Reason::Backlog } else { Reason::Late };
+                    let reason = if lag.is_some() { Purpose::Backlog } else { Purpose::Late };
                     pick(Pick {
                         waits_since: self.since,
                         ..self.asking(reason, index, self.budget.open_at(reason))
@@ -157,18 +157,19 @@ impl Need<'_> {
                 }
                 // The part that has waited longest asks what has become of a backlog.
                 (false, _) if is_backlog && Some(index) == asker => {
-                    let at =
-                        feed.sent[node.index()] + self.tempo.answer_gap * 3 / 2 + self.tempo.full_frame * 2;
+                    let at = feed.sent[node.index()]
+                        + self.intervals.answer_gap * 3 / 2
+                        + self.intervals.full_frame * 2;
                     if let Some(lag) = lag {
-                        let at = at.max(self.budget.open_at(Reason::Guess)).max(self.budget.guess_at());
-                        pick(Pick { guessers: self.sharers, ..self.asking(Reason::Guess, index, at) });
+                        let at = at.max(self.budget.open_at(Purpose::Guess)).max(self.budget.guess_at());
+                        pick(Pick { guessers: self.sharers, ..self.asking(Purpose::Guess, index, at) });
                         self.offer(pick, index, lag);
                     } else {
-                        pick(self.asking(Reason::Late, index, at.max(self.budget.open_at(Reason::Late))));
+                        pick(self.asking(Purpose::Late, index, at.max(self.budget.open_at(Purpose::Late))));
                     }
                 }
                 (_, Some(lag)) => self.offer(pick, index, lag),
-                (true, None) => pick(self.asking(Reason::Late, index, self.budget.open_at(Reason::Late))),
+                (true, None) => pick(self.asking(Purpose::Late, index, self.budget.open_at(Purpose::Late))),
                 (false, None) => {}
             }
         }
@@ -179,7 +180,7 @@ impl Need<'_> {
         let mut bytes = 0;
         self.feed.owed(self.now, self.node, start).all(|(_, part)| {
             bytes += part.bytes.len();
-            self.tempo.bytes_time(bytes) < DEADLINE
+            self.intervals.bytes_time(bytes) < DEADLINE
         })
     }
 
@@ -212,15 +213,15 @@ impl Need<'_> {
         let old = feed.lacking(node).take_while(|(_, part)| !part.is_young(now));
         let old = old.filter(|(_, part)| part.is_live(now)).chain(feed.closing(now, node));
         for (index, _) in old.take(WINDOW).filter(|(_, part)| self.is_denied(part)) {
-            pick(Pick::new(Reason::Spare, self.feed_index, index, self.budget.open_at(Reason::Spare)));
+            pick(Pick::new(Purpose::Spare, self.feed_index, index, self.budget.open_at(Purpose::Spare)));
         }
     }
 
     /// How much of a backlog may be on its way at once: enough to last until an answer comes. A node cannot see its
     /// radio's queue, and new records would wait behind any more.
     fn flight_bytes(&self) -> usize {
-        let frames = FLIGHT_FRAMES + self.tempo.answer_gap.div_duration_f64(self.tempo.full_frame);
-        (frames * self.tempo.frame_bytes as f64) as usize
+        let frames = FLIGHT_FRAMES + self.intervals.answer_gap.div_duration_f64(self.intervals.full_frame);
+        (frames * self.intervals.frame_bytes as f64) as usize
     }
 
     fn is_denied(&self, part: &Held) -> bool {
@@ -228,7 +229,7 @@ impl Need<'_> {
     }
 
     /// A part that is worth a frame from `at` on, which asks for an answer.
-    fn asking(&self, reason: Reason, index: usize, at: Time) -> Pick {
+    fn asking(&self, reason: Purpose, index: usize, at: Time) -> Pick {
         Pick { worth_at: at, asks: NodeSet::of(self.node), ..Pick::new(reason, self.feed_index, index, at) }
     }
 }

@@ -6,11 +6,11 @@ use rille_types::{NodeSet, Time};
 
 use super::tries::{Missing, Race, Ride};
 use super::{Lag, Need};
-use crate::tempo::ms;
+use crate::intervals::ms;
 use crate::urgent::DEADLINE;
 use crate::urgent::budget::Channel;
 use crate::urgent::feed::Held;
-use crate::urgent::pick::{Pick, Reason};
+use crate::urgent::pick::{Pick, Purpose};
 use crate::wire::Part;
 
 /// Frames of their own come this often as a rule, in a round of no more than this length.
@@ -69,7 +69,7 @@ impl Need<'_> {
                 needs_way: race.has_missed()
                     && self.is_at_risk(part, &race)
                     && self.channel.is_bulk_in_the_way,
-                ..self.asking(Reason::Repeat, index, now)
+                ..self.asking(Purpose::Repeat, index, now)
             });
         }
         let ride = match part.count == 1 && !self.is_backlog {
@@ -99,7 +99,7 @@ impl Need<'_> {
     }
 
     fn fits_any_frame(&self, bytes: usize) -> bool {
-        bytes <= self.tempo.frame_bytes / 4 + Part::OVERHEAD
+        bytes <= self.intervals.frame_bytes / 4 + Part::OVERHEAD
     }
 }
 
@@ -111,7 +111,7 @@ impl Retry<'_> {
             .filter(|at| missing.safe > 0.0 && *at < race.last_call + need.channel.latency / 2)
             .unwrap_or(Time::NEVER);
         let is_needed = is_denied || race.has_missed() && self.ride != Ride::None;
-        let reason = if is_needed { Reason::Repeat } else { Reason::Guess };
+        let reason = if is_needed { Purpose::Repeat } else { Purpose::Guess };
         let open_at =
             need.budget.open_at(reason).max(if is_denied { Time::ZERO } else { need.budget.guess_at() });
         // What finds room in any frame rides along whatever the budget for guesses says.
@@ -157,16 +157,16 @@ impl Retry<'_> {
     /// The time between copies. The more is in doubt, the longer an answer is waited for.
     fn gap(&self) -> Duration {
         let Self { need, part, race, .. } = *self;
-        let Need { tempo, channel: Channel { round, latency, is_bulk_in_the_way, .. }, .. } = *need;
+        let Need { intervals, channel: Channel { round, latency, is_bulk_in_the_way, .. }, .. } = *need;
         // A quick answer ends the tries. Between guarded slots they collide, which is worth it only against bursts.
         let is_cheap_to_hurry = latency < round / 2 && (!is_bulk_in_the_way || need.risk > BURST_RISK);
         let wanted = match race.has_missed() || need.is_meeting() || is_cheap_to_hurry {
             true => self.usual_gap().min((race.last_call - need.now).div_f64(self.missing.safe.max(1.0))),
             false => self.usual_gap(),
         };
-        let (air, answer) = (tempo.bytes_time(self.bytes), latency + tempo.answer_gap + round / 4);
+        let (air, answer) = (intervals.bytes_time(self.bytes), latency + intervals.answer_gap + round / 4);
         let patience = (air * need.sharers * PATIENCE * 2).min(answer).max(air * (PATIENCE - 1));
-        wanted.max(tempo.airtime(part.bytes.len()) * PATIENCE).max(patience)
+        wanted.max(intervals.airtime(part.bytes.len()) * PATIENCE).max(patience)
     }
 
     /// From when it rides in a frame that leaves anyway.

@@ -103,7 +103,7 @@ fn a_token_that_has_read_a_low_version_does_not_get_the_past_again() {
     assert_eq!(read_on(&mut team, 1, kind, &mut token), []);
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 #[should_panic = "the record is skipped"]
 fn a_token_still_skips_a_new_disks_record_if_both_nodes_restart_before_they_meet() {
@@ -214,7 +214,7 @@ fn the_survivors_of_a_backup_that_went_unnoticed_stay_below_later_writes() {
     }
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 #[should_panic = "the replaced value wins"]
 fn a_value_still_goes_above_a_successor_that_its_origin_has_not_heard_of() {
@@ -232,7 +232,7 @@ fn a_value_still_goes_above_a_successor_that_its_origin_has_not_heard_of() {
     assert_eq!(team.get(2, kind, "drill").unwrap(), b"stop", "the replaced value wins");
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 #[should_panic = "a record is repeated"]
 fn a_token_that_has_read_only_low_versions_still_repeats_records_after_a_restart() {
@@ -410,14 +410,14 @@ fn a_raised_version_is_saved_at_once() {
     assert!(!is_below_receipt_after_crash(5));
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 #[should_panic = "the value is below its receipt"]
 fn a_crash_in_the_commit_after_a_raise_still_lowers_a_version() {
     assert!(!is_below_receipt_after_crash(1), "the value is below its receipt");
 }
 
-/// An expected failure, listed in the README's known issues.
+/// An expected failure, listed in the known issues.
 #[test]
 #[should_panic = "a gap stands for nothing"]
 fn a_gap_still_comes_between_the_raised_records_of_two_boots() {

@@ -140,7 +140,7 @@ fn a_new_record_does_not_wait_for_those_from_before_a_power_cut_and_they_never_f
     }
 }
 
-/// An expected failure: the README's known issues name it.
+/// An expected failure: the known issues name it.
 #[test]
 #[should_panic = "the earlier record is a gap"]
 fn a_node_that_meets_a_rebooted_origin_before_the_relay_still_gets_a_gap() {

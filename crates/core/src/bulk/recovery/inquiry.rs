@@ -1,0 +1,241 @@
+//! Finds out whether any teammate can fill a hole.
+//!
+//! An inquiry names a hole, and gathers the signature of each node that cannot fill it. Only the origin starts one.
+//! Otherwise a node could sign, then get the bytes from the origin, and so hold the only copy of a replicated record
+//! when the origin loses its disk and signs too.
+//!
+//! Its teammates sign twice, the second time after all have signed once. Otherwise a holder could hand the bytes to a node
+//! that has signed, lose its own disk, and sign too.
+//!
+//! The origin also signs last, because only it can tell that no backup of its disk has handed the bytes out meanwhile.
+//! Signatures add up only under the same [`Terms`]. Those name the boot in which its disk began to inquire, until that
+//! disk turns out to be an old one. They also name the retired nodes, which do not sign: with each signature goes a
+//! pledge not to take the bytes from them.
+//!
+//! Newcomers sign before those who were there first, so that a node which does not know of them gives nothing up.
+//!
+//! A complete inquiry is kept on disk and told on until everybody is past the hole, even by a restored backup that has
+//! the bytes. A node that has not heard by the time that it meets the backup would take records that are a gap to the rest.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use rille_log::RunNo;
+use rille_types::{NodeSet, Time};
+
+use super::holes::PATIENCE;
+use crate::bulk::{Bulk, Context};
+use crate::store::Store;
+use crate::wire::{Draft, Item, Terms};
+
+/// How long a node carries an open inquiry for others.
+const LIFETIME: Duration = Duration::from_secs(6 * 3600);
+const RETELLINGS: u8 = 2;
+
+/// A run, the start of a hole in it, and the terms of an inquiry.
+type InquiryKey = (RunNo, u64, Terms);
+
+pub struct Inquiries(BTreeMap<InquiryKey, Inquiry>);
+
+struct Inquiry {
+    end: u64,
+    signed: NodeSet,
+    is_complete: bool,
+    started: Time,
+    /// When the last new signature came.
+    grown: Time,
+    /// For how many more frames it is news.
+    tellings: u8,
+    untold: NodeSet,
+}
+
+impl Inquiry {
+    fn new(now: Time, end: u64, signed: NodeSet) -> Self {
+        Self {
+            end,
+            signed,
+            is_complete: false,
+            started: now,
+            grown: now,
+            tellings: 0,
+            untold: NodeSet::EMPTY,
+        }
+    }
+
+    fn retell(&mut self) {
+        (self.tellings, self.untold) = (RETELLINGS, NodeSet(u32::MAX));
+    }
+}
+
+impl Inquiries {
+    pub fn load(store: &Store) -> Self {
+        let complete = |(no, lost, excused): (RunNo, Range<u64>, NodeSet)| {
+            let inquiry = Inquiry::new(Time::ZERO, lost.end, store.schema.team.everyone());
+            (
+                (no, lost.start, Terms { boot: None, excused, is_second: true }),
+                Inquiry { is_complete: true, ..inquiry },
+            )
+        };
+        Self(store.outcomes().map(complete).collect())
+    }
+
+    pub fn arrived(&mut self, now: Time) {
+        self.0.retain(|_, inquiry| inquiry.is_complete || now < inquiry.started + LIFETIME);
+        self.0.values_mut().for_each(Inquiry::retell);
+    }
+}
+
+/// Whether an inquiry should go on: nobody has been retired since it began, and this node, if it is the origin, still
+/// has the disk that began it.
+fn is_valid(cx: &Context, no: RunNo, terms: Terms) -> bool {
+    let is_disowned =
+        |boot| cx.store[no].name.origin == cx.store.me && Some(boot) != cx.store.inquiring_since();
+    terms.excused.covers(cx.store.retired) && !terms.boot.is_some_and(is_disowned)
+}
+
+fn is_complete(cx: &Context, terms: Terms, signed: NodeSet) -> bool {
+    terms.is_second && have_all_signed(cx, terms, signed)
+}
+
+fn have_all_signed(cx: &Context, terms: Terms, signed: NodeSet) -> bool {
+    (signed | terms.excused).covers(cx.store.schema.team.everyone())
+}
+
+impl Bulk {
+    /// Starts an inquiry into a run of this node or of a retired one, or tells of it again.
+    pub(super) fn inquire(&mut self, cx: &mut Context, no: RunNo, hole: Range<u64>) {
+        let excused = cx.store.retired;
+        let boot = (!excused.contains(cx.store[no].name.origin)).then(|| cx.store.begin_inquiring());
+        let (start, terms) = (hole.start, Terms { boot, excused, is_second: false });
+        self.take_lack(cx, no, hole, terms, NodeSet::EMPTY);
+        self.inquiries.0.entry((no, start, terms)).and_modify(Inquiry::retell);
+    }
+
+    /// Drops the inquiries that have had their day, and signs those that had to wait.
+    pub(super) fn tend_inquiries(&mut self, cx: &mut Context) {
+        self.inquiries.0.retain(|&(no, start, terms), inquiry| match inquiry.is_complete {
+            true if cx.store.acked_by_all(no) < inquiry.end || inquiry.tellings > 0 => true,
+            true => {
+                cx.store.forget_outcome(no, start);
+                false
+            }
+            false => is_valid(cx, no, terms) && !cx.store[no].done.contains(&start),
+        });
+        let is_unsigned = |inquiry: &Inquiry| !inquiry.is_complete && !inquiry.signed.contains(cx.store.me);
+        let unsigned = self.inquiries.0.iter().filter(|(_, inquiry)| is_unsigned(inquiry));
+        for key in unsigned.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.sign(cx, key);
+        }
+    }
+
+    pub(in crate::bulk) fn take_lack(
+        &mut self,
+        cx: &mut Context,
+        no: RunNo,
+        range: Range<u64>,
+        terms: Terms,
+        signed: NodeSet,
+    ) {
+        let (key, is_final) = ((no, range.start, terms), is_complete(cx, terms, signed));
+        let mut of_hole = self
+            .inquiries
+            .0
+            .range_mut((no, range.start, Terms::default())..(no, range.start + 1, Terms::default()));
+        let is_next_round = |other: Terms| !terms.is_second && other == Terms { is_second: true, ..terms };
+        if let Some((_, further)) =
+            of_hole.find(|(other, inquiry)| inquiry.is_complete || is_next_round(other.2))
+        {
+            if !is_final {
+                further.retell();
+            }
+            return;
+        }
+        let is_unwritten = cx.store.is_current(no) && range.end > cx.store.known_end(no);
+        if is_unwritten || !is_final && !is_valid(cx, no, terms) {
+            return;
+        }
+        if terms.is_second {
+            self.inquiries.0.remove(&(no, range.start, Terms { is_second: false, ..terms }));
+        }
+        let inquiry = self.inquiries.0.entry(key).or_insert(Inquiry::new(cx.now, range.end, signed));
+        if inquiry.signed != signed || range.end < inquiry.end || inquiry.started == cx.now {
+            inquiry.retell();
+        }
+        inquiry.end = if is_final { range.end } else { inquiry.end.min(range.end) };
+        if !inquiry.signed.covers(signed) {
+            (inquiry.signed, inquiry.grown) = (inquiry.signed | signed, cx.now);
+        }
+        let is_needed =
+            cx.store[no].done.gaps(&range).next().is_some() || cx.store.acked_by_all(no) < range.end;
+        match is_final && is_needed {
+            true => self.conclude(cx, key),
+            false => self.sign(cx, key),
+        }
+    }
+
+    /// Signs an inquiry if it is this node's turn, and gives up the hole once everybody has.
+    fn sign(&mut self, cx: &mut Context, key @ (no, start, terms): InquiryKey) {
+        let (origin, me) = (cx.store[no].name.origin, cx.store.me);
+        let Some(inquiry) = self.inquiries.0.get_mut(&key) else { return };
+        let before = (inquiry.end, inquiry.signed);
+        if let Some(done) = cx.store[no].done.overlapping(start..inquiry.end).next() {
+            inquiry.end = done.start;
+        }
+        if inquiry.end <= start {
+            self.inquiries.0.remove(&key);
+            return;
+        }
+        let has_waited = |since: Time| since + PATIENCE <= cx.now;
+        let is_turn = match terms.boot.filter(|_| origin == me) {
+            // If this disk is a restored one, those who bring the signatures must have time to show that.
+            Some(boot) => {
+                is_complete(cx, terms, inquiry.signed | NodeSet::of(me))
+                    && (boot == cx.store.boot || has_waited(inquiry.grown))
+            }
+            None => cx.store.may_sign_after(inquiry.signed | terms.excused | NodeSet::of(origin)),
+        };
+        if is_turn && cx.store.pledge(no, inquiry.end, terms.excused) {
+            inquiry.signed.insert(me);
+        }
+        if (inquiry.end, inquiry.signed) != before {
+            inquiry.retell();
+        }
+        if is_complete(cx, terms, inquiry.signed) {
+            self.conclude(cx, key);
+        } else if !terms.is_second && have_all_signed(cx, terms, inquiry.signed | NodeSet::of(origin)) {
+            let hole = start..inquiry.end;
+            self.take_lack(cx, no, hole, Terms { is_second: true, ..terms }, NodeSet::EMPTY);
+        }
+    }
+
+    fn conclude(&mut self, cx: &mut Context, key @ (no, start, terms): InquiryKey) {
+        let inquiry = self.inquiries.0.get_mut(&key).expect("an open inquiry");
+        inquiry.is_complete = true;
+        inquiry.retell();
+        let lost = start..inquiry.end;
+        self.inquiries.0.retain(|other, _| (other.0, other.1) != (no, start) || *other == key);
+        // Whoever knew what precedes the run would have said so by now.
+        cx.store.lose_link(no);
+        cx.store.save_outcome(no, &lost, terms.excused);
+        cx.store.note_lost(no, lost.clone(), terms.excused.contains(cx.store[no].name.origin));
+        self.give_up(cx, no, lost, "no teammate has these bytes");
+    }
+
+    pub(in crate::bulk) fn fill_inquiries(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+        for (&(no, start, terms), inquiry) in &mut self.inquiries.0 {
+            let (range, signed) = (start..inquiry.end, inquiry.signed);
+            if inquiry.tellings == 0 || (inquiry.untold & listeners).is_empty() {
+                continue;
+            }
+            let lack = |run| Item::Lack { run, range, terms, signed };
+            if !self.names.push(cx.store, no, listeners, draft, lack) {
+                return;
+            }
+            inquiry.untold -= listeners;
+            if (inquiry.untold & cx.links.neighbours).is_empty() {
+                (inquiry.tellings, inquiry.untold) = (inquiry.tellings - 1, NodeSet(u32::MAX));
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Asks teammates whether they hold a record, where their acknowledgements do not show that (P2).
+//!
+//! An acknowledgement says that a node needs nothing before a place. It may have skipped the record there, and only the
+//! node itself knows. A probe for a node out of range spreads as acknowledgements do: each node keeps it, across sleeps
+//! too, and passes it on to those that it meets. The answer takes its place and comes back in the same way. The origin
+//! asks again until it has one, so any of them may be dropped.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Time};
+
+use crate::RecordId;
+use crate::bulk::{Bulk, Context};
+use crate::store::{Section, Store};
+use crate::wire::{Draft, Item, Probe, Subject};
+
+/// The most probes that a node keeps. The oldest give way.
+const MOST_PROBES: usize = 128;
+/// How long a probe for a node out of range is carried, not counting sleeps.
+const LIFETIME: Duration = Duration::from_secs(6 * 3600);
+/// How long a node tries to send one for a neighbour.
+const DIRECT_LIFETIME: Duration = Duration::from_secs(5);
+/// Probes whose lifetimes differ by no more than this were sent at one time.
+const SAME_AGE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Probes {
+    kept: VecDeque<Kept>,
+    is_loaded: bool,
+    /// Whether those that are carried have changed since they were saved.
+    is_unsaved: bool,
+    /// What teammates have answered this node.
+    answers: Vec<Probe>,
+}
+
+struct Kept {
+    probe: Probe,
+    /// Whether other nodes are to pass it on.
+    is_carried: bool,
+    until: Time,
+    /// The nodes that have been sent it once, and those that have been sent it twice or need it no more.
+    told: [NodeSet; 2],
+    /// When it was last sent.
+    told_at: Time,
+}
+
+impl Kept {
+    fn new(now: Time, probe: Probe, life: Duration) -> Self {
+        let is_carried = !life.is_zero();
+        Self {
+            probe,
+            is_carried,
+            until: now + if is_carried { life } else { DIRECT_LIFETIME },
+            told: [NodeSet::EMPTY; 2],
+            told_at: Time::ZERO,
+        }
+    }
+
+    fn targets(&self) -> NodeSet {
+        if self.probe.answer.is_some() { NodeSet::of(self.probe.origin) } else { self.probe.nodes }
+    }
+
+    /// The neighbours that it has yet to be sent to. Where the targets are in range, no other needs it.
+    fn untold(&self, cx: &Context) -> NodeSet {
+        let sharing = cx.links.sharing(self.probe.kind);
+        let is_direct = !self.is_carried || (sharing | self.told[1]).covers(self.targets());
+        (if is_direct { sharing & self.targets() } else { sharing }) - self.told[usize::from(self.is_carried)]
+    }
+
+    /// Whether it is news to a node that has `old`, which is about the same record and nodes.
+    fn replaces(&self, old: &Self) -> bool {
+        let is_final = |kept: &Self| kept.probe.answer == Some(true);
+        match (old.probe.answer, self.probe.answer) {
+            _ if !(self.is_carried && old.is_carried) => true,
+            _ if is_final(self) != is_final(old) => is_final(self),
+            (None, Some(_)) => old.until <= self.until + SAME_AGE,
+            _ => old.until + SAME_AGE < self.until,
+        }
+    }
+}
+
+impl Probes {
+    fn load(&mut self, store: &Store, now: Time) {
+        let saved: Vec<(u16, Probe, u64)> = store.load(Section::Probes, &[]).unwrap_or_default();
+        self.kept.extend(saved.into_iter().filter_map(|(type_number, probe, seconds)| {
+            Some(Kept::new(
+                now,
+                Probe { kind: store.kind_of(type_number)?, ..probe },
+                Duration::from_secs(seconds),
+            ))
+        }));
+    }
+
+    /// Notes that a neighbour has gone, and may have missed what was sent after `heard_at`.
+    pub(in crate::bulk) fn left(&mut self, node: NodeId, heard_at: Time) {
+        for kept in self.kept.iter_mut().filter(|kept| kept.told_at >= heard_at) {
+            kept.told.iter_mut().for_each(|told| told.remove(node));
+        }
+    }
+
+    pub fn take_answers(&mut self) -> Vec<Probe> {
+        std::mem::take(&mut self.answers)
+    }
+
+    /// Drops those that have had their day, and saves those that are carried.
+    pub(in crate::bulk) fn tend(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.is_loaded, true) {
+            self.load(cx.store, cx.now);
+        }
+        for expired in self.kept.iter().filter(|kept| kept.until <= cx.now) {
+            self.is_unsaved |= expired.is_carried;
+        }
+        self.kept.retain(|kept| cx.now < kept.until);
+        if std::mem::take(&mut self.is_unsaved) {
+            let entry = |kept: &Kept| {
+                (
+                    cx.store.type_numbers[kept.probe.kind.index()],
+                    kept.probe.clone(),
+                    (kept.until - cx.now).as_secs(),
+                )
+            };
+            let carried: Vec<_> = self.kept.iter().filter(|kept| kept.is_carried).map(entry).collect();
+            cx.store.save(Section::Probes, &[], &carried);
+        }
+    }
+
+    pub(in crate::bulk) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+        for kept in self.kept.iter_mut().filter(|kept| !(kept.untold(cx) & listeners).is_empty()) {
+            let seconds = if kept.is_carried { (kept.until - cx.now).as_secs() } else { 0 };
+            if draft.push(&Item::Probe { probe: kept.probe.clone(), seconds }) {
+                kept.told = [kept.told[0] | listeners, kept.told[1] | (kept.told[0] & listeners)];
+                kept.told_at = cx.now;
+            }
+        }
+    }
+}
+
+impl Bulk {
+    /// Plans to send a question of this node's own.
+    pub fn send_probe(&mut self, cx: &Context, probe: Probe) {
+        let life = if cx.links.neighbours.covers(probe.nodes) { Duration::ZERO } else { LIFETIME };
+        self.keep_probe(cx, Kept::new(cx.now, probe, life), None);
+    }
+
+    fn keep_probe(&mut self, cx: &Context, mut new: Kept, from: Option<NodeId>) {
+        let Probes { kept, is_unsaved, .. } = &mut self.probes;
+        let is_alike = |old: &Kept| Probe { answer: new.probe.answer, ..old.probe.clone() } == new.probe;
+        if let Some(place) = kept.iter().position(is_alike) {
+            if !new.replaces(&kept[place]) {
+                // The sender of a question has yet to hear this answer.
+                let old = &mut kept[place];
+                for told in &mut old.told {
+                    let sender = from.into_iter().collect();
+                    *told =
+                        if old.probe.answer == new.probe.answer { *told | sender } else { *told - sender };
+                }
+                return;
+            }
+            kept.remove(place);
+        }
+        new.told = [from.into_iter().collect(); 2];
+        self.teller.hasten(cx.now, new.untold(cx));
+        *is_unsaved |= new.is_carried;
+        kept.push_back(new);
+        kept.drain(..kept.len().saturating_sub(MOST_PROBES));
+    }
+
+    /// `seconds`: for how long it is to be carried.
+    pub(in crate::bulk) fn take_probe(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        probe: &Probe,
+        seconds: u64,
+    ) {
+        let (me, schema) = (cx.store.me, &cx.store.schema);
+        let kind = cx.links.session(from).kinds.ours(schema, probe.kind).filter(|kind| schema.is_bulk(*kind));
+        let is_of_team = schema.team.everyone().covers(probe.nodes | NodeSet::of(probe.origin));
+        let Some(kind) = kind.filter(|_| is_of_team) else { return };
+        let (probe, life) = (Probe { kind, ..probe.clone() }, LIFETIME.min(Duration::from_secs(seconds)));
+        match probe.answer {
+            Some(_) if probe.origin == me => {
+                // Its question need not spread any further.
+                self.probes.kept.retain(|kept| Probe { answer: probe.answer, ..kept.probe.clone() } != probe);
+                self.probes.is_unsaved |= seconds > 0;
+                self.probes.answers.push(probe);
+            }
+            None if probe.nodes.contains(me) => {
+                if let answer @ Some(_) = holds(cx, &probe) {
+                    let answer = Probe { nodes: NodeSet::of(me), answer, ..probe };
+                    // Whoever asks again has not had the last answer.
+                    self.probes.kept.retain(|kept| kept.probe != answer);
+                    self.keep_probe(cx, Kept::new(cx.now, answer, life), None);
+                }
+            }
+            _ if seconds > 0 && probe.origin != me => {
+                self.keep_probe(cx, Kept::new(cx.now, probe, life), Some(from))
+            }
+            _ => {}
+        }
+    }
+}
+
+/// `None` if this node cannot tell yet.
+fn holds(cx: &mut Context, &Probe { origin, kind, ref subject, .. }: &Probe) -> Option<bool> {
+    match *subject {
+        Subject::Record { boot, seq } => {
+            let (no, end) = cx.store.locate(RecordId { kind, origin, boot, seq })?;
+            cx.store.has_record(no, end)
+        }
+        Subject::Value { ref key, is_tombstone, version } => {
+            Some(cx.store.has_version(kind, key, (!is_tombstone).then_some(origin), version))
+        }
+    }
+}

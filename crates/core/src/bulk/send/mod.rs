@@ -1,0 +1,13 @@
+//! Chooses the bytes that the next frame carries.
+
+pub(super) mod clique;
+pub(super) mod duty;
+pub(super) mod fairness;
+pub(super) mod large;
+pub(super) mod mix;
+pub(super) mod offer;
+pub(super) mod route;
+pub(super) mod survey;
+pub(super) mod tries;
+pub(super) mod weights;
+pub(super) mod worth;

@@ -1,0 +1,149 @@
+//! Gathers the bytes that this node could send, from the runs that matter most.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rille_log::RunNo;
+use rille_types::{MAX_NODES, NodeSet};
+
+use super::duty::scramble;
+use crate::bulk::{Bulk, Context};
+use crate::intervals::Class;
+
+/// How many runs of one type each listener is offered at a time, which bounds the search for a mix.
+const RUNS_A_LISTENER: u8 = 8;
+/// About what a void takes on the wire.
+const VOID_BYTES: u64 = 16;
+
+/// Bytes that some listeners lack.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    pub run: RunNo,
+    pub range: Range<u64>,
+    pub class: Class,
+    pub want: NodeSet,
+    pub have: NodeSet,
+    /// Whether it is worth air of its own, and not just a place in a mix.
+    pub leads: bool,
+    /// What a byte of its type is worth.
+    pub weight: f32,
+    /// How much of that each listener gains, in units of [`Offer::FULL_GAIN`].
+    pub gains: [u16; MAX_NODES],
+}
+
+impl Offer {
+    pub const FULL_GAIN: f32 = 1000.0;
+
+    pub fn len(&self) -> usize {
+        usize::try_from(self.range.end - self.range.start).unwrap_or(usize::MAX)
+    }
+
+    /// For how many ordinary listeners `nodes` count.
+    pub fn gain(&self, nodes: NodeSet) -> f32 {
+        nodes.iter().map(|node| u32::from(self.gains[node.index()])).sum::<u32>() as f32
+            * Self::FULL_GAIN.recip()
+    }
+
+    /// What one byte is worth if `nodes` recover it.
+    pub fn worth(&self, nodes: NodeSet) -> f32 {
+        self.weight * self.gain(nodes)
+    }
+}
+
+/// What a frame could carry.
+#[derive(Clone, Default)]
+pub struct Offers {
+    pub(in crate::bulk) bytes: Vec<Offer>,
+    /// Void ranges that some listeners still wait for.
+    pub(in crate::bulk) voids: Vec<(RunNo, Range<u64>)>,
+    /// The bytes beyond where busy surveys stopped, which probably hold more offers.
+    pub unsurveyed: u64,
+}
+
+impl Offers {
+    /// Roughly how many bytes there are to send.
+    pub fn size(&self) -> u64 {
+        let leaders = self.bytes.iter().filter(|offer| offer.leads);
+        leaders.map(|offer| offer.range.end - offer.range.start).sum::<u64>()
+            + VOID_BYTES * self.voids.len() as u64
+    }
+}
+
+impl Bulk {
+    /// What could be sent to `listeners`.
+    pub fn offers(&mut self, cx: &Context, listeners: NodeSet, claims_only: bool) -> Offers {
+        self.add_views(cx);
+        let mut offers =
+            Offers { bytes: Vec::with_capacity(if claims_only { 0 } else { 256 }), ..Offers::default() };
+        let setting = setting(cx, listeners);
+        for kind in cx.store.schema.ids().filter(|kind| !claims_only || *kind == cx.store.schema.claims) {
+            let mut active = std::mem::take(&mut self.active[kind.index()]);
+            self.gather(cx, &mut active, listeners, setting, &mut offers);
+            self.active[kind.index()] = active;
+        }
+        offers
+    }
+
+    /// Adds the offers of one type's `active` runs, oldest first, until every listener has enough to choose from.
+    fn gather(
+        &mut self,
+        cx: &Context,
+        active: &mut BTreeSet<RunNo>,
+        listeners: NodeSet,
+        setting: u64,
+        offers: &mut Offers,
+    ) {
+        let (mut open, mut runs, mut finished) = (listeners, [0; MAX_NODES], Vec::new());
+        for &no in active.iter() {
+            if open.is_empty() {
+                break;
+            }
+            if cx.store.has_failed_reads(no) {
+                // It would spoil every mix that it is in.
+                continue;
+            }
+            let view = &self.views[no as usize];
+            if !view.survey.is_fresh(cx.now, setting) {
+                let lacking = self.lacking(cx, no);
+                if lacking.is_empty() {
+                    finished.push(no);
+                    self.views[no as usize].survey = Default::default();
+                }
+                if (lacking & open).is_empty() {
+                    continue;
+                }
+                self.survey(cx, no, lacking, listeners, setting);
+            }
+            let survey = &self.views[no as usize].survey;
+            offers
+                .bytes
+                .extend(survey.offers.bytes.iter().filter(|offer| !(offer.want & open).is_empty()).cloned());
+            offers.unsurveyed += survey.offers.unsurveyed;
+            offers.voids.extend_from_slice(&survey.offers.voids);
+            for node in (survey.served & open).iter() {
+                runs[node.index()] += 1;
+                if runs[node.index()] == RUNS_A_LISTENER {
+                    open.remove(node);
+                }
+            }
+        }
+        for no in finished {
+            active.remove(&no);
+        }
+    }
+
+    /// The neighbours that lack part of a run, up to where this node has it.
+    fn lacking(&self, cx: &Context, no: RunNo) -> NodeSet {
+        let (view, top) = (&self.views[no as usize], cx.store[no].top());
+        (cx.sharing(no) & view.known).iter().filter(|node| view.nodes[node.index()].prefix < top).collect()
+    }
+}
+
+/// A digest of who hears whom, on which every survey rests.
+fn setting(cx: &Context, listeners: NodeSet) -> u64 {
+    let sessions = listeners.iter().map(|node| cx.links.session(node));
+    let words = sessions.flat_map(|session| [session.hears.0.into(), session.since.0]);
+    words.fold(u64::from(listeners.0) << 32 | u64::from(cx.links.heard.0), |digest, word| {
+        scramble(digest) ^ word
+    })
+}

@@ -1,0 +1,308 @@
+//! Takes in what neighbours send and say about runs.
+
+use rille_log::RunNo;
+use rille_types::{NodeId, NodeSet};
+
+use crate::Counters;
+use crate::bulk::{Bulk, Context, NodeView};
+use crate::intervals::Class;
+use crate::store::Transit;
+use crate::wire::{GivenUp, Item, Summary, ValueItem};
+
+impl Bulk {
+    /// Takes one item of a frame of `from`. Items that are not about runs are ignored.
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, item: &Item, counters: &mut Counters) {
+        let me = cx.store.me;
+        match item {
+            Item::Mix(mix) => self.take_mix(cx, from, mix, counters),
+            Item::Summary(summary) => {
+                let top = summary.ranges.last().map_or(summary.prefix, |range| range.end);
+                let end = summary.extent.map_or(top, |extent| extent.end.max(top));
+                for stretch in self.resolve(cx, from, &summary.run, end) {
+                    if summary.rooted {
+                        doubt_implied(cx, from, stretch.no, stretch.start);
+                    }
+                    let summary = self.translate(cx, from, &stretch, summary);
+                    self.take_summary(cx, from, stretch.no, &summary);
+                }
+            }
+            Item::Void { run, range, beyond, is_scattered } => {
+                for stretch in self.resolve(cx, from, run, range.end + beyond) {
+                    if let Some(void) = stretch.range(range) {
+                        if cx.store[stretch.no].done.gaps(&void).next().is_some() {
+                            let is_near = !is_scattered && range.end + beyond <= stretch.theirs.end;
+                            cx.store.note_successors(
+                                stretch.no,
+                                is_near.then(|| stretch.position(range.end + beyond)),
+                            );
+                        }
+                        self.take_void(cx, from, stretch.no, &void);
+                    }
+                }
+            }
+            Item::Dropped { run, range } => {
+                for (no, range) in self.resolve_range(cx, from, run, range) {
+                    self.views[no as usize].dropped.insert(from, range);
+                    self.wake(no);
+                }
+            }
+            Item::GivenUp { run, given_up } => {
+                for stretch in
+                    self.resolve(cx, from, run, given_up.edges().chain(given_up.forfeit).max().unwrap_or(0))
+                {
+                    let given_up = stretch.given_up(given_up);
+                    if given_up != GivenUp::default() {
+                        cx.store.learn_given_up(stretch.no, &given_up);
+                    }
+                }
+            }
+            &Item::Hearsay { ref run, node, acked, setbacks }
+                if node.index() < cx.store.schema.team.nodes.len() =>
+            {
+                for stretch in self.resolve(cx, from, run, acked.unwrap_or(0)) {
+                    self.take_hearsay(cx, from, &stretch, node, acked, setbacks);
+                }
+            }
+            &Item::Transit { round, proposer, ref run, end, signed } => {
+                if let Some((run, bytes)) = self.resolve_range(cx, from, run, &(0..end)).pop() {
+                    self.take_transit(cx, from, Transit { round, proposer, run, end: bytes.end, signed });
+                }
+            }
+            Item::Lack { run, range, terms, signed } => {
+                for (no, range) in self.resolve_range(cx, from, run, range) {
+                    self.take_lack(cx, no, range, *terms, *signed);
+                }
+            }
+            Item::AskWhole { run, end } => {
+                for (no, last_byte) in self.resolve_range(cx, from, run, &(end - 1..*end)) {
+                    self.confirmations.asked(cx, no, last_byte.end);
+                }
+            }
+            Item::Whole { run, range, whole } => {
+                for (no, range) in self.resolve_range(cx, from, run, range) {
+                    self.take_verdict(cx, no, range, *whole);
+                }
+            }
+            Item::Probe { probe, seconds } => self.take_probe(cx, from, probe, *seconds),
+            Item::Boots(boots) => self.take_boots(cx, from, boots),
+            Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),
+            Item::AskLevel { round } => self.level.asked(cx, from, *round),
+            Item::Level { node, round, behind, kinds } if *node == me => {
+                self.level.answered(cx, from, *round, *behind, kinds);
+                self.conclude_level(cx);
+            }
+            Item::Value(item) => self.take_value_item(cx, from, item),
+            _ => {}
+        }
+    }
+
+    fn take_value_item(&mut self, cx: &mut Context, from: NodeId, item: &ValueItem) {
+        let (me, schema) = (cx.store.me, &cx.store.schema);
+        let ours = |kind| {
+            cx.links.session(from).kinds.ours(schema, kind).filter(|kind| schema.is_bulk_latest(*kind))
+        };
+        let stream = |kind, origin| {
+            ours(kind).zip(Some(origin).filter(|origin| schema.team.everyone().contains(*origin)))
+        };
+        match *item {
+            ValueItem::Standing { standing, asks } => {
+                self.standings.take_standing(cx, from, standing, asks);
+            }
+            ValueItem::Question(boot) => {
+                self.standings.take_question(from, boot);
+                self.teller.hasten(cx.now, NodeSet::of(from));
+            }
+            ValueItem::Answer { node, answer } if node == me => cx.store.take_answer(from, answer),
+            ValueItem::Digest { kind, origin, digest, asked, insists } => {
+                if let Some(stream) = stream(kind, origin) {
+                    self.take_digest(cx, from, stream, digest, (asked.contains(me), insists));
+                }
+            }
+            ValueItem::Bucket { node, kind, origin, digest, bucket, ref contents } if node == me => {
+                if let Some(stream) = stream(kind, origin) {
+                    self.take_bucket(cx, from, (stream, digest), bucket, contents);
+                }
+            }
+            ValueItem::AskBucket { node, kind, bucket } if node == me => {
+                if let Some(kind) = ours(kind) {
+                    self.level.describe(cx, from, kind, bucket);
+                    self.teller.hasten(cx.now, NodeSet::of(from));
+                }
+            }
+            ValueItem::Listing { node, kind, bucket, ref contents } if node == me => {
+                if let Some(kind) = ours(kind) {
+                    self.level.matching.take_listing(cx.now, from, kind, bucket, contents);
+                    self.conclude_level(cx);
+                }
+            }
+            ValueItem::AskCopy { node, kind, hash, version } if node == me => {
+                if let Some(kind) = ours(kind) {
+                    self.take_copy_request(cx, from, kind, (hash, version));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Sets what can be taken for granted about `node` and a run, before it has said anything. The boot that writes a
+    /// run has all of it, and nobody has what this boot has yet to send.
+    pub(in crate::bulk) fn presume(&mut self, cx: &Context, no: RunNo, node: NodeId) {
+        let (run, view) = (&cx.store[no], &mut self.views[no as usize]);
+        let (session, last) = (cx.links.peer(node).session.as_ref(), run.last_span());
+        let acked = run.acked[node.index()].min(last.start);
+        // Earlier boots' bytes may have reached it since, and only claim messages are cheaper to send than to ask about.
+        let is_plain = acked == last.start || cx.class(no) == Class::Claims;
+        if node == run.name.origin && session.is_some_and(|session| session.boot == last.name.boot) {
+            view.spread.mark_done(0..u64::MAX, NodeSet::of(node));
+            view.nodes[node.index()].prefix = u64::MAX;
+        } else if cx.store.is_current(no) && run.sent == last.start && is_plain && !view.known.contains(node)
+        {
+            view.spread.mark_done(0..acked, NodeSet::of(node));
+        } else {
+            return;
+        }
+        view.known.insert(node);
+    }
+
+    /// Starts afresh with a new boot of `node`, whose disk may be old or empty.
+    pub fn new_session(&mut self, cx: &Context, node: NodeId) {
+        self.add_views(cx);
+        self.names.forget(node);
+        self.level.forget(node);
+        self.standings.forget(node);
+        self.repair.forget(node);
+        self.neighbours.remove(node);
+        for (no, _) in cx.store.bulk_runs() {
+            let view = &mut self.views[no as usize];
+            view.spread.forget(NodeSet::of(node));
+            view.dropped.forget(node);
+            view.known.remove(node);
+            view.nodes[node.index()] = NodeView { moved_at: cx.now, ..NodeView::default() };
+            self.presume(cx, no, node);
+            if !cx.store.is_covered(no) {
+                self.teller.missed(no, node, 0);
+            }
+            self.hearsay.retell(cx.store, no, node);
+        }
+    }
+
+    /// Has `node` arrive anew, now that more of the types it shares are known.
+    pub fn meet_again(&mut self, node: NodeId) {
+        self.neighbours.remove(node);
+    }
+
+    /// Follows neighbours as they come and go.
+    pub fn follow_links(&mut self, cx: &Context) {
+        let before = std::mem::replace(&mut self.neighbours, cx.links.neighbours);
+        for node in (before - self.neighbours).iter() {
+            self.teller.left(node, cx.links.session(node).heard_at);
+            self.probes.left(node, cx.links.session(node).heard_at);
+        }
+        let arrived = self.neighbours - before;
+        if arrived.is_empty() {
+            return;
+        }
+        self.add_views(cx);
+        for node in arrived.iter() {
+            self.catch_up(cx, node);
+        }
+        self.inquiries.arrived(cx.now);
+        self.retell_queries(cx, arrived);
+        for no in cx.bulk_runs() {
+            let (run, view) = (&cx.store[no], &self.views[no as usize]);
+            if (arrived & view.known).iter().any(|node| view.nodes[node.index()].prefix < run.end) {
+                self.wake(no);
+            }
+        }
+    }
+
+    fn take_summary(&mut self, cx: &mut Context, from: NodeId, no: RunNo, summary: &Summary) {
+        if summary.ask.contains(cx.store.me) {
+            self.answer(cx, no, from);
+        } else if summary.extent.is_some() && summary.prefix < self.told_pruned(cx, no) {
+            self.remind(no);
+        }
+        let name = cx.store[no].last_span().name;
+        let is_writer = (name.origin, name.boot) == (from, cx.links.session(from).boot);
+        let (view, sender) = (&mut self.views[no as usize], NodeSet::of(from));
+        let node = &mut view.nodes[from.index()];
+        if let Some(extent) = summary.extent {
+            node.pruned = extent.pruned;
+        }
+        // A writer needs none of its run, unless its disk has damaged some.
+        let prefix = if is_writer && summary.extent.is_some_and(|extent| extent.end == summary.prefix) {
+            u64::MAX
+        } else {
+            summary.prefix
+        };
+        // It has lost bytes that it had, or has not kept bytes that it sent.
+        if prefix < u64::MAX && view.spread.at(prefix).done.contains(from) {
+            view.spread.forget(sender);
+            node.prefix = 0;
+        }
+        for range in std::iter::once(node.prefix..prefix).chain(summary.ranges.iter().cloned()) {
+            if view.known.contains(from) && view.spread.is_unexplained(range.clone(), from) {
+                node.fed_at = cx.now;
+            }
+            view.spread.mark_done(range, sender);
+        }
+        self.large_frames.note_summary(from, no, summary);
+        if prefix != node.prefix || !view.known.contains(from) {
+            node.moved_at = cx.now;
+        }
+        let is_first = !view.known.contains(from);
+        if !is_first
+            && prefix < u64::MAX
+            && node.told_at + cx.links.round_trip_to(from) >= cx.links.session(from).since
+        {
+            self.fairness.note_progress(from, prefix.saturating_sub(node.prefix));
+        }
+        if is_first {
+            self.follow_ups.note_introduction(cx.now, from);
+        }
+        (node.prefix, node.rooted, node.told_at) = (prefix, summary.rooted, cx.links.answered_until(from));
+        node.limit = summary.limit;
+        view.known.insert(from);
+        self.wake(no);
+        self.acknowledge(cx, no, from, if prefix == u64::MAX { prefix } else { summary.durable });
+        if summary.rooted {
+            self.take_ancestors(cx, from, no);
+        } else if is_first {
+            self.ask_about_parent(cx, no, from);
+        }
+    }
+
+    /// Notes that `from` has fsynced all that precedes a run.
+    fn take_ancestors(&mut self, cx: &mut Context, from: NodeId, mut no: RunNo) {
+        while let Some((parent, len)) = cx.store[no].parent {
+            let view = &mut self.views[parent as usize];
+            let node = &mut view.nodes[from.index()];
+            if node.rooted && node.prefix >= len && cx.store[parent].acked[from.index()] >= len {
+                // The rest of the chain was marked with it, unless more of the chain has been learned since.
+                if cx.store[parent]
+                    .parent
+                    .is_none_or(|(next, _)| self.views[next as usize].known.contains(from))
+                {
+                    return;
+                }
+            } else {
+                (node.prefix, node.rooted) = (node.prefix.max(len), true);
+                view.spread.mark_done(0..len, NodeSet::of(from));
+                // If the run goes on beyond the fork, the node has yet to say what it has of that.
+                if cx.store[parent].end <= len {
+                    view.known.insert(from);
+                }
+                doubt_implied(cx, from, parent, len);
+                self.acknowledge(cx, parent, from, cx.store[parent].acked[from.index()].max(len));
+            }
+            no = parent;
+        }
+    }
+}
+
+/// Notes that `from` may have skipped what only its word on a later run acknowledges, up to `end`. Its own mark does not go with that.
+fn doubt_implied(cx: &mut Context, from: NodeId, no: RunNo, end: u64) {
+    if cx.class(no) != Class::Claims && from != cx.store[no].name.origin {
+        cx.store.note_skipped(no, cx.store[no].acked[from.index()]..end);
+    }
+}

@@ -1,0 +1,265 @@
+//! Finds out when this node has all that a neighbour had, for each `latest` type.
+//!
+//! Every boot asks. The neighbour notes what it holds at that moment, and answers for each type once that much has
+//! been acknowledged. A node that knows that its disk is behind refuses reads of a type until then.
+//!
+//! Invariant: a type is level only when this node has each of a neighbour's values, or what supersedes it. A void does not
+//! name its successor. If that may lie in another run, or is slow to come, only [matching](super::matching) shows that.
+
+use std::time::Duration;
+
+use rille_log::RunNo;
+use rille_types::{NodeId, NodeSet, Time, TypeId};
+
+use super::matching::Matching;
+use crate::bulk::{Bulk, Context};
+use crate::store::Store;
+use crate::wire::{Draft, Item};
+
+const ASK_GAP: Duration = Duration::from_secs(1);
+/// How long after an answer the successors of skipped values are waited for, before values are matched instead.
+const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(4);
+
+pub struct Level {
+    /// The types that have not been level with a peer.
+    open: Vec<TypeId>,
+    /// Whether the disk is known to be behind.
+    behind: bool,
+    /// Tells answers to this question from those to one that was asked before the disk was known to be behind.
+    round: u8,
+    /// For each type, who has answered.
+    answers: Vec<Answers>,
+    pub(in crate::bulk) matching: Matching,
+    asked_at: Vec<Time>,
+    /// For each node, its open question.
+    questions: Vec<Option<LevelQuestion>>,
+    /// Whether to ask on behalf of time-sensitive types.
+    pub seeks_urgent: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Answers {
+    /// Those whose bytes this node has, and those of them that were not catching up themselves.
+    nodes: NodeSet,
+    sound: NodeSet,
+    /// Those whose values it is known to have.
+    matched: NodeSet,
+    /// When the first answered.
+    since: Option<Time>,
+}
+
+impl Answers {
+    /// One empty disk is no measure for another, unless the whole team has no more. A retired node is owed nothing, so it
+    /// may lack any value, and an emptied node may hear of the retirement only after the answer.
+    fn suffice(&self, nodes: NodeSet, store: &Store) -> bool {
+        !(nodes & self.sound & store.teammates()).is_empty()
+            || !nodes.is_empty() && nodes.covers(store.teammates())
+    }
+
+    /// The neighbours whose values have yet to be matched.
+    fn unmatched(&self, cx: &Context, kind: TypeId) -> NodeSet {
+        (self.nodes - self.matched) & cx.links.sharing(kind)
+    }
+}
+
+struct LevelQuestion {
+    round: u8,
+    /// The runs that it had not acknowledged, and how much of each was here.
+    owed: Vec<(RunNo, u64)>,
+    /// The time-sensitive types to name too.
+    urgent: Vec<TypeId>,
+    due: bool,
+}
+
+impl Level {
+    pub fn new(store: &Store) -> Self {
+        let size = store.schema.team.nodes.len();
+        Self {
+            open: latest_types(store),
+            behind: store.is_behind(),
+            round: store.is_behind().into(),
+            answers: vec![Answers::default(); store.schema.types.len()],
+            matching: Matching::default(),
+            asked_at: vec![Time::ZERO; size],
+            questions: (0..size).map(|_| None).collect(),
+            seeks_urgent: false,
+        }
+    }
+
+    pub fn is_level(&self, kind: TypeId) -> bool {
+        !self.open.contains(&kind)
+    }
+
+    pub fn is_all_level(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// The types whose reads must wait.
+    pub fn catching_up(&self) -> &[TypeId] {
+        if self.behind { &self.open } else { &[] }
+    }
+
+    /// Whether this boot has been catching up at any time.
+    pub fn was_behind(&self) -> bool {
+        self.round > 0
+    }
+
+    /// Whether this disk is behind, and has yet to regain all that any one teammate has of a type.
+    pub fn awaits_past(&self, kind: TypeId) -> bool {
+        self.catching_up().contains(&kind) && self.answers[kind.index()].matched.is_empty()
+    }
+
+    /// Starts catching up, because the store has seen signs of a past that it lacks.
+    pub fn fall_behind(&mut self, store: &mut Store) {
+        store.begin_incarnation();
+        if self.catching_up().is_empty() {
+            tracing::info!("this node's disk is behind its own past; catching up");
+            (self.open, self.behind, self.round) = (latest_types(store), true, self.round % u8::MAX + 1);
+            self.answers.fill(Answers::default());
+            self.matching = Matching::default();
+            store.set_behind(true);
+        }
+    }
+
+    /// Lets reads go on, also of types that are not level. Returns whether they were being refused.
+    pub fn stop_catching_up(&mut self, store: &mut Store) -> bool {
+        store.set_behind(false);
+        std::mem::take(&mut self.behind)
+    }
+
+    pub(in crate::bulk) fn forget(&mut self, node: NodeId) {
+        self.questions[node.index()] = None;
+        // Its new boot may have an empty disk.
+        for answers in self.answers.iter_mut().filter(|answers| !answers.matched.contains(node)) {
+            answers.nodes.remove(node);
+            answers.sound.remove(node);
+        }
+        self.matching.retain(Time::NEVER, |_, peer| peer != node);
+    }
+
+    pub(in crate::bulk) fn asked(&mut self, cx: &Context, from: NodeId, round: u8) {
+        let question = &mut self.questions[from.index()];
+        match question {
+            Some(question) if question.round == round => question.due = true,
+            _ => {
+                let runs = cx.store.runs().filter(|(_, run)| cx.store.schema.is_bulk_latest(run.name.kind));
+                let owed = runs.map(|(no, run)| (no, run.durable())).filter(|(_, held)| *held > 0).collect();
+                *question = Some(LevelQuestion { round, owed, urgent: Vec::new(), due: true });
+                self.matching.renew();
+            }
+        }
+    }
+
+    /// Has the answer to a node name these time-sensitive types.
+    pub fn vouch(&mut self, node: NodeId, urgent: Vec<TypeId>) {
+        if let Some(question) = &mut self.questions[node.index()] {
+            question.due |= urgent.len() > question.urgent.len();
+            question.urgent = urgent;
+        }
+    }
+
+    /// Describes values to a node, as they were at its question or later.
+    pub(in crate::bulk) fn describe(&mut self, cx: &Context, node: NodeId, kind: TypeId, bucket: u64) {
+        if self.questions[node.index()].is_none() {
+            self.matching.renew();
+        }
+        self.matching.describe(cx, node, kind, bucket);
+    }
+
+    /// Crosses off what the askers have acknowledged. `has` says how much of a run a node's present boot has fsynced.
+    pub(in crate::bulk) fn cross_off(&mut self, has: impl Fn(RunNo, NodeId) -> u64) {
+        for (node, question) in (0..).map(NodeId).zip(&mut self.questions) {
+            if let Some(question) = question.as_mut().filter(|question| question.due) {
+                question.owed.retain(|&(no, held)| has(no, node) < held);
+            }
+        }
+    }
+
+    pub(in crate::bulk) fn answered(
+        &mut self,
+        cx: &Context,
+        from: NodeId,
+        round: u8,
+        behind: bool,
+        kinds: &[u8],
+    ) {
+        let theirs = &cx.links.session(from).kinds;
+        let kinds = kinds.iter().filter_map(|kind| theirs.ours(&cx.store.schema, TypeId(*kind)));
+        for kind in kinds.filter(|_| round == self.round) {
+            let answers = &mut self.answers[kind.index()];
+            answers.nodes.insert(from);
+            answers.since.get_or_insert(cx.now);
+            if !behind {
+                answers.sound.insert(from);
+            }
+        }
+    }
+
+    pub(in crate::bulk) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+        let overdue = listeners.iter().any(|node| self.asked_at[node.index()] + ASK_GAP <= cx.now);
+        let is_unanswered = self.open.iter().any(|kind| {
+            let answers = &self.answers[kind.index()];
+            !answers.suffice(answers.matched | answers.unmatched(cx, *kind), cx.store)
+        });
+        if (is_unanswered || self.seeks_urgent)
+            && overdue
+            && draft.push(&Item::AskLevel { round: self.round })
+        {
+            listeners.iter().for_each(|node| self.asked_at[node.index()] = cx.now);
+        }
+        let behind = !self.catching_up().is_empty() || cx.store.retired.contains(cx.store.me);
+        // A new boot hears this node before it has a session here, and would take its last boot's answer for its own.
+        for node in listeners.iter().filter(|node| !cx.links.is_calling(cx.now, *node)) {
+            let Some(question) = self.questions[node.index()].as_mut().filter(|question| question.due) else {
+                continue;
+            };
+            let mut kinds = latest_types(cx.store);
+            kinds.retain(|kind| question.owed.iter().all(|(no, _)| cx.store[*no].name.kind != *kind));
+            let kinds: Vec<u8> = kinds.iter().chain(&question.urgent).map(|kind| kind.0).collect();
+            question.due = !kinds.is_empty()
+                && !draft.push(&Item::Level { node, round: question.round, behind, kinds: &kinds });
+        }
+        self.matching.fill(cx, listeners, draft);
+    }
+}
+
+impl Bulk {
+    /// Matches the values of the types that have been answered, and closes those in which none is lacking.
+    pub(in crate::bulk) fn conclude_level(&mut self, cx: &mut Context) {
+        let level = &mut self.level;
+        let is_wanted = |kind: TypeId, peer| {
+            level.open.contains(&kind) && level.answers[kind.index()].unmatched(cx, kind).contains(peer)
+        };
+        level.matching.retain(cx.now, is_wanted);
+        // During a hold, this node's own past is not in the table yet.
+        if level.open.is_empty() && !level.behind || cx.store.hold_stage().is_some() {
+            return;
+        }
+        for &kind in &level.open {
+            let answers = &mut level.answers[kind.index()];
+            let unmatched = answers.unmatched(cx, kind);
+            let awaited =
+                cx.store.runs_of(kind).map(|(no, run)| (cx.store.successors_end(no), run.durable()));
+            let awaited = awaited.filter(|(end, durable)| end > durable).map(|(end, _)| end).max();
+            let is_overdue = answers.since.is_some_and(|since| since + SUCCESSOR_PATIENCE <= cx.now);
+            if awaited.is_none() {
+                answers.matched = answers.nodes;
+            } else if let Some(peer) =
+                (unmatched & answers.sound & cx.store.teammates()).iter().chain(unmatched.iter()).next()
+                && (is_overdue || awaited == Some(u64::MAX))
+            {
+                answers.matched |= level.matching.advance(cx, kind, peer).into_iter().collect();
+            }
+        }
+        self.teller.hasten(cx.now, level.matching.addressees());
+        let answers = |kind: &TypeId| &level.answers[kind.index()];
+        level.open.retain(|kind| !answers(kind).suffice(answers(kind).matched, cx.store));
+        if level.open.is_empty() && level.stop_catching_up(cx.store) {
+            tracing::info!("caught up");
+        }
+    }
+}
+
+fn latest_types(store: &Store) -> Vec<TypeId> {
+    store.schema.ids().filter(|kind| store.schema.is_bulk_latest(*kind)).collect()
+}

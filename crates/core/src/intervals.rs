@@ -1,0 +1,154 @@
+//! Intervals and sizes that follow from the radio and the size of the team.
+//!
+//! The constants were chosen in simulation; `journal/` has the runs.
+
+use std::time::Duration;
+
+use rille_types::{Team, Urgency};
+
+use crate::wire::SEAL_BYTES;
+
+/// IP and UDP headers.
+const PACKET_HEADER_BYTES: usize = 28;
+
+/// About what one echo takes.
+const ECHO_BYTES: usize = 20;
+
+/// On a slow radio frames are kept short enough for this many, or a warning would wait too long behind a few.
+const FRAMES_A_SECOND: usize = 50;
+
+/// News of key records waits for this many times the air that a round of summaries takes.
+const SUMMARY_ROUNDS: u32 = 28;
+/// Bytes are in flight for this many summary delays, which covers both tellings and their wait for a frame.
+const FLIGHT_DELAYS: f64 = 2.6;
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+#[derive(Clone, Debug)]
+pub struct Intervals {
+    rate_bps: u64,
+    /// The largest UDP payload.
+    pub frame_bytes: usize,
+    /// The airtime of the largest frame.
+    pub full_frame: Duration,
+    /// The airtime of one bare frame from each node to all the others.
+    pub beacon_round: Duration,
+    /// The least gap before a frame that only says which time-sensitive parts have arrived.
+    pub answer_gap: Duration,
+    /// The longest silence while time-sensitive records are about, which need prompt acknowledgement.
+    pub fast_beacon: Duration,
+    /// The longest silence while bulk is arriving. Its senders go on into an outage for this long.
+    pub receiving_beacon: Duration,
+    /// The longest silence otherwise.
+    pub idle_beacon: Duration,
+    /// The air that it takes every node to echo every other.
+    pub echo_round: Duration,
+    /// How long a greeting is given to be answered, while the whole team may be greeting.
+    pub greeting_gap: Duration,
+    /// The same for the few nodes whose time-sensitive records wait for it.
+    pub pressed_greeting_gap: Duration,
+    /// The least gap before a frame that is sent for claim messages alone.
+    pub claims_gap: Duration,
+    /// How long news of key records waits, so that one summary covers many frames.
+    summary_delay: Duration,
+}
+
+impl Intervals {
+    /// A guess at the preamble and the wait before each frame. An error shows as delay, which the pacer answers.
+    pub const FRAME_OVERHEAD: Duration = Duration::from_micros(800);
+
+    pub fn new(team: &Team) -> Self {
+        let mut intervals = Self {
+            rate_bps: team.radio.rate_bps,
+            frame_bytes: team.radio.mtu.min((team.radio.rate_bps as usize / 8 / FRAMES_A_SECOND).max(250))
+                - PACKET_HEADER_BYTES,
+            full_frame: Duration::ZERO,
+            beacon_round: Duration::ZERO,
+            answer_gap: Duration::ZERO,
+            fast_beacon: Duration::ZERO,
+            receiving_beacon: Duration::ZERO,
+            idle_beacon: Duration::ZERO,
+            echo_round: Duration::ZERO,
+            greeting_gap: Duration::ZERO,
+            pressed_greeting_gap: Duration::ZERO,
+            claims_gap: Duration::ZERO,
+            summary_delay: Duration::ZERO,
+        };
+        let size = team.nodes.len() as u32;
+        let copies = if team.radio.broadcast { 1 } else { size - 1 };
+        let beacon_round = intervals.airtime(SEAL_BYTES + 4 + 2 * size as usize) * size * copies;
+        intervals.full_frame = intervals.airtime(intervals.frame_bytes);
+        (intervals.beacon_round, intervals.answer_gap) = (beacon_round, beacon_round * 2 / copies);
+        // A round of bare beacons takes at most a sixth of the air when fast, and 2% when idle.
+        intervals.fast_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
+        intervals.idle_beacon = (beacon_round * 50).clamp(ms(500), ms(5000));
+        intervals.echo_round = intervals.bytes_time(ECHO_BYTES) * size * (size - 1);
+        let greeting_round = beacon_round + intervals.echo_round;
+        intervals.greeting_gap = (greeting_round * 3).clamp(ms(30), ms(2000));
+        intervals.pressed_greeting_gap = (beacon_round / 2).max(ms(30));
+        // Every node answers a claim. Without broadcast the answers are many, and had better wait for other frames.
+        intervals.claims_gap =
+            (beacon_round * if team.radio.broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
+        // Every node reports on every origin, so the cost of a round of summaries is quadratic.
+        let summary_round = intervals.bytes_time(40) * size * size;
+        intervals.summary_delay = (summary_round * SUMMARY_ROUNDS).clamp(ms(250), ms(20_000));
+        // Summaries then come about twice as often, so this costs no frames, and one that is lost stops no sender.
+        intervals.receiving_beacon =
+            (intervals.summary_delay * 5 / 4).clamp(intervals.fast_beacon, intervals.idle_beacon);
+        intervals
+    }
+
+    /// How long `bytes` more make a frame.
+    pub fn bytes_time(&self, bytes: usize) -> Duration {
+        Duration::from_micros(bytes as u64 * 8_000_000 / self.rate_bps)
+    }
+
+    /// The bytes that take `time`.
+    pub fn bytes_in(&self, time: Duration) -> usize {
+        (time.as_micros() as u64 * self.rate_bps / 8_000_000) as usize
+    }
+
+    /// How long the IP packet of a UDP payload takes, without the radio's overhead.
+    pub fn packet_time(&self, bytes: usize) -> Duration {
+        self.bytes_time(bytes + PACKET_HEADER_BYTES)
+    }
+
+    /// How long a UDP payload of `bytes` holds the channel at the nominal rate.
+    pub fn airtime(&self, bytes: usize) -> Duration {
+        Self::FRAME_OVERHEAD + self.packet_time(bytes)
+    }
+
+    /// How long news of a run may wait for a summary. Haste is cheap for a lone record, and dear for a steady flow.
+    pub fn summary_delay(&self, class: Class, is_steady: bool) -> Duration {
+        match class {
+            Class::Claims => self.summary_delay / 16,
+            Class::MissionCritical if !is_steady => self.summary_delay / 2,
+            Class::MissionCritical | Class::Key => self.summary_delay,
+        }
+    }
+
+    /// How long bytes on their way are neither sent again nor mixed, unless a summary settles the matter.
+    pub fn flight_time(&self, summary_delay: Duration) -> Duration {
+        summary_delay.mul_f64(FLIGHT_DELAYS) + self.fast_beacon + self.full_frame * 4
+    }
+}
+
+/// The send order of runs, first to last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    Claims,
+    MissionCritical,
+    Key,
+}
+
+impl Class {
+    pub fn of(schema: &crate::schema::Schema, kind: rille_types::TypeId) -> Self {
+        match schema[kind].urgency {
+            _ if kind == schema.claims => Self::Claims,
+            Urgency::Key => Self::Key,
+            _ => Self::MissionCritical,
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! Gives each frame of a broadcast radio its time.
+//!
+//! Frames keep to slots of the [`Grid`]: the node's home slot, which needs no agreement beyond the
+//! [clock](SlotClock), and the bodies that it wins in the [`Election`].
+//!
+//! A radio waits for the frames that it hears, so among neighbours the slots only spread the frames out, and may
+//! overlap. Two nodes that merely share a listener destroy each other's frames there. Once such [`Hidden`] nodes have
+//! been seen, slots are *guarded*: frames end with them, and bids travel in a [`Table`].
+
+use std::time::Duration;
+
+use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
+
+use super::clock::SlotClock;
+use super::election::Election;
+use super::grid::Grid;
+use super::hidden::Hidden;
+use super::plan::{Plan, Round};
+use super::table::{Entry, Table};
+use crate::intervals::{Intervals, ms};
+use crate::link::Links;
+use crate::scheduler::Tuning;
+use crate::wire::{Bid, Clock, Draft, Item, Schedule, TableEntry};
+
+/// A node whose clock differs is greeted by that clock for this long after it was heard.
+const FOREIGN_TIME: Duration = ms(400);
+/// Clocks that differ by more than this make home slots overlap with bodies.
+const FOREIGN_MICROS: i64 = 700;
+/// The most that jitter takes from each end of a body.
+const MOST_MARGIN: f64 = 0.0012;
+/// A node's usual airtime follows each round's by this share.
+const USUAL_GAIN: f64 = 0.1;
+
+pub struct Slots {
+    me: NodeId,
+    team: NodeSet,
+    intervals: Intervals,
+    tuning: Tuning,
+    grid: Grid,
+    pub clock: SlotClock,
+    hidden: Hidden,
+    table: Table,
+    peers: [SlotPeer; MAX_NODES],
+    /// How far ahead the clock is of a node that does not hear this one, and until when that matters.
+    foreign: (i64, Time),
+    /// The round of the last call, and the nodes that were heard then.
+    round: i64,
+    heard: NodeSet,
+    plan: Plan,
+    is_plan_stale: bool,
+    is_guarded: bool,
+    has_hidden_rivals: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct SlotPeer {
+    /// The bid in its last frame.
+    bid: Bid,
+    /// When it was last a rival, or of unknown place.
+    near_at: Time,
+    /// The clock in its last home frame.
+    spoke_at: i64,
+    /// The microseconds that its frames without bulk take in a round as a rule, and so far in this one.
+    usual_air: f64,
+    air: Option<i64>,
+}
+
+impl Slots {
+    pub fn new(me: NodeId, size: usize, intervals: &Intervals, tuning: Tuning, now: Time) -> Self {
+        Self {
+            me,
+            team: NodeSet::all(size),
+            intervals: intervals.clone(),
+            tuning,
+            grid: Grid::new(intervals, size, 0, &tuning),
+            clock: SlotClock::new(now),
+            hidden: Hidden::new(tuning.hidden_after, now),
+            table: Table::new(size, &tuning),
+            peers: [SlotPeer { near_at: now, ..SlotPeer::default() }; MAX_NODES],
+            foreign: (0, Time::ZERO),
+            round: 0,
+            heard: NodeSet::EMPTY,
+            plan: Plan::default(),
+            is_plan_stale: true,
+            is_guarded: true,
+            has_hidden_rivals: false,
+        }
+    }
+
+    pub fn round(&self) -> Duration {
+        Duration::from_micros(self.grid.round_micros() as u64)
+    }
+
+    /// Whether frames must end with their slots.
+    pub fn is_guarded(&self) -> bool {
+        self.is_guarded
+    }
+
+    /// Whether the radio alone cannot keep this node's frames apart from its present rivals'.
+    pub fn has_hidden_rivals(&self) -> bool {
+        self.has_hidden_rivals
+    }
+
+    /// Follows the links and the time. `slowness` is the channel's, as a step of [`Grid::slowdown`].
+    pub fn advance(&mut self, now: Time, links: &Links, slowness: u8, jitter: f64) {
+        let is_guarded = self.hidden.advance(now, links);
+        // Where the radio keeps frames apart, they had better stay as they are and be fewer.
+        let slowness = if is_guarded { slowness } else { 0 };
+        if slowness != self.grid.slowness {
+            self.grid = Grid::new(&self.intervals, self.team.len(), slowness, &self.tuning);
+            (self.table, self.is_plan_stale) = (Table::new(self.team.len(), &self.tuning), true);
+        }
+        let round = self.grid.round_at(self.clock.read(now));
+        if std::mem::replace(&mut self.round, round) != round {
+            for SlotPeer { usual_air, air, .. } in &mut self.peers {
+                *usual_air += air.replace(0).map_or(0.0, |air| (air as f64 - *usual_air) * USUAL_GAIN);
+            }
+            self.is_plan_stale = true;
+        }
+        let heard = std::mem::replace(&mut self.heard, links.heard);
+        if !heard.covers(links.heard) {
+            self.table.retell();
+        }
+        self.is_plan_stale |= heard != links.heard && !is_guarded;
+        if std::mem::take(&mut self.is_plan_stale)
+            | (std::mem::replace(&mut self.is_guarded, is_guarded) != is_guarded)
+        {
+            if is_guarded { self.plan_guarded(now, links, jitter) } else { self.plan_open(links) }
+        }
+    }
+
+    /// Where every node hears every other, bids count at once.
+    fn plan_open(&mut self, links: &Links) {
+        // A node that has just fallen silent here may only have become hidden, so it keeps its slots while others hear it.
+        let present = links.heard | links.layout.beyond | NodeSet::of(self.me);
+        let bids: Vec<_> = self.team.iter().map(|node| self.peers[node.index()].bid).collect();
+        let election = Election::among(present, &bids, &self.grid, self.frames_committed(), &self.tuning);
+        let round = Round { number: self.round, me: self.me, grid: &self.grid, election: &election };
+        let usual =
+            |node: NodeId| if present.contains(node) { self.peers[node.index()].usual_air as i64 } else { 0 };
+        (self.plan, self.has_hidden_rivals) = (Plan::open(&round, micros(self.tuning.overrun), usual), false);
+    }
+
+    fn plan_guarded(&mut self, now: Time, links: &Links, jitter: f64) {
+        let mut entries: Vec<_> = self.team.iter().map(|node| self.table.current(node, self.round)).collect();
+        // A link that is not in the table yet carries collisions all the same.
+        for node in (links.heard | NodeSet::of(self.me)).iter() {
+            let hears = if node == self.me { links.heard } else { links.session(node).hears };
+            entries[node.index()].get_or_insert(Entry { round: self.round, bid: Bid::default(), hears });
+        }
+        let election = Election::from_table(&entries, &self.grid, self.frames_committed(), &self.tuning);
+        for node in self.team.iter() {
+            if election.rivals(self.me).contains(node) || entries[node.index()].is_none() {
+                self.peers[node.index()].near_at = now;
+            }
+        }
+        let forgotten = now - Duration::from_secs_f64(self.tuning.memory);
+        let near = self.team.iter().filter(|node| self.peers[node.index()].near_at >= forgotten).collect();
+        let round = Round { number: self.round, me: self.me, grid: &self.grid, election: &election };
+        self.plan = Plan::guarded(&round, near, micros((jitter * self.tuning.jitter_guard).min(MOST_MARGIN)));
+        self.has_hidden_rivals = election.has_hidden_rivals(self.me);
+    }
+
+    /// When this node's next home slot starts, from `from` on.
+    pub fn next_home(&self, from: Time) -> Time {
+        self.clock.local(self.grid.next_home(self.me, self.clock.read(from)))
+    }
+
+    /// The same by the clock of a node that is heard here and does not hear this one. Two groups whose clocks differ
+    /// would otherwise destroy each other's home frames in every round, and never meet.
+    pub fn next_foreign_home(&self, from: Time) -> Time {
+        let (lead, until) = self.foreign;
+        let at = self.clock.local(self.grid.next_home(self.me, self.clock.read(from) + lead) - lead);
+        if at < until { at } else { Time::NEVER }
+    }
+
+    /// The first time from `from` on at which a frame of `air` fits. If none does in this round, that is its end.
+    pub fn next_fit(&self, from: Time, air: Duration, may_borrow: bool) -> Time {
+        let (from, air) = (self.clock.read(from), air.as_micros() as i64 + micros(self.tuning.guard));
+        self.clock.local(self.plan.next_fit(from, air, may_borrow, |node, home| self.has_spoken(node, home)))
+    }
+
+    /// The airtime that is left of the window that `now` is in.
+    pub fn air_left(&self, now: Time) -> Duration {
+        let left = self.plan.left(self.clock.read(now), |node, home| self.has_spoken(node, home));
+        Duration::from_micros((left - micros(self.tuning.guard)).max(0) as u64)
+    }
+
+    fn has_spoken(&self, node: NodeId, home: i64) -> bool {
+        self.peers[node.index()].spoke_at >= home - micros(self.tuning.guard)
+    }
+
+    /// The full frames that the channel carries until a change of a bid takes effect.
+    pub fn frames_committed(&self) -> f64 {
+        self.round().div_duration_f64(self.intervals.full_frame) * self.tuning.bid_rounds / self.slowdown()
+    }
+
+    /// How many times longer than declared the grid takes bytes to be.
+    pub fn slowdown(&self) -> f64 {
+        Grid::slowdown(self.grid.slowness)
+    }
+
+    /// A node's newest bid, if it is in range or in the table.
+    pub fn bid_of(&self, node: NodeId, links: &Links) -> Option<Bid> {
+        match links.neighbours.contains(node) {
+            true => Some(self.peers[node.index()].bid),
+            false => self.table.newest(node, self.round).map(|entry| entry.bid),
+        }
+    }
+
+    /// Notes the bid in a frame that was sent or heard.
+    pub fn note_bid(&mut self, node: NodeId, bid: Bid) {
+        let before = std::mem::replace(&mut self.peers[node.index()].bid, bid);
+        self.is_plan_stale |= !self.is_guarded && (before.backlog == 0) != (bid.backlog == 0);
+    }
+
+    /// Notes the airtime of a frame that was heard, unless it has bulk.
+    pub fn note_air(&mut self, node: NodeId, plain_air: Option<Duration>, is_home: bool) {
+        let so_far = &mut self.peers[node.index()].air;
+        match plain_air {
+            Some(air) => *so_far = so_far.map(|sum| sum + air.as_micros() as i64),
+            // A round in which it won its own cell says nothing of those in which another node does.
+            None if is_home => *so_far = None,
+            None => {}
+        }
+    }
+
+    /// Adds the clock and the table to the home frame. A brief one has only this node's entry.
+    pub fn fill(&mut self, now: Time, bid: Bid, is_brief: bool, draft: &mut Draft) {
+        let (micros, slowness) = (self.clock.read(now), self.grid.slowness);
+        draft.push(&Item::Schedule(Schedule::Clock(Clock {
+            micros,
+            slowness,
+            sees_hidden: self.hidden.is_seen(),
+        })));
+        if self.is_guarded && !self.heard.is_empty() {
+            self.table.publish(self.me, Entry { round: self.round, bid, hears: self.heard });
+            let entries =
+                self.table.tell(self.round, if is_brief { NodeSet::of(self.me) } else { self.team });
+            if !entries.is_empty() {
+                draft.push(&Item::Schedule(Schedule::Table(entries)));
+            }
+        }
+    }
+
+    /// Notes that the clock of a node that does not hear this one is ahead by `lead`. That moves nothing, since its
+    /// frame may be a replay.
+    pub fn hear_foreign(&mut self, now: Time, lead: i64) {
+        if lead.abs() > FOREIGN_MICROS {
+            self.foreign = (lead, now + FOREIGN_TIME);
+        }
+    }
+
+    /// Takes the clock of a fresh home frame, which is ahead by `lead`, and its table.
+    pub fn hear_home(&mut self, now: Time, from: NodeId, clock: Clock, lead: i64, entries: &[TableEntry]) {
+        self.clock.advance(lead);
+        self.peers[from.index()].spoke_at = clock.micros;
+        if clock.sees_hidden {
+            self.hidden.hear_of(now);
+        }
+        // Another grid counts other rounds.
+        let entries =
+            entries.iter().filter(|entry| entry.node != self.me && clock.slowness == self.grid.slowness);
+        for &TableEntry { node, age, bid, hears } in entries {
+            let entry = Entry { round: self.grid.round_at(clock.micros) - i64::from(age), bid, hears };
+            self.is_plan_stale |= self.table.learn(node, entry).is_some_and(|counts| counts <= self.round);
+        }
+    }
+}
+
+fn micros(seconds: f64) -> i64 {
+    (seconds * 1e6) as i64
+}

@@ -1,0 +1,6 @@
+//! Coded payloads, and the earlier records that deltas rest on.
+
+pub(super) mod bases;
+pub(super) mod join;
+pub mod payload;
+pub(super) mod pins;

@@ -1,0 +1,94 @@
+//! Keeps claim messages from using up the room that claims need.
+//!
+//! A snapshot makes up for any of them, so a node that is short of room keeps only the newest for absent teammates. And
+//! one without room takes them in step with its neighbours, so that each stretch can be pruned before the next comes.
+
+use rille_log::{Log, RunNo};
+use rille_types::NodeSet;
+
+use crate::intervals::Class;
+use crate::store::{Run, Section, Store, table};
+
+impl Store {
+    /// How much of a run nobody needs any more, once it has been read here.
+    pub(super) fn unowed_end(&self, no: RunNo) -> u64 {
+        let must_yield = self[no].name.kind == self.schema.claims && !self.has_room(Class::MissionCritical);
+        let old = must_yield
+            .then(|| self.acked_in_range(no).min(self[no].durable().saturating_sub(self.claims_window())));
+        self.acked_by_all(no).max(old.unwrap_or(0))
+    }
+
+    /// The offset from which received claim messages are refused for want of room, if there is one.
+    pub(super) fn claims_limit(&self, no: RunNo) -> Option<u64> {
+        let run = &self[no];
+        // The last windows may pass the budget. They are what frees it.
+        let most = self.schema.team.disk_budget.map(|budget| budget.saturating_add(self.largest_record()));
+        let is_spent = self.log.is_disk_the_limit() || most.is_none_or(|most| self.log.used() > most);
+        match () {
+            () if !self.is_full(Class::MissionCritical) => None,
+            () if self.is_full(Class::Claims) && is_spent => Some(run.prefix()),
+            () => Some(
+                self.acked_in_range(no).clamp(run.pruned, run.prefix().max(run.pruned))
+                    + self.claims_window(),
+            ),
+        }
+    }
+
+    /// Sets or removes an entry of the claims.
+    pub fn save_claims(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let size = |value: Option<&[u8]>| value.map_or(0, |value| key.len() + value.len());
+        let before = size(self.log.get(&table::key(table::CLAIMS, key)));
+        match value {
+            Some(value) => self.save_bytes(Section::Claims, key, value),
+            None => self.delete(Section::Claims, key),
+        }
+        self.charge_claims(before, size(value));
+    }
+
+    /// Whether a task with a new name must be refused. Its entry would stay for good, and take the room in which the
+    /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
+    pub fn are_tasks_too_many(&self) -> bool {
+        // A disk cannot be passed as a budget can, so names stop while the checkpoints can still be rewritten.
+        let fill_disk = || self.room_of_tasks() > self.log.room().saturating_add(self.log.used()) / 4 * 3;
+        if self.log.is_disk_the_limit() && self.is_full(Class::MissionCritical) && fill_disk() {
+            return true;
+        }
+        let is_spent = self.is_overdrawn() || self.is_full(Class::Claims);
+        let Some(budget) = self.schema.team.disk_budget.filter(|_| is_spent) else {
+            return false;
+        };
+        let table = self.room_of_tasks();
+        // Most of an entry's room is used only while the checkpoints are rewritten. Claims stop at about twice the budget.
+        table > budget / 4 && table + self.lasting_bytes() > budget.saturating_add(budget / 2)
+    }
+
+    fn room_of_tasks(&self) -> u64 {
+        self.section(Section::Claims).map(|(key, value)| Log::room_for_entry(key.len() + value.len())).sum()
+    }
+
+    /// The bytes of records that are owed, and of values.
+    fn lasting_bytes(&self) -> u64 {
+        let lasting = |(no, run): (RunNo, &Run)| {
+            let from = if self.schema.is_tabled(run.name.kind) { 0 } else { self.acked_by_all(no) };
+            self.log.held(no).iter().map(|held| held.end.saturating_sub(held.start.max(from))).sum::<u64>()
+        };
+        self.runs().filter(|(_, run)| run.name.kind != self.schema.claims).map(lasting).sum()
+    }
+
+    /// Says which nodes are neighbours now.
+    pub fn set_in_range(&mut self, nodes: NodeSet) {
+        self.in_range = nodes;
+    }
+
+    fn acked_in_range(&self, no: RunNo) -> u64 {
+        (self.keepers(no) & self.in_range)
+            .iter()
+            .map(|node| self[no].acked[node.index()])
+            .min()
+            .unwrap_or(u64::MAX)
+    }
+
+    fn claims_window(&self) -> u64 {
+        self.largest_record() / 4 / self.schema.team.nodes.len() as u64
+    }
+}

@@ -1,0 +1,209 @@
+//! Frees the room of records that nobody is owed.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use rille_log::RunNo;
+use rille_types::{NodeSet, Policy, Time};
+
+use super::shares::Obstacles;
+use crate::store::record::Content;
+use crate::store::runs::reader::{Reader, Step};
+use crate::store::table::Current;
+use crate::store::{Run, Store};
+
+/// The most that one call reads, so that pruning does not hold up the protocol.
+pub(super) const STEP_BYTES: u64 = 4 << 20;
+/// The most of that for the search for fragments, which mostly frees nothing.
+const FRAGMENT_STEP_BYTES: u64 = 256 << 10;
+/// Finding that a value is current takes about as long as reading this much.
+const LOOK_UP_BYTES: u64 = 512;
+
+/// How far this boot has searched a run whose current values stay.
+#[derive(Default)]
+pub struct Sweep {
+    end: u64,
+    /// The values before that which have been superseded since.
+    superseded: RangeSet<u64>,
+}
+
+impl Store {
+    /// Drops the oldest records that every teammate has acknowledged and that `passed` allows, and time-sensitive
+    /// ones that are expired or superseded. Returns the runs that it shortened.
+    pub fn prune(&mut self, now: Time, passed: impl Fn(&Self, RunNo) -> u64) -> Vec<RunNo> {
+        let (mut left, mut shortened) = (STEP_BYTES, Vec::new());
+        let kinds = self.schema.ids().filter(|kind| !self.schema.is_bulk_latest(*kind));
+        let unpruned = kinds.flat_map(|kind| self.runs_of(kind)).filter(|(_, run)| run.pruned < run.end);
+        let mut runs: Vec<_> = unpruned.map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
+        // What only this node has any use for goes first.
+        runs.sort();
+        self.obstacles = Obstacles {
+            readable_at: std::mem::take(&mut self.obstacles.readable_at),
+            in_windows: std::mem::take(&mut self.obstacles.in_windows),
+            ..Obstacles::default()
+        };
+        let limit = |store: &Self, no| passed(store, no).min(store.unowed_end(no)).min(store[no].durable());
+        for (shared, no) in runs {
+            let run = &self[no];
+            let has_freed = match shared {
+                _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, &mut left),
+                _ if self.is_carried(no) => self.prune_kept(no, passed(self, no)),
+                false => self.sweep_run(no, passed(self, no).min(run.applied), &mut left),
+                true => self.prune_run(no, &limit, &mut left),
+            };
+            shortened.extend(has_freed.then_some(no));
+            if !self.schema.is_urgent(self[no].name.kind) {
+                self.note_obstacles(no, passed(self, no));
+            }
+        }
+        self.sweep_fragments(left.min(FRAGMENT_STEP_BYTES));
+        shortened
+    }
+
+    /// Voids what is held of a gap in a bulk `latest` run: the pieces that came before the rest of a value was skipped.
+    pub(in crate::store) fn void_fragments(&mut self, no: RunNo, gap: Range<u64>) {
+        if self.schema.is_bulk_latest(self[no].name.kind) && self.log.held(no).overlaps(&gap) {
+            self.log.void(no, gap);
+        }
+    }
+
+    /// Searches the entered values once in a boot for fragments. Damage leaves some there, and so did versions up to 0.4.0.
+    fn sweep_fragments(&mut self, mut left: u64) {
+        let runs = self.runs().filter(|(_, run)| self.schema.is_bulk_latest(run.name.kind));
+        for (no, end) in runs.map(|(no, run)| (no, run.applied)).collect::<Vec<_>>() {
+            let start = self.sweeps.get(&no).map_or(0, |sweep| sweep.end);
+            // A run without voids has none.
+            if !self.log.voids(no).is_empty() {
+                let end = self.walk(no, start..end, &mut left, |_, _, _| Some(0));
+                self.sweeps.entry(no).or_default().end = end;
+            }
+        }
+    }
+
+    /// The most room that pruning and compaction could free.
+    pub fn most_prunable(&self) -> u64 {
+        let staying = |(no, run): (RunNo, &Run)| match self.schema.is_bulk_latest(run.name.kind) {
+            true => self.held_bytes(no, 0..u64::MAX),
+            false => self.held_bytes(no, self.acked_by_all(no)..u64::MAX),
+        };
+        self.log.segment_bytes().saturating_sub(self.bulk_runs().map(staying).sum())
+    }
+
+    pub(super) fn held_bytes(&self, no: RunNo, range: Range<u64>) -> u64 {
+        let parts = self.log.held(no).overlapping(&range);
+        parts.map(|part| part.end.min(range.end).saturating_sub(part.start.max(range.start))).sum()
+    }
+
+    /// Counts what keeps the rest of a run here. Its readers have come as far as `passed`.
+    fn note_obstacles(&mut self, no: RunNo, passed: u64) {
+        let run = &self[no];
+        let teammates = if self.schema.is_bulk(run.name.kind) { self.keepers(no) } else { NodeSet::EMPTY };
+        let lagging: NodeSet = teammates.iter().filter(|node| run.acked[node.index()] < run.top()).collect();
+        let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
+        self.obstacles.owed += self.held_bytes(no, acked..u64::MAX);
+        self.obstacles.owed_to |= lagging;
+        if passed < acked && self[no].rooted && self.is_readable_at(no, passed.max(self[no].pruned)) {
+            let unread = self.held_bytes(no, passed..acked);
+            *self.obstacles.unread.entry(self[no].name.kind).or_default() += unread;
+        }
+    }
+
+    /// Whether a reader at `offset` could go on. None can pass the part of a record. A whole one is read only once for this.
+    fn is_readable_at(&mut self, no: RunNo, offset: u64) -> bool {
+        let is_readable = self.obstacles.readable_at.get(&no) == Some(&offset)
+            || !matches!(Reader::default().skim(self, no, offset), Step::Wait { .. });
+        self.obstacles.readable_at.extend(is_readable.then_some((no, offset)));
+        is_readable
+    }
+
+    /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.
+    fn prune_run(&mut self, no: RunNo, limit: &impl Fn(&Self, RunNo) -> u64, left: &mut u64) -> bool {
+        let (mut has_freed, mut is_in_window, most) = (false, false, limit(self, no));
+        let end = self.walk(no, self[no].pruned..most, left, |store, content, place| {
+            let may_go = content
+                .payload
+                .window_bits()
+                .is_none_or(|bits| store.is_window_passed(no, &place, bits, limit));
+            (has_freed, is_in_window) = (has_freed || may_go, !may_go);
+            may_go.then_some(0)
+        });
+        if is_in_window {
+            self.obstacles.in_windows.insert(no, self.held_bytes(no, end..most));
+        } else if end > self[no].pruned {
+            self.obstacles.in_windows.remove(&no);
+        }
+        if end > self[no].pruned {
+            self.note_untaken(no, self[no].pruned..end);
+            self.log.discard(no, 0..end);
+            self[no].pruned = end;
+            self.save_run(no);
+        }
+        has_freed
+    }
+
+    /// Drops the records that have expired, and superseded values. Returns whether there were any.
+    fn prune_urgent_run(&mut self, now: Time, no: RunNo, left: &mut u64) -> bool {
+        let expired = self.expired_until(now, no);
+        let has_freed = self.prune_run(no, &|_, _| expired, left);
+        let is_latest = self.schema[self[no].name.kind].policy == Policy::Latest;
+        let voided = if is_latest { self.void_superseded(no, *left) } else { 0 };
+        *left = left.saturating_sub(voided);
+        has_freed || voided > 0
+    }
+
+    /// Voids the superseded values before `limit`. Returns whether there were any.
+    fn sweep_run(&mut self, no: RunNo, limit: u64, left: &mut u64) -> bool {
+        let (name, mut sweep) = (self[no].name, self.sweeps.remove(&no).unwrap_or_default());
+        let mut dead: Vec<_> =
+            sweep.superseded.iter().take_while(|range| range.end <= limit).cloned().collect();
+        dead.iter().for_each(|range| sweep.superseded.remove(range.clone()));
+        sweep.end = self.walk(no, sweep.end..limit, left, |store, content, place| {
+            let current = store.current(name.kind, &content.key, name.origin);
+            if current.is_some_and(|current| (current.run, current.end) == (no, place.end)) {
+                return Some(LOOK_UP_BYTES);
+            }
+            dead.push(place);
+            Some(0)
+        });
+        self.sweeps.insert(no, sweep);
+        dead.iter().for_each(|range| self.log.void(no, range.clone()));
+        !dead.is_empty()
+    }
+
+    /// Notes that a value of a `none` type may be pruned.
+    pub(in crate::store) fn note_prunable(&mut self, value: Current) {
+        if let Some(sweep) = self.sweeps.get_mut(&value.run).filter(|sweep| value.start < sweep.end) {
+            sweep.superseded.insert(value.start..value.end);
+        }
+    }
+
+    /// Shows `visit` each whole record in `range` and its place, while bytes are `left` to read. It returns what that
+    /// has cost beside the reading, or `None` to stop before the record. Returns how far it came.
+    fn walk(
+        &mut self,
+        no: RunNo,
+        range: Range<u64>,
+        left: &mut u64,
+        mut visit: impl FnMut(&Self, &Content, Range<u64>) -> Option<u64>,
+    ) -> u64 {
+        let (mut reader, mut offset) = (Reader::default(), range.start);
+        while offset < range.end && *left > 0 {
+            offset = match reader.skim(self, no, offset) {
+                Step::Record { content, end } if end <= range.end => {
+                    let Some(cost) = visit(self, &content, offset..end) else { break };
+                    *left = left.saturating_sub(end - offset + cost);
+                    end
+                }
+                Step::Gap { end } if end <= range.end => {
+                    match self.schema.is_bulk_latest(self[no].name.kind) {
+                        true => self.void_fragments(no, offset..end),
+                        false => self.void_remnant(no, offset..end),
+                    }
+                    end
+                }
+                _ => break,
+            };
+        }
+        offset
+    }
+}

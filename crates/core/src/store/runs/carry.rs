@@ -1,0 +1,193 @@
+//! Who keeps a run, and who only carries it.
+//!
+//! An `all` type with recipients is kept by those and by each run's origin. Any other node is a *carrier*: it holds bytes
+//! only until every keeper has acknowledged them, and shows none to its applications.
+//!
+//! Invariants:
+//! - A carrier counts what it has let go as done, so that it asks for none of it. That is never saved, and ends when a
+//!   keeper turns out to lack the bytes again.
+//! - So a carrier's acknowledgement proves nothing, and no wait or pruning rests on one. It could pass for a keeper's once
+//!   the type's `to` has changed, so a change voids all that was acknowledged.
+//! - What a node held as a keeper stays when it becomes a carrier, and is given to its subscribers, until pruning
+//!   would take it. The file may be wrong.
+
+use rille_log::RunNo;
+use rille_types::{NodeId, NodeSet, Policy, TypeId};
+
+use crate::store::{Store, table};
+use crate::subscription::cursors;
+
+/// The note of a type whose `to` at the last start is not known. No team file can name these.
+pub(in crate::store) const UNKNOWN_RECIPIENTS: NodeSet = NodeSet::EMPTY;
+
+impl Store {
+    /// The unretired nodes that are owed a run, with its origin.
+    pub fn owed_to(&self, no: RunNo) -> NodeSet {
+        let name = self[no].name;
+        let recipients = self.schema[name.kind].to.unwrap_or(self.schema.team.everyone());
+        (recipients | NodeSet::of(name.origin)) - self.retired
+    }
+
+    /// Whether some nodes may be only carriers of a run. Every node keeps `latest` values, which take bounded room.
+    pub fn has_carriers(&self, no: RunNo) -> bool {
+        let (kind, schema) = (self[no].name.kind, &self.schema);
+        schema[kind].to.is_some() && schema[kind].policy == Policy::All && schema.is_bulk(kind)
+    }
+
+    /// The teammates whose acknowledgements of a run count.
+    pub fn keepers(&self, no: RunNo) -> NodeSet {
+        if self.has_carriers(no) { self.teammates() & self.owed_to(no) } else { self.teammates() }
+    }
+
+    /// Whether this node is only a carrier of a run.
+    pub fn is_carried(&self, no: RunNo) -> bool {
+        let name = self[no].name;
+        self.has_carriers(no)
+            && name.origin != self.me
+            && self.schema[name.kind].to.is_some_and(|to| !to.contains(self.me))
+    }
+
+    /// Follows the changes that the team file has made to the types' recipients. Format 1 had none. Format 2 did not note
+    /// them, so any `to` may have changed. A node whose cursor would then lose records counts as a former recipient,
+    /// unless the team file was there before those records and the last boot: `file_since`, in Unix nanoseconds.
+    pub(in crate::store) fn load_recipients(&mut self, stored_format: u32, file_since: Option<u64>) {
+        let kinds =
+            self.schema.ids().filter(|kind| self.schema.is_bulk(*kind) && *kind != self.schema.claims);
+        for kind in kinds.collect::<Vec<_>>() {
+            let (key, def) = (self.type_key(table::RECIPIENTS, kind), &self.schema[kind]);
+            let noted = table::load::<NodeSet>(&self.log, &key);
+            let is_unknown = stored_format == 2 || noted == Some(UNKNOWN_RECIPIENTS);
+            let (before, to) = (noted.filter(|to| *to != UNKNOWN_RECIPIENTS), def.to);
+            if def.policy != Policy::All || before == to && !is_unknown {
+                continue;
+            }
+            match to {
+                Some(to) => table::save(&mut self.log, &key, &to),
+                None => self.log.delete(&key),
+            }
+            let runs = self.by_kind[kind.index()].clone();
+            let was_keeper = match before {
+                None if is_unknown => {
+                    runs.iter().any(|no| self.holds_delivered(*no)) || self.may_owe_cursor(kind, file_since)
+                }
+                _ => before.is_none_or(|to| to.contains(self.me)),
+            };
+            for no in runs {
+                self.presume_delivered(no, is_unknown);
+                if !is_unknown {
+                    self.note_taken(no, before);
+                }
+                self.forget_acks(no);
+                if was_keeper && self.is_carried(no) && self[no].rooted {
+                    let readable = self.last_boundary(no);
+                    table::save(&mut self.log, &kept_key(no), &readable);
+                }
+            }
+        }
+        for no in self.runs().map(|(no, _)| no).collect::<Vec<_>>() {
+            if let Some(presumed) = self.presumed_by_all(no).filter(|_| self.is_carried(no)) {
+                self.learn_end(no, presumed);
+                self.follow_keepers(no);
+            }
+        }
+    }
+
+    /// Whether this node holds bytes of a carried run that a carrier would have let go.
+    fn holds_delivered(&self, no: RunNo) -> bool {
+        self.is_carried(no) && self.held(no).first().is_some_and(|held| held.start < self.acked_by_all(no))
+    }
+
+    /// Notes what the keepers have, if the `to` is `likely` to be the same. Otherwise carriers would be sent all of it again.
+    fn presume_delivered(&mut self, no: RunNo, likely: bool) {
+        let delivered = self.acked_by_all(no).min(self.furthest_said(no));
+        let delivered = if self.holds_delivered(no) { 0 } else { delivered };
+        match likely && self.has_carriers(no) {
+            true => table::save(&mut self.log, &presumed_key(no), &delivered),
+            false => self.log.delete(&presumed_key(no)),
+        }
+    }
+
+    /// That note, as long as nothing has been heard of what a keeper has.
+    pub fn presumed(&self, no: RunNo, node: NodeId) -> Option<u64> {
+        let is_unheard = self[no].acked[node.index()] == 0 && self.has_carriers(no);
+        is_unheard
+            .then(|| table::load(&self.log, &presumed_key(no)))?
+            .filter(|_| self.setbacks(no, node) == 0)
+    }
+
+    /// How much of a run all keepers have, if that rests on such a note. No carrier needs it.
+    pub fn presumed_by_all(&self, no: RunNo) -> Option<u64> {
+        let has = |node| self.presumed(no, node).unwrap_or(self[no].acked[node.index()]);
+        let mut keepers = self.keepers(no).iter();
+        keepers
+            .any(|node| self.presumed(no, node).is_some())
+            .then(|| self.keepers(no).iter().map(has).min())?
+    }
+
+    /// Whether a named cursor may be owed records that came under another team file.
+    fn may_owe_cursor(&mut self, kind: TypeId, file_since: Option<u64>) -> bool {
+        let Some(since) = file_since else {
+            return cursors::names(self).iter().any(|name| cursors::load(self, name).0.contains(&kind));
+        };
+        let cursors = cursors::places(self);
+        let first_unread = |no: RunNo| {
+            let passed = cursors.iter().map(|cursor| cursor.passed(self, no)).min()?;
+            let held = self.held(no).iter().find(|held| held.end > passed)?;
+            Some((no, held.start.max(passed)))
+        };
+        let carried = self.runs_of(kind).map(|(no, _)| no).filter(|no| self.is_carried(*no));
+        carried.filter_map(first_unread).collect::<Vec<_>>().into_iter().any(|(no, start)| {
+            let times = self.commit_times(no, start..start + 1).unwrap_or_default();
+            times.first().is_none_or(|(_, saved_ms)| saved_ms.saturating_mul(1_000_000) < since)
+        })
+    }
+
+    /// How much of a carried run this node held as a keeper, and still keeps.
+    fn kept(&self, no: RunNo) -> u64 {
+        table::load(&self.log, &kept_key(no)).unwrap_or(0)
+    }
+
+    /// How much of a run is for this node's applications.
+    pub fn shown_end(&self, no: RunNo) -> u64 {
+        if self.is_carried(no) { self.kept(no) } else { u64::MAX }
+    }
+
+    /// Lets go of what is kept, if its readers have `passed` it. Returns whether there was any.
+    pub(in crate::store) fn prune_kept(&mut self, no: RunNo, passed: u64) -> bool {
+        let may_go = (1..=passed).contains(&self.kept(no));
+        if may_go {
+            self.log.delete(&kept_key(no));
+            self.log.discard(no, 0..self[no].delivered);
+        }
+        may_go
+    }
+
+    /// Counts what a carrier has let go as missing again.
+    pub fn forget_delivered(&mut self, no: RunNo) {
+        if std::mem::take(&mut self[no].delivered) > 0 {
+            self.recount(no);
+        }
+    }
+
+    /// Lets go of what the keepers of a carried run have, and needs again what they have lost.
+    pub fn follow_keepers(&mut self, no: RunNo) {
+        let delivered = self.presumed_by_all(no).unwrap_or(self.acked_by_all(no)).min(self[no].end);
+        let before = std::mem::replace(&mut self[no].delivered, delivered);
+        if delivered > before {
+            self.log.discard(no, self.kept(no).min(delivered)..delivered);
+            self[no].done.insert(0..delivered);
+            self[no].settled.insert(0..delivered);
+            self.update_rooted(no);
+        } else if delivered < before {
+            self.recount(no);
+        }
+    }
+}
+
+fn kept_key(no: RunNo) -> Vec<u8> {
+    table::key(table::KEPT, &no.to_be_bytes())
+}
+
+fn presumed_key(no: RunNo) -> Vec<u8> {
+    [kept_key(no), vec![0]].concat()
+}

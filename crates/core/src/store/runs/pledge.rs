@@ -1,0 +1,128 @@
+//! What inquiries into holes keep across restarts (P3): when they began, how they ended, and promises about retired nodes.
+//!
+//! The team gives up a hole without asking its retired nodes, but one of those may be running after all. If a node
+//! that had signed then took the bytes from it, it would deliver a record that is a gap to its teammates.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rille_log::{Log, RunNo};
+use rille_types::{BootId, NodeId, NodeSet};
+
+use crate::store::{Store, table};
+
+pub struct Pledges {
+    /// For each run: before which offset, and from which nodes.
+    given: BTreeMap<RunNo, (u64, NodeSet)>,
+    /// The runs whose pledges wait for the next commit, and for the running one.
+    staged: BTreeSet<RunNo>,
+    committing: BTreeSet<RunNo>,
+    /// The team has, or is about to have, nodes that this boot does not know.
+    is_outgrown: bool,
+}
+
+impl Pledges {
+    pub fn load(log: &Log) -> Self {
+        let given = table::tagged(log, table::PLEDGE).filter_map(|(key, value)| {
+            Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode(value)))
+        });
+        Self {
+            given: given.collect(),
+            staged: BTreeSet::new(),
+            committing: BTreeSet::new(),
+            is_outgrown: false,
+        }
+    }
+
+    pub fn begin_commit(&mut self) {
+        self.committing = std::mem::take(&mut self.staged);
+    }
+
+    pub fn finish_commit(&mut self) {
+        self.committing.clear();
+    }
+}
+
+impl Store {
+    pub fn set_outgrown(&mut self, is_outgrown: bool) {
+        self.pledges.is_outgrown = is_outgrown;
+    }
+
+    /// Whether this node may say that it lacks something, once `others` have said so or are excused.
+    ///
+    /// It goes after all the newcomers behind its own place. A node that has missed or forgotten a newcomer takes fewer
+    /// signatures for the whole team's, and this keeps it from getting those.
+    pub fn may_sign_after(&self, others: NodeSet) -> bool {
+        let team = &self.schema.team;
+        let later = team.everyone() - NodeSet::all(team.founders().len().max(self.me.index() + 1));
+        !self.pledges.is_outgrown && others.covers(later)
+    }
+
+    /// The boot in which this disk began to inquire. As far as it knows, no other disk has run since.
+    pub fn inquiring_since(&self) -> Option<BootId> {
+        table::load(&self.log, &[table::INQUIRING])
+    }
+
+    /// The same, which is this boot if there was none.
+    pub fn begin_inquiring(&mut self) -> BootId {
+        self.inquiring_since().unwrap_or_else(|| {
+            table::save(&mut self.log, &[table::INQUIRING], &self.boot);
+            self.boot
+        })
+    }
+
+    /// A past that this disk lacks may have handed out the bytes that an earlier boot inquired about, so the
+    /// signatures for that boot count no more.
+    pub(in crate::store) fn end_earlier_inquiries(&mut self) {
+        if self.inquiring_since().is_some_and(|boot| boot != self.boot) {
+            self.log.delete(&[table::INQUIRING]);
+        }
+    }
+
+    /// The holes that have been given up and that a teammate may not have heard of, each with the nodes that were not asked.
+    pub fn outcomes(&self) -> impl Iterator<Item = (RunNo, Range<u64>, NodeSet)> {
+        table::tagged(&self.log, table::OUTCOME).filter_map(|(_, value)| {
+            Some(table::decode::<(RunNo, _, _)>(value)).filter(|(no, ..)| self.get(*no).is_some())
+        })
+    }
+
+    pub fn save_outcome(&mut self, no: RunNo, lost: &Range<u64>, excused: NodeSet) {
+        table::save(&mut self.log, &outcome_key(no, lost.start), &(no, lost, excused));
+    }
+
+    pub fn forget_outcome(&mut self, no: RunNo, start: u64) {
+        self.log.delete(&outcome_key(no, start));
+    }
+
+    /// Refuses what `nodes` send of a run before `end`. Returns whether a restart would keep that pledge.
+    pub fn pledge(&mut self, no: RunNo, end: u64, nodes: NodeSet) -> bool {
+        let before = self.pledges.given.get(&no).copied().unwrap_or_default();
+        let after = (end.max(before.0), nodes | before.1);
+        if !nodes.is_empty() && after != before {
+            self.pledges.given.insert(no, after);
+            table::save(&mut self.log, &table::key(table::PLEDGE, &no.to_be_bytes()), &after);
+            self.stage_pledge(no);
+        }
+        self.is_pledged(no)
+    }
+
+    /// Has a commit make durable what has just been promised about a run.
+    pub(in crate::store) fn stage_pledge(&mut self, no: RunNo) {
+        self.pledges.staged.insert(no);
+        self.staged.push((no, 0..0));
+    }
+
+    /// Whether a restart would keep all that this node has promised about a run.
+    pub fn is_pledged(&self, no: RunNo) -> bool {
+        !self.pledges.staged.contains(&no) && !self.pledges.committing.contains(&no)
+    }
+
+    /// Whether this node has pledged not to take the byte at `offset` from `node`.
+    pub fn refuses(&self, no: RunNo, offset: u64, node: NodeId) -> bool {
+        self.pledges.given.get(&no).is_some_and(|(end, nodes)| offset < *end && nodes.contains(node))
+    }
+}
+
+fn outcome_key(no: RunNo, start: u64) -> Vec<u8> {
+    [&[table::OUTCOME][..], &no.to_be_bytes(), &start.to_be_bytes()].concat()
+}

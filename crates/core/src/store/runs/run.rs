@@ -1,0 +1,111 @@
+//! What a node knows about one run.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use rille_log::RunNo;
+use rille_types::{BootId, NodeSet};
+
+use crate::store::values::stale::Spared;
+use crate::wire::{Ancestry, RunName};
+
+pub struct Run {
+    /// Its stream and its first boot. A record's identity is [`id_at`](Self::id_at).
+    pub name: RunName,
+    /// What precedes its first boot.
+    pub ancestry: Ancestry,
+    /// Its other boots, each with the position of its first byte.
+    pub(in crate::store) later_boots: Vec<(BootId, u64)>,
+    /// The run in which its ancestry lies, and how much of it precedes this one.
+    pub parent: Option<(RunNo, u64)>,
+    /// The runs that follow some of it.
+    pub children: Vec<RunNo>,
+    /// The run is at least this long.
+    pub end: u64,
+    /// How far this boot has stored it. Damage can lower [`top`](Self::top), but not this.
+    pub reached: u64,
+    /// How much of it was durable before damage was found.
+    pub before_damage: u64,
+    /// The bytes that this node does not need: held, void or pruned.
+    pub done: RangeSet<u64>,
+    /// The part of `done` that is fsynced.
+    pub settled: RangeSet<u64>,
+    /// Whether all that precedes this run in its stream is settled.
+    pub rooted: bool,
+    /// Everybody had acknowledged the bytes before this, and they are dropped.
+    pub pruned: u64,
+    /// On a [carrier](crate::store::Store::is_carried): the keepers have the bytes before this, and they are dropped here.
+    pub delivered: u64,
+    /// The records before this have been entered in the table of current values.
+    pub applied: u64,
+    /// For each node, the prefix that it has said it has fsynced.
+    pub acked: Vec<u64>,
+    /// No byte from here on has been sent in this boot.
+    pub sent: u64,
+    /// The neighbours that are taking it, and the superseded records that are [spared](crate::store::values::stale) for them.
+    pub(in crate::store) listeners: NodeSet,
+    pub(in crate::store) spared: Vec<Spared>,
+    /// Bytes at which a search has found that no record starts.
+    pub searched: Range<u64>,
+    /// The last record whose head was read without the rest.
+    pub glimpsed: Range<u64>,
+}
+
+impl Run {
+    pub fn new(name: RunName, ancestry: Ancestry, team_size: usize) -> Self {
+        // An origin has what it wrote, until it says otherwise.
+        let acked =
+            (0..team_size).map(|node| if node == name.origin.index() { u64::MAX } else { 0 }).collect();
+        Self {
+            name,
+            ancestry,
+            parent: None,
+            later_boots: Vec::new(),
+            children: Vec::new(),
+            end: 0,
+            reached: 0,
+            before_damage: 0,
+            done: RangeSet::new(),
+            settled: RangeSet::new(),
+            rooted: false,
+            pruned: 0,
+            delivered: 0,
+            applied: 0,
+            acked,
+            sent: 0,
+            listeners: NodeSet::EMPTY,
+            spared: Vec::new(),
+            searched: 0..0,
+            glimpsed: 0..0,
+        }
+    }
+
+    /// The first byte that this node needs.
+    pub fn prefix(&self) -> u64 {
+        prefix(&self.done)
+    }
+
+    /// No byte before this is held any more.
+    pub fn dropped(&self) -> u64 {
+        self.pruned.max(self.delivered)
+    }
+
+    /// The first byte that is not settled.
+    pub fn durable(&self) -> u64 {
+        prefix(&self.settled)
+    }
+
+    /// Whether all that is known to exist of it, and before it, is settled.
+    pub fn is_whole(&self) -> bool {
+        self.end == 0 || self.rooted && self.durable() >= self.end
+    }
+
+    /// The end of the last range that is done.
+    pub fn top(&self) -> u64 {
+        self.done.last().map_or(0, |range| range.end)
+    }
+}
+
+fn prefix(ranges: &RangeSet<u64>) -> u64 {
+    ranges.first().filter(|first| first.start == 0).map_or(0, |first| first.end)
+}

@@ -1,0 +1,259 @@
+//! Stores and reads the bytes of runs, and follows which of them are durable or damaged.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+
+use rille_log::RunNo;
+use rille_types::{Policy, TypeId};
+
+use crate::intervals::Class;
+use crate::store::{Run, Staged, Store, StoreEvent, table};
+use crate::wire::{GivenUp, RunName};
+
+impl Store {
+    /// Stores bytes that this node needs.
+    pub fn put(&mut self, no: RunNo, offset: u64, bytes: &[u8]) {
+        self.log.insert(no, offset, bytes);
+        self.stage(no, offset..offset + bytes.len() as u64);
+    }
+
+    /// Gives up the bytes of `range` that this node needs. Returns whether there were any.
+    pub fn put_void(&mut self, no: RunNo, range: &Range<u64>) -> bool {
+        let needed: Vec<_> = self[no].done.gaps(range).collect();
+        for gap in &needed {
+            self.log.void(no, gap.clone());
+            self.stage(no, gap.clone());
+        }
+        if !needed.is_empty() {
+            self.give_up_damaged(no, range);
+            self.void_dependants(no, range);
+            if self.is_ordered(no) {
+                // Without an entry, a restart would take these bytes for lost.
+                self.learn_given_up(no, &GivenUp::default());
+            }
+        }
+        !needed.is_empty()
+    }
+
+    pub(in crate::store) fn stage(&mut self, no: RunNo, range: Range<u64>) {
+        self.learn_end(no, range.end);
+        self[no].reached = self[no].reached.max(range.end);
+        self[no].done.insert(range.clone());
+        match self.staged.last_mut() {
+            Some((last, before)) if *last == no && before.end == range.start => before.end = range.end,
+            _ => self.staged.push((no, range)),
+        }
+    }
+
+    /// What the commit that starts now will make durable.
+    pub fn take_staged(&mut self) -> Staged {
+        // These bytes must not depend on an older commit for their name, because it may be damaged already.
+        let written = self.staged.iter().filter(|(_, range)| !range.is_empty());
+        for no in written.map(|(no, _)| *no).collect::<BTreeSet<_>>() {
+            let kind = self[no].name.kind;
+            let is_only_copy = self.is_current(no) && !self.schema.is_urgent(kind);
+            if is_only_copy {
+                self.touch_last_page(no);
+                self.log.repeat(&self.type_key(table::HEAD, kind));
+            }
+            if self.is_current(no) {
+                self.save_written(no);
+            }
+            self.repeat_run(no);
+        }
+        self.save_pages();
+        self.pledges.begin_commit();
+        std::mem::take(&mut self.staged)
+    }
+
+    /// Has the next commit say again what a run is, and how many boots it has.
+    pub(super) fn repeat_run(&mut self, no: RunNo) {
+        self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));
+    }
+
+    /// The most pressing class that waits for a commit.
+    pub fn staged_class(&self) -> Option<Class> {
+        self.staged.iter().map(|(no, _)| Class::of(&self.schema, self[*no].name.kind)).min()
+    }
+
+    /// Marks a commit's ranges as durable. Returns the runs that grew.
+    pub fn settle(&mut self, staged: Staged) -> Vec<RunNo> {
+        self.pledges.finish_commit();
+        let mut grown = Vec::with_capacity(staged.len());
+        for (no, range) in staged {
+            // Some of it may be needed again since the commit began.
+            let Run { done, settled, .. } = &mut self[no];
+            for part in done.overlapping(&range).filter(|_| !range.is_empty()) {
+                settled.insert(part.start.max(range.start)..part.end.min(range.end));
+            }
+            grown.push(no);
+        }
+        // A delta in an overrun may have waited for a base in the run that its boot began in.
+        let mut next = 0;
+        while let Some(&no) = grown.get(next) {
+            grown.extend(self[no].children.iter().filter(|child| self[**child].span(0).offset > 0));
+            next += 1;
+        }
+        grown.sort_unstable();
+        grown.dedup();
+        for &no in &grown {
+            if !self[no].children.is_empty() {
+                self.update_rooted(no);
+            }
+        }
+        self.note_damage();
+        grown
+    }
+
+    /// If the byte at `offset` is durably void or pruned, the end of that range.
+    pub(in crate::store) fn gone_until(&self, no: RunNo, offset: u64) -> Option<u64> {
+        let run = &self[no];
+        if offset < run.pruned {
+            return Some(run.pruned);
+        }
+        Some(self.log.voids(no).get(&offset)?.end.min(run.settled.get(&offset)?.end))
+    }
+
+    /// The end of the durable bytes that are held from `offset` on.
+    pub(in crate::store) fn readable_until(&self, no: RunNo, offset: u64) -> u64 {
+        let ends = self.log.held(no).get(&offset).zip(self[no].settled.get(&offset));
+        ends.map_or(offset, |(held, settled)| held.end.min(settled.end))
+    }
+
+    pub fn holds(&self, no: RunNo, range: &Range<u64>) -> bool {
+        self.log.held(no).get(&range.start).is_some_and(|held| held.end >= range.end)
+    }
+
+    /// Bytes of a run, unless some are not held or turn out to be damaged.
+    pub fn read(&mut self, no: RunNo, range: Range<u64>) -> Option<Vec<u8>> {
+        if !self.holds(no, &range) {
+            return None;
+        }
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        let outcome = self.log.read(no, range, &mut bytes);
+        self.note_damage();
+        outcome.ok().map(|()| bytes)
+    }
+
+    /// Tries again what the disk has failed to read. Returns the runs whose readers must look again.
+    pub fn retry_reads(&mut self) -> Vec<RunNo> {
+        let failed = self.log.retry();
+        self.note_damage();
+        failed.into_iter().filter(|no| self.get(*no).is_some()).collect()
+    }
+
+    /// Ends the reads of a start, which wait for the disk. All that follows takes the table to have every own value, and
+    /// after damage every pin, so the start fails if a read for those has.
+    pub fn finish_opening(&mut self) -> io::Result<()> {
+        self.log.wait_for_reads(false);
+        let unentered = self.runs().filter(|(_, run)| run.applied < run.durable());
+        self.unentered_at_start = unentered.map(|(no, run)| (no, run.durable())).collect();
+        let is_needed = |run: &Run| {
+            self.schema.is_bulk_latest(run.name.kind)
+                && (run.name.origin == self.me || self.log.opened_damaged())
+        };
+        match self.runs().any(|(no, run)| is_needed(run) && self.has_failed_reads(no)) {
+            true => Err(io::Error::other(format!(
+                "cannot read {}; check the disk and start again",
+                self.read_error().unwrap_or_default()
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether the disk has just failed to read bytes of a run that it still holds.
+    pub fn has_failed_reads(&self, no: RunNo) -> bool {
+        self.log.has_failed_reads(no)
+    }
+
+    /// Whether such a failure keeps saved values of a type from the table.
+    pub fn has_unread_values(&self, kind: TypeId) -> bool {
+        // A delta's base may lie in another run.
+        self.runs_of(kind).any(|(no, _)| self.has_failed_reads(no))
+            && self.runs_of(kind).any(|(_, run)| run.applied < run.durable())
+    }
+
+    /// Whether a reader that waits at `offset` waits for bytes which this disk has had, and cannot give just now.
+    pub fn withholds(&self, no: RunNo, offset: u64) -> bool {
+        let kind = self[no].name.kind;
+        let had = |no: RunNo| {
+            let (run, hole) = (&self[no], self[no].prefix());
+            // A hole in what earlier boots wrote to this disk is damage that they have found.
+            let is_damaged = hole < run.top()
+                && !self.is_of_this_boot(no, hole + 1)
+                && self.head(kind).is_some_and(|head| self.precedes((no, hole + 1), (head, u64::MAX)));
+            run.before_damage.max(run.durable()).max(if is_damaged { hole + 1 } else { 0 })
+        };
+        // A delta's base may lie in another run.
+        let is_unreadable = offset < had(no)
+            && self.runs_of(kind).any(|(no, run)| self.has_failed_reads(no) || run.durable() < had(no));
+        is_unreadable || self.is_contested(no, offset)
+    }
+
+    /// Why the disk's reads are failing, if they are.
+    pub fn read_error(&self) -> Option<String> {
+        self.log.read_error()
+    }
+
+    /// Makes damaged bytes needed again.
+    pub fn note_damage(&mut self) {
+        for no in self.log.take_damaged() {
+            if self.get(no).is_none() {
+                continue;
+            }
+            self.raise_before_damage(no, self[no].durable());
+            self.recount(no);
+            self.find_damaged_values(no);
+            self.events.insert(StoreEvent::Damaged(no));
+        }
+    }
+
+    fn raise_before_damage(&mut self, no: RunNo, end: u64) {
+        let end = end.max(self[no].before_damage);
+        self[no].before_damage = end;
+        table::save(&mut self.log, &table::key(table::BEFORE_DAMAGE, &no.to_be_bytes()), &end);
+    }
+
+    /// Recalls the damage that earlier boots have found in a run. In a log that was opened damaged, any hole may be damage.
+    pub(in crate::store) fn load_before_damage(&mut self, no: RunNo, is_damaged: bool) {
+        let key = table::key(table::BEFORE_DAMAGE, &no.to_be_bytes());
+        let saved = table::load(&self.log, &key);
+        let end = saved.unwrap_or(0).max(if is_damaged { self[no].top() } else { 0 });
+        if end > self[no].prefix() {
+            self.raise_before_damage(no, end);
+        } else if saved.is_some() {
+            self.log.delete(&key);
+        }
+    }
+
+    /// Makes all that is not stored needed again.
+    pub(super) fn recount(&mut self, no: RunNo) {
+        let done = self.stored_ranges(no);
+        let run = &mut self[no];
+        run.settled = run.settled.intersection(&done).collect();
+        run.done = done;
+        self.update_rooted(no);
+    }
+
+    /// Gives up what damage has taken from a run that no peer has.
+    pub fn close_local_holes(&mut self, no: RunNo) {
+        let end = self.known_end(no);
+        if !self.schema.is_bulk(self[no].name.kind) && end > 0 {
+            let RunName { kind, origin, .. } = self[no].name;
+            if origin == self.me && self.schema[kind].policy == Policy::Latest && self[no].prefix() < end {
+                self.forget_births(kind);
+            }
+            self.lose_link(no);
+            self.put_void(no, &(0..end));
+        }
+    }
+
+    pub(in crate::store) fn stored_ranges(&self, no: RunNo) -> rangemap::RangeSet<u64> {
+        let pruned = Some(0..self[no].dropped()).filter(|range| !range.is_empty());
+        let mut stored: rangemap::RangeSet<_> =
+            self.log.held(no).iter().chain(self.log.voids(no).iter()).cloned().chain(pruned).collect();
+        self.unfinished(no).into_iter().for_each(|range| stored.remove(range));
+        stored
+    }
+}

@@ -1,0 +1,372 @@
+//! Keeps a node's bulk `latest` writes to itself until it knows that their versions are high enough (P4).
+//!
+//! A node that has lost its past cannot know which versions it has used. So every start begins a *hold*, which ends with
+//! a neighbour's [`Answer`]. If the node turns out to be behind, it starts a new epoch and copies the held writes into
+//! it. A node that has just been added copies them into the team's present epoch. Otherwise they are sent as they are.
+//!
+//! Invariants:
+//! - No held byte is sent, so no teammate ever sees a version that is then replaced.
+//! - Nothing supersedes a held write by its provisional version. The node's other records, and teammates' tombstones for
+//!   that key, are entered in the table only after the hold.
+//! - A hold counts as ended only once that is durable.
+
+mod fresh;
+
+use std::collections::BTreeMap;
+
+use rille_log::{Log, RunNo};
+use rille_types::{BootId, NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use super::tombstone::{deleted_key, tombstone_key};
+use super::versions::{Standing, moved_to_epoch};
+use crate::MAX_VERSION;
+use crate::store::table::{self, Current};
+use crate::store::{Store, StoreEvent};
+use crate::wire::RunName;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// The disk looks intact. This stage is not saved.
+    Start,
+    /// The log has never met a teammate, and may stand in for one that has.
+    NewLog,
+    /// The disk is known to lack some of its node's past.
+    Behind,
+    /// The held writes are being copied to the epoch that has this first version.
+    Copying(u64),
+    /// The end waits for the next commit.
+    Ending,
+    /// The end is in the running commit.
+    Committing,
+    /// The log is that of a node that has just been added. It has no past of its own, and knows none of the team's.
+    Newcomer,
+}
+
+impl Stage {
+    /// Whether the node's word on the team's past counts for nothing.
+    fn lacks_past(self) -> bool {
+        matches!(self, Self::Behind | Self::Newcomer)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Hold {
+    stage: Stage,
+    /// The node's own top when it began.
+    top: u64,
+    /// The first boot of which every value is held. A teammate that has any of them shows that the hold has ended
+    /// before, and so that this disk is a backup.
+    first_boot: Option<BootId>,
+    /// For each own run, where its held bytes start.
+    from: BTreeMap<RunNo, u64>,
+    /// The teammates that have answered in this boot, and are behind themselves.
+    #[serde(skip)]
+    answered: NodeSet,
+}
+
+/// What a neighbour says to a node in a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The highest version that it has heard from the asker.
+    pub top: u64,
+    /// Above the versions that its clients can have seen of time-sensitive types.
+    pub clock: u64,
+    /// Whether it has values of the hold's first boot, or of one that follows that.
+    pub knows_boot: bool,
+    /// Whether it is in a hold of [`Stage::Behind`] or [`Stage::Newcomer`] itself, or knows that it is retired.
+    pub is_behind: bool,
+}
+
+/// Stages the hold of a node that has just been added. Like one that is behind, it catches up before it is read.
+pub fn mark_newcomer(log: &mut Log) {
+    table::save(log, &[table::HOLD], &Hold::new(Stage::Newcomer, 0));
+    log.put(&[table::BEHIND], &[]);
+}
+
+impl Hold {
+    fn new(stage: Stage, top: u64) -> Self {
+        Self { stage, top, first_boot: None, from: BTreeMap::new(), answered: NodeSet::EMPTY }
+    }
+
+    pub(in crate::store) fn load(log: &Log) -> Option<Self> {
+        table::load(log, &[table::HOLD])
+    }
+}
+
+impl Store {
+    /// Begins this boot's hold, or goes on with a saved one, once the disk's own records are in the table.
+    pub fn start_hold(&mut self) {
+        match self.first_stage.take() {
+            Some(Stage::Behind) => {
+                // Damage or a backup may have brought back a hold that had ended, with an epoch that has been used since.
+                if matches!(self.hold_stage(), Some(Stage::Copying(_))) {
+                    self.set_stage(Stage::Behind);
+                }
+                self.fall_behind();
+            }
+            Some(stage) if self.hold.is_none() => self.begin_hold(stage),
+            _ => {}
+        }
+    }
+
+    /// Notes a sign that this node has used versions which its disk does not know.
+    pub(super) fn fall_behind(&mut self) {
+        if self.first_stage.is_some() {
+            return;
+        }
+        if !matches!(self.hold_stage(), Some(Stage::Behind | Stage::Copying(_))) {
+            self.begin_hold(Stage::Behind);
+            let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
+            let name = |kind| RunName { kind, origin: self.me, boot: self.boot };
+            for no in kinds.filter_map(|kind| self.find(&name(kind))).collect::<Vec<_>>() {
+                self.hold_from(no, self[no].sent);
+            }
+        }
+        self.note_lost_past();
+    }
+
+    fn begin_hold(&mut self, stage: Stage) {
+        self.hold = Some(Hold::new(stage, self.versions.top(self.me)));
+        self.set_stage(stage);
+    }
+
+    /// Adds an own run from `offset` on to the hold, if there is one and it does not have the run yet.
+    pub(super) fn hold_from(&mut self, no: RunNo, offset: u64) {
+        if self.hold.as_ref().is_none_or(|hold| hold.from.contains_key(&no)) {
+            return;
+        }
+        let has_sent = self.runs().any(|(no, run)| {
+            run.sent > run.last_span().start
+                && self.is_current(no)
+                && self.schema.is_bulk_latest(run.name.kind)
+        });
+        let Some(hold) = &mut self.hold else { return };
+        hold.from.insert(no, offset);
+        hold.first_boot = hold.first_boot.or((!has_sent).then_some(self.boot));
+        self.save_hold();
+    }
+
+    fn set_stage(&mut self, stage: Stage) {
+        self.hold.iter_mut().for_each(|hold| hold.stage = stage);
+        self.save_hold();
+        self.events.insert(StoreEvent::HoldMoved);
+    }
+
+    fn save_hold(&mut self) {
+        match &self.hold {
+            None | Some(Hold { stage: Stage::Start | Stage::Ending | Stage::Committing, .. }) => {
+                self.log.delete(&[table::HOLD])
+            }
+            Some(hold) => table::save(&mut self.log, &[table::HOLD], hold),
+        }
+    }
+
+    /// What opening has shown of the disk, until the boot's hold begins.
+    pub fn first_stage(&self) -> Option<Stage> {
+        self.first_stage
+    }
+
+    pub fn hold_stage(&self) -> Option<Stage> {
+        self.hold.as_ref().map(|hold| hold.stage)
+    }
+
+    /// Whether the hold goes on only because every neighbour that has answered is behind too.
+    pub fn is_hold_stuck(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.stage.lacks_past() && !hold.answered.is_empty())
+    }
+
+    /// The offset from which a run's bytes must not be sent.
+    pub fn held_from(&self, no: RunNo) -> u64 {
+        self.hold.as_ref().and_then(|hold| hold.from.get(&no).copied()).unwrap_or(u64::MAX)
+    }
+
+    /// Whether a run's records must stay out of the table until the hold has ended.
+    pub(super) fn is_deferred(&self, no: RunNo) -> bool {
+        let RunName { kind, origin, .. } = self[no].name;
+        let is_held = |hold: &Hold| hold.from.contains_key(&no) || self.is_current(no);
+        origin == self.me
+            && self.schema.is_bulk_latest(kind)
+            && self.hold.as_ref().is_some_and(|hold| !is_held(hold))
+    }
+
+    /// Whether a record of a run is a teammate's tombstone for a key with a held write. That waits too.
+    pub(super) fn would_delete_held(&self, no: RunNo, key: &str) -> bool {
+        let RunName { kind, origin, .. } = self[no].name;
+        let Some(key) = deleted_key(key).filter(|_| self.hold.is_some() && origin != self.me) else {
+            return false;
+        };
+        let own = [self.current(kind, key, self.me), self.current(kind, &tombstone_key(key), self.me)];
+        self.versions.is_pending(kind, key)
+            || own.iter().flatten().any(|own| own.start >= self.held_from(own.run))
+    }
+
+    /// If the hold waits for an answer, the boot to ask about.
+    pub fn hold_question(&self) -> Option<Option<BootId>> {
+        let asks =
+            |hold: &&Hold| matches!(hold.stage, Stage::Start | Stage::NewLog) || hold.stage.lacks_past();
+        self.hold.as_ref().filter(asks).map(|hold| hold.first_boot.filter(|boot| *boot != self.boot))
+    }
+
+    pub fn answer_hold(&self, asker: NodeId, boot: Option<BootId>) -> Answer {
+        let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
+        let spans = kinds.filter_map(|kind| self.first_span(RunName { kind, origin: asker, boot: boot? }));
+        let mut places: Vec<_> = spans.map(|(no, span)| (no, span.start)).collect();
+        let mut descendants = std::iter::from_fn(|| {
+            let (no, start) = places.pop()?;
+            let follows = |child: &&RunNo| self[**child].parent.is_some_and(|(_, len)| len > start);
+            places.extend(self[no].children.iter().filter(follows).map(|child| (*child, 0)));
+            Some((no, start))
+        });
+        Answer {
+            top: self.versions.top(asker),
+            clock: self.clock.top().max(self.versions.at(self.wall_ms)),
+            knows_boot: descendants.any(|(no, start)| self[no].top() > start),
+            is_behind: self.hold_stage().is_some_and(Stage::lacks_past) || self.retired.contains(self.me),
+        }
+    }
+
+    /// Takes a neighbour's answer, after its [`Standing`].
+    pub fn take_answer(&mut self, from: NodeId, answer: Answer) {
+        let Some(Hold { stage, top, .. }) = self.hold else { return };
+        let has_met = self.versions.standing().met.contains(self.me);
+        match stage {
+            Stage::Start | Stage::NewLog | Stage::Newcomer
+                if answer.top > top || stage != Stage::Start && has_met =>
+            {
+                if stage != Stage::Start {
+                    self.take_held_writes_for_fresh();
+                }
+                self.set_stage(Stage::Behind);
+                self.note_lost_past();
+            }
+            Stage::Start | Stage::NewLog => return self.set_stage(Stage::Ending),
+            Stage::Behind | Stage::Newcomer => {}
+            _ => return,
+        }
+        // Time-sensitive writes are not held, and no epoch is above a version that a client has made up.
+        self.clock.raise(answer.clock.min(MAX_VERSION));
+        let (teammates, Some(mut hold)) = (self.teammates(), self.hold.take()) else { return };
+        if answer.knows_boot {
+            // The earlier boots' writes have had their turn, and may have been replaced since.
+            hold.from.retain(|no, _| self.get(*no).is_some() && self.is_current(*no));
+            hold.from.iter_mut().for_each(|(no, from)| *from = self[*no].last_span().start.max(*from));
+            hold.first_boot = None;
+        }
+        hold.answered.insert(from);
+        // A retired node has been in none of the team's meetings since, so it may know an old epoch.
+        let is_enough = !answer.is_behind && teammates.contains(from) || hold.answered.covers(teammates);
+        self.hold = Some(hold);
+        match is_enough {
+            true => drop(self.release_hold()),
+            false => self.save_hold(),
+        }
+    }
+
+    /// Goes on from what is known by now, in a new epoch if the node has lost a past. Returns whether it was waiting.
+    pub fn release_hold(&mut self) -> bool {
+        let start = match self.hold_stage() {
+            Some(Stage::Behind) => {
+                let start = self.versions.start_epoch(self.me);
+                tracing::info!(epoch = self.versions.standing().epoch, "starting a new epoch");
+                start
+            }
+            Some(Stage::Newcomer) => self.versions.at(0),
+            _ => return false,
+        };
+        self.set_stage(Stage::Copying(start));
+        true
+    }
+
+    /// The held values that are ready to be written again, each with its new version. One that has followed a held
+    /// deletion comes in a batch with that. Ends the hold once none is left.
+    pub fn values_to_copy(&mut self) -> Vec<Vec<(Current, u64)>> {
+        let Some(Stage::Copying(start)) = self.hold_stage() else { return Vec::new() };
+        let is_due = |value: &Current| {
+            value.version < start && value.start >= self.held_from(value.run) && self.is_intact(*value)
+        };
+        let (mut ready, mut is_done) = (Vec::new(), !self.versions.has_pending_below(start));
+        for kind in self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)) {
+            is_done &= !self.has_unentered_held(kind);
+            for (key, value) in self.values_of(kind, self.me) {
+                if !is_due(&value) {
+                    continue;
+                }
+                let later = deleted_key(key).and_then(|key| Some((key, self.current(kind, key, self.me)?)));
+                if let Some((key, later)) = later {
+                    // Alone, a copy of a tombstone would delete a later write that has yet to be copied.
+                    is_done &= later.version < start;
+                    if later.version >= start && !self.versions.is_deletion_pending(kind, key) {
+                        ready.push(vec![(value, moved_to_epoch(value.version, start).min(later.version))]);
+                    }
+                } else {
+                    is_done = false;
+                    if !self.versions.is_pending(kind, key) {
+                        let version = moved_to_epoch(value.version, start);
+                        let tombstone = self.current(kind, &tombstone_key(key), self.me).filter(is_due);
+                        let deletion =
+                            tombstone.map(|it| (it, moved_to_epoch(it.version, start).min(version)));
+                        ready.push(deletion.into_iter().chain([(value, version)]).collect::<Vec<_>>());
+                    }
+                }
+            }
+        }
+        if is_done {
+            self.shelve_left_out_writes(start);
+            self.set_stage(Stage::Ending);
+        }
+        ready.sort_unstable_by_key(|batch| batch.last().map(|(_, version)| *version));
+        ready
+    }
+
+    /// Keeps the held writes of the types that the team file lacks for a later hold.
+    fn shelve_left_out_writes(&mut self, start: u64) {
+        let held = self.hold.iter().flat_map(|hold| hold.from.clone());
+        for (no, from) in held.filter(|(no, _)| self.is_left_out(*no)).collect::<Vec<_>>() {
+            table::save(&mut self.log, &table::key(table::SHELVED, &no.to_be_bytes()), &(no, from, start));
+        }
+    }
+
+    /// Holds the shelved writes again whose types have come back, and copies them to the epoch that they have missed.
+    pub(in crate::store) fn take_shelved_writes(&mut self) {
+        let shelved = table::tagged(&self.log, table::SHELVED)
+            .map(|(_, entry)| table::decode::<(RunNo, u64, u64)>(entry));
+        for (no, from, start) in shelved.filter(|(no, ..)| self.get(*no).is_some()).collect::<Vec<_>>() {
+            self.log.delete(&table::key(table::SHELVED, &no.to_be_bytes()));
+            self.hold_earlier_writes(no, from, Stage::Copying(start));
+        }
+    }
+
+    /// Holds an earlier boot's run from `offset` on. Unless there is a saved hold, one begins at `stage`.
+    pub(in crate::store) fn hold_earlier_writes(&mut self, no: RunNo, offset: u64, stage: Stage) {
+        let hold = self.hold.get_or_insert(Hold::new(stage, self.versions.top(self.me)));
+        hold.from.entry(no).and_modify(|from| *from = offset.min(*from)).or_insert(offset);
+        self.save_hold();
+    }
+
+    /// Panics if this boot has sent held bytes.
+    pub(in crate::store) fn check_hold(&self) {
+        let held = self.hold.iter().flat_map(|hold| &hold.from);
+        for (&no, &from) in held.filter(|(no, _)| self.get(**no).is_some() && self.is_current(**no)) {
+            let run = &self[no];
+            assert!(
+                run.sent <= from.max(run.last_span().start),
+                "held bytes of {:?} have been sent",
+                run.name
+            );
+        }
+    }
+
+    pub(in crate::store) fn begin_hold_commit(&mut self) {
+        if let Some(hold) = self.hold.as_mut().filter(|hold| hold.stage == Stage::Ending) {
+            hold.stage = Stage::Committing;
+        }
+    }
+
+    pub(in crate::store) fn finish_hold_commit(&mut self) {
+        if self.hold.take_if(|hold| hold.stage == Stage::Committing).is_some() {
+            self.versions.learn(Standing { epoch: 0, met: NodeSet::of(self.me) });
+            self.events.insert(StoreEvent::HoldMoved);
+        }
+    }
+}

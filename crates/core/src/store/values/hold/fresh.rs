@@ -1,0 +1,67 @@
+//! Knows which own writes this disk has taken since its last noticed fault (P4).
+//!
+//! The epoch that follows a fault is above the lost past only if the teammate that answered had heard of every earlier
+//! one. If it had not, a value of that past can come back with the higher version. A *fresh* write is surely the newer of
+//! the two, in any later boot, and is written again.
+
+use rille_log::RunNo;
+use rille_types::TypeId;
+
+use crate::store::Store;
+use crate::store::table::{self, Current};
+use crate::store::values::versions::epoch_of;
+use crate::wire::{Ancestry, RunName};
+
+impl Store {
+    /// Notes a fault that this disk has noticed. What it has from before may have been replaced since.
+    pub(in crate::store) fn begin_fresh_writes(&mut self) {
+        table::delete_tagged(&mut self.log, table::FRESH);
+        self.log.put(&[table::FRESH], &[]);
+    }
+
+    /// Notes that a first log stands in for a used one. All that it has taken so far is held.
+    pub(super) fn take_held_writes_for_fresh(&mut self) {
+        self.begin_fresh_writes();
+        let held = self.hold.iter().flat_map(|hold| hold.from.clone());
+        for (no, from) in held.filter(|(no, _)| self.get(*no).is_some()).collect::<Vec<_>>() {
+            self.note_fresh_write(no, from);
+        }
+    }
+
+    /// Notes that an own run is about to be written from `offset` on.
+    pub(in crate::store) fn note_fresh_write(&mut self, no: RunNo, offset: u64) {
+        let kind = self[no].name.kind;
+        if self.log.get(&[table::FRESH]).is_some() && self.first_fresh_byte(kind).is_none() {
+            let key = self.type_key(table::FRESH, kind);
+            table::save(&mut self.log, &key, &(no, offset + 1));
+        }
+    }
+
+    fn first_fresh_byte(&self, kind: TypeId) -> Option<(RunNo, u64)> {
+        table::load(&self.log, &self.type_key(table::FRESH, kind))
+    }
+
+    /// Whether an own value is fresh, and `other` is of the past that the fault took.
+    ///
+    /// One that follows the first fresh write shows that this disk has been restored without knowing, and a copy does
+    /// not say what it follows. One of a later epoch is what a later disk of this node would have written.
+    pub(in crate::store) fn is_fresher(&self, value: Current, other: Current) -> bool {
+        let Some(first) = self.first_fresh_byte(self[value.run].name.kind) else { return false };
+        epoch_of(other.version) == epoch_of(value.version)
+            && self.precedes(first, (value.run, value.end))
+            && !self.precedes(first, (other.run, other.end))
+            && self[other.run].ancestry != Ancestry::Proxy
+    }
+
+    /// Begins a hold if a run's next value shows a lost past that fresh writes may have to beat. Returns whether the value
+    /// must wait for its end. A write that is made again before that would get a new epoch, and beat the replies to it.
+    pub(in crate::store) fn defers_lost_past(&mut self, no: RunNo, version: u64) -> bool {
+        let RunName { kind, origin, .. } = self[no].name;
+        let shows_past = origin == self.me && version > self.versions.top(origin) && !self.is_current(no);
+        if shows_past && self.first_fresh_byte(kind).is_some() {
+            self.versions.hear(origin, version);
+            self.fall_behind();
+        }
+        self.is_deferred(no)
+    }
+}

@@ -1,0 +1,250 @@
+//! Gives `latest` writes their versions (P4).
+//!
+//! A version is an *epoch* and a time. The team stays in epoch 0 until a disk fails. The node that has lost its past
+//! then starts a new one, in which its writes beat all that it has forgotten: see [`hold`](super::hold).
+//!
+//! Invariants:
+//! - A bulk record's version never changes. A write that needs a higher one is written again.
+//! - A write's version is above every version of its key that is in the table or on its way there.
+//! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
+
+use rille_log::Log;
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::clock::{Distinct, Stamp};
+use super::tombstone::{deleted_key, plain_key, tombstone_key};
+use crate::store::{Store, table};
+use crate::{Floor, MAX_VERSION};
+
+/// The versions in one epoch. Half of them are Unix milliseconds, up to the year 2109, and the rest leave room to count.
+const EPOCH_SPAN: u64 = 1 << 43;
+const LAST_EPOCH: u64 = MAX_VERSION / EPOCH_SPAN - 1;
+
+/// What a node knows of the team's past. Neighbours tell each other, and each keeps the most of both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub epoch: u64,
+    /// The nodes that have been answered by a teammate, and so may have sent values.
+    pub met: NodeSet,
+}
+
+impl Standing {
+    pub fn join(self, other: Self) -> Self {
+        Self { epoch: self.epoch.max(other.epoch).min(LAST_EPOCH), met: self.met | other.met }
+    }
+
+    /// The standing of a disk that holds a value of this version.
+    pub(in crate::store) fn of_version(version: u64) -> Self {
+        Self { epoch: epoch_of(version), met: NodeSet::EMPTY }
+    }
+}
+
+pub struct Versions {
+    standing: Standing,
+    /// The epoch in the last commit that was begun.
+    saved_epoch: u64,
+    /// For each origin, the highest version heard from it.
+    tops: Vec<u64>,
+    /// The teammates whose tops have risen since the last commit began.
+    risen: NodeSet,
+    /// For each type and key, the highest version that this node has written and not yet entered in the table. A
+    /// deletion is also listed under its tombstone's key.
+    pending: Vec<FxHashMap<String, u64>>,
+    /// The highest own version that a client has shown, and that this disk had not given out.
+    shown: u64,
+    /// The last version of a time-sensitive `none` type. A boot starts above those of its survivors.
+    last_local: u64,
+}
+
+impl Versions {
+    pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
+        let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
+        // The table's values do not show a top once its key has been deleted.
+        let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
+        let mut tops: Vec<_> = (0..team_size as u8).map(top).collect();
+        tops[me.index()] = own_top;
+        Self {
+            standing,
+            saved_epoch: standing.epoch,
+            tops,
+            risen: NodeSet::EMPTY,
+            pending: vec![FxHashMap::default(); types],
+            shown: 0,
+            last_local: 0,
+        }
+    }
+
+    pub fn save(&mut self, log: &mut Log, me: NodeId) {
+        table::save(log, &[table::STANDING], &(self.standing, self.top(me)));
+        self.saved_epoch = self.standing.epoch;
+        for node in (std::mem::take(&mut self.risen) - NodeSet::of(me)).iter() {
+            table::save(log, &[table::STANDING, node.0], &self.top(node));
+        }
+    }
+
+    /// Whether a sleep would forget an epoch.
+    pub(in crate::store) fn is_unsaved(&self) -> bool {
+        self.saved_epoch != self.standing.epoch
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub fn learn(&mut self, standing: Standing) {
+        self.standing = self.standing.join(standing);
+    }
+
+    /// The version that stands for a Unix time in the present epoch.
+    pub fn at(&self, wall_ms: u64) -> u64 {
+        self.standing.epoch * EPOCH_SPAN + wall_ms.min(EPOCH_SPAN / 2)
+    }
+
+    pub fn top(&self, origin: NodeId) -> u64 {
+        self.tops[origin.index()]
+    }
+
+    pub fn tops(&self) -> &[u64] {
+        &self.tops
+    }
+
+    /// Makes every later write of a time-sensitive `none` type outrank `version`.
+    pub fn raise_local(&mut self, version: u64) {
+        self.last_local = self.last_local.max(version);
+    }
+
+    /// Returns whether the version is above the origin's top.
+    pub(super) fn hear(&mut self, origin: NodeId, version: u64) -> bool {
+        let top = &mut self.tops[origin.index()];
+        let has_risen = std::mem::replace(top, version.max(*top)) < version;
+        if has_risen {
+            self.risen.insert(origin);
+        }
+        has_risen
+    }
+
+    /// Starts an epoch above all that have been heard of. Returns its first version.
+    pub(super) fn start_epoch(&mut self, me: NodeId) -> u64 {
+        self.learn(Standing { epoch: self.standing.epoch + 1, ..self.standing });
+        let start = self.standing.epoch * EPOCH_SPAN;
+        self.hear(me, start);
+        start
+    }
+
+    /// Whether a write or a deletion of the key is on its way to the table.
+    pub fn is_pending(&self, kind: TypeId, key: &str) -> bool {
+        self.pending(kind, key).is_some()
+    }
+
+    /// The highest version of those.
+    pub(super) fn pending(&self, kind: TypeId, key: &str) -> Option<u64> {
+        self.pending[kind.index()].get(plain_key(key)).copied()
+    }
+
+    pub(super) fn is_deletion_pending(&self, kind: TypeId, key: &str) -> bool {
+        self.pending[kind.index()].contains_key(&tombstone_key(key))
+    }
+
+    pub(super) fn has_pending_below(&self, version: u64) -> bool {
+        self.pending.iter().flat_map(FxHashMap::values).any(|pending| *pending < version)
+    }
+
+    /// Notes that a write of this boot is in the table.
+    pub(super) fn entered(&mut self, kind: TypeId, key: &str, version: u64) {
+        let pending = &mut self.pending[kind.index()];
+        for key in deleted_key(key).into_iter().chain([key]) {
+            if pending.get(key).is_some_and(|pending| *pending <= version) {
+                pending.remove(key);
+            }
+        }
+    }
+
+    /// Forgets the writes of a type that damage has kept out of the table.
+    pub(super) fn forget_pending(&mut self, kind: TypeId) {
+        self.pending[kind.index()].clear();
+    }
+}
+
+pub fn epoch_of(version: u64) -> u64 {
+    version / EPOCH_SPAN
+}
+
+/// The same time of the epoch that begins at `start`.
+pub fn moved_to_epoch(version: u64, start: u64) -> u64 {
+    start + version % EPOCH_SPAN
+}
+
+impl Store {
+    /// The version of a new write that is not time-sensitive, whose client has seen `after`. The caller must reserve its place next.
+    pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
+        let key = plain_key(key);
+        let pending = self.versions.pending(kind, key);
+        let known = self.entries_of_key(kind, key).map(|(_, value)| value.version).chain(pending).max();
+        let version = self.versions.at(wall_ms).max(known.unwrap_or(0).max(after.min(MAX_VERSION)) + 1);
+        self.begin_write(kind, key, version);
+        version
+    }
+
+    /// This node, and those that have a value or a deletion of a key here.
+    pub fn writers(&self, kind: TypeId, key: &str) -> NodeSet {
+        let origins = self.entries_of_key(kind, plain_key(key)).map(|(_, value)| self[value.run].name.origin);
+        origins.chain([self.me]).collect()
+    }
+
+    /// The version of a new write of a shared time-sensitive type.
+    pub fn stamp_urgent(&mut self, now: Time, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
+        let def = &self.schema[kind];
+        let (key, distinct) = match (def.policy, def.is_fast()) {
+            (Policy::Latest, false) => (key, Distinct::InType),
+            (Policy::Latest, true) => (key, Distinct::InKey),
+            (_, false) => ("", Distinct::InKey),
+            (_, true) => ("", Distinct::Never),
+        };
+        self.clock.stamp(now, (kind, distinct), key, after.min(MAX_VERSION), self.versions.at(wall_ms))
+    }
+
+    /// A time-sensitive version of the present epoch, above every one that this node has given out or seen.
+    pub fn pass_all_versions(&mut self) -> u64 {
+        self.clock.raise((self.clock.top() + 1).max(self.versions.at(0)));
+        self.clock.top()
+    }
+
+    /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.
+    pub fn next_local_version(&mut self, after: u64, wall_ms: u64) -> u64 {
+        let last = self.versions.last_local.max(self.clock.top()).max(after.min(MAX_VERSION));
+        self.versions.last_local = self.versions.at(wall_ms).max(last + 1);
+        self.versions.last_local
+    }
+
+    /// By how many milliseconds a version is ahead of the wall clock.
+    pub fn lead(&self, version: u64, wall_ms: u64) -> u64 {
+        version.saturating_sub(self.versions.at(wall_ms))
+    }
+
+    /// Notes that the disk is old, if a client has seen a version of this node's that it has not given out.
+    pub fn heed_floor(&mut self, &Floor { kind, origin, version, .. }: &Floor) {
+        let given =
+            if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock.top() };
+        let is_shared = self.schema[kind].policy != Policy::None;
+        if is_shared && origin == self.me && version > given.max(self.versions.shown) {
+            self.versions.shown = version;
+            self.note_lost_past();
+        }
+    }
+
+    /// Notes a write that has its version. The caller must reserve its place next.
+    pub fn begin_write(&mut self, kind: TypeId, key: &str, version: u64) {
+        for key in deleted_key(key).into_iter().chain([key]) {
+            let pending = self.versions.pending[kind.index()].entry(key.to_owned()).or_default();
+            *pending = version.max(*pending);
+        }
+        if self.schema.is_bulk(kind) {
+            self.versions.hear(self.me, version);
+            let no = self.own_run(kind);
+            self.hold_from(no, self[no].end);
+            self.note_fresh_write(no, self[no].end);
+        }
+    }
+}

@@ -1,3 +1,0 @@
-# After two long pauses the bridge was deaf
-
-See [bridge-pause-still-expires-programs](bug-bridge-pause-still-expires-programs.md).

@@ -1,7 +1,0 @@
-# After a restart, every latched message outlived its publisher
-
-**Found by** a model tester of the bridge's fixes.
-
-How it showed, its cause, fix and cost are in [bug-bridge-restart-replays-old-latch.md](bug-bridge-restart-replays-old-latch.md).
-
-**Test.** `tests/bugs/fixed/bridge-restart-keeps-all-latches.py`.

@@ -1,3 +1,0 @@
-# After a lost disk, messages that waited for a subscriber were pruned
-
-See [bridge-leaves-cursor-lost](bug-bridge-leaves-cursor-lost.md).

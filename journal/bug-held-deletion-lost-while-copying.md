@@ -1,3 +1,0 @@
-# A held deletion was lost while the hold ended
-
-See [held-deletion-undone-by-own-write](bug-held-deletion-undone-by-own-write.md).

@@ -1,3 +1,0 @@
-# A restarted node read its own replaced value
-
-See [replaced-value-returns-after-restart](bug-replaced-value-returns-after-restart.md).

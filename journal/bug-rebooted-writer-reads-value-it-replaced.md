@@ -1,3 +1,0 @@
-# A rebooted node read the value that it had replaced
-
-See [replaced-value-returns-after-restart](bug-replaced-value-returns-after-restart.md).

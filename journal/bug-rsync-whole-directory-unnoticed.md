@@ -1,3 +1,0 @@
-# A restore of the whole directory by checksum went unnoticed
-
-See [rsync-checksum-restore-unnoticed](bug-rsync-checksum-restore-unnoticed.md).

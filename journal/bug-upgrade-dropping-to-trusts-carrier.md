@@ -1,3 +1,0 @@
-# Dropping `to` at an upgrade counted a carrier's acknowledgement
-
-**Found by** a model tester of the operator's tools. Its cause, fix and test are in [upgrade-changes-recipients](bug-upgrade-changes-recipients.md).

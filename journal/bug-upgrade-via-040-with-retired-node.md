@@ -1,3 +1,0 @@
-# A team with a retired node stayed without claims after two upgrades
-
-See [upgrade-with-retired-node](bug-upgrade-with-retired-node.md).
