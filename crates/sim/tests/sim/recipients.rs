@@ -1,8 +1,6 @@
 //! A type with recipients goes only where it is needed, and the nodes between carry it.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_scenario::Scenario;
 use rille_sim::Simulation;
 use rille_types::NodeId;

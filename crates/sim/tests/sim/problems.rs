@@ -1,8 +1,6 @@
 //! When the radio fails its users, status says so, and stops saying so when that is over.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_scenario::Scenario;
 use rille_types::NodeId;
 

@@ -1,8 +1,6 @@
 //! Collisions, delay and a slow channel cost little, with no setting.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_check::Report;
 
 const STAR: &str = r#"groups = [["a", "b"], ["a", "c"], ["a", "d"], ["a", "e"], ["a", "f"]]"#;

@@ -1,8 +1,6 @@
 //! The checks notice a node that cuts corners, and pass the same scenario without the bug.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_check::Promise;
 use rille_scenario::Scenario;
 use rille_sim::Bug;

@@ -1,8 +1,6 @@
 //! When there is more to send than the channel carries, every type gets its share.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 
 /// What is delivered of `light`, beside four times as much of `heavy` as the channel carries.
 fn share_beside(heavy: &str, light: &str) -> f64 {

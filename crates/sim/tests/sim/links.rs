@@ -1,8 +1,6 @@
 //! Data gets through links that are missing, flapping, short or indirect.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_types::NodeId;
 
 #[test]

@@ -1,8 +1,6 @@
 //! Without broadcast, time-sensitive records arrive within 500 ms over links that have just come up.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 
 /// Plays `body` with four seeds. Each run must keep every promise, over this many deliveries at least.
 #[track_caller]

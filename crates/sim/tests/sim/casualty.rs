@@ -1,10 +1,8 @@
 //! The busiest sender dies during its turn, while the channel is full.
 
-mod common;
-
 use std::time::Duration;
 
-use common::*;
+use crate::common::*;
 use rille_scenario::Scenario;
 use rille_sim::Simulation;
 use rille_types::{NodeId, Time};

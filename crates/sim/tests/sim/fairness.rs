@@ -1,8 +1,6 @@
 //! A listener that is dear to serve still gets a fair part, and a faint link takes little from the others.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 
 const BACKLOG: &str =
     r#"load = [{ type = "tile", nodes = ["c", "d", "e", "f"], backlog = 400, bytes = 30000 }]"#;

@@ -1,8 +1,6 @@
 //! Without broadcast, bulk uses the channel well and makes no time-sensitive record late.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 
 #[test]
 fn bulk_for_a_node_that_has_left_does_not_pile_up_in_the_radio() {

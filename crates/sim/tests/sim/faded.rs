@@ -5,7 +5,7 @@ use rille_scenario::Scenario;
 /// Some are still late.
 #[test]
 fn most_small_records_are_in_time_at_a_third_of_the_declared_rate() {
-    let mut scenario = Scenario::parse(include_str!("late/faded-channel-is-late.toml")).unwrap();
+    let mut scenario = Scenario::parse(include_str!("../late/faded-channel-is-late.toml")).unwrap();
     let mut shares = [1, 2, 3, 4, 5, 6, 7].map(|seed| {
         scenario.seed = seed;
         let urgent = rille_sim::simulate(&scenario).unwrap().report.urgent;
@@ -17,7 +17,7 @@ fn most_small_records_are_in_time_at_a_third_of_the_declared_rate() {
 
 #[test]
 fn most_are_in_time_if_it_loses_frames_too() {
-    let text = include_str!("late/faded-channel-is-late.toml").replace("loss = 0.0", "loss = 0.1");
+    let text = include_str!("../late/faded-channel-is-late.toml").replace("loss = 0.0", "loss = 0.1");
     let mut scenario = Scenario::parse(&text).unwrap();
     let (late, count) = (1..=3).fold((0, 0), |(late, count), seed| {
         scenario.seed = seed;

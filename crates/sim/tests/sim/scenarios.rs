@@ -1,8 +1,6 @@
 //! The short scenarios that come with Rille keep every promise.
 
-mod common;
-
-use common::play;
+use crate::common::play;
 use rille_scenario::Scenario;
 
 fn play_builtin(name: &str) {

@@ -1,8 +1,6 @@
 //! No accepted load of time-sensitive records breaks P6 or stops the rest.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_sim::Simulation;
 use rille_types::NodeId;
 
@@ -145,7 +143,7 @@ fn a_large_record_is_accepted_alone_and_not_from_every_node_at_once() {
 #[test]
 fn brief_outages_do_not_get_a_steady_flow_refused() {
     let mut scenario =
-        rille_scenario::Scenario::parse(include_str!("regressions/everything-7006351.toml")).unwrap();
+        rille_scenario::Scenario::parse(include_str!("../regressions/everything-7006351.toml")).unwrap();
     scenario.duration = std::time::Duration::from_secs(60);
     for seed in 1..=4 {
         scenario.seed = seed;
@@ -180,7 +178,7 @@ fn under_one_in_2000_is_late_of_floods_without_broadcast() {
 #[test]
 fn under_a_fiftieth_is_late_of_floods_whose_frames_collide() {
     let mut scenario =
-        rille_scenario::Scenario::parse(include_str!("late/accepted-flood-is-late.toml")).unwrap();
+        rille_scenario::Scenario::parse(include_str!("../late/accepted-flood-is-late.toml")).unwrap();
     let (mut late, mut count) = (0, 0);
     for seed in 1..=24 {
         scenario.seed = seed;

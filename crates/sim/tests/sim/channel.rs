@@ -1,8 +1,6 @@
 //! While there is bulk to send, the channel is used, and by everybody.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_types::NodeId;
 
 #[test]

@@ -1,10 +1,8 @@
 //! What it costs the halves of a team to find out what the other lacks.
 
-mod common;
-
 use std::time::Duration;
 
-use common::*;
+use crate::common::*;
 use rille_core::Counters;
 use rille_sim::Simulation;
 use rille_types::{NodeId, Time};

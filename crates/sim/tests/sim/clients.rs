@@ -1,8 +1,6 @@
 //! Late subscribers, batches, strangers and restored disks, each in the smallest scenario that needs it.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_scenario::Scenario;
 use rille_sim::Path;
 

@@ -1,7 +1,5 @@
 //! A short way to write small scenarios.
 
-#![allow(dead_code, reason = "each test file uses a part")]
-
 use std::time::Duration;
 
 use rille_check::Report;

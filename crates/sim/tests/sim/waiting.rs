@@ -1,8 +1,6 @@
 //! A lander sees what each teammate has waiting, also of those that it does not hear.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_sim::Simulation;
 use rille_types::NodeId;
 

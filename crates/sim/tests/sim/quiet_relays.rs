@@ -1,8 +1,6 @@
 //! On a stable, lightly loaded path, time-sensitive records of any size reach nodes beyond their origin's range.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_check::Setup;
 
 #[test]

@@ -1,8 +1,6 @@
 //! Teams that lose and gain nodes, and whose operators take tasks away.
 
-mod common;
-
-use common::{play, scenario, seconds, start};
+use crate::common::{play, scenario, seconds, start};
 use rille_scenario::Scenario;
 use rille_sim::Path;
 use rille_types::NodeId;

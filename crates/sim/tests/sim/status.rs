@@ -1,8 +1,6 @@
 //! When the radio or the team file is set up wrongly, status names the cause.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_sim::Simulation;
 use rille_types::NodeId;
 

@@ -1,8 +1,6 @@
 //! Time-sensitive records arrive within 500 ms where that takes more than a repeat or two.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 
 #[test]
 fn new_warnings_behind_those_that_outlived_a_one_way_cut() {

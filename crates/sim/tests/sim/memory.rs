@@ -1,10 +1,8 @@
 //! A node's memory does not grow with what waits for a peer or a subscriber.
 
-mod common;
-
 use std::time::Duration;
 
-use common::*;
+use crate::common::*;
 use rille_scenario::Scenario;
 
 /// A rover's traffic, from the node `a`.

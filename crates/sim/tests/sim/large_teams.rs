@@ -29,7 +29,7 @@ fn frames_that_are_delayed_on_the_way_do_not_halt_27_nodes() {
 
 #[test]
 fn few_poses_are_late_when_32_writers_start_together() {
-    let mut scenario = Scenario::parse(include_str!("late/large-team-meets.toml")).unwrap();
+    let mut scenario = Scenario::parse(include_str!("../late/large-team-meets.toml")).unwrap();
     let late = |seed| {
         scenario.seed = seed;
         rille_sim::simulate(&scenario).unwrap().report.urgent.late

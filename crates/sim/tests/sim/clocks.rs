@@ -3,9 +3,7 @@
 //! The checker demands that fresh records arrive, that expired ones never do, that no value regresses, and that
 //! everybody ends with the newest.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rille_scenario::Scenario;
 
 const DAY_MS: i64 = 86_400_000;

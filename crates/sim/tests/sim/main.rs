@@ -1,0 +1,31 @@
+//! Whole teams in virtual time. These tests share one binary, because each binary links the whole simulator.
+
+mod casualty;
+mod channel;
+mod clients;
+mod clocks;
+mod common;
+mod deadline;
+mod faded;
+mod fairness;
+mod large_teams;
+mod links;
+mod memory;
+mod overload;
+mod planted_bugs;
+mod problems;
+mod quiet_relays;
+mod radios;
+mod recipients;
+mod reunion;
+mod scenarios;
+mod search;
+mod shares;
+mod status;
+mod still_late;
+mod swarm;
+mod swarm_regressions;
+mod team_changes;
+mod threads;
+mod unicast;
+mod waiting;
