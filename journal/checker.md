@@ -99,7 +99,7 @@ value that its disk still has…"), so it excused what the core got wrong, and n
   since nobody knows when those come to light. That overcounts the cases outside. Two disk cases in five now space
   their faults to stay inside; 73% of all disk cases are still outside.
 
-**What it catches on 0.3.0's core,** with the checker of 3eb8458. The first four rows are `crates/sim/tests/clients.rs`.
+**What it catches on 0.3.0's core,** with the checker of 3eb8458. The first four rows are `crates/sim/tests/sim/clients.rs`.
 That core cannot be told of a restore, so its known restores were silent ones.
 
 | fault | scenario | the checker says |

@@ -53,7 +53,7 @@ round comes after 300 ms, and a pair that loses both is late. Late deliveries in
 | All three, only while most of a large team is new and writes (kept) | 193 |
 
 The last form leaves other teams' frames as they were. `throng` delivers as much as with 0.4.0. Its test is `few_poses_are_late_when_32_writers_start_together`
-in `crates/sim/tests/large_teams.rs`, which counts 234 late with the fix and 799 without.
+in `crates/sim/tests/sim/large_teams.rs`, which counts 234 late with the fix and 799 without.
 
 ## Later attempts
 
@@ -111,4 +111,4 @@ That was taken back, and `faint` then had 74 late on the five seeds. The other s
 All 41 short scenarios on seeds 1 to 5, with d6f6ccae: 253 late deliveries, against 346 with 0.4.0, and no other violation. `throng` has 165, `faint` 78, `laggy` 4 and `crowd` 3.
 `alarms`, `roaming` and `kestrel-unicast` have one each. The shares are 81.8 / 74.1 in `kestrel-short`, 85.8 / 75.7 in `patchy-short`, and 72.0 / 46.1 in `tube-short`.
 
-**Tests.** `crates/sim/tests/still_late.rs` plays a scenario for each kind, and fails once one is no longer late.
+**Tests.** `crates/sim/tests/sim/still_late.rs` plays a scenario for each kind, and fails once one is no longer late.

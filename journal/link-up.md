@@ -57,7 +57,7 @@ The search costs a little throughput where links fail. Means of seeds 31 to 42, 
 
 A radio with few tries loses more frames, so the ration at first counted three tries in place of five where over 3% were
 lost. But frames that are delayed, damaged or reordered look the same, and the queue was back: the first test in
-`crates/sim/tests/search.rs` failed with 10 seeds of 12, and now with 1. The hard cases could not tell the two apart, and
+`crates/sim/tests/sim/search.rs` failed with 10 seeds of 12, and now with 1. The hard cases could not tell the two apart, and
 of the 471 cases above 20 failed with the guess. The choice is open.
 
 Built and dropped as no gain: acknowledging each record unasked; stopping bulk at each meeting; holding bulk behind the

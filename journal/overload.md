@@ -68,7 +68,7 @@ left is the first half second: a write is accepted before any teammate can have 
 ## Floods that start together
 
 The audit showed that remainder on real hosts. The bench is eight nodes at 1 Mbps and 5% loss, with poses, warnings and tiles, and four
-floods of a lower priority that start in one instant (`crates/sim/tests/overload.rs` has the form). Late deliveries of about 20,000:
+floods of a lower priority that start in one instant (`crates/sim/tests/sim/overload.rs` has the form). Late deliveries of about 20,000:
 
 | flood | before | announcing | and floods' limit, first form | in the end |
 | --- | --- | --- | --- | --- |

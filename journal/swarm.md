@@ -2,7 +2,7 @@
 
 The aim was no failure but lateness (P6) in `rille sim --swarm`. Any change to timing moves the failures to other
 seeds, so each was diagnosed with the binary that failed. `--trace rille_core::store=trace` prints every run of every
-node each 30 s, which explained most stuck streams at a glance. The seeds are in `crates/sim/tests/swarm_regressions.rs`.
+node each 30 s, which explained most stuck streams at a glance. The seeds are in `crates/sim/tests/sim/swarm_regressions.rs`.
 They no longer take the same path, so `crates/core/tests/calls` scripts several of the cases exactly.
 
 ## Bugs in the system

@@ -15,7 +15,7 @@ outage, new warnings wait in order behind the living old ones. A frontier cannot
 each origin repeated everything, and every budget that was tried only moved the edge of a collapse (81 to 700 late
 deliveries in six seeds of a one-way cut). That design is in f8fa7cd.
 
-Now each type has its own feed, and listeners list their islands. The tests in `crates/sim/tests/deadline.rs`, 14 seeds
+Now each type has its own feed, and listeners list their islands. The tests in `crates/sim/tests/sim/deadline.rs`, 14 seeds
 each, late deliveries:
 
 | | one frontier | selective |

@@ -31,4 +31,4 @@ None was kept. What is left to try is a first meeting that takes fewer bytes, wh
 claim messages throughout, each sent five times. Three nodes recover, the roster changes, and then the calls that have piled up take their rounds in turn, at about a second a trip. Its
 scenario shows that on 4 of 24 seeds. Reading later did not help that seed. Acknowledging later did, but so may any change of timing.
 
-**Tests.** `crates/sim/tests/still_late.rs`, as expected failures.
+**Tests.** `crates/sim/tests/sim/still_late.rs`, as expected failures.

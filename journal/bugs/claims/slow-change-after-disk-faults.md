@@ -9,4 +9,4 @@ that changes `disk_faults` is answered 23.5 s after the team is together again. 
 The nodes do not stand still meanwhile. They send 845 frames of 101 kB, which is two thirds of the radio's rate, and 41 kB of that is bulk, claim messages included.
 It may share its cause with `slow-claim-after-disk-faults`. No fix was tried.
 
-**Test.** `crates/sim/tests/still_late.rs` plays `late/slow-change-after-disk-faults.toml`, and expects it to fail.
+**Test.** `crates/sim/tests/sim/still_late.rs` plays `late/slow-change-after-disk-faults.toml`, and expects it to fail.

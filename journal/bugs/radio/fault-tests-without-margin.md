@@ -24,7 +24,7 @@ which used up what such links bring.
 as `picture_share` / `delivered_share`, `kestrel-short` went from 82.4 / 76.1 to 82.4 / 75.8, `patchy-short` from 86.5 / 78.5 to 86.1 / 77.0,
 and `tube-short` from 72.0 / 47.8 to 72.1 / 46.3. With `chain` and `star-wifi`, their late deliveries went from 4 to 1.
 
-**Test.** `faint_links_beside_a_chain_cost_it_nothing` in `crates/sim/tests/fairness.rs`.
+**Test.** `faint_links_beside_a_chain_cost_it_nothing` in `crates/sim/tests/sim/fairness.rs`.
 
 Keeping the square and steadying the bids instead (`rarest = 12`, `value_gain = 0.08`) was tried later, and not kept. On the lossy chain of
 `the_last_repeats_do_not_back_off_behind_bulk` the present bids have 9 late deliveries on 48 seeds, which is well within that test's limit.

@@ -6,4 +6,4 @@
 
 **Cause.** Not traced, for lack of time, and no fix was tried.
 
-**Test.** `crates/sim/tests/still_late.rs` plays `late/refused-with-air-to-spare.toml`, and expects it to fail.
+**Test.** `crates/sim/tests/sim/still_late.rs` plays `late/refused-with-air-to-spare.toml`, and expects it to fail.

@@ -65,4 +65,4 @@ nor did halving the limit of floods among hidden nodes (371).
 **Still open.** A stream that floods in both halves still has 3% late, against 4 to 8%: at its start, and behind its own backlog when they join. In the star the first records of all nodes collide before any has been acknowledged. Only a wait before every
 first record would help, which would cost every lone warning a round trip. The tester's script had 9, 3 and 4 of about 1,860 late, at load averages of 87, 36 and 33. It allows 9.
 
-**Tests.** `under_one_in_2000_is_late_of_floods_without_broadcast` and `under_a_fiftieth_is_late_of_floods_whose_frames_collide`, the last two in `crates/sim/tests/overload.rs`, and `still_late.rs` for what is left.
+**Tests.** `under_one_in_2000_is_late_of_floods_without_broadcast` and `under_a_fiftieth_is_late_of_floods_whose_frames_collide`, the last two in `crates/sim/tests/sim/overload.rs`, and `still_late.rs` for what is left.

@@ -37,4 +37,4 @@ A quarter less for floods had not helped: 18 late on eight seeds, against 10. Bu
 
 **Cost.** Bulk gets less during floods, as the table shows. Records that are relayed pause with it.
 
-**Test.** `bulk_makes_way_for_a_large_record` in `crates/sim/tests/overload.rs`.
+**Test.** `bulk_makes_way_for_a_large_record` in `crates/sim/tests/sim/overload.rs`.

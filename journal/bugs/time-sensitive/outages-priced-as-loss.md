@@ -18,4 +18,4 @@ too, so each of seven links seemed to lose half, and a record cost 4.2 copies. B
 
 **Cost.** Where losses come in long bursts, a flood is refused later.
 
-**Test.** `brief_outages_do_not_get_a_steady_flow_refused` in `crates/sim/tests/overload.rs`.
+**Test.** `brief_outages_do_not_get_a_steady_flow_refused` in `crates/sim/tests/sim/overload.rs`.

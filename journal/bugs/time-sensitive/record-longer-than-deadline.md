@@ -44,7 +44,7 @@ Refusing the team file was weighed and dropped. It would stop an upgraded node, 
 
 **Cost.** A program that wrote such records, and took their lateness, must write them to a mission-critical type.
 
-**Test.** `a_record_is_refused_if_it_could_not_be_in_time` and `the_largest_record_follows_the_losses_that_are_measured` in `crates/sim/tests/overload.rs`. The first replaces the expected failure `late/record-longer-than-deadline.toml`.
+**Test.** `a_record_is_refused_if_it_could_not_be_in_time` and `the_largest_record_follows_the_losses_that_are_measured` in `crates/sim/tests/sim/overload.rs`. The first replaces the expected failure `late/record-longer-than-deadline.toml`.
 
 The set-up of a tester's script for [another bug](stale-flood-report-refuses-poses.md) is now refused: 20,000 bytes for two neighbours without broadcast take 354 ms. On a link without
 losses or bulk that may just have been in time. The script holds with 16,000 bytes, which still ask for more than all the air for time-sensitive records, and its Rust test now uses that size.

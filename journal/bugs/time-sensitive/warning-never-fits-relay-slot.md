@@ -18,4 +18,4 @@ So a home slot that is nearly a whole frame now takes it. Remembering a home slo
 82.4 / 75.8 to 82.4 / 75.9, `patchy-short` from 86.1 / 77.0 to 86.0 / 76.4, and `tube-short` from 72.1 / 46.3 to 72.2 / 46.8. That was before the rule for nearly whole slots.
 
 **Tests.** `crates/core/tests/calls/urgent/air/room.rs`. The checker had counted relayed records and never judged them. It now demands them within
-2 s on a path that is stable, lossless and lightly loaded, which `crates/sim/tests/quiet_relays.rs` plays.
+2 s on a path that is stable, lossless and lightly loaded, which `crates/sim/tests/sim/quiet_relays.rs` plays.

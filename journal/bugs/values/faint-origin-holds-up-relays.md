@@ -16,4 +16,4 @@ On the test's eight seeds the team then settles in 38 s on average and 84 s at m
 **Cost.** Two relays that spare one record may both send it to such a listener, and so may a relay and a poorly linked origin.
 
 **Test.** `relays_leave_nothing_to_an_origin_that_the_listener_hears_faintly` in `crates/core/tests/calls/level.rs`. Without the fix, none of its three cases has any version.
-`relays_do_not_wait_for_an_origin_whose_link_is_far_worse` in `crates/sim/tests/unicast.rs` has the other radio.
+`relays_do_not_wait_for_an_origin_whose_link_is_far_worse` in `crates/sim/tests/sim/unicast.rs` has the other radio.

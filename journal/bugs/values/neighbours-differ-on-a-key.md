@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. It was not reached.
 
-**Test.** `crates/sim/tests/still_late.rs` plays `late/neighbours-differ-on-a-key.toml`, and expects it to fail.
+**Test.** `crates/sim/tests/sim/still_late.rs` plays `late/neighbours-differ-on-a-key.toml`, and expects it to fail.

@@ -13,4 +13,4 @@ almost no other bulk. Why the stripe's owner does not is unknown. Next, log `Lot
 to ask it, and `take_summary` then resets `moved_at`, though the prefix has not moved. So by the code `is_stalled` cannot come true where the patience is over 30 s.
 A build without that reset, from 200 s on so that the same hole arises, still lacked the value at 628 s. So that is not the whole cause, and the change was not kept.
 
-**Test.** `crates/sim/tests/still_late.rs` plays `late/value-never-arrives-in-large-team.toml`, and expects it to fail.
+**Test.** `crates/sim/tests/sim/still_late.rs` plays `late/value-never-arrives-in-large-team.toml`, and expects it to fail.

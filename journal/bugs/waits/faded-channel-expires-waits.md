@@ -42,4 +42,4 @@ Each is of 8 or 12 seeds. A flood in a team that splits went from 384 late to 75
 
 **Cost.** On a faded channel a record waits up to three rounds for its frame, and for two seconds after a jam a lost one mostly waits until it is denied. [The figures](../../late-records-in-0.5.md) have the scenarios.
 
-**Tests.** `crates/sim/tests/faded.rs`, and `still_late.rs` for what is left.
+**Tests.** `crates/sim/tests/sim/faded.rs`, and `still_late.rs` for what is left.

@@ -1,4 +1,4 @@
-//! What the slots rest on, without a radio. `crates/sim/tests/radios.rs` plays whole teams.
+//! What the slots rest on, without a radio. `crates/sim/tests/sim/radios.rs` plays whole teams.
 
 use std::time::Duration;
 

@@ -1,49 +1,52 @@
 //! The swarm's first seeds, and the cases that have found bugs.
 
 use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
 
 use rille_check::Promise;
 use rille_scenario::Scenario;
 use rille_sim::Focus;
 
-#[test]
-fn the_first_hundred_seeds_keep_every_promise() {
-    let seeds: Vec<_> = (1..=100).collect();
-    assert_clean(Focus::Everything, &seeds, false);
+/// How many tests share a list of cases, so that the test runner can spread it over its cores.
+const PARTS: usize = 16;
+
+/// Makes a module of `PARTS` tests. Each calls the function with its own number, and then the arguments.
+macro_rules! in_parts {
+    ($name:ident: $function:ident $arguments:tt) => {
+        mod $name {
+            use super::*;
+            in_parts!(@ $function $arguments a 0 b 1 c 2 d 3 e 4 f 5 g 6 h 7 i 8 j 9 k 10 l 11 m 12 n 13 o 14 p 15);
+        }
+    };
+    (@ $function:ident $arguments:tt $($test:ident $part:literal)*) => {
+        $(#[test] fn $test() { in_parts!(@call $function $part $arguments) })*
+    };
+    (@call $function:ident $part:literal ($($argument:expr),*)) => { $function($part, $($argument),*) };
 }
+
+in_parts!(the_first_hundred_seeds_keep_every_promise: assert_clean(Focus::Everything, 1..=100, false));
+in_parts!(the_first_disk_cases_give_no_wrong_answer: assert_clean(Focus::Disks, 1..=400, true));
+in_parts!(the_first_contact_cases_give_no_wrong_answer: assert_clean(Focus::Contacts, 1..=300, true));
+in_parts!(the_first_cases_of_little_room_give_no_wrong_answer: assert_clean(Focus::Room, 1..=40, true));
+in_parts!(the_cases_that_found_bugs_give_no_wrong_answer: assert_files_clean());
 
 /// Each file once broke a promise other than P6, which the journal explains. A seed draws another case whenever the
 /// swarm changes, so keep what `rille sim --swarm --seed N --print` prints.
-#[test]
-fn the_cases_that_found_bugs_give_no_wrong_answer() {
+fn assert_files_clean(part: usize) {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions")).unwrap();
-    let paths: Vec<_> = files.map(|file| file.unwrap().path()).collect();
+    let mut paths: Vec<_> = files.map(|file| file.unwrap().path()).collect();
     assert!(!paths.is_empty());
-    assert_none_fails(&paths, |path| {
-        let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap();
+    paths.sort();
+    assert_none_fails(part, paths, |path| {
+        let scenario = Scenario::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
         let report = rille_sim::simulate(&scenario).unwrap().report;
         let is_wrong = report.violations_by_promise.keys().any(|promise| *promise != Promise::P6);
         if is_wrong { format!("{}: {report}", path.display()) } else { String::new() }
     });
 }
 
-#[test]
-fn the_first_four_hundred_disk_cases_give_no_wrong_answer() {
-    assert_clean(Focus::Disks, &Vec::from_iter(1..=400), true);
-}
-
-#[test]
-fn the_first_three_hundred_contact_cases_give_no_wrong_answer() {
-    assert_clean(Focus::Contacts, &Vec::from_iter(1..=300), true);
-}
-
-#[test]
-fn the_first_forty_cases_of_little_room_and_failing_reads_give_no_wrong_answer() {
-    assert_clean(Focus::Room, &Vec::from_iter(1..=40), true);
-}
-
-fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: bool) {
-    assert_none_fails(seeds, |&seed| {
+fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, may_be_late: bool) {
+    assert_none_fails(part, seeds, |seed| {
         let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;
         let is_wrong = |evidence: &String| !(evidence.starts_with("P6") && may_be_late);
         let wrong = failures.into_iter().filter(|failure| failure.evidence.iter().any(is_wrong));
@@ -51,13 +54,8 @@ fn assert_clean(focus: Focus, seeds: &[u64], may_be_late: bool) {
     });
 }
 
-/// Plays the cases on ten threads. `play` returns what went wrong.
-fn assert_none_fails<T: Sync>(cases: &[T], play: impl Fn(&T) -> String + Sync) {
-    let failures: String = std::thread::scope(|scope| {
-        let chunks = cases.chunks(cases.len().div_ceil(10));
-        let threads: Vec<_> =
-            chunks.map(|cases| scope.spawn(|| cases.iter().map(&play).collect::<String>())).collect();
-        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
-    });
+/// Plays one part of the cases. `play` returns what went wrong.
+fn assert_none_fails<T>(part: usize, cases: impl IntoIterator<Item = T>, play: impl Fn(T) -> String) {
+    let failures: String = cases.into_iter().skip(part).step_by(PARTS).map(play).collect();
     assert!(failures.is_empty(), "{failures}");
 }
