@@ -2,8 +2,9 @@
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
-use super::fields::{MOST_OFFSET, tag, tagged, take_node, take_nodes, take_offset};
+use super::fields::{MOST_OFFSET, take_node, take_nodes, take_offset};
 use super::label::{Ancestry, RunName};
+use super::tag::ItemKind;
 use crate::codec::{Put, Take};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,9 +28,13 @@ impl Boots {
     }
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        let flags = [matches!(self, Self::Ask { .. }), matches!(self, Self::List { .. })];
+        let item = match self {
+            Self::Ask { .. } => ItemKind::AskBoots,
+            Self::List { .. } => ItemKind::Boots,
+            Self::Query { .. } => ItemKind::Query,
+        };
         let RunName { kind, origin, boot } = self.name();
-        out.extend([tagged(tag::UNKNOWN, &[true, flags[0], flags[1]]), kind.0, origin.0]);
+        out.extend([item.tag(&[]), kind.0, origin.0]);
         out.extend(boot.0);
         match self {
             Self::Ask { node, most, .. } => out.extend([node.0, *most]),
@@ -49,11 +54,11 @@ impl Boots {
         }
     }
 
-    pub(super) fn decode(input: &mut Take, [_, is_ask, is_list, _]: [bool; 4]) -> Option<Self> {
+    pub(super) fn decode(input: &mut Take, item: ItemKind) -> Option<Self> {
         let name = RunName { kind: TypeId(input.byte()?), origin: take_node(input)?, boot: input.boot()? };
-        Some(if is_ask {
+        Some(if item == ItemKind::AskBoots {
             Self::Ask { name, node: take_node(input)?, most: input.byte()? }
-        } else if is_list {
+        } else if item == ItemKind::Boots {
             let count = input.byte()?;
             let row = |_| {
                 let word = input.varint().filter(|word| word >> 3 < MOST_OFFSET)?;
@@ -91,7 +96,7 @@ mod tests {
             let mut out = Vec::new();
             item.encode(&mut out, &mut Said::default());
             assert!(out.len() <= Boots::LIST_BYTES + 3 * Boots::ROW_BYTES);
-            assert_eq!(Item::decode(&mut Take(&out), &mut Said::default()), Some(item));
+            assert_eq!(Item::decode(&mut Take(&out), &mut Said::default()), Some(Some(item)));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The tags and fields that several items share.
+//! The fields that several items share.
 
 use std::ops::Range;
 
@@ -8,29 +8,6 @@ use crate::codec::{Put, Take};
 
 /// No run is this long, so sums of a frame's offsets cannot overflow.
 pub const MOST_OFFSET: u64 = 1 << 46;
-
-pub mod tag {
-    pub const ECHO: u8 = 0;
-    pub const TYPE: u8 = 1;
-    pub const SCHEDULE: u8 = 2;
-    pub const PART: u8 = 3;
-    pub const FEEDBACK: u8 = 4;
-    pub const SAVE: u8 = 5;
-    pub const SAVED: u8 = 6;
-    pub const SUMMARY: u8 = 7;
-    pub const MIX: u8 = 8;
-    pub const VOID: u8 = 9;
-    pub const UNKNOWN: u8 = 10;
-    pub const HEARSAY: u8 = 11;
-    pub const LACK: u8 = 12;
-    pub const VALUES: u8 = 13;
-    pub const LEVEL: u8 = 14;
-    pub const FULL: u8 = 15;
-}
-
-pub fn tagged(tag: u8, flags: &[bool]) -> u8 {
-    flags.iter().enumerate().fold(tag, |byte, (bit, &set)| byte | u8::from(set) << (4 + bit))
-}
 
 pub fn put_range(out: &mut Vec<u8>, after: u64, range: &Range<u64>) {
     out.put_varint(range.start - after);

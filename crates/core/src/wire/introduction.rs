@@ -4,7 +4,8 @@ use std::net::SocketAddrV4;
 
 use rille_types::NodeId;
 
-use super::fields::{tag, tagged, take_node};
+use super::fields::take_node;
+use super::tag::ItemKind;
 use crate::codec::{Put, Take};
 
 /// One line of the sender's list of newcomers.
@@ -21,7 +22,7 @@ pub struct Introduction<'a> {
 
 impl<'a> Introduction<'a> {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        out.extend([tagged(tag::FULL, &[self.address.is_some(), true]), self.last.0, self.node.0]);
+        out.extend([ItemKind::Introduction.tag(&[self.address.is_some()]), self.last.0, self.node.0]);
         out.extend(self.roster_digest.to_le_bytes());
         out.put_sized(self.name.as_bytes());
         if let Some(address) = self.address {

@@ -1,17 +1,17 @@
 //! The items that a frame's body is made of.
 //!
-//! An item starts with a tag byte: its kind in the low four bits, and flags in the high four.
+//! An item starts with a tag, which gives its [kind](super::tag) and flags.
 //! Type numbers are the sender's; the receiver translates them.
 
 use std::ops::Range;
 
 use rille_types::{BootId, NodeId, NodeSet, Radio, TypeId};
 
-use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_offset, take_range};
+use super::fields::{put_range, take_node, take_nodes, take_offset, take_range};
 use super::said::Said;
+use super::tag::{self, ItemKind};
 use super::{
     Boots, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, Probe, Schedule, Summary, ValueItem,
-    probe,
 };
 use crate::codec::{Put, Take};
 
@@ -135,11 +135,38 @@ pub enum Item<'a> {
 
 impl<'a> Item<'a> {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
+        let start = out.len();
+        let is_done = said.attempt(|said| {
+            self.encode_fields(out, said);
+            !tag::is_skippable(out[start])
+        });
+        if !is_done {
+            // A reader may skip it, so it shares nothing with the frame's other items.
+            out.truncate(start + 1);
+            let mut alone = Vec::new();
+            self.encode_fields(&mut alone, &mut Said::default());
+            out.put_sized(&alone[1..]);
+        }
+    }
+
+    /// Gives `None` for a malformed item, and `Some(None)` for a skippable one of an unknown kind.
+    pub(super) fn decode(input: &mut Take<'a>, said: &mut Said) -> Option<Option<Self>> {
+        let tag = input.byte()?;
+        if !tag::is_skippable(tag) {
+            return Self::decode_fields(input, said, ItemKind::of(tag)?).map(Some);
+        }
+        let mut fields = Take(input.sized()?);
+        let Some(kind) = ItemKind::of(tag) else { return Some(None) };
+        Self::decode_fields(&mut fields, &mut Said::default(), kind).map(Some)
+    }
+
+    /// Writes the tag too.
+    fn encode_fields(&self, out: &mut Vec<u8>, said: &mut Said) {
         match self {
             Self::Echo(echo) => echo.encode(out, said),
             Self::Type { kind, count, fingerprint, name, radio } => {
                 let flags = [radio.is_some(), radio.is_some_and(|radio| radio.broadcast)];
-                out.extend([tagged(tag::TYPE, &flags), kind.0, *count]);
+                out.extend([ItemKind::Type.tag(&flags), kind.0, *count]);
                 out.extend(fingerprint.to_le_bytes());
                 out.put_sized(name.as_bytes());
                 if let Some(radio) = radio {
@@ -151,18 +178,18 @@ impl<'a> Item<'a> {
             Self::Part(part) => part.encode(out),
             Self::Feedback(feedback) => feedback.encode(out),
             Self::Save { kind, seq } => {
-                out.extend([tag::SAVE, kind.0]);
+                out.extend([ItemKind::Save.tag(&[]), kind.0]);
                 out.put_varint(*seq);
             }
             Self::Saved { kind, origin, boot, seq } => {
-                out.extend([tag::SAVED, kind.0, origin.0]);
+                out.extend([ItemKind::Saved.tag(&[]), kind.0, origin.0]);
                 out.extend(boot.0);
                 out.put_varint(*seq);
             }
             Self::Summary(summary) => summary.encode(out, said),
             Self::Mix(mix) => mix.encode(out, said),
             Self::Void { run, range, beyond, is_scattered } => {
-                out.push(tagged(tag::VOID, &[*beyond > 0, false, false, *is_scattered]));
+                out.push(ItemKind::Void.tag(&[*beyond > 0, *is_scattered]));
                 run.encode(out, said);
                 put_range(out, 0, range);
                 if *beyond > 0 {
@@ -170,22 +197,22 @@ impl<'a> Item<'a> {
                 }
             }
             Self::Dropped { run, range } => {
-                out.push(tagged(tag::VOID, &[false, true]));
+                out.push(ItemKind::Dropped.tag(&[]));
                 run.encode(out, said);
                 put_range(out, 0, range);
             }
             Self::GivenUp { run, given_up } => {
-                out.push(tagged(tag::VOID, &[false, false, true, !given_up.skipped.is_empty()]));
+                out.push(ItemKind::GivenUp.tag(&[!given_up.skipped.is_empty()]));
                 run.encode(out, said);
                 given_up.encode(out);
             }
             Self::Unknown { node, alias } => {
-                out.extend([tag::UNKNOWN, node.0]);
+                out.extend([ItemKind::Unknown.tag(&[]), node.0]);
                 out.put_varint((*alias).into());
             }
             Self::Boots(boots) => boots.encode(out),
             Self::Hearsay { run, node, acked, setbacks } => {
-                out.extend([tagged(tag::HEARSAY, &[false, false, acked.is_none(), *setbacks > 0]), node.0]);
+                out.extend([ItemKind::Hearsay.tag(&[acked.is_none(), *setbacks > 0]), node.0]);
                 run.encode(out, said);
                 acked
                     .iter()
@@ -193,17 +220,17 @@ impl<'a> Item<'a> {
                     .for_each(|number| out.put_varint(*number));
             }
             Self::Hearing { shares, hops } => {
-                out.push(tagged(tag::HEARSAY, &[false, true]));
+                out.push(ItemKind::Hearing.tag(&[]));
                 out.put_sized(shares);
                 out.extend(*hops);
             }
             Self::Transit { round, proposer, run, end, signed } => {
-                out.extend([tagged(tag::HEARSAY, &[true]), proposer.0]);
+                out.extend([ItemKind::Transit.tag(&[]), proposer.0]);
                 run.encode(out, said);
                 [*round, *end, signed.0.into()].into_iter().for_each(|number| out.put_varint(number));
             }
             Self::Lack { run, range, terms, signed } => {
-                out.push(tagged(tag::LACK, &[false, false, terms.boot.is_some(), terms.is_second]));
+                out.push(ItemKind::Lack.tag(&[terms.boot.is_some(), terms.is_second]));
                 run.encode(out, said);
                 put_range(out, 0, range);
                 out.put_varint(signed.0.into());
@@ -211,33 +238,32 @@ impl<'a> Item<'a> {
                 out.extend(terms.boot.iter().flat_map(|boot| boot.0));
             }
             Self::AskWhole { run, end } => {
-                out.push(tagged(tag::LACK, &[true]));
+                out.push(ItemKind::AskWhole.tag(&[]));
                 run.encode(out, said);
                 out.put_varint(*end);
             }
             Self::Whole { run, range, whole } => {
-                out.push(tagged(tag::LACK, &[false, true, *whole]));
+                out.push(ItemKind::Whole.tag(&[*whole]));
                 run.encode(out, said);
                 put_range(out, 0, range);
             }
-            Self::Full { mission_critical } => out.push(tagged(tag::FULL, &[*mission_critical])),
+            Self::Full { mission_critical } => out.push(ItemKind::Full.tag(&[*mission_critical])),
             Self::Introduction(line) => line.encode(out),
             Self::Value(item) => item.encode(out),
             Self::Probe { probe, seconds } => probe.encode(*seconds, out),
-            Self::AskLevel { round } => out.extend([tagged(tag::LEVEL, &[false, true]), *round]),
+            Self::AskLevel { round } => out.extend([ItemKind::AskLevel.tag(&[]), *round]),
             Self::Level { node, round, behind, kinds } => {
-                out.extend([tagged(tag::LEVEL, &[*behind]), node.0, *round]);
+                out.extend([ItemKind::Level.tag(&[*behind]), node.0, *round]);
                 out.put_sized(kinds);
             }
         }
     }
 
-    pub(super) fn decode(input: &mut Take<'a>, said: &mut Said) -> Option<Self> {
-        let first = input.byte()?;
-        let flags = [4, 5, 6, 7].map(|bit| first >> bit & 1 == 1);
-        Some(match first & 15 {
-            tag::ECHO => Self::Echo(Echo::decode(input, said, flags)?),
-            tag::TYPE => Self::Type {
+    fn decode_fields(input: &mut Take<'a>, said: &mut Said, (kind, number): (ItemKind, u8)) -> Option<Self> {
+        let flags = tag::flags(number);
+        Some(match kind {
+            ItemKind::Echo => Self::Echo(Echo::decode(input, said, flags)?),
+            ItemKind::Type => Self::Type {
                 kind: TypeId(input.byte()?),
                 count: input.byte()?,
                 fingerprint: input.u32()?,
@@ -251,84 +277,101 @@ impl<'a> Item<'a> {
                     false => None,
                 },
             },
-            tag::SCHEDULE => Self::Schedule(Schedule::decode(input, flags)?),
-            tag::PART => Self::Part(Part::decode(input, flags)?),
-            tag::FEEDBACK => Self::Feedback(Feedback::decode(input, flags)?),
-            tag::SAVE => Self::Save { kind: TypeId(input.byte()?), seq: input.varint()? },
-            tag::SAVED => Self::Saved {
+            ItemKind::Table | ItemKind::Clock | ItemKind::Receipt | ItemKind::Lag | ItemKind::Pause => {
+                Self::Schedule(Schedule::decode(input, kind, number)?)
+            }
+            ItemKind::Part => Self::Part(Part::decode(input, flags)?),
+            ItemKind::Has
+            | ItemKind::Answer
+            | ItemKind::Base
+            | ItemKind::Withheld
+            | ItemKind::More
+            | ItemKind::Ask
+            | ItemKind::Unsure
+            | ItemKind::Report
+            | ItemKind::Expired => Self::Feedback(Feedback::decode(input, kind, flags)?),
+            ItemKind::Save => Self::Save { kind: TypeId(input.byte()?), seq: input.varint()? },
+            ItemKind::Saved => Self::Saved {
                 kind: TypeId(input.byte()?),
                 origin: take_node(input)?,
                 boot: input.boot()?,
                 seq: input.varint()?,
             },
-            tag::SUMMARY => Self::Summary(Summary::decode(input, said, flags)?),
-            tag::MIX => Self::Mix(Mix::decode(input, said, usize::from(first >> 4) + 1)?),
-            tag::VOID if flags[1] => {
+            ItemKind::Summary => Self::Summary(Summary::decode(input, said, flags)?),
+            ItemKind::Mix => Self::Mix(Mix::decode(input, said, usize::from(number) + 1)?),
+            ItemKind::Dropped => {
                 Self::Dropped { run: Label::decode(input, said)?, range: take_range(input, 0)? }
             }
-            tag::VOID if flags[2] => Self::GivenUp {
+            ItemKind::GivenUp => Self::GivenUp {
                 run: Label::decode(input, said)?,
-                given_up: GivenUp::decode(input, flags[3])?,
+                given_up: GivenUp::decode(input, flags[0])?,
             },
-            tag::VOID => Self::Void {
+            ItemKind::Void => Self::Void {
                 run: Label::decode(input, said)?,
                 range: take_range(input, 0)?,
                 beyond: if flags[0] { take_offset(input)? } else { 0 },
-                is_scattered: flags[3],
+                is_scattered: flags[1],
             },
-            tag::UNKNOWN if flags[0] => Self::Boots(Boots::decode(input, flags)?),
-            tag::UNKNOWN => {
+            ItemKind::AskBoots | ItemKind::Boots | ItemKind::Query => {
+                Self::Boots(Boots::decode(input, kind)?)
+            }
+            ItemKind::Unknown => {
                 Self::Unknown { node: take_node(input)?, alias: input.varint()?.try_into().ok()? }
             }
-            tag::HEARSAY if flags[1] => {
+            ItemKind::Hearing => {
                 let shares = input.sized()?;
                 Self::Hearing { shares, hops: input.bytes(shares.len())? }
             }
-            tag::HEARSAY if flags[0] => Self::Transit {
+            ItemKind::Transit => Self::Transit {
                 proposer: take_node(input)?,
                 run: Label::decode(input, said)?,
                 round: take_offset(input)?,
                 end: take_offset(input)?,
                 signed: take_nodes(input)?,
             },
-            tag::HEARSAY => Self::Hearsay {
+            ItemKind::Hearsay => Self::Hearsay {
                 node: take_node(input)?,
                 run: Label::decode(input, said)?,
-                acked: if flags[2] { None } else { Some(take_offset(input)?) },
-                setbacks: if flags[3] { take_offset(input)? } else { 0 },
+                acked: if flags[0] { None } else { Some(take_offset(input)?) },
+                setbacks: if flags[1] { take_offset(input)? } else { 0 },
             },
-            tag::LACK if flags[0] => Self::AskWhole {
+            ItemKind::AskWhole => Self::AskWhole {
                 run: Label::decode(input, said)?,
                 end: take_offset(input).filter(|end| *end > 0)?,
             },
-            tag::LACK if flags[1] => Self::Whole {
+            ItemKind::Whole => Self::Whole {
                 run: Label::decode(input, said)?,
                 range: take_range(input, 0)?,
-                whole: flags[2],
+                whole: flags[0],
             },
-            tag::LACK => Self::Lack {
+            ItemKind::Lack => Self::Lack {
                 run: Label::decode(input, said)?,
                 range: take_range(input, 0)?,
                 signed: take_nodes(input)?,
                 terms: Terms {
                     excused: take_nodes(input)?,
-                    boot: if flags[2] { Some(input.boot()?) } else { None },
-                    is_second: flags[3],
+                    boot: if flags[0] { Some(input.boot()?) } else { None },
+                    is_second: flags[1],
                 },
             },
-            tag::VALUES if first == probe::TAG => {
-                Probe::decode(input).map(|(probe, seconds)| Self::Probe { probe, seconds })?
-            }
-            tag::VALUES => Self::Value(ValueItem::decode(input, first >> 4)?),
-            tag::LEVEL if flags[1] => Self::AskLevel { round: input.byte()? },
-            tag::LEVEL => Self::Level {
+            ItemKind::Probe => Probe::decode(input).map(|(probe, seconds)| Self::Probe { probe, seconds })?,
+            ItemKind::HoldAnswer
+            | ItemKind::Standing
+            | ItemKind::HoldQuestion
+            | ItemKind::Bucket
+            | ItemKind::Listing
+            | ItemKind::Digest
+            | ItemKind::AskBucket
+            | ItemKind::AskCopy => Self::Value(ValueItem::decode(input, kind, flags)?),
+            ItemKind::AskLevel => Self::AskLevel { round: input.byte()? },
+            ItemKind::Level => Self::Level {
                 node: take_node(input)?,
                 round: input.byte()?,
                 behind: flags[0],
                 kinds: input.sized()?,
             },
-            tag::FULL if flags[1] => Self::Introduction(Introduction::decode(input, flags[0])?),
-            tag::FULL.. => Self::Full { mission_critical: flags[0] },
+            ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
+            ItemKind::Full => Self::Full { mission_critical: flags[0] },
         })
     }
 }

@@ -12,6 +12,7 @@ mod runs;
 mod said;
 mod schedule;
 mod seal;
+mod tag;
 mod urgent;
 mod values;
 
@@ -38,7 +39,7 @@ pub fn parse(body: &[u8]) -> Option<(Preamble, Vec<Item<'_>>)> {
     let preamble = Preamble::decode(&mut input)?;
     let (mut items, mut said) = (Vec::with_capacity(8), Said::default());
     while !input.0.is_empty() {
-        items.push(Item::decode(&mut input, &mut said)?);
+        items.extend(Item::decode(&mut input, &mut said)?);
     }
     Some((preamble, items))
 }

@@ -3,12 +3,11 @@
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::fields::{tag, take_node, take_nodes, take_offset};
+use super::fields::{take_node, take_nodes, take_offset};
+use super::tag::ItemKind;
 use crate::codec::{Put, Take};
 use crate::store::values::digest::key_hash;
 
-/// The first byte of a probe.
-pub(super) const TAG: u8 = tag::VALUES | 12 << 4;
 /// A longer key is named by its hash, so that a probe fits in any frame.
 const KEY_BYTES: usize = 64;
 
@@ -64,7 +63,7 @@ impl Probe {
                     + HASHED * u8::from(matches!(key, ShortKey::Hash(_)))
             }
         };
-        out.extend([TAG, answer + subject, self.origin.0, self.kind.0]);
+        out.extend([ItemKind::Probe.tag(&[]), answer + subject, self.origin.0, self.kind.0]);
         out.put_varint(self.nodes.0.into());
         out.put_varint(seconds);
         match &self.subject {

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use rille_types::NodeSet;
 
-use super::fields::{MOST_OFFSET, tag, tagged, take_offset};
+use super::fields::{MOST_OFFSET, take_offset};
 use super::label::Label;
 use super::said::Said;
+use super::tag::{Flags, ItemKind};
 use crate::codec::{Put, Take, varint_len};
 
 /// The most segments in one mix.
@@ -65,10 +66,12 @@ impl Summary {
         ];
         let rare = || rare.iter().filter(|(_, value)| *value > 0);
         let flags: u8 = rare().map(|(flag, _)| flag).sum();
-        out.push(tagged(
-            tag::SUMMARY,
-            &[self.rooted, self.extent.is_some(), !self.ranges.is_empty(), flags > 0],
-        ));
+        out.push(ItemKind::Summary.tag(&[
+            self.rooted,
+            self.extent.is_some(),
+            !self.ranges.is_empty(),
+            flags > 0,
+        ]));
         self.run.encode(out, said);
         out.put_varint(to_word(self.prefix));
         if flags > 0 {
@@ -92,7 +95,7 @@ impl Summary {
     pub(super) fn decode(
         input: &mut Take,
         said: &mut Said,
-        [rooted, has_extent, has_ranges, has_rare]: [bool; 4],
+        [rooted, has_extent, has_ranges, has_rare]: Flags,
     ) -> Option<Self> {
         let (run, prefix) = (Label::decode(input, said)?, take_bytes(input)?);
         let flags = if has_rare { input.byte()? } else { 0 };
@@ -136,7 +139,7 @@ impl std::fmt::Debug for Mix<'_> {
 
 impl<'a> Mix<'a> {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
-        out.push(tag::MIX | (self.segments.len() as u8 - 1) << 4);
+        out.push(ItemKind::Mix.numbered(self.segments.len() as u8 - 1));
         for segment in &self.segments {
             segment.run.encode(out, said);
             out.put_varint(to_word(segment.range.start) << 1 | u64::from(segment.at > 0));
@@ -246,7 +249,7 @@ mod tests {
             items[1..].iter().for_each(|item| item.encode(&mut out, &mut said));
 
             let (mut input, mut said) = (Take(&out), Said::default());
-            assert_eq!([(); 3].map(|()| Item::decode(&mut input, &mut said).unwrap()), items);
+            assert_eq!([(); 3].map(|()| Item::decode(&mut input, &mut said).unwrap().unwrap()), items);
             assert!(input.0.is_empty());
         }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::TICK_MICROS;
-use super::fields::{tag, tagged, take_node, take_nodes};
+use super::fields::{take_node, take_nodes};
+use super::tag::ItemKind;
 use crate::codec::{Put, Take};
 
 /// The resolution of the slot clock. On the wire it has 45 bits, which last for 70 years.
@@ -100,59 +101,57 @@ impl Schedule {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Clock(Clock { micros, slowness, sees_hidden }) => {
-                out.push(tagged(tag::SCHEDULE, &[false, false, *sees_hidden]));
+                out.push(ItemKind::Clock.tag(&[*sees_hidden]));
                 out.extend(&((micros / CLOCK_TICK_MICROS) << 3 | i64::from(*slowness)).to_le_bytes()[..6]);
             }
             Self::Table(entries) => {
                 let widest = entries.iter().fold(1, |nodes, entry| nodes | entry.hears.0).ilog2() as u8 / 8;
-                out.push(tagged(tag::SCHEDULE, &[true]) | widest << 6);
+                out.push(ItemKind::Table.numbered(widest));
                 out.put_varint(entries.iter().map(|entry| entry.node).collect::<NodeSet>().0.into());
                 for entry in entries {
                     out.extend([entry.age << 4 | entry.bid.backlog, entry.bid.worth]);
                     out.extend(&entry.hears.0.to_le_bytes()[..=widest.into()]);
                 }
             }
-            Self::Pause { node, millis } => {
-                out.extend([tagged(tag::SCHEDULE, &[false, true, false, true]), node.0, *millis])
-            }
+            Self::Pause { node, millis } => out.extend([ItemKind::Pause.tag(&[]), node.0, *millis]),
             Self::Lag { node, ticks } => {
-                out.extend([tagged(tag::SCHEDULE, &[false, true]), node.0]);
+                out.extend([ItemKind::Lag.tag(&[]), node.0]);
                 out.extend(&ticks.to_le_bytes()[..3]);
             }
             Self::Receipt(FrameReceipt { ticks, held_millis }) => {
-                out.push(tagged(tag::SCHEDULE, &[false, true, true]));
+                out.push(ItemKind::Receipt.tag(&[]));
                 out.extend(ticks.to_le_bytes());
                 out.push(*held_millis);
             }
         }
     }
 
-    pub(super) fn decode(input: &mut Take, flags: [bool; 4]) -> Option<Self> {
+    pub(super) fn decode(input: &mut Take, kind: ItemKind, flags: u8) -> Option<Self> {
         let number = |bytes: &[u8]| bytes.iter().rfold(0, |sum, byte| sum << 8 | i64::from(*byte));
-        if flags[0] {
-            let width = 1 + usize::from(flags[2]) + 2 * usize::from(flags[3]);
-            let entries = take_nodes(input)?.iter().map(|node| {
-                let [first, worth] = input.array()?;
-                let hears = NodeSet(number(input.bytes(width)?) as u32);
-                Some(TableEntry { node, age: first >> 4, bid: Bid { worth, backlog: first & 15 }, hears })
-            });
-            entries.collect::<Option<_>>().map(Self::Table)
-        } else if flags[1] && flags[2] {
-            Some(Self::Receipt(FrameReceipt {
+        Some(match kind {
+            ItemKind::Table => {
+                let entries = take_nodes(input)?.iter().map(|node| {
+                    let [first, worth] = input.array()?;
+                    let hears = NodeSet(number(input.bytes(usize::from(flags) + 1)?) as u32);
+                    Some(TableEntry { node, age: first >> 4, bid: Bid { worth, backlog: first & 15 }, hears })
+                });
+                Self::Table(entries.collect::<Option<_>>()?)
+            }
+            ItemKind::Receipt => Self::Receipt(FrameReceipt {
                 ticks: u16::from_le_bytes(input.array()?),
                 held_millis: input.byte()?,
-            }))
-        } else if flags[1] && flags[3] {
-            Some(Self::Pause { node: take_node(input)?, millis: input.byte()? })
-        } else if flags[1] {
-            Some(Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 })
-        } else {
-            let bits = number(input.bytes(6)?);
-            Some(Self::Clock(Clock {
-                micros: (bits >> 3) * CLOCK_TICK_MICROS,
-                slowness: bits as u8 & 7,
-                sees_hidden: flags[2],
-            }))
-        }
+            }),
+            ItemKind::Pause => Self::Pause { node: take_node(input)?, millis: input.byte()? },
+            ItemKind::Lag => Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 },
+            ItemKind::Clock => {
+                let bits = number(input.bytes(6)?);
+                Self::Clock(Clock {
+                    micros: (bits >> 3) * CLOCK_TICK_MICROS,
+                    slowness: bits as u8 & 7,
+                    sees_hidden: flags == 1,
+                })
+            }
+            _ => return None,
+        })
     }
 }

@@ -1,15 +1,19 @@
 //! Encryption and authentication of frames.
 //!
-//! The clear header is the nonce: sender, boot and the sender's clock. Boots are random and a boot's stamps only
-//! rise, so no nonce is used twice, whatever happens to the disk.
+//! Each sender has a key of its own, derived from the team's key, the format's version and its place. The nonce is
+//! the boot and the stamp. Boots are random and a boot's stamps only rise, so no nonce is used twice with one key,
+//! whatever happens to the disk.
 
 use rille_types::{BootId, NodeId, TeamKey, Time};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce};
+use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 
 use super::Draft;
+use super::fields::take_node;
 use crate::codec::Take;
 
-const VERSION: u8 = 5;
+/// Names the format. It takes no room in a frame: one of another version has another key, and fails its tag.
+const VERSION: &[u8] = b"rille wire 6";
 pub(super) const HEADER_BYTES: usize = 12;
 pub(super) const TAG_BYTES: usize = 16;
 /// What sealing adds to a body.
@@ -28,39 +32,53 @@ pub struct Envelope {
     pub stamp: Time,
 }
 
-/// The key is "less safe" only in that its user chooses the nonces.
-pub struct Sealer(LessSafeKey);
+impl Envelope {
+    /// The stamp takes 47 of its 48 bits.
+    fn nonce(&self) -> Nonce {
+        let mut nonce = [0; 12];
+        nonce[..6].copy_from_slice(&self.boot.0);
+        nonce[6..].copy_from_slice(&self.stamp.0.to_le_bytes()[..6]);
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+pub struct Sealer(Prk);
 
 impl Sealer {
     pub fn new(key: &TeamKey) -> Self {
-        Self(LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key.0).expect("the key has 32 bytes")))
+        Self(Salt::new(HKDF_SHA256, VERSION).extract(&key.0))
+    }
+
+    /// The key is "less safe" only in that its user chooses the nonces.
+    fn key_of(&self, sender: NodeId) -> LessSafeKey {
+        let info: [&[u8]; 1] = [&[sender.0]];
+        LessSafeKey::new(self.0.expand(&info, &CHACHA20_POLY1305).expect("a key is one hash long").into())
     }
 
     pub fn seal(&self, envelope: Envelope, draft: Draft) -> Vec<u8> {
         let mut frame = draft.buffer;
-        let (header, body) = frame.split_first_chunk_mut::<HEADER_BYTES>().expect("a draft has a header");
-        header[0] = VERSION << 5 | envelope.sender.0;
+        let (header, body) = frame.split_at_mut(HEADER_BYTES);
+        header[0] = envelope.sender.0;
         header[1..7].copy_from_slice(&envelope.boot.0);
         header[7..].copy_from_slice(&(envelope.stamp.0 / TICK_MICROS).to_le_bytes()[..5]);
-        let nonce = Nonce::assume_unique_for_key(*header);
-        let tag = self.0.seal_in_place_separate_tag(nonce, Aad::empty(), body).expect("frames are short");
-        frame.extend_from_slice(tag.as_ref());
+        let key = self.key_of(envelope.sender);
+        let tag = key.seal_in_place_separate_tag(envelope.nonce(), Aad::from(header), body);
+        frame.extend_from_slice(tag.expect("frames are short").as_ref());
         frame
     }
 
     /// Decrypts the body into `body`, if the frame is of this version and was made with the team's key.
     pub fn open(&self, frame: &[u8], body: &mut Vec<u8>) -> Option<Envelope> {
-        let (header, rest) = frame.split_first_chunk::<HEADER_BYTES>()?;
-        let (sealed, tag) = rest.split_last_chunk::<TAG_BYTES>()?;
-        let mut fields = Take(header);
-        let first = fields.byte().filter(|first| first >> 5 == VERSION)?;
-        let boot = fields.boot()?;
-        let [a, b, c, d, e] = fields.array()?;
+        let mut input = Take(frame);
+        let (sender, boot) = (take_node(&mut input)?, input.boot()?);
+        let [a, b, c, d, e] = input.array()?;
+        let stamp = Time(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) * TICK_MICROS);
+        let (envelope, header) = (Envelope { sender, boot, stamp }, &frame[..frame.len() - input.0.len()]);
+        let (sealed, tag) = input.0.split_last_chunk::<TAG_BYTES>()?;
         body.clear();
         body.extend_from_slice(sealed);
-        let nonce = Nonce::assume_unique_for_key(*header);
-        self.0.open_in_place_separate_tag(nonce, Aad::empty(), (*tag).into(), body, 0..).ok()?;
-        let stamp = Time(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) * TICK_MICROS);
-        Some(Envelope { sender: NodeId(first & 31), boot, stamp })
+        let key = self.key_of(sender);
+        key.open_in_place_separate_tag(envelope.nonce(), Aad::from(header), (*tag).into(), body, 0..).ok()?;
+        Some(envelope)
     }
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use rille_types::{BootId, MAX_NODES, NodeId, NodeSet, Time, TypeId};
 
 use super::TICK_MICROS;
-use super::fields::{put_range, tag, tagged, take_node, take_nodes, take_range};
+use super::fields::{put_range, take_node, take_nodes, take_range};
 use super::said::Said;
+use super::tag::{Flags, ItemKind};
 use crate::codec::{Put, Take};
 
 /// Returns a node's stamp to it, which proves that the sender is alive and bounds the offset of their clocks.
@@ -33,7 +34,7 @@ impl Echo {
         let digests = [self.roster_digest, self.types_digest];
         let has_digests = said.digests.replace(digests) != Some(digests);
         out.extend([
-            tagged(tag::ECHO, &[self.ask, self.ask_types, has_digests, self.version > 0]),
+            ItemKind::Echo.tag(&[self.ask, self.ask_types, has_digests, self.version > 0]),
             self.node.0,
         ]);
         out.extend(self.boot.0);
@@ -50,7 +51,7 @@ impl Echo {
     pub(super) fn decode(
         input: &mut Take,
         said: &mut Said,
-        [ask, ask_types, has_digests, has_version]: [bool; 4],
+        [ask, ask_types, has_digests, has_version]: Flags,
     ) -> Option<Self> {
         let (node, boot) = (take_node(input)?, input.boot()?);
         let (stamp, held_micros) = (Time(take_micros(input)?), take_micros(input)?);
@@ -153,7 +154,7 @@ impl<'a> Part<'a> {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let (sliced, all_dead) = (self.count > 1, self.dead_before == self.first());
         out.extend([
-            tagged(tag::PART, &[self.relayed.is_some(), sliced, self.superseded, all_dead]),
+            ItemKind::Part.tag(&[self.relayed.is_some(), sliced, self.superseded, all_dead]),
             self.kind.0 | self.coding.number().map_or(0, |_| Coding::FLAG),
         ]);
         self.coding.number().into_iter().for_each(|number| out.put_varint(number));
@@ -177,7 +178,7 @@ impl<'a> Part<'a> {
 
     pub(super) fn decode(
         input: &mut Take<'a>,
-        [relayed, sliced, superseded, all_dead]: [bool; 4],
+        [relayed, sliced, superseded, all_dead]: Flags,
     ) -> Option<Self> {
         let kind = input.byte()?;
         let coding =
@@ -370,64 +371,60 @@ impl Feedback {
     pub const ANSWER_BYTES: usize = 8;
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        let tag = |flags: [bool; 3]| tagged(tag::FEEDBACK, &flags);
         match self {
             Self::Has { kind, holdings } => {
                 let has_islands = holdings.iter().any(|holding| !holding.islands.is_empty());
-                out.extend([tag([false, false, has_islands]), kind.0]);
+                out.extend([ItemKind::Has.tag(&[has_islands]), kind.0]);
                 out.put_varint(holdings.iter().map(|holding| holding.origin).collect::<NodeSet>().0.into());
                 holdings.iter().for_each(|holding| holding.encode(out, has_islands));
             }
-            Self::Withheld => out.push(tag([true, false, false])),
-            Self::More => out.push(tag([true, false, true])),
+            Self::Withheld => out.push(ItemKind::Withheld.tag(&[])),
+            Self::More => out.push(ItemKind::More.tag(&[])),
             Self::Ask(nodes) => {
-                out.push(tag([false, true, false]));
+                out.push(ItemKind::Ask.tag(&[]));
                 out.put_varint(nodes.0.into());
             }
             Self::Unsure(nodes) => {
-                out.push(tag([false, true, true]));
+                out.push(ItemKind::Unsure.tag(&[]));
                 out.put_varint(nodes.0.into());
             }
             Self::Answer { node, stamp } => {
-                out.extend([tag([true, true, false]), node.0]);
+                out.extend([ItemKind::Answer.tag(&[]), node.0]);
                 out.put_varint(stamp.0 / TICK_MICROS);
             }
             Self::Report(report) => {
-                out.push(tagged(tag::FEEDBACK, &[false, false, false, true]));
+                out.push(ItemKind::Report.tag(&[]));
                 report.encode(out);
             }
-            Self::Expired { kind, origin } => {
-                out.extend([tagged(tag::FEEDBACK, &[false, true, false, true]), kind.0, origin.0])
-            }
+            Self::Expired { kind, origin } => out.extend([ItemKind::Expired.tag(&[]), kind.0, origin.0]),
             Self::Base { kind, origin, seq, has } => {
-                out.extend([tagged(tag::FEEDBACK, &[true, *has, false, true]), kind.0, origin.0]);
+                out.extend([ItemKind::Base.tag(&[*has]), kind.0, origin.0]);
                 out.put_varint(*seq);
             }
         }
     }
 
-    pub(super) fn decode(input: &mut Take, flags: [bool; 4]) -> Option<Self> {
-        Some(match flags {
-            [false, false, _, true] => Self::Report(Report::decode(input)?),
-            [false, true, _, true] => {
-                Self::Expired { kind: TypeId(input.byte()?), origin: take_node(input)? }
-            }
-            [true, has, _, true] => Self::Base {
+    pub(super) fn decode(input: &mut Take, item: ItemKind, [flag, ..]: Flags) -> Option<Self> {
+        Some(match item {
+            ItemKind::Report => Self::Report(Report::decode(input)?),
+            ItemKind::Expired => Self::Expired { kind: TypeId(input.byte()?), origin: take_node(input)? },
+            ItemKind::Base => Self::Base {
                 kind: TypeId(input.byte()?),
                 origin: take_node(input)?,
                 seq: input.varint()?,
-                has,
+                has: flag,
             },
-            [false, false, has_islands, _] => {
+            ItemKind::Has => {
                 let (kind, origins) = (TypeId(input.byte()?), take_nodes(input)?);
-                let holdings = origins.iter().map(|origin| Holding::decode(input, origin, has_islands));
+                let holdings = origins.iter().map(|origin| Holding::decode(input, origin, flag));
                 Self::Has { kind, holdings: holdings.collect::<Option<_>>()? }
             }
-            [true, false, false, _] => Self::Withheld,
-            [true, false, true, _] => Self::More,
-            [false, true, false, _] => Self::Ask(take_nodes(input)?),
-            [false, true, true, _] => Self::Unsure(take_nodes(input)?),
-            [true, true, ..] => Self::Answer { node: take_node(input)?, stamp: Time(take_micros(input)?) },
+            ItemKind::Withheld => Self::Withheld,
+            ItemKind::More => Self::More,
+            ItemKind::Ask => Self::Ask(take_nodes(input)?),
+            ItemKind::Unsure => Self::Unsure(take_nodes(input)?),
+            ItemKind::Answer => Self::Answer { node: take_node(input)?, stamp: Time(take_micros(input)?) },
+            _ => return None,
         })
     }
 }

@@ -1,8 +1,9 @@
-//! The items by which nodes agree on `latest` values. They share one kind, and the tag's high bits tell them apart.
+//! The items by which nodes agree on `latest` values.
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
-use super::fields::{tag, take_node, take_nodes};
+use super::fields::{take_node, take_nodes};
+use super::tag::{Flags, ItemKind};
 use crate::codec::{Put, Take};
 use crate::store::{Answer, Standing};
 
@@ -10,21 +11,6 @@ use crate::store::{Answer, Standing};
 pub const FAN_OUT: usize = 8;
 /// The most keys in a list. It then fits beside the other items in the least room that a frame has for them.
 pub const LIST_KEYS: usize = 6;
-
-const STANDING: u8 = 0;
-const STANDING_ASKS: u8 = 1;
-const QUESTION: u8 = 2;
-const QUESTION_WITH_BOOT: u8 = 3;
-/// With 1 added for `knows_boot`, and 2 for `is_behind`.
-const ANSWER: u8 = 4;
-const DIGEST: u8 = 8;
-const SUMS: u8 = 9;
-const LIST: u8 = 10;
-const LAST_LIST: u8 = 11;
-/// Followed by a bucket, or by 0 and the value of which a copy is wanted.
-const ASK: u8 = 13;
-const LISTED_SUMS: u8 = 14;
-const LISTED_KEYS: u8 = 15;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ValueItem {
@@ -58,103 +44,97 @@ pub enum Contents {
 
 impl ValueItem {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        let tagged = |form: u8| tag::VALUES | form << 4;
         match self {
             Self::Standing { standing, asks } => {
-                out.push(tagged(if *asks { STANDING_ASKS } else { STANDING }));
+                out.push(ItemKind::Standing.tag(&[*asks]));
                 out.put_varint(standing.epoch);
                 out.put_varint(standing.met.0.into());
             }
             Self::Question(boot) => {
-                out.push(tagged(if boot.is_some() { QUESTION_WITH_BOOT } else { QUESTION }));
+                out.push(ItemKind::HoldQuestion.tag(&[boot.is_some()]));
                 out.extend(boot.iter().flat_map(|boot| boot.0));
             }
             Self::Answer { node, answer: Answer { top, clock, knows_boot, is_behind } } => {
-                out.extend([tagged(ANSWER + u8::from(*knows_boot) + 2 * u8::from(*is_behind)), node.0]);
+                out.extend([ItemKind::HoldAnswer.tag(&[*knows_boot, *is_behind]), node.0]);
                 out.put_varint(*top);
                 out.put_varint(*clock);
             }
             Self::Digest { kind, origin, digest, asked, insists } => {
-                out.extend([tagged(DIGEST), kind.0, origin.0]);
+                out.extend([ItemKind::Digest.tag(&[]), kind.0, origin.0]);
                 out.extend(digest.to_le_bytes());
                 out.put_varint(asked.0.into());
                 out.push(u8::from(*insists));
             }
             Self::Bucket { node, kind, origin, digest, bucket, contents } => {
-                let form = match contents {
-                    Contents::Sums(_) => SUMS,
-                    Contents::List { is_last: false, .. } => LIST,
-                    Contents::List { is_last: true, .. } => LAST_LIST,
-                };
-                out.extend([tagged(form), node.0, kind.0, origin.0]);
+                out.extend([ItemKind::Bucket.tag(&contents.flags()), node.0, kind.0, origin.0]);
                 out.extend(digest.to_le_bytes());
                 out.put_varint(*bucket);
                 contents.encode(out);
             }
             Self::AskBucket { node, kind, bucket } => {
-                out.extend([tagged(ASK), node.0, kind.0]);
+                out.extend([ItemKind::AskBucket.tag(&[]), node.0, kind.0]);
                 out.put_varint(*bucket);
             }
             Self::Listing { node, kind, bucket, contents } => {
-                let form = if matches!(contents, Contents::Sums(_)) { LISTED_SUMS } else { LISTED_KEYS };
-                out.extend([tagged(form), node.0, kind.0]);
+                out.extend([ItemKind::Listing.tag(&contents.flags()), node.0, kind.0]);
                 out.put_varint(*bucket);
                 contents.encode(out);
             }
             Self::AskCopy { node, kind, hash, version } => {
-                out.extend([tagged(ASK), node.0, kind.0, 0]);
+                out.extend([ItemKind::AskCopy.tag(&[]), node.0, kind.0]);
                 out.extend(hash.to_le_bytes());
                 out.put_varint(*version);
             }
         }
     }
 
-    pub(super) fn decode(input: &mut Take, form: u8) -> Option<Self> {
-        Some(match form {
-            STANDING | STANDING_ASKS => Self::Standing {
+    pub(super) fn decode(input: &mut Take, item: ItemKind, flags: Flags) -> Option<Self> {
+        Some(match item {
+            ItemKind::Standing => Self::Standing {
                 standing: Standing { epoch: input.varint()?, met: take_nodes(input)? },
-                asks: form == STANDING_ASKS,
+                asks: flags[0],
             },
-            QUESTION => Self::Question(None),
-            QUESTION_WITH_BOOT => Self::Question(Some(input.boot()?)),
-            ANSWER..DIGEST => Self::Answer {
+            ItemKind::HoldQuestion => Self::Question(if flags[0] { Some(input.boot()?) } else { None }),
+            ItemKind::HoldAnswer => Self::Answer {
                 node: take_node(input)?,
                 answer: Answer {
                     top: input.varint()?,
                     clock: input.varint()?,
-                    knows_boot: form & 1 != 0,
-                    is_behind: form & 2 != 0,
+                    knows_boot: flags[0],
+                    is_behind: flags[1],
                 },
             },
-            DIGEST => Self::Digest {
+            ItemKind::Digest => Self::Digest {
                 kind: TypeId(input.byte()?),
                 origin: take_node(input)?,
                 digest: input.u32()?,
                 asked: take_nodes(input)?,
                 insists: input.byte()? != 0,
             },
-            SUMS..=LAST_LIST => Self::Bucket {
+            ItemKind::Bucket => Self::Bucket {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
                 origin: take_node(input)?,
                 digest: input.u32()?,
                 bucket: input.varint().filter(|bucket| *bucket > 0)?,
-                contents: Contents::decode(input, form)?,
+                contents: Contents::decode(input, flags)?,
             },
-            ASK => match (take_node(input)?, TypeId(input.byte()?), input.varint()?) {
-                (node, kind, 0) => Self::AskCopy {
-                    node,
-                    kind,
-                    hash: u64::from_le_bytes(input.array()?),
-                    version: input.varint()?,
-                },
-                (node, kind, bucket) => Self::AskBucket { node, kind, bucket },
+            ItemKind::AskCopy => Self::AskCopy {
+                node: take_node(input)?,
+                kind: TypeId(input.byte()?),
+                hash: u64::from_le_bytes(input.array()?),
+                version: input.varint()?,
             },
-            LISTED_SUMS | LISTED_KEYS => Self::Listing {
+            ItemKind::AskBucket => Self::AskBucket {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
                 bucket: input.varint().filter(|bucket| *bucket > 0)?,
-                contents: Contents::decode(input, form)?,
+            },
+            ItemKind::Listing => Self::Listing {
+                node: take_node(input)?,
+                kind: TypeId(input.byte()?),
+                bucket: input.varint().filter(|bucket| *bucket > 0)?,
+                contents: Contents::decode(input, flags)?,
             },
             _ => return None,
         })
@@ -162,6 +142,11 @@ impl ValueItem {
 }
 
 impl Contents {
+    /// Whether it is a list, and whether it is the last.
+    fn flags(&self) -> [bool; 2] {
+        [matches!(self, Self::List { .. }), matches!(self, Self::List { is_last: true, .. })]
+    }
+
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Sums(sums) => out.extend(sums.iter().flat_map(|sum| sum.to_le_bytes())),
@@ -175,19 +160,20 @@ impl Contents {
         }
     }
 
-    fn decode(input: &mut Take, form: u8) -> Option<Self> {
-        if matches!(form, SUMS | LISTED_SUMS) {
+    fn decode(input: &mut Take, [is_list, is_last, ..]: Flags) -> Option<Self> {
+        if !is_list {
             let sums: Option<Vec<_>> = (0..FAN_OUT).map(|_| input.u32()).collect();
             return Some(Self::Sums(sums?.try_into().ok()?));
         }
         let keys = (0..input.byte()?).map(|_| Some((u64::from_le_bytes(input.array()?), input.varint()?)));
-        Some(Self::List { keys: keys.collect::<Option<_>>()?, is_last: form == LAST_LIST })
+        Some(Self::List { keys: keys.collect::<Option<_>>()?, is_last })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::tag::flags;
 
     #[test]
     fn each_item_is_read_as_it_was_written_and_never_from_less() {
@@ -219,7 +205,8 @@ mod tests {
         for item in items {
             let mut out = Vec::new();
             item.encode(&mut out);
-            let decode = |len: usize| ValueItem::decode(&mut Take(&out[1..len]), out[0] >> 4);
+            let (kind, number) = ItemKind::of(out[0]).unwrap();
+            let decode = |len: usize| ValueItem::decode(&mut Take(&out[1..len]), kind, flags(number));
             assert!((1..out.len()).all(|len| decode(len).is_none()), "{item:?}");
             assert_eq!(decode(out.len()), Some(item));
         }

@@ -42,6 +42,15 @@ fn replayed_cut_and_foreign_frames_among_good_ones_change_nothing() {
 }
 
 #[test]
+fn items_of_a_later_release_are_passed_over_only_if_they_have_a_length() {
+    let with = |item: &[u8]| play(1, |frame| vec![rewrite(&frame, KEY, |body| body.extend(item))]);
+    let (skippable, unskippable) = (with(&[0xff, 3, 1, 2, 3, 0xfe, 0]), with(&[0xcf, 0]));
+    assert!(heard_first_node(&skippable) >= 18);
+    assert_eq!(skippable.nodes[1].counters().frames_rejected, 0);
+    assert_eq!(unskippable.nodes[1].counters().frames_received, 0);
+}
+
+#[test]
 fn a_recording_delivers_nothing_to_a_later_boot() {
     let mut recording = Vec::new();
     play(1, |frame| {

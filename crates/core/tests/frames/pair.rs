@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit};
+use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit, Nonce};
 use rille_claims::Request;
 use rille_core::{Config, Event, Node, Start, Subscribe, SubscriptionId, Token, Write};
 use rille_log::SimDisk;
 use rille_types::{BootId, NodeId, Policy, Radio, Team, TeamKey, Time, TypeDef, Urgency, UrgentLimits};
+use ring::hkdf::{HKDF_SHA256, Salt};
 
 pub const KEY: [u8; 32] = [7; 32];
 const HEADER_BYTES: usize = 12;
@@ -99,16 +100,24 @@ impl Pair {
     }
 }
 
+/// The cipher of a sender, and the nonce of its frame, as the wire format's page gives them.
+fn cipher(header: &[u8], key: [u8; 32]) -> (ChaCha20Poly1305, Nonce) {
+    let mut own_key = [0; 32];
+    let team_key = Salt::new(HKDF_SHA256, b"rille wire 6").extract(&key);
+    team_key.expand(&[&header[..1]], HKDF_SHA256).unwrap().fill(&mut own_key).unwrap();
+    let micros = header[7..].iter().rfold(0, |ticks, byte| ticks << 8 | u64::from(*byte)) * 128;
+    let nonce = [&header[1..7], &micros.to_le_bytes()[..6]].concat();
+    (ChaCha20Poly1305::new(&own_key.into()), *Nonce::from_slice(&nonce))
+}
+
 /// Opens a frame, lets `change` rewrite its body, and seals it again with `key`.
 pub fn rewrite(frame: &[u8], key: [u8; 32], change: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     let (header, rest) = frame.split_at(HEADER_BYTES);
     let (body, tag) = rest.split_at(rest.len() - TAG_BYTES);
     let mut body = body.to_vec();
-    ChaCha20Poly1305::new(&KEY.into())
-        .decrypt_in_place_detached(header.into(), &[], &mut body, tag.into())
-        .unwrap();
+    let (opener, nonce) = cipher(header, KEY);
+    opener.decrypt_in_place_detached(&nonce, header, &mut body, tag.into()).unwrap();
     change(&mut body);
-    let tag =
-        ChaCha20Poly1305::new(&key.into()).encrypt_in_place_detached(header.into(), &[], &mut body).unwrap();
+    let tag = cipher(header, key).0.encrypt_in_place_detached(&nonce, header, &mut body).unwrap();
     [header, &body, &tag].concat()
 }

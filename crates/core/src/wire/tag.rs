@@ -1,0 +1,135 @@
+//! The kinds of items, and the tags that name them.
+//!
+//! An item's first byte is its tag. A kind with `n` flags has `2^n` tags in a row, and its flags are the distance from
+//! the first. To add an item, give it a row below, among those of its part of the protocol.
+//!
+//! Tags from [`FIRST_SKIPPABLE`] on are followed by a length. A reader passes over such an item if it does not know the
+//! tag, and over any bytes after the fields that it knows. So a later release can add an item there, or a field at an
+//! item's end, and still run beside this one. Any other unknown tag makes the whole frame malformed.
+
+/// Leaves 48 of the 256 tags to skippable items.
+const FIRST_SKIPPABLE: u8 = 0xd0;
+
+/// The flags of an item, from the lowest. Those that its kind does not have are clear.
+pub type Flags = [bool; 4];
+
+macro_rules! kinds {
+    ($($name:ident = $first:literal, flags: $flags:literal;)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum ItemKind { $($name = $first,)* }
+
+        impl ItemKind {
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+
+            /// How many tags it has.
+            const fn tags(self) -> usize {
+                match self { $(Self::$name => 1 << $flags,)* }
+            }
+        }
+    };
+}
+
+kinds! {
+    Echo = 0x00, flags: 4;
+    Part = 0x10, flags: 4;
+    Summary = 0x20, flags: 4;
+    Mix = 0x30, flags: 4;
+
+    // Links and the scheduler
+    Table = 0x40, flags: 3;
+    Clock = 0x48, flags: 1;
+    Receipt = 0x4a, flags: 1;
+    Lag = 0x4c, flags: 0;
+    Pause = 0x4d, flags: 0;
+    Hearing = 0x4e, flags: 0;
+
+    // Time-sensitive records
+    Has = 0x58, flags: 1;
+    Answer = 0x5a, flags: 1;
+    Base = 0x5c, flags: 1;
+    Withheld = 0x5e, flags: 0;
+    More = 0x5f, flags: 0;
+    Ask = 0x60, flags: 0;
+    Unsure = 0x61, flags: 0;
+    Report = 0x62, flags: 0;
+    Expired = 0x63, flags: 0;
+    Save = 0x64, flags: 0;
+    Saved = 0x65, flags: 0;
+
+    // Runs
+    Void = 0x78, flags: 2;
+    Hearsay = 0x7c, flags: 2;
+    GivenUp = 0x80, flags: 1;
+    Dropped = 0x82, flags: 0;
+    Unknown = 0x83, flags: 0;
+    AskBoots = 0x84, flags: 0;
+    Boots = 0x85, flags: 0;
+    Full = 0x86, flags: 1;
+
+    // Recovery
+    Lack = 0x90, flags: 2;
+    Whole = 0x94, flags: 1;
+    AskWhole = 0x96, flags: 0;
+    Query = 0x97, flags: 0;
+    Transit = 0x98, flags: 0;
+    Probe = 0x99, flags: 0;
+
+    // Values
+    HoldAnswer = 0xa8, flags: 2;
+    Standing = 0xac, flags: 1;
+    HoldQuestion = 0xae, flags: 1;
+    Bucket = 0xb0, flags: 2;
+    Listing = 0xb4, flags: 2;
+    Digest = 0xb8, flags: 0;
+    AskBucket = 0xb9, flags: 0;
+    AskCopy = 0xba, flags: 0;
+    AskLevel = 0xbb, flags: 0;
+    Level = 0xbc, flags: 1;
+
+    // Skippable
+    Type = 0xd0, flags: 2;
+    Introduction = 0xd4, flags: 1;
+}
+
+/// The kind of each tag. Kinds that overlap do not compile.
+static KINDS: [Option<ItemKind>; 256] = {
+    let (mut kinds, mut row) = ([None; 256], 0);
+    while row < ItemKind::ALL.len() {
+        let kind = ItemKind::ALL[row];
+        let mut tag = kind as usize;
+        while tag < kind as usize + kind.tags() {
+            assert!(kinds[tag].is_none(), "two kinds of items share a tag");
+            assert!(is_skippable(tag as u8) == is_skippable(kind as u8), "a kind is only partly skippable");
+            kinds[tag] = Some(kind);
+            tag += 1;
+        }
+        row += 1;
+    }
+    kinds
+};
+
+pub const fn is_skippable(tag: u8) -> bool {
+    tag >= FIRST_SKIPPABLE
+}
+
+impl ItemKind {
+    /// The tag of an item with these flags.
+    pub fn tag(self, flags: &[bool]) -> u8 {
+        self.numbered(flags.iter().rfold(0, |number, &flag| number << 1 | u8::from(flag)))
+    }
+
+    /// The tag of an item whose flags hold a number.
+    pub fn numbered(self, number: u8) -> u8 {
+        assert!(usize::from(number) < self.tags(), "{self:?} has too few flags");
+        self as u8 + number
+    }
+
+    /// The kind that `tag` names, and its flags as a number.
+    pub fn of(tag: u8) -> Option<(Self, u8)> {
+        KINDS[usize::from(tag)].map(|kind| (kind, tag - kind as u8))
+    }
+}
+
+pub fn flags(number: u8) -> Flags {
+    [0, 1, 2, 3].map(|bit| number >> bit & 1 == 1)
+}
