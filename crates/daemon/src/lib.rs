@@ -32,7 +32,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rille_types::NodeDir;
-use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 pub use clock::Skew;
@@ -155,7 +154,7 @@ async fn serve_team(
     let mut tasks = JoinSet::new();
     if let Some(address) = options.metrics {
         let listener =
-            TcpListener::bind(address).await.with_context(|| format!("cannot serve metrics at {address}"))?;
+            metrics::listen(address).with_context(|| format!("cannot serve metrics at {address}"))?;
         tracing::info!("serving metrics at http://{}/metrics", listener.local_addr()?);
         tasks.spawn(metrics::serve(listener, shared.clone()));
     }

@@ -1,5 +1,7 @@
 //! The node's status as Prometheus metrics.
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +14,8 @@ use hyper::{Response, StatusCode, http};
 use hyper_util::rt::TokioIo;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
 use rille_core::{Counters, Link, PeerStatus, Status, TypeBytes};
-use tokio::net::TcpListener;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
 use crate::directory::Identity;
@@ -23,6 +26,18 @@ use crate::shared::{Down, Shared};
 const CONNECTIONS: usize = 8;
 /// Prometheus gives a scrape this long by default.
 const CONNECTION_TIME: Duration = Duration::from_secs(10);
+/// Connections that may wait to be accepted, as in the standard library's listeners.
+const BACKLOG: u32 = 128;
+
+/// Listens at an address that the host may get only later, as when the node starts before the network.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Linux takes this option for IPv6 too.
+    SockRef::from(&socket).set_freebind_v4(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
 
 pub async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     let places = Arc::new(Semaphore::new(CONNECTIONS));

@@ -1,9 +1,9 @@
 //! One network interface of the transport, with its socket.
 
 use std::collections::VecDeque;
-use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::task::{Context, Poll};
+use std::{fs, io};
 
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::{InterfaceFlags, if_nametoindex};
@@ -25,14 +25,12 @@ pub struct Interface {
     pub outage: Option<String>,
     /// The ends of frames that the host will loop back to us.
     echoes: VecDeque<[u8; 16]>,
-    /// Whether some were awaited at the last look, and none has come since.
-    is_deaf: bool,
 }
 
 impl Interface {
     /// The socket is opened by the first [`mend`](Self::mend).
     pub fn new(name: Option<String>) -> Self {
-        Self { name, socket: None, index: None, outage: None, echoes: VecDeque::new(), is_deaf: false }
+        Self { name, socket: None, index: None, outage: None, echoes: VecDeque::new() }
     }
 
     /// Opens the socket if it is missing or out of date. Returns whether the outage has changed.
@@ -43,12 +41,11 @@ impl Interface {
 
     fn reopen(&mut self, route: &Route, clock: Clock) -> Result<(), String> {
         let index = self.name.as_deref().map(index_if_usable).transpose()?;
-        // An interface that has been away may have its old index, but it has left the socket's group. That can happen
-        // between two looks, and then shows only in that this node's own frames do not come back.
-        let was_deaf = std::mem::replace(&mut self.is_deaf, !self.echoes.is_empty());
-        if self.socket.is_none() || index != self.index || self.outage.is_some() || was_deaf {
+        // An interface that has been away between two looks may have its old index, but it has left the socket's group.
+        let has_left = || route.group().zip(index).is_some_and(|(group, index)| lacks_group(index, group));
+        if self.socket.is_none() || index != self.index || self.outage.is_some() || has_left() {
             // The old socket may hold the port.
-            (self.socket, self.is_deaf) = (None, false);
+            self.socket = None;
             self.echoes.clear();
             let socket = RadioSocket::open(route, self.name.as_deref().zip(index), clock)
                 .map_err(|error| format!("Cannot listen at {}: {error}.", route.local_address()))?;
@@ -67,10 +64,7 @@ impl Interface {
         loop {
             let datagram = self.socket.as_mut()?.receive(buffer).ok()?;
             match self.echoes.iter().position(|end| buffer[..datagram.length].ends_with(end)) {
-                Some(place) => {
-                    self.echoes.drain(..=place);
-                    self.is_deaf = false;
-                }
+                Some(place) => drop(self.echoes.drain(..=place)),
                 None => return Some((&buffer[..datagram.length], datagram)),
             }
         }
@@ -92,6 +86,16 @@ impl Interface {
     pub fn path_mtu(&self, route: &Route, destination: SocketAddr) -> io::Result<u32> {
         socket::path_mtu(route, self.name.as_deref(), destination)
     }
+}
+
+/// Whether the kernel's list shows that the interface with this index is not in `group`.
+fn lacks_group(index: u32, group: Ipv4Addr) -> bool {
+    // Each interface has a line, and below it an indented one for each of its groups.
+    let (interface, group) = (format!("{index}\t"), format!("{:08X}", u32::from_ne_bytes(group.octets())));
+    fs::read_to_string("/proc/self/net/igmp").is_ok_and(|list| {
+        let below = list.lines().skip_while(|line| !line.starts_with(&interface)).skip(1);
+        !below.take_while(|line| line.starts_with('\t')).any(|line| line.trim_start().starts_with(&group))
+    })
 }
 
 /// The index of the interface `name`, or why it cannot carry frames.

@@ -67,6 +67,12 @@ impl Route {
         }
     }
 
+    /// The multicast group that each interface joins, if the transport has one.
+    pub fn group(&self) -> Option<Ipv4Addr> {
+        let Transport::Shared { destination, .. } = &self.transport else { return None };
+        Some(*destination.ip()).filter(Ipv4Addr::is_multicast)
+    }
+
     /// Whether the host hands our own datagrams back. That lets two nodes share a host.
     pub fn echoes(&self) -> bool {
         matches!(self.transport, Transport::Shared { .. })

@@ -94,10 +94,10 @@ fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket>
     socket.set_nonblocking(true)?;
     socket.set_recv_buffer_size(BUFFER_BYTES)?;
     socket.set_send_buffer_size(BUFFER_BYTES)?;
-    if let (Transport::Shared { destination, .. }, Some((_, index))) = (&route.transport, interface) {
+    if let (Transport::Shared { .. }, Some((_, index))) = (&route.transport, interface) {
         socket.set_reuse_address(true)?;
-        if destination.ip().is_multicast() {
-            socket.join_multicast_v4_n(destination.ip(), &InterfaceIndexOrAddress::Index(index))?;
+        if let Some(group) = route.group() {
+            socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(index))?;
         }
     }
     socket.bind(&route.local_address().into())?;
