@@ -102,16 +102,16 @@ async fn only_the_bytes_that_differ_are_noticed_after_a_clean_stop() {
     assert!(is_behind(&team.start("a").await).await);
 }
 
-/// An expected failure, listed in the known issues.
 #[tokio::test]
-async fn a_restore_by_checksum_is_still_unnoticed_if_no_stamp_is_ahead() {
+async fn a_restore_that_leaves_no_sign_is_noticed_at_the_operators_word() {
     // As after a power cut within the second, and under version 0.4.0.
     for stamp in ["touch -r backup/stamp-* a/log/stamp-*", "rm backup/stamp-* a/log/stamp-*"] {
-        assert!(
-            !notices(COPY, &format!("{stamp}; {PUT_BACK_BY_CHECKSUM}"), true).await,
-            "{stamp}: it no longer shows"
-        );
+        let restore = format!("{stamp}; {PUT_BACK_BY_CHECKSUM}; '{RILLE}' restored ../a");
+        assert_noticed(&[(COPY, &restore)], true).await;
     }
+    let back_up = "mkdir robot; mv a robot; ln -s robot/a a; mv robot aside; cp -a aside robot";
+    let restore = format!("rm -r robot; mv aside robot; sleep 1.1; chmod 750 robot; '{RILLE}' restored a");
+    assert_noticed(&[(back_up, &restore)], false).await;
 }
 
 #[tokio::test]

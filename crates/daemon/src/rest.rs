@@ -99,7 +99,9 @@ fn survey(dir: &NodeDir) -> io::Result<Vec<(String, String, u64)>> {
     let mut names = names.collect::<io::Result<Vec<_>>>()?;
     names.sort_unstable();
     let home = dir.path().canonicalize()?;
-    let directories = [(".", dir.log()), (NODE_DIR, home.clone()), ("../..", home.join(".."))];
+    // The root of a mount cannot be moved, and its parent is new in each container.
+    let parent = if FileTimes::above(&home)?.is_empty() { home.clone() } else { home.join("..") };
+    let directories = [(".", dir.log()), (NODE_DIR, home), ("../..", parent)];
     let files = names.iter().map(|name| (name.as_str(), dir.log().join(name)));
     let look = |(name, path): (&str, std::path::PathBuf)| {
         let (found, FileTimes { modified, changed }) = (fs::metadata(&path)?, FileTimes::of(&path)?);

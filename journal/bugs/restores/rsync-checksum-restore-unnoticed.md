@@ -29,4 +29,8 @@ Only the segment's time differs, and to compare that with a clock would make a s
 
 **Tests.** `copies_that_rsync_puts_back_are_noticed`, `only_the_bytes_that_differ_are_noticed_after_a_clean_stop`,
 `a_stamp_is_ahead_only_of_a_log_that_ends_before_its_commit`, both scripts, and `stamp-left-to-write-back`, which watches the syncs.
-`a_restore_by_checksum_is_still_unnoticed_if_no_stamp_is_ahead` is the expected failure.
+`a_restore_that_leaves_no_sign_is_noticed_at_the_operators_word` has what is left.
+
+**No anchor.** A file outside the node's directory could name the last boot, and show this restore and a directory above that is moved back. It was not built. It needs a place that every
+deployment has and no backup covers, which a container with one volume lacks. So the signs from the directories above would have had to stay beside it, and this restore would still take a second
+sync for each write. Since 0.6.0 both are restores that need `rille restored`, as a disk image does.

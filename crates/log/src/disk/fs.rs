@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, IFlags, Timespec, Timestamps};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, IFlags, StatxFlags, Timespec, Timestamps};
 
 use super::{Disk, DiskFile, FileTimes};
 
@@ -143,14 +143,17 @@ impl FileTimes {
         })
     }
 
-    /// Those of the directories above a real one, on its file system, from the nearest on.
+    /// Those of the directories above a real one, from the nearest up to the root of its mount. No move reaches further, and
+    /// what lies beyond is new in each container.
     pub fn above(path: &Path) -> io::Result<Vec<Self>> {
-        let (path, device) = (path.canonicalize()?, fs::metadata(path)?.dev());
+        let mount_of = |path: &Path| {
+            // Before Linux 5.8 the mount's number is 0.
+            let found = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)?;
+            io::Result::Ok((found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id))
+        };
+        let (path, mount) = (path.canonicalize()?, mount_of(path)?);
         let above = path.ancestors().skip(1);
-        above
-            .take_while(|path| fs::metadata(path).is_ok_and(|found| found.dev() == device))
-            .map(Self::of)
-            .collect()
+        above.take_while(|path| mount_of(path).is_ok_and(|found| found == mount)).map(Self::of).collect()
     }
 }
 
