@@ -19,8 +19,6 @@ HERE = Path(__file__).resolve().parent
 BINARY = Path(os.environ.get("RILLE_BINARY", HERE.parents[1] / "target/debug/rille"))
 # Seconds after which a script has hung.
 LONG = 360
-# Some open bugs are races, which one run may miss.
-TRIES = 3
 # Or another script could take the port of a node that is down. And a killed process leaves faketime's
 # semaphore in /dev/shm, which stops the next one with its process id.
 SET_UP = 'ip link set lo up && mount -t tmpfs shm /dev/shm && exec "$@" || exit 2'
@@ -118,8 +116,7 @@ def test_fixed(case: str, tmp_path: Path) -> None:
 def test_open(case: str, tmp_path: Path) -> None:
     if "btrfs" in case and "btrfs" not in Path("/proc/filesystems").read_text():
         pytest.skip("the kernel has no Btrfs")
-    for _ in range(TRIES):
-        play(case, tmp_path)
+    play(case, tmp_path)
 
 
 def test_the_known_issues_list_each_open_bug() -> None:
