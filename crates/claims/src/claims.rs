@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rille_types::{BootId, MAX_NODES, NodeId, NodeSet, Time};
+use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use crate::barrier::Barriers;
 use crate::calls::Calls;
@@ -117,7 +117,7 @@ impl Claims {
     /// A message that cannot be read is dropped, and leaves a gap like a lost one.
     pub fn receive(&mut self, now: Time, from: NodeId, boot: BootId, message: &[u8]) {
         let message = Message::parse(message, &self.config, &self.roster);
-        if let Some(message) = message.filter(|_| from.index() < MAX_NODES) {
+        if let Some(message) = message.filter(|_| from.is_valid()) {
             self.wake(now);
             self.hear(from, boot, message);
         }
@@ -125,7 +125,7 @@ impl Claims {
 
     /// Some broadcasts of `from` will never come: they were pruned, or lost with a disk.
     pub fn missed(&mut self, now: Time, from: NodeId) {
-        if from.index() < MAX_NODES && from != self.config.me {
+        if from.is_valid() && from != self.config.me {
             self.wake(now);
             self.peers.report_gap(from);
         }

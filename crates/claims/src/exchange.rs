@@ -50,7 +50,7 @@ impl Claims {
                 Item::Ack(node, acked, number) if linked && (node, acked) == (me, self.config.boot) => {
                     self.barriers.hear_ack(from, boot, number, votes);
                 }
-                Item::Retire(node, voters) => self.retirements.agree(node, voters | NodeSet::of(me)),
+                Item::Retire(node, agreed) => self.retirements.agree(node, agreed.voters() | NodeSet::of(me)),
                 Item::Resend(nodes) => self.snapshot_wanted |= nodes.contains(me),
                 Item::Ack(..) | Item::Boot(..) | Item::Boots(..) | Item::Roster(_) => {}
             }

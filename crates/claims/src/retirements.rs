@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use rille_types::{NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
 
 use crate::Output;
 use crate::roster::Roster;
@@ -18,7 +19,33 @@ use crate::saved::Key;
 use crate::wire::Item;
 
 /// Stands for the nodes that agree once a majority does, so that it is one under every roster.
-const EVERYBODY: NodeSet = NodeSet(u32::MAX);
+const EVERYBODY: NodeSet = NodeSet::ANYBODY;
+
+/// The nodes that agree to a retirement, as messages and the saved state hold them.
+///
+/// Releases up to 0.5.0 had 32 places, and wrote [`EVERYBODY`] as those. That stays so, because their messages remain
+/// in logs however the team grows. The true set of the first 32 places is written as all 128 in exchange.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Agreed(NodeSet);
+
+impl Agreed {
+    pub fn new(voters: NodeSet) -> Self {
+        Self(Self::exchange(voters))
+    }
+
+    pub fn voters(self) -> NodeSet {
+        Self::exchange(self.0)
+    }
+
+    fn exchange(nodes: NodeSet) -> NodeSet {
+        const FIRST_32: NodeSet = NodeSet::all(32);
+        match nodes {
+            EVERYBODY => FIRST_32,
+            FIRST_32 => EVERYBODY,
+            _ => nodes,
+        }
+    }
+}
 
 /// A team of one could never add a node.
 const LEAST_VOTERS: usize = 2;
@@ -31,8 +58,8 @@ pub struct Retirements {
 }
 
 impl Retirements {
-    pub fn restore(&mut self, node: NodeId, voters: NodeSet) {
-        self.voters.insert(node, voters);
+    pub fn restore(&mut self, node: NodeId, agreed: Agreed) {
+        self.voters.insert(node, agreed.voters());
     }
 
     /// Adds `voters` to those who agree to retire `node`.
@@ -80,11 +107,11 @@ impl Retirements {
 
     pub fn say(&mut self, snapshot: bool, items: &mut Vec<Item>) {
         let nodes = take(&mut self.unsaid) | if snapshot { self.proposed() } else { NodeSet::EMPTY };
-        items.extend(nodes.iter().map(|node| Item::Retire(node, self.voters(node))));
+        items.extend(nodes.iter().map(|node| Item::Retire(node, Agreed::new(self.voters(node)))));
     }
 
     pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
         let unsaved = take(&mut self.unsaved).iter();
-        outputs.extend(unsaved.map(|node| Key::Retirement(node).save(&self.voters(node))));
+        outputs.extend(unsaved.map(|node| Key::Retirement(node).save(&Agreed::new(self.voters(node)))));
     }
 }

@@ -87,7 +87,7 @@ impl Roster {
     /// Whether a team with these founders could have come to this roster.
     pub(crate) fn fits(&self, config: &Config) -> bool {
         self.size == config.founders + self.newcomers.len()
-            && self.size <= MAX_NODES
+            && self.size <= NodeId::PLACES
             && self.number < u32::MAX
             && !self.voters.is_empty()
             && self.everyone().covers(self.voters)
@@ -150,7 +150,7 @@ impl Roster {
                 (false, _) => {}
             }
         }
-        if self.size == MAX_NODES {
+        if self.size >= MAX_NODES {
             return Err(format!("a team has at most {MAX_NODES} names, those of retired nodes included"));
         }
         self.voters.insert(NodeId(self.size as u8));

@@ -1,6 +1,6 @@
 //! The state that outlives a boot.
 
-use rille_types::{BootId, MAX_NODES, NodeId};
+use rille_types::{BootId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::peers::Head;
@@ -56,12 +56,13 @@ impl Claims {
         match decode(key)? {
             Key::Sent => self.sent = Some(decode(value)?),
             Key::Task(task) => {
-                let fits =
-                    |register: &Register| register.facts().all(|fact| fact.fits(&self.config, MAX_NODES));
+                let fits = |register: &Register| {
+                    register.facts().all(|fact| fact.fits(&self.config, NodeId::PLACES))
+                };
                 self.tasks.restore(task, decode(value).filter(fits)?);
             }
             Key::Boot(node, _) | Key::Boots(node, _) | Key::Head(node) | Key::Retirement(node)
-                if node.index() >= MAX_NODES =>
+                if !node.is_valid() =>
             {
                 return None;
             }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::register::{Ballot, Owner, Proposal};
+use crate::retirements::Agreed;
 use crate::roster::Roster;
 
 /// The first byte of every message and of every saved value. Enums may gain variants at their ends without a new one.
@@ -46,6 +47,9 @@ pub struct Recovery {
     /// The sender knows of a node that its roster lacks.
     pub lacks_node: bool,
 }
+
+// The byte has five bits for the disk faults, which can be half of the voters.
+const _: () = assert!(MAX_NODES / 2 < 31);
 
 impl From<u8> for Recovery {
     fn from(byte: u8) -> Self {
@@ -103,7 +107,7 @@ pub enum Item {
     /// The sender has heard this boot's barrier with this number.
     Ack(NodeId, BootId, u32),
     /// These nodes agree to retire that one.
-    Retire(NodeId, NodeSet),
+    Retire(NodeId, Agreed),
     /// The sender has a gap in these nodes' messages, and needs their snapshots.
     Resend(NodeSet),
     /// The sender's roster, for the chain that this snapshot starts. It comes first, and is left out for roster 0.
@@ -172,7 +176,7 @@ impl Message {
         let fits = |item: &Item| match item {
             Item::Task(_, fact) => fact.fits(config, roster.size),
             Item::Boot(node, _) | Item::Boots(node, _) | Item::Ack(node, ..) | Item::Retire(node, _) => {
-                node.index() < MAX_NODES
+                node.is_valid()
             }
             Item::Resend(_) => true,
             Item::Roster(roster) => roster.fits(config),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rille_types::{Team, Urgency};
 
-use crate::wire::SEAL_BYTES;
+use crate::wire::{SEAL_BYTES, TICK_MICROS, extra_set_bytes};
 
 /// IP and UDP headers.
 const PACKET_HEADER_BYTES: usize = 28;
@@ -31,6 +31,10 @@ pub struct Intervals {
     rate_bps: u64,
     /// The largest UDP payload.
     pub frame_bytes: usize,
+    /// What a reserve for a set of nodes needs more in a team of this size.
+    pub extra_set_bytes: usize,
+    /// The resolution of stamps, in microseconds. Each frame needs its own, so a fast radio pays a byte for finer ones.
+    pub stamp_micros: u64,
     /// The airtime of the largest frame.
     pub full_frame: Duration,
     /// The airtime of one bare frame from each node to all the others.
@@ -64,6 +68,8 @@ impl Intervals {
             rate_bps: team.radio.rate_bps,
             frame_bytes: team.radio.mtu.min((team.radio.rate_bps as usize / 8 / FRAMES_A_SECOND).max(250))
                 - PACKET_HEADER_BYTES,
+            extra_set_bytes: extra_set_bytes(team.nodes.len()),
+            stamp_micros: TICK_MICROS,
             full_frame: Duration::ZERO,
             beacon_round: Duration::ZERO,
             answer_gap: Duration::ZERO,
@@ -76,6 +82,9 @@ impl Intervals {
             claims_gap: Duration::ZERO,
             summary_delay: Duration::ZERO,
         };
+        if intervals.packet_time(intervals.frame_bytes) < Duration::from_micros(TICK_MICROS) {
+            intervals.stamp_micros = 1;
+        }
         let size = team.nodes.len() as u32;
         let copies = if team.radio.broadcast { 1 } else { size - 1 };
         let beacon_round = intervals.airtime(SEAL_BYTES + 4 + 2 * size as usize) * size * copies;

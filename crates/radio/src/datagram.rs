@@ -11,7 +11,7 @@
 //! The radio delivers to the address that a node last sent from. A datagram with an empty frame only tells it
 //! that address. The radio sends nothing but bare frames, so a node learns nothing of its state.
 
-use rille_types::{MAX_NODES, NodeId};
+use rille_types::NodeId;
 
 use crate::Frame;
 
@@ -65,9 +65,8 @@ pub fn decode(datagram: &[u8], team_size: usize) -> Result<Frame<Usage>, Malform
     if version != VERSION {
         return Err(Malformed::Version(version));
     }
-    let node = |place: u8| {
-        (usize::from(place) < team_size.min(MAX_NODES)).then_some(NodeId(place)).ok_or(Malformed::Node(place))
-    };
+    let node =
+        |place: u8| NodeId::at(place).filter(|node| node.index() < team_size).ok_or(Malformed::Node(place));
     let count = |index: usize| u16::from_le_bytes([counts[2 * index], counts[2 * index + 1]]);
     Ok(Frame {
         from: node(from)?,

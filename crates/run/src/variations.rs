@@ -17,7 +17,7 @@ pub(crate) fn keep_last(scenario: &Scenario, size: usize) -> Result<Scenario> {
     ensure!((2..=full).contains(&size), "a team of this scenario can have 2 to {full} nodes, not {size}");
     let dropped = full - size;
     let renumber = |nodes: &mut NodeSet| {
-        *nodes = NodeSet(nodes.0 >> dropped);
+        *nodes = NodeSet::from_bits(nodes.bits() >> dropped);
         !nodes.is_empty()
     };
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rille_check::{Digest, Observation};
 use rille_core::{Counters, Transmit};
-use rille_types::{MAX_NODES, NodeId, Time};
+use rille_types::{NodeId, Time};
 
 /// Something rare that a run went through. The counts show that a set of runs tested what it claims to.
 #[derive(
@@ -132,7 +132,7 @@ impl Recorder {
     /// A number for a call, unique in the run.
     pub fn new_call(&mut self) -> u64 {
         self.calls += 1;
-        self.calls * MAX_NODES as u64 + u64::from(self.me.0)
+        self.calls * NodeId::PLACES as u64 + u64::from(self.me.0)
     }
 
     pub fn count(&mut self, path: Path) {

@@ -3,6 +3,8 @@
 mod ids;
 mod newcomers;
 mod node_dir;
+mod node_set;
+mod per_node;
 mod team;
 mod team_checks;
 mod team_file;
@@ -13,9 +15,11 @@ mod toml_text;
 mod transport;
 mod type_table;
 
-pub use ids::{BootId, MAX_NODES, NodeId, NodeSet, TypeId};
+pub use ids::{BootId, MAX_NODES, NodeId, TypeId};
 pub use newcomers::NewcomerFile;
 pub use node_dir::NodeDir;
+pub use node_set::NodeSet;
+pub use per_node::PerNode;
 pub use team::{
     DEADLINE, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey, TypeDef, Urgency,
     UrgentLimits,

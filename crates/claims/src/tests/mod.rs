@@ -4,6 +4,7 @@ mod disk_faults;
 mod latency;
 mod model;
 mod oracle;
+mod places;
 mod random;
 mod scripts;
 mod team_changes;

@@ -70,7 +70,7 @@ impl Search {
             }
         }
         if self.model.by_groups {
-            let groups = (0..=team.0).map(NodeSet).filter(|group| group.len() > 1);
+            let groups = (0..=team.bits()).map(NodeSet::from_bits).filter(|group| group.len() > 1);
             moves.extend(groups.flat_map(|group| [Move::Trip(group), Move::Settle(group)]));
         }
         for node in team.iter() {
@@ -192,7 +192,7 @@ fn piled_calls(depth: usize) -> Model {
         (NodeId(0), vec![claim.clone(), claim.clone(), claim.clone(), release.clone(), claim.clone()]),
         (NodeId(2), vec![claim.clone(), release, claim]),
     ];
-    let (all, rest) = (NodeSet(0b111), NodeSet(0b110));
+    let (all, rest) = (NodeSet::from_bits(0b111), NodeSet::from_bits(0b110));
     let grant = [Move::Ask(1), Move::Settle(all)];
     let ack = [Move::Ask(0), Move::Ask(0), Move::Deliver(NodeId(1), (NodeId(0), 1))];
     let opening = [&grant[..], &ack, &[Move::Ask(1), Move::Trip(rest), Move::Trip(rest)]].concat();
@@ -201,7 +201,7 @@ fn piled_calls(depth: usize) -> Model {
 
 /// Five nodes, where the first has a majority's promises and one other node has voted for its proposal.
 fn proposal_in_flight(depth: usize) -> Model {
-    let (second, third) = (NodeSet(0b011), NodeSet(0b101));
+    let (second, third) = (NodeSet::from_bits(0b011), NodeSet::from_bits(0b101));
     let opening =
         vec![Move::Ask(0), Move::Settle(second), Move::Trip(third), Move::Trip(third), Move::Settle(second)];
     Model { opening, depth, ..contest(5, 2) }
@@ -209,7 +209,7 @@ fn proposal_in_flight(depth: usize) -> Model {
 
 /// Five nodes, where the last has one promise, from a node that has since lost its disk and recovered from the rest.
 fn vote_forgotten(depth: usize) -> Model {
-    let (pair, rest) = (NodeSet(0b10010), NodeSet(0b01111));
+    let (pair, rest) = (NodeSet::from_bits(0b10010), NodeSet::from_bits(0b01111));
     let opening = vec![Move::Ask(1), Move::Settle(pair), Move::Wipe(NodeId(1)), Move::Settle(rest)];
     Model { opening, depth, ..contest(5, 1) }
 }
@@ -230,7 +230,7 @@ fn growth(depth: usize) -> Model {
 
 /// Four nodes that become three. Two have got there and granted the task, and one of those has lost its disk.
 fn shrinkage(depth: usize) -> Model {
-    let (first, ahead) = (NodeId(0), NodeSet(0b011));
+    let (first, ahead) = (NodeId(0), NodeSet::from_bits(0b011));
     let opening = vec![Move::Ask(0), Move::Lead(first), Move::Ask(0), Move::Settle(ahead), Move::Wipe(first)];
     Model { opening, ..change(4, 1, Request::Retire(NodeId(3)), depth) }
 }
@@ -243,7 +243,7 @@ fn revocation(depth: usize) -> Model {
         (NodeId(1), vec![Request::Revoke("task".into(), Revocation::default())]),
         (NodeId(2), vec![claim]),
     ];
-    let opening = vec![Move::Ask(0), Move::Settle(NodeSet(0b111)), Move::Ask(1)];
+    let opening = vec![Move::Ask(0), Move::Settle(NodeSet::from_bits(0b111)), Move::Ask(1)];
     Model { opening, scripts, depth, ..contest(3, 1) }
 }
 

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet, PerNode, Time};
 
 use self::dropped::{DropReport, Dropped};
 use self::mix_cache::MixCache;
@@ -257,8 +257,8 @@ impl Bulk {
     }
 
     /// For each node, the mission-critical and the key bytes that are held here and that it is not known to have.
-    pub fn owed(&self, store: &Store) -> [[u64; 2]; MAX_NODES] {
-        let (mut owed, teammates) = ([[0; 2]; MAX_NODES], store.teammates());
+    pub fn owed(&self, store: &Store) -> PerNode<[u64; 2]> {
+        let (mut owed, teammates) = (PerNode::filled([0; 2]), store.teammates());
         for (no, run) in store.bulk_runs().filter(|(_, run)| run.name.kind != store.schema.claims) {
             for node in
                 (teammates & store.owed_to(no)).iter().filter(|node| run.acked[node.index()] < run.end)
@@ -270,7 +270,7 @@ impl Bulk {
                     None => range.end - range.start,
                 };
                 let is_key = Class::of(&store.schema, run.name.kind) == Class::Key;
-                owed[node.index()][usize::from(is_key)] +=
+                owed[node][usize::from(is_key)] +=
                     store.held(no).overlapping(&unacked).map(clip).map(lacking).sum::<u64>();
             }
         }

@@ -25,7 +25,7 @@ impl Node {
     /// A snapshot of links, debts and problems.
     pub fn status(&self, now: Time) -> Status {
         let owed = self.bulk.owed(&self.store);
-        let peers = self.links(now).map(|(node, link)| self.peer_status(now, node, link, owed[node.index()]));
+        let peers = self.links(now).map(|(node, link)| self.peer_status(now, node, link, owed[node]));
         Status {
             boot: self.store.boot,
             problems: self.problems(now),

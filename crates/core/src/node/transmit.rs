@@ -29,6 +29,9 @@ impl Node {
         offers: Option<Offers>,
     ) -> Transmit {
         let mut draft = self.scheduler.draft(now, &self.links, grant, traffic);
+        if self.intervals.stamp_micros < TICK_MICROS {
+            draft.allow_fine_stamp();
+        }
         if self.store.is_full(Class::Key) {
             draft.push(&Item::Full { mission_critical: self.store.is_full(Class::MissionCritical) });
         }
@@ -150,7 +153,8 @@ impl Node {
 
     fn seal(&mut self, now: Time, draft: Draft) -> Vec<u8> {
         let since_boot = (now - self.links.born).as_micros() as u64;
-        self.stamp = Time((since_boot - since_boot % TICK_MICROS).max(self.stamp.0 + TICK_MICROS));
+        let step = self.intervals.stamp_micros;
+        self.stamp = Time((since_boot - since_boot % step).max(self.stamp.0 + step));
         self.sealer.seal(Envelope { sender: self.store.me, boot: self.store.boot, stamp: self.stamp }, draft)
     }
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rille_types::{MAX_NODES, NodeId, Time};
+use rille_types::{NodeId, PerNode, Time};
 
 use super::Tuning;
 
@@ -21,7 +21,7 @@ const USUAL_FRAMES: f64 = 64.0;
 pub struct Delay {
     tuning: Tuning,
     /// For each node, the wait of its last frame.
-    last_waits: [f64; MAX_NODES],
+    last_waits: PerNode<f64>,
     /// The longest wait that two frames in a row of one sender have had, since this node last reported.
     standing: (f64, NodeId),
     heard_at: Time,
@@ -39,7 +39,7 @@ pub struct Delay {
 
 impl Delay {
     pub fn new(tuning: Tuning, now: Time) -> Self {
-        let last_waits = [0.0; MAX_NODES];
+        let last_waits = PerNode::filled(0.0);
         Self {
             tuning,
             last_waits,
@@ -62,7 +62,7 @@ impl Delay {
         self.jitter = (self.jitter * (1.0 - elapsed.min(0.1) / JITTER_MEMORY)).max(self.bunching);
 
         // One frame that is held up on its way shows no queue.
-        let before = std::mem::replace(&mut self.last_waits[from.index()], wait);
+        let before = std::mem::replace(&mut self.last_waits[from], wait);
         if wait.min(before) > self.standing.0 {
             self.standing = (wait.min(before), from);
         }

@@ -29,7 +29,7 @@ mod unicast;
 use std::ops::Range;
 use std::time::Duration;
 
-use rille_types::{MAX_NODES, NodeId, NodeSet, Team, Time};
+use rille_types::{NodeId, NodeSet, PerNode, Team, Time};
 
 use self::delay::Delay;
 pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
@@ -178,16 +178,16 @@ impl Scheduler {
             // When links return, everybody has greetings and warnings to send at once.
             self.pacer.pause(now, self.intervals.greeting_gap.as_secs_f64() + latency);
         }
-        let (mut bids, mut known) = ([Bid::default(); MAX_NODES], NodeSet::of(self.me));
+        let (mut bids, mut known) = (PerNode::filled(Bid::default()), NodeSet::of(self.me));
         for (node, bid) in
             self.teammates.iter().filter_map(|node| Some((node, self.slots.bid_of(node, links)?)))
         {
-            bids[node.index()] = bid;
+            bids[node] = bid;
             known.insert(node);
         }
         let has_backlog = self.bid(now, links).backlog > 0;
-        self.is_busy = has_backlog || bids.iter().any(|bid| bid.backlog > 0);
-        bids[self.me.index()] = Bid { worth: self.worth.of(links), backlog: Bid::MOST_BACKLOG };
+        self.is_busy = has_backlog || bids.values().any(|bid| bid.backlog > 0);
+        bids[self.me] = Bid { worth: self.worth.of(links), backlog: Bid::MOST_BACKLOG };
         let frames = if self.broadcast { self.tuning.burst } else { 0.3 };
         let starved = self.pacer.advance(
             now,

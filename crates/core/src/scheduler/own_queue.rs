@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rille_types::{MAX_NODES, NodeId, Time};
+use rille_types::{NodeId, PerNode, Time};
 
 use crate::intervals::ms;
 
@@ -22,7 +22,7 @@ pub struct OwnQueue {
     busy_since: Time,
     /// The frames that it has sent since, and those of each node that have been counted against them.
     frames: u32,
-    turns: [u32; MAX_NODES],
+    turns: PerNode<u32>,
     /// When a frame was last heard, and the airtime of the unscheduled frames since.
     heard_at: Time,
     blind_air: Duration,
@@ -35,7 +35,7 @@ impl OwnQueue {
             empty_at: now,
             busy_since: now,
             frames: 0,
-            turns: [0; MAX_NODES],
+            turns: PerNode::filled(0),
             heard_at: now,
             blind_air: Duration::ZERO,
         }
@@ -57,7 +57,7 @@ impl OwnQueue {
     /// Notes a frame of this node's. `is_scheduled`: whether a home slot or the pacer has made room for it.
     pub fn push(&mut self, now: Time, air: Duration, is_scheduled: bool) {
         if self.empty_at <= now {
-            (self.busy_since, self.frames, self.turns) = (now, 0, [0; MAX_NODES]);
+            (self.busy_since, self.frames, self.turns) = (now, 0, PerNode::filled(0));
         }
         self.frames += 1;
         (self.drained_at, self.empty_at) = (self.drained_at.max(now) + air, self.empty_at.max(now) + air);
@@ -68,8 +68,8 @@ impl OwnQueue {
     pub fn hear(&mut self, from: NodeId, arrived: Time, air: Duration, wait: Duration, loss: f64) {
         (self.heard_at, self.blind_air) = (arrived, Duration::ZERO);
         // The radio serves the nodes about equally, so one that never pauses cannot keep this one's frames waiting.
-        if self.empty_at > arrived - air && self.turns[from.index()] * 2 < self.frames * 3 {
-            self.turns[from.index()] += 1;
+        if self.empty_at > arrived - air && self.turns[from] * 2 < self.frames * 3 {
+            self.turns[from] += 1;
             self.empty_at += air.min(arrived - self.busy_since).div_f64(1.0 - loss.min(0.5));
         }
         // It found the channel free, which ends any error in the count.

@@ -1,6 +1,6 @@
 //! What a node bids for its bulk, and what share of the air each bid earns.
 
-use rille_types::{MAX_NODES, NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, PerNode};
 
 use super::Tuning;
 use crate::link::Links;
@@ -53,24 +53,24 @@ pub fn backlog(frames: u64) -> u8 {
 ///
 /// Shares follow worth, but none is more than its backlog fills of the `frames` that pass until bids are next counted.
 /// A relay that sends as fast as it is fed would otherwise hold slots that it has nothing for.
-pub fn share(node: NodeId, nodes: NodeSet, bids: &[Bid], frames: f64, tuning: &Tuning) -> f64 {
-    if bids[node.index()].backlog == 0 {
+pub fn share(node: NodeId, nodes: NodeSet, bids: &PerNode<Bid>, frames: f64, tuning: &Tuning) -> f64 {
+    if bids[node].backlog == 0 {
         return 0.0;
     }
-    let mut open: NodeSet = nodes.iter().filter(|node| bids[node.index()].backlog > 0).collect();
-    let worths = open.iter().map(|node| bids[node.index()].worth);
+    let mut open: NodeSet = nodes.iter().filter(|&node| bids[node].backlog > 0).collect();
+    let worths = open.iter().map(|node| bids[node].worth);
     let (best, mut weights) =
-        (worths.filter(|worth| *worth != Bid::PRESSED).max().unwrap_or(0), [0.0; MAX_NODES]);
-    open.iter().for_each(|node| weights[node.index()] = weight(bids[node.index()].worth, best, tuning));
+        (worths.filter(|worth| *worth != Bid::PRESSED).max().unwrap_or(0), PerNode::filled(0.0));
+    open.iter().for_each(|node| weights[node] = weight(bids[node].worth, best, tuning));
     let most = |node: NodeId| {
-        BACKLOG_FRAMES.get(usize::from(bids[node.index()].backlog)).map_or(1.0, |backlog| backlog / frames)
+        BACKLOG_FRAMES.get(usize::from(bids[node].backlog)).map_or(1.0, |backlog| backlog / frames)
     };
     let mut air = 1.0;
     loop {
-        let unit = air / open.iter().map(|node| weights[node.index()]).sum::<f64>();
-        let filled: NodeSet = open.iter().filter(|node| most(*node) < weights[node.index()] * unit).collect();
+        let unit = air / open.iter().map(|node| weights[node]).sum::<f64>();
+        let filled: NodeSet = open.iter().filter(|&node| most(node) < weights[node] * unit).collect();
         if filled.is_empty() || filled.contains(node) {
-            return most(node).min(weights[node.index()] * unit);
+            return most(node).min(weights[node] * unit);
         }
         air -= filled.iter().map(most).sum::<f64>();
         open -= filled;

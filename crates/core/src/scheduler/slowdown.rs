@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rille_types::{MAX_NODES, NodeId, Time};
+use rille_types::{NodeId, PerNode, Time};
 
 use super::slotted::grid::Grid;
 
@@ -32,7 +32,7 @@ pub struct Slowdown {
     /// The time of a small frame's bytes, in seconds.
     small: f64,
     /// For each node, when it last sent a small frame.
-    small_at: [Time; MAX_NODES],
+    small_at: PerNode<Time>,
     /// Of the frames for the next estimate: the large ones, the least slowdown that they show, and the small ones that
     /// came promptly.
     samples: u32,
@@ -53,7 +53,7 @@ impl Slowdown {
         let small = full_frame.as_secs_f64() * SMALL_SHARE;
         Self {
             small,
-            small_at: [Time::ZERO; MAX_NODES],
+            small_at: PerNode::filled(Time::ZERO),
             samples: 0,
             least: f64::MAX,
             prompt: 0,
@@ -69,9 +69,9 @@ impl Slowdown {
     pub fn hear(&mut self, now: Time, from: NodeId, bytes_time: f64, wait: f64, jitter: f64) {
         let gap = now - std::mem::replace(&mut self.heard_at, now);
         if bytes_time < self.small {
-            self.small_at[from.index()] = now + BASELINE_TIME;
+            self.small_at[from] = now + BASELINE_TIME;
             self.prompt += u32::from(wait < self.small / 4.0);
-        } else if now < self.small_at[from.index()] {
+        } else if now < self.small_at[from] {
             self.least = self.least.min(1.0 + (wait - jitter) / (bytes_time - self.small / 2.0));
             self.samples += 1;
             self.spacings.push_front(gap.as_secs_f64() / bytes_time);

@@ -36,7 +36,7 @@ fn grid(nodes: usize, rate_bps: u64, mtu: usize) -> Grid {
 
 /// Eight nodes in a row, each of which hears the next, with endless backlogs.
 fn chain(grid: &Grid) -> Election {
-    let hears = |node: u32| NodeSet((0b101 << node >> 1) & 0xff);
+    let hears = |node: u32| NodeSet::from_bits((0b101 << node >> 1) & 0xff);
     let entries: Vec<_> =
         (0..8).map(|node| Some(Entry { round: 0, bid: ENDLESS, hears: hears(node) })).collect();
     Election::from_table(&entries, grid, 28.0, TUNING)

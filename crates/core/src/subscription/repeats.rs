@@ -3,7 +3,7 @@
 //! A token may be stored after any event, so it must say which of those values are still owed. Until the last of them,
 //! an event's place is the *start* of the deletion, with the next origin that is owed in the high bits of its sequence.
 
-use rille_types::{MAX_NODES, NodeId, TypeId};
+use rille_types::{NodeId, TypeId};
 
 use super::Floors;
 use crate::RecordId;
@@ -20,8 +20,8 @@ pub fn owing(start: RecordId, next: NodeId) -> RecordId {
 
 /// The inverse of [`owing`]. Any other place stays as it is.
 pub fn split(place: RecordId) -> (RecordId, Option<NodeId>) {
-    match (place.seq >> OFFSET_BITS).checked_sub(1).filter(|next| *next < MAX_NODES as u64) {
-        Some(next) => (RecordId { seq: place.seq % (1 << OFFSET_BITS), ..place }, Some(NodeId(next as u8))),
+    match (place.seq >> OFFSET_BITS).checked_sub(1).and_then(NodeId::at) {
+        Some(next) => (RecordId { seq: place.seq % (1 << OFFSET_BITS), ..place }, Some(next)),
         None => (place, None),
     }
 }

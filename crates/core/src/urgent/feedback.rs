@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rille_types::{MAX_NODES, NodeId, NodeSet, Time, TypeId};
+use rille_types::{NodeId, NodeSet, PerNode, Time, TypeId};
 
 use super::feed::Feed;
 use super::lateness::Sign;
@@ -40,9 +40,9 @@ pub struct Questions {
     need_way: NodeSet,
     /// The nodes that this one has asked in the middle of a backlog since they last answered.
     asked: NodeSet,
-    asked_at: [Time; MAX_NODES],
+    asked_at: PerNode<Time>,
     /// For each node, when it was last heard to ask any other.
-    overheard_at: [Time; MAX_NODES],
+    overheard_at: PerNode<Time>,
     /// The nodes whose last frontiers were ambiguous here, and those that have said the same of this node's.
     ambiguous: NodeSet,
     unsure: NodeSet,
@@ -62,7 +62,7 @@ impl Questions {
     pub fn ask(&mut self, now: Time, nodes: NodeSet, has_more: bool, draft: &mut Draft) {
         if !nodes.is_empty() && draft.push(&Item::Feedback(Feedback::Ask(nodes))) && has_more {
             self.asked |= nodes;
-            nodes.iter().for_each(|node| self.asked_at[node.index()] = now);
+            nodes.iter().for_each(|node| self.asked_at[node] = now);
         }
     }
 
@@ -76,7 +76,7 @@ impl Questions {
 
     /// How many nodes have been heard asking since `since`.
     pub fn askers_since(&self, since: Time) -> u32 {
-        self.overheard_at.iter().filter(|at| **at > since).count() as u32
+        self.overheard_at.values().filter(|at| **at > since).count() as u32
     }
 
     pub fn askers(&self, audience: NodeSet) -> NodeSet {
@@ -100,7 +100,7 @@ impl Urgent {
         });
         // The many parts of a backlog may be held up in this node's own radio. Only an answer can tell.
         let latency = if self.questions.asked.contains(from)
-            && session.heard_at < self.questions.asked_at[from.index()] + ANSWER_PATIENCE
+            && session.heard_at < self.questions.asked_at[from] + ANSWER_PATIENCE
         {
             latency + ANSWER_PATIENCE
         } else {
@@ -115,7 +115,7 @@ impl Urgent {
         let mut is_answer = false;
         for item in feedback.clone() {
             if let Feedback::Ask(_) = item {
-                self.questions.overheard_at[from.index()] = session.heard_at;
+                self.questions.overheard_at[from] = session.heard_at;
             }
             match *item {
                 Feedback::Withheld => is_whole = false,
@@ -130,7 +130,7 @@ impl Urgent {
                 }
                 Feedback::Unsure(nodes) if nodes.contains(self.me) => self.questions.unsure.insert(from),
                 Feedback::Answer { node, stamp } if node == self.me => {
-                    if links.born.0 + stamp.0 + TICK_MICROS >= self.questions.asked_at[from.index()].0 {
+                    if links.born.0 + stamp.0 + TICK_MICROS >= self.questions.asked_at[from].0 {
                         self.questions.asked.remove(from);
                     }
                     is_answer = session.kinds.is_known();
@@ -230,7 +230,7 @@ impl Urgent {
             bytes += holding.bytes();
             // Each further boot of an origin may take an item of its own.
             if told.iter().all(|(other, _)| other != kind) || told.contains(&(*kind, holding.origin)) {
-                bytes += Feedback::HAS_BYTES;
+                bytes += Feedback::HAS_BYTES + self.intervals.extra_set_bytes;
             }
             told.push((*kind, holding.origin));
             if askers.contains(holding.origin) && !answered.contains(holding.origin) {

@@ -86,10 +86,11 @@ impl Urgent {
             || self.is_bursting(now, links);
         let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
         let (mut crowded_out, mut has_late, mut spare_room, mut passed_over) = (0, false, 0, None);
+        let ask_bytes = ASK_BYTES + self.intervals.extra_set_bytes;
         for Pick { reason, feed, part, worth_at, asks, guessers, .. } in picks {
             let pressed = worth_at <= now;
             if let Some(holdings) = holdings.take_if(|_| reason == Purpose::Spare && !sent.is_empty()) {
-                self.fill_feedback(audience, holdings, ASK_BYTES, draft);
+                self.fill_feedback(audience, holdings, ask_bytes, draft);
             }
             if matches!(reason, Purpose::Help | Purpose::Spare) && self.budget.open_at(reason) > now {
                 continue;
@@ -106,7 +107,7 @@ impl Urgent {
                 continue;
             }
             if !sent.contains(&(feed, part)) {
-                let spare = ASK_BYTES
+                let spare = ask_bytes
                     + if sent.is_empty() {
                         0
                     } else {
@@ -155,7 +156,7 @@ impl Urgent {
         }
         self.fill_confirmations(now, links, audience, draft);
         if let Some(holdings) = holdings {
-            self.fill_feedback(audience, holdings, ASK_BYTES, draft);
+            self.fill_feedback(audience, holdings, ask_bytes, draft);
         }
         self.load.congestion.note_frame(now, audience, links.neighbours, left.is_some());
         let is_behind = left.is_some() && self.load.congestion.is_lagging(now) && self.budget.may_pause(now);

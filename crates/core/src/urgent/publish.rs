@@ -235,15 +235,20 @@ impl Urgent {
         }
     }
 
+    /// What a frame has for one part. The reserve holds two sets: the nodes that are heard, and those that are asked.
+    fn part_room(&self) -> usize {
+        self.intervals.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES - 2 * self.intervals.extra_set_bytes
+    }
+
     /// The most bytes of a record that stays whole. A part must fit the body of a cell, which is shorter than a frame.
     fn part_bytes(&self) -> usize {
-        let room = self.intervals.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES;
+        let room = self.part_room();
         (if room > SMALL_FRAME_BYTES { room * 7 / 10 } else { room }) - Part::OVERHEAD
     }
 
     /// The size of the parts of a record. Those of a larger one are half a frame, so that two still fill one.
     fn cut_bytes(&self, record_bytes: usize) -> usize {
-        let room = self.intervals.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES;
+        let room = self.part_room();
         let is_halved = room > SMALL_FRAME_BYTES && record_bytes > self.part_bytes();
         if is_halved { room / 2 - Part::OVERHEAD } else { self.part_bytes() }
     }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Team, Time};
+use rille_types::{NodeId, NodeSet, PerNode, Team, Time};
 
 use super::load::MOST_SHARE;
 use crate::Waiting;
@@ -74,9 +74,9 @@ impl TeamReports {
     }
 
     /// Takes the mission-critical and the key bytes that each node is owed.
-    pub fn set_waiting(&mut self, now: Time, owed: &[[u64; 2]]) {
-        let most = [0, 1].map(|class| owed.iter().map(|owed| owed[class]).max().unwrap_or(0));
-        let each = owed.iter().take(self.entries.len()).map(|owed| owed.iter().sum()).collect();
+    pub fn set_waiting(&mut self, now: Time, owed: &PerNode<[u64; 2]>) {
+        let most = [0, 1].map(|class| owed.values().map(|owed| owed[class]).max().unwrap_or(0));
+        let each = NodeSet::all(self.entries.len()).iter().map(|node| owed[node].iter().sum()).collect();
         let own = self.entry(self.me);
         (own.waiting, own.made_at) = (Owed { most, each }, now.0 as i64);
     }

@@ -2,8 +2,9 @@
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
-use super::fields::{MOST_OFFSET, take_node, take_nodes, take_offset};
+use super::fields::{MOST_OFFSET, take_offset};
 use super::label::{Ancestry, RunName};
+use super::nodes::{put_nodes, take_node, take_nodes};
 use super::tag::ItemKind;
 use crate::codec::{Put, Take};
 
@@ -49,7 +50,7 @@ impl Boots {
             Self::Query { seq, asked_in, signed, .. } => {
                 out.put_varint(*seq);
                 out.extend(asked_in.0);
-                out.put_varint(signed.0.into());
+                put_nodes(out, *signed);
             }
         }
     }
@@ -85,13 +86,13 @@ mod tests {
     #[test]
     fn each_item_is_read_as_it_was_written_and_a_list_keeps_to_its_size() {
         let (boot, len) = (BootId::from_u64(7), (1 << 46) - 1);
-        let name = RunName { kind: TypeId(100), origin: NodeId(31), boot };
+        let name = RunName { kind: TypeId(100), origin: NodeId(127), boot };
         let ancestries = [Ancestry::Continues { boot, len }, Ancestry::After { boot, len }];
         let list = |last| Boots::List { name, ancestries: [&ancestries[..], &[last]].concat() };
         let lists =
             [Ancestry::Unknown, Ancestry::First, Ancestry::Lost, Ancestry::Proxy, ancestries[0]].map(list);
         let ask = Boots::Ask { node: NodeId(3), name, most: 200 };
-        let query = Boots::Query { name, seq: len, asked_in: boot, signed: NodeSet(u32::MAX) };
+        let query = Boots::Query { name, seq: len, asked_in: boot, signed: NodeSet::ANYBODY };
         for item in lists.into_iter().chain([ask, query]).map(Item::Boots) {
             let mut out = Vec::new();
             item.encode(&mut out, &mut Said::default());

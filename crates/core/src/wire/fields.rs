@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use rille_types::{MAX_NODES, NodeId, NodeSet};
-
 use crate::codec::{Put, Take};
 
 /// No run is this long, so sums of a frame's offsets cannot overflow.
@@ -22,12 +20,4 @@ pub fn take_range(input: &mut Take, after: u64) -> Option<Range<u64>> {
 
 pub fn take_offset(input: &mut Take) -> Option<u64> {
     input.varint().filter(|offset| *offset < MOST_OFFSET)
-}
-
-pub fn take_node(input: &mut Take) -> Option<NodeId> {
-    input.byte().filter(|node| usize::from(*node) < MAX_NODES).map(NodeId)
-}
-
-pub fn take_nodes(input: &mut Take) -> Option<NodeSet> {
-    input.varint()?.try_into().ok().map(NodeSet)
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 
 use rille_types::NodeId;
 
-use super::fields::take_node;
+use super::nodes::take_node;
 use super::tag::ItemKind;
 use crate::codec::{Put, Take};
 

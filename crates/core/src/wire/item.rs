@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use rille_types::{BootId, NodeId, NodeSet, Radio, TypeId};
 
-use super::fields::{put_range, take_node, take_nodes, take_offset, take_range};
+use super::fields::{put_range, take_offset, take_range};
+use super::nodes::{put_nodes, take_node, take_nodes};
 use super::said::Said;
 use super::tag::{self, ItemKind};
 use super::{
@@ -227,14 +228,16 @@ impl<'a> Item<'a> {
             Self::Transit { round, proposer, run, end, signed } => {
                 out.extend([ItemKind::Transit.tag(&[]), proposer.0]);
                 run.encode(out, said);
-                [*round, *end, signed.0.into()].into_iter().for_each(|number| out.put_varint(number));
+                out.put_varint(*round);
+                out.put_varint(*end);
+                put_nodes(out, *signed);
             }
             Self::Lack { run, range, terms, signed } => {
                 out.push(ItemKind::Lack.tag(&[terms.boot.is_some(), terms.is_second]));
                 run.encode(out, said);
                 put_range(out, 0, range);
-                out.put_varint(signed.0.into());
-                out.put_varint(terms.excused.0.into());
+                put_nodes(out, *signed);
+                put_nodes(out, terms.excused);
                 out.extend(terms.boot.iter().flat_map(|boot| boot.0));
             }
             Self::AskWhole { run, end } => {

@@ -3,11 +3,14 @@
 use rille_types::{BootId, NodeId, TypeId};
 
 use super::fields::{MOST_OFFSET, take_offset};
+use super::nodes::take_node;
 use super::said::Said;
 use crate::codec::{Put, Take, varint_len};
 
 /// In a spelled label's first byte: its boots are left out, and are those last given for its origin in this frame.
 const SAME_BOOTS: u8 = 0x80;
+/// That byte has five bits for the origin. This value of them says that it follows in a byte of its own.
+const HIGH_ORIGIN: u8 = 31;
 
 /// Names what one boot of one node wrote of one type. A run has the name of its first boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -104,7 +107,7 @@ impl Label {
     pub(super) fn cost(&self) -> usize {
         let spelling = |meaning: Meaning| {
             let parent = meaning.ancestry.parent().map_or(0, |(_, len)| 6 + varint_len(len));
-            8 + parent + varint_len(meaning.shift_word())
+            8 + usize::from(meaning.name.origin.0 >= HIGH_ORIGIN) + parent + varint_len(meaning.shift_word())
         };
         varint_len(u64::from(self.alias) << 1) + self.meaning.map_or(0, spelling)
     }
@@ -116,8 +119,9 @@ impl Label {
         let is_same = said
             .boots(name.origin)
             .is_some_and(|(boot, given)| boot == name.boot && (parent.is_none() || parent == given));
-        out.push(if is_same { SAME_BOOTS } else { 0 } | (form & 3) << 5 | name.origin.0);
+        out.push(if is_same { SAME_BOOTS } else { 0 } | (form & 3) << 5 | name.origin.0.min(HIGH_ORIGIN));
         out.push(form >> 2 << 7 | name.kind.0);
+        out.extend((name.origin.0 >= HIGH_ORIGIN).then_some(name.origin.0));
         if !is_same {
             out.extend([name.boot].into_iter().chain(parent).flat_map(|boot| boot.0));
             said.add_boots(name.origin, name.boot, parent);
@@ -135,8 +139,11 @@ impl Label {
             return Some(Self { alias, meaning: None });
         }
         let (first, second) = (input.byte()?, input.byte()?);
-        let (origin, form, kind) =
-            (NodeId(first & 31), first >> 5 & 3 | second >> 7 << 2, TypeId(second & 127));
+        let origin = match first & HIGH_ORIGIN {
+            HIGH_ORIGIN => take_node(input)?,
+            low => NodeId(low),
+        };
+        let (form, kind) = (first >> 5 & 3 | second >> 7 << 2, TypeId(second & 127));
         if first & SAME_BOOTS == 0 {
             said.add_boots(origin, input.boot()?, if form & 3 == 2 { Some(input.boot()?) } else { None });
         }

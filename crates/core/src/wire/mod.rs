@@ -6,6 +6,7 @@ mod given_up;
 mod introduction;
 mod item;
 mod label;
+mod nodes;
 mod preamble;
 mod probe;
 mod runs;
@@ -21,6 +22,7 @@ pub use given_up::GivenUp;
 pub use introduction::Introduction;
 pub use item::{Item, Terms};
 pub use label::{Ancestry, Label, Meaning, RunName};
+pub use nodes::extra_set_bytes;
 pub use preamble::{Congestion, Preamble};
 pub use probe::{Probe, ShortKey, Subject};
 pub use runs::*;
@@ -47,6 +49,8 @@ pub fn parse(body: &[u8]) -> Option<(Preamble, Vec<Item<'_>>)> {
 /// A frame being filled.
 pub struct Draft {
     buffer: Vec<u8>,
+    /// Where in it the body starts.
+    header_bytes: usize,
     limit: usize,
     /// The room that is kept for a later item.
     reserved: usize,
@@ -63,6 +67,7 @@ impl Draft {
         let header = (buffer.len() + seal::TAG_BYTES) as u64;
         Self {
             buffer,
+            header_bytes: seal::HEADER_BYTES,
             limit: frame_bytes - seal::TAG_BYTES,
             reserved: 0,
             said: Said::default(),
@@ -70,8 +75,15 @@ impl Draft {
         }
     }
 
+    /// Lengthens the header, so that the frame can have a stamp between two ticks.
+    pub fn allow_fine_stamp(&mut self) {
+        self.buffer.insert(0, 0);
+        self.header_bytes += 1;
+        self.bytes.header += 1;
+    }
+
     pub fn room(&self) -> usize {
-        (self.limit - self.buffer.len()).saturating_sub(self.reserved)
+        self.limit.saturating_sub(self.buffer.len() + self.reserved)
     }
 
     /// Lets the frame grow by at most `bytes` more.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rille_types::NodeSet;
 
 use super::Bid;
+use super::nodes::HearsForm;
 use crate::codec::Take;
 use crate::intervals::ms;
 
@@ -51,10 +52,10 @@ impl Preamble {
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let pace = PACES.partition_point(|pace| *pace < self.pace).min(PACES.len() - 1) as u8;
-        let last_byte = (self.hears.0 | 1).ilog2() as u8 / 8;
+        let form = HearsForm::of(self.hears);
         out.push(u8::from(self.congestion.is_some()) << 7 | self.count & COUNT_MASK);
-        out.push(last_byte << 5 | pace);
-        out.extend(&self.hears.0.to_le_bytes()[..=last_byte.into()]);
+        out.push(form.0 << 5 | pace);
+        form.put(out, self.hears);
         if let Some(Congestion { bid, load, is_limited, slowness, queue }) = self.congestion {
             out.extend([bid.worth, bid.backlog | u8::from(is_limited) << 4 | slowness << 5, load, queue]);
         }
@@ -62,8 +63,7 @@ impl Preamble {
 
     pub(super) fn decode(input: &mut Take) -> Option<Self> {
         let [first, second] = input.array()?;
-        let hears = input.bytes(usize::from(second >> 5 & 3) + 1)?;
-        let hears = NodeSet(hears.iter().rfold(0, |nodes, byte| nodes << 8 | u32::from(*byte)));
+        let hears = HearsForm(second >> 5).take(input)?;
         let congestion = |[worth, backlog, load, queue]: [u8; 4]| Congestion {
             bid: Bid { worth, backlog: backlog & Bid::MOST_BACKLOG },
             is_limited: backlog >> 4 & 1 == 1,
@@ -89,11 +89,14 @@ mod tests {
             slowness: 7,
             queue: 31,
         });
-        for (congestion, hears, pace, size) in
-            [(None, 0, ms(125), 3), (busy, 0xff, ms(500), 7), (busy, 0x8000_0100, ms(5000), 10)]
-        {
+        for (congestion, hears, pace, size) in [
+            (None, 0, ms(125), 3),
+            (busy, 0xff, ms(500), 7),
+            (busy, 0x8000_0100, ms(5000), 10),
+            (None, 3 << 126, ms(200), 5),
+        ] {
             let (sent, mut out) =
-                (Preamble { count: 129, pace, congestion, hears: NodeSet(hears) }, Vec::new());
+                (Preamble { count: 129, pace, congestion, hears: NodeSet::from_bits(hears) }, Vec::new());
             sent.encode(&mut out);
             let read = Preamble::decode(&mut Take(&out)).unwrap();
             assert_eq!((out.len(), Preamble { count: 129, pace, ..read }), (size, sent));

@@ -3,7 +3,8 @@
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::fields::{take_node, take_nodes, take_offset};
+use super::fields::take_offset;
+use super::nodes::{put_nodes, take_node, take_nodes};
 use super::tag::ItemKind;
 use crate::codec::{Put, Take};
 use crate::store::values::digest::key_hash;
@@ -64,7 +65,7 @@ impl Probe {
             }
         };
         out.extend([ItemKind::Probe.tag(&[]), answer + subject, self.origin.0, self.kind.0]);
-        out.put_varint(self.nodes.0.into());
+        put_nodes(out, self.nodes);
         out.put_varint(seconds);
         match &self.subject {
             Subject::Record { boot, seq } => {
@@ -113,7 +114,13 @@ mod tests {
         let record = Subject::Record { boot: BootId::from_u64(7), seq: 300 };
         let subjects = [record, value("tile", true), value(&"€".repeat(85), false)];
         for (subject, answer) in subjects.into_iter().zip([None, Some(false), Some(true)]) {
-            let probe = Probe { origin: NodeId(31), nodes: NodeSet(5), kind: TypeId(99), subject, answer };
+            let probe = Probe {
+                origin: NodeId(127),
+                nodes: NodeSet::from_bits(5),
+                kind: TypeId(99),
+                subject,
+                answer,
+            };
             let mut out = Vec::new();
             probe.encode(600, &mut out);
             assert!((1..out.len()).all(|len| Probe::decode(&mut Take(&out[1..len])).is_none()));

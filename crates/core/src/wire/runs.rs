@@ -6,6 +6,7 @@ use rille_types::NodeSet;
 
 use super::fields::{MOST_OFFSET, take_offset};
 use super::label::Label;
+use super::nodes::{put_nodes, take_nodes};
 use super::said::Said;
 use super::tag::{Flags, ItemKind};
 use crate::codec::{Put, Take, varint_len};
@@ -60,12 +61,11 @@ impl Summary {
         let pruned = self.extent.map_or(0, |extent| extent.pruned);
         let rare = [
             (LAGS, self.prefix - self.durable),
-            (ASKS, self.ask.0.into()),
             (PRUNED, pruned),
             (LIMITED, self.limit.map_or(0, |limit| limit + 1)),
         ];
         let rare = || rare.iter().filter(|(_, value)| *value > 0);
-        let flags: u8 = rare().map(|(flag, _)| flag).sum();
+        let flags = rare().map(|(flag, _)| flag).sum::<u8>() + ASKS * u8::from(!self.ask.is_empty());
         out.push(ItemKind::Summary.tag(&[
             self.rooted,
             self.extent.is_some(),
@@ -76,6 +76,9 @@ impl Summary {
         out.put_varint(to_word(self.prefix));
         if flags > 0 {
             out.push(flags);
+            if !self.ask.is_empty() {
+                put_nodes(out, self.ask);
+            }
             rare().for_each(|(_, value)| out.put_varint(*value));
         }
         if let Some(Extent { end, .. }) = self.extent {
@@ -99,9 +102,9 @@ impl Summary {
     ) -> Option<Self> {
         let (run, prefix) = (Label::decode(input, said)?, take_bytes(input)?);
         let flags = if has_rare { input.byte()? } else { 0 };
+        let ask = if flags & ASKS == 0 { NodeSet::EMPTY } else { take_nodes(input)? };
         let mut rare = |flag| if flags & flag == 0 { Some(0) } else { take_offset(input) };
-        let (durable, ask, pruned) =
-            (prefix.checked_sub(rare(LAGS)?)?, NodeSet(rare(ASKS)?.try_into().ok()?), rare(PRUNED)?);
+        let (durable, pruned) = (prefix.checked_sub(rare(LAGS)?)?, rare(PRUNED)?);
         let limit = rare(LIMITED)?.checked_sub(1);
         let extent =
             if has_extent { Some(Extent { end: prefix + take_offset(input)?, pruned }) } else { None };
@@ -202,7 +205,7 @@ mod tests {
         let [boot, parent] = [(); 2].map(|()| BootId::from_u64(rng.random_range(0..2)));
         let name = RunName {
             kind: TypeId(rng.random_range(0..128)),
-            origin: NodeId(rng.random_range(30..32)),
+            origin: NodeId([30, 31, 127][rng.random_range(0..3)]),
             boot,
         };
         let ancestry =
@@ -219,7 +222,7 @@ mod tests {
             ranges.push(start..start + bytes(rng));
         }
         let extent = rng.random_bool(0.5).then(|| Extent { end: prefix + bytes(rng), pruned });
-        let ask = NodeSet(if rng.random() { rng.random() } else { 0 });
+        let ask = NodeSet::from_bits(if rng.random() { rng.random() } else { 0 });
         Summary {
             run: label(rng),
             prefix,

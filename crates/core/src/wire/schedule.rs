@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::TICK_MICROS;
-use super::fields::{take_node, take_nodes};
+use super::nodes::{HearsForm, put_nodes, take_node, take_nodes};
+use super::seal::{TICK_MICROS, take_subtick};
 use super::tag::ItemKind;
-use crate::codec::{Put, Take};
+use crate::codec::Take;
 
 /// The resolution of the slot clock. On the wire it has 45 bits, which last for 70 years.
 pub const CLOCK_TICK_MICROS: i64 = 64;
@@ -36,6 +36,8 @@ pub enum Schedule {
 pub struct FrameReceipt {
     /// The low bits of its stamp, which last for eight seconds.
     ticks: u16,
+    /// The rest of a stamp between two ticks.
+    micros: u8,
     held_millis: u8,
 }
 
@@ -43,13 +45,15 @@ impl FrameReceipt {
     /// For a frame that came `held` ago, unless that is too long to name it.
     pub fn new(stamp: Time, held: Duration) -> Option<Self> {
         let held_millis = held.as_millis().try_into().unwrap_or(u8::MAX);
-        (held < Duration::from_secs(6)).then_some(Self { ticks: (stamp.0 / TICK_MICROS) as u16, held_millis })
+        let (ticks, micros) = ((stamp.0 / TICK_MICROS) as u16, (stamp.0 % TICK_MICROS) as u8);
+        (held < Duration::from_secs(6)).then_some(Self { ticks, micros, held_millis })
     }
 
     /// The frame's stamp, given the `newest` that its sender can have made.
     pub fn stamp(self, newest: Time) -> Time {
         let newest = newest.0 / TICK_MICROS;
-        Time(newest.saturating_sub((newest as u16).wrapping_sub(self.ticks).into()) * TICK_MICROS)
+        let ticks = newest.saturating_sub((newest as u16).wrapping_sub(self.ticks).into());
+        Time(ticks * TICK_MICROS + u64::from(self.micros))
     }
 
     /// The time from the frame's arrival to this receipt, unless it is too long to tell.
@@ -105,12 +109,13 @@ impl Schedule {
                 out.extend(&((micros / CLOCK_TICK_MICROS) << 3 | i64::from(*slowness)).to_le_bytes()[..6]);
             }
             Self::Table(entries) => {
-                let widest = entries.iter().fold(1, |nodes, entry| nodes | entry.hears.0).ilog2() as u8 / 8;
-                out.push(ItemKind::Table.numbered(widest));
-                out.put_varint(entries.iter().map(|entry| entry.node).collect::<NodeSet>().0.into());
+                let form =
+                    HearsForm::of(entries.iter().fold(NodeSet::EMPTY, |nodes, entry| nodes | entry.hears));
+                out.push(ItemKind::Table.numbered(form.0));
+                put_nodes(out, entries.iter().map(|entry| entry.node).collect::<NodeSet>());
                 for entry in entries {
                     out.extend([entry.age << 4 | entry.bid.backlog, entry.bid.worth]);
-                    out.extend(&entry.hears.0.to_le_bytes()[..=widest.into()]);
+                    form.put(out, entry.hears);
                 }
             }
             Self::Pause { node, millis } => out.extend([ItemKind::Pause.tag(&[]), node.0, *millis]),
@@ -118,9 +123,10 @@ impl Schedule {
                 out.extend([ItemKind::Lag.tag(&[]), node.0]);
                 out.extend(&ticks.to_le_bytes()[..3]);
             }
-            Self::Receipt(FrameReceipt { ticks, held_millis }) => {
-                out.push(ItemKind::Receipt.tag(&[]));
+            Self::Receipt(FrameReceipt { ticks, micros, held_millis }) => {
+                out.push(ItemKind::Receipt.tag(&[*micros > 0]));
                 out.extend(ticks.to_le_bytes());
+                out.extend((*micros > 0).then_some(micros));
                 out.push(*held_millis);
             }
         }
@@ -132,13 +138,14 @@ impl Schedule {
             ItemKind::Table => {
                 let entries = take_nodes(input)?.iter().map(|node| {
                     let [first, worth] = input.array()?;
-                    let hears = NodeSet(number(input.bytes(usize::from(flags) + 1)?) as u32);
+                    let hears = HearsForm(flags).take(input)?;
                     Some(TableEntry { node, age: first >> 4, bid: Bid { worth, backlog: first & 15 }, hears })
                 });
                 Self::Table(entries.collect::<Option<_>>()?)
             }
             ItemKind::Receipt => Self::Receipt(FrameReceipt {
                 ticks: u16::from_le_bytes(input.array()?),
+                micros: if flags == 1 { take_subtick(input)? } else { 0 },
                 held_millis: input.byte()?,
             }),
             ItemKind::Pause => Self::Pause { node: take_node(input)?, millis: input.byte()? },

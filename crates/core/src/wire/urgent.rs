@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rille_types::{BootId, MAX_NODES, NodeId, NodeSet, Time, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 use super::TICK_MICROS;
-use super::fields::{put_range, take_node, take_nodes, take_range};
+use super::fields::{put_range, take_range};
+use super::nodes::{put_nodes, take_node, take_nodes};
 use super::said::Said;
 use super::tag::{Flags, ItemKind};
 use crate::codec::{Put, Take};
@@ -16,6 +17,7 @@ use crate::codec::{Put, Take};
 pub struct Echo {
     pub node: NodeId,
     pub boot: BootId,
+    /// Rounded down to a tick on the wire, which only loosens the bound.
     pub stamp: Time,
     /// From the arrival of that frame to the stamp of this one, rounded down.
     pub held_micros: u64,
@@ -230,7 +232,7 @@ pub enum Feedback {
     Ask(NodeSet),
     /// A [`Frontier::Near`] of each of these nodes could stand for several numbers, so they are to give exact ones.
     Unsure(NodeSet),
-    /// This frame was made after that of `node` with this stamp, which asked.
+    /// This frame was made after that of `node` with this stamp, which asked. It is rounded down to a tick on the wire.
     Answer {
         node: NodeId,
         stamp: Time,
@@ -281,7 +283,7 @@ impl Owed {
     }
 
     fn decode(input: &mut Take) -> Option<Self> {
-        let count = input.byte().filter(|count| usize::from(*count) <= MAX_NODES)?;
+        let count = input.byte().filter(|count| usize::from(*count) <= NodeId::PLACES)?;
         let bytes =
             |step: u8| step.checked_sub(1).map_or(0, |step| (f64::from(step) / Self::STEPS).exp2() as u64);
         let most = input.array()?.map(bytes);
@@ -366,7 +368,8 @@ const EXACT_FRONTIER: u8 = 0x80;
 const BOOTS_FRONTIER: u8 = 0x81;
 
 impl Feedback {
-    /// The most that [`Self::Has`] takes beside its holdings, and that an answer takes.
+    /// The most that [`Self::Has`] takes beside its holdings, and that an answer takes. In a large team, add
+    /// [`extra_set_bytes`](super::extra_set_bytes) to the first.
     pub const HAS_BYTES: usize = 7;
     pub const ANSWER_BYTES: usize = 8;
 
@@ -375,18 +378,18 @@ impl Feedback {
             Self::Has { kind, holdings } => {
                 let has_islands = holdings.iter().any(|holding| !holding.islands.is_empty());
                 out.extend([ItemKind::Has.tag(&[has_islands]), kind.0]);
-                out.put_varint(holdings.iter().map(|holding| holding.origin).collect::<NodeSet>().0.into());
+                put_nodes(out, holdings.iter().map(|holding| holding.origin).collect::<NodeSet>());
                 holdings.iter().for_each(|holding| holding.encode(out, has_islands));
             }
             Self::Withheld => out.push(ItemKind::Withheld.tag(&[])),
             Self::More => out.push(ItemKind::More.tag(&[])),
             Self::Ask(nodes) => {
                 out.push(ItemKind::Ask.tag(&[]));
-                out.put_varint(nodes.0.into());
+                put_nodes(out, *nodes);
             }
             Self::Unsure(nodes) => {
                 out.push(ItemKind::Unsure.tag(&[]));
-                out.put_varint(nodes.0.into());
+                put_nodes(out, *nodes);
             }
             Self::Answer { node, stamp } => {
                 out.extend([ItemKind::Answer.tag(&[]), node.0]);

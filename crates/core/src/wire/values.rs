@@ -2,7 +2,7 @@
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
-use super::fields::{take_node, take_nodes};
+use super::nodes::{put_nodes, take_node, take_nodes};
 use super::tag::{Flags, ItemKind};
 use crate::codec::{Put, Take};
 use crate::store::{Answer, Standing};
@@ -48,7 +48,7 @@ impl ValueItem {
             Self::Standing { standing, asks } => {
                 out.push(ItemKind::Standing.tag(&[*asks]));
                 out.put_varint(standing.epoch);
-                out.put_varint(standing.met.0.into());
+                put_nodes(out, standing.met);
             }
             Self::Question(boot) => {
                 out.push(ItemKind::HoldQuestion.tag(&[boot.is_some()]));
@@ -62,7 +62,7 @@ impl ValueItem {
             Self::Digest { kind, origin, digest, asked, insists } => {
                 out.extend([ItemKind::Digest.tag(&[]), kind.0, origin.0]);
                 out.extend(digest.to_le_bytes());
-                out.put_varint(asked.0.into());
+                put_nodes(out, *asked);
                 out.push(u8::from(*insists));
             }
             Self::Bucket { node, kind, origin, digest, bucket, contents } => {
@@ -177,8 +177,8 @@ mod tests {
 
     #[test]
     fn each_item_is_read_as_it_was_written_and_never_from_less() {
-        let (node, kind, origin, digest) = (NodeId(31), TypeId(99), NodeId(2), 0xdead_beef);
-        let standing = Standing { epoch: 4095, met: NodeSet(u32::MAX) };
+        let (node, kind, origin, digest) = (NodeId(127), TypeId(99), NodeId(2), 0xdead_beef);
+        let standing = Standing { epoch: 4095, met: NodeSet::ANYBODY };
         let bucket = |contents| ValueItem::Bucket { node, kind, origin, digest, bucket: 0o1234, contents };
         let mut items = vec![
             ValueItem::Question(None),
@@ -198,7 +198,13 @@ mod tests {
             let answer = Answer { top: 1 << 55, clock: 1 << 52, knows_boot: flag, is_behind: !flag };
             let keys = vec![(u64::MAX, 1 << 55); LIST_KEYS * usize::from(flag)];
             items.push(ValueItem::Standing { standing, asks: flag });
-            items.push(ValueItem::Digest { kind, origin, digest, asked: NodeSet(5), insists: flag });
+            items.push(ValueItem::Digest {
+                kind,
+                origin,
+                digest,
+                asked: NodeSet::from_bits(5),
+                insists: flag,
+            });
             items.push(ValueItem::Answer { node, answer });
             items.push(bucket(Contents::List { keys, is_last: flag }));
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use rille_types::{MAX_NODES, Time};
+use rille_types::{NodeId, Time};
 
 /// Fewer may be stray datagrams.
 const TELLING_FRAMES: u32 = 3;
@@ -28,7 +28,7 @@ impl Source {
 impl Rejections {
     /// Notes a rejected frame. Returns whether the problem has changed.
     pub fn note(&mut self, now: Time, address: IpAddr) -> bool {
-        if self.0.len() >= MAX_NODES && !self.0.contains_key(&address) {
+        if self.0.len() >= NodeId::PLACES && !self.0.contains_key(&address) {
             return false;
         }
         let source = self.0.entry(address).or_insert(Source { frames: 0, last: now });

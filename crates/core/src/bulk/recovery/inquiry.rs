@@ -64,7 +64,7 @@ impl Inquiry {
     }
 
     fn retell(&mut self) {
-        (self.tellings, self.untold) = (RETELLINGS, NodeSet(u32::MAX));
+        (self.tellings, self.untold) = (RETELLINGS, NodeSet::ANYBODY);
     }
 }
 
@@ -234,7 +234,7 @@ impl Bulk {
             }
             inquiry.untold -= listeners;
             if (inquiry.untold & cx.links.neighbours).is_empty() {
-                (inquiry.tellings, inquiry.untold) = (inquiry.tellings - 1, NodeSet(u32::MAX));
+                (inquiry.tellings, inquiry.untold) = (inquiry.tellings - 1, NodeSet::ANYBODY);
             }
         }
     }

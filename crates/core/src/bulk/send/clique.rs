@@ -4,7 +4,7 @@
 //! Somebody is always asleep, so nearly every byte is missed by someone, and one frame can repair a different loss
 //! for each listener.
 
-use rille_types::{MAX_NODES, NodeSet};
+use rille_types::{NodeSet, PerNode};
 
 use super::offer::Offer;
 
@@ -31,7 +31,7 @@ pub fn choose(offers: &[Offer]) -> Vec<Lane> {
 fn seeds(offers: &[Offer]) -> Vec<usize> {
     let leaders = || offers.iter().enumerate().filter(|(_, offer)| offer.leads && !offer.range.is_empty());
     let wanting = leaders().fold(NodeSet::EMPTY, |nodes, (_, offer)| nodes | offer.want);
-    let (mut alone, mut mixable) = ((0.0, 0), [(0.0, 0); MAX_NODES]);
+    let (mut alone, mut mixable) = ((0.0, 0), PerNode::filled((0.0, 0)));
     for (index, offer) in leaders() {
         let (worth, partners) = (offer.worth(offer.want), (offer.have & wanting).len());
         if worth > alone.0 {
@@ -39,11 +39,12 @@ fn seeds(offers: &[Offer]) -> Vec<usize> {
         }
         let promise = worth * (1.0 + partners as f32 / offer.want.len() as f32);
         for node in offer.want.iter().filter(|_| partners > 0) {
-            if promise > mixable[node.index()].0 {
-                mixable[node.index()] = (promise, index);
+            if promise > mixable[node].0 {
+                mixable[node] = (promise, index);
             }
         }
     }
+    let mut mixable: Vec<_> = mixable.values().copied().collect();
     mixable.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut seeds = Vec::new();
     for (worth, index) in [alone].into_iter().chain(mixable) {
@@ -92,8 +93,8 @@ mod tests {
     use super::*;
     use crate::intervals::Class;
 
-    fn offer(want: u32, have: u32) -> Offer {
-        let (want, have) = (NodeSet(want), NodeSet(have));
+    fn offer(want: u128, have: u128) -> Offer {
+        let (want, have) = (NodeSet::from_bits(want), NodeSet::from_bits(have));
         Offer {
             run: 0,
             range: 0..100,
@@ -102,12 +103,12 @@ mod tests {
             have,
             leads: true,
             weight: 1.0,
-            gains: [1000; MAX_NODES],
+            gains: PerNode::filled(1000),
         }
     }
 
-    fn chosen(offers: &[Offer]) -> Vec<(usize, u32)> {
-        let mut lanes: Vec<_> = choose(offers).iter().map(|lane| (lane.offer, lane.served.0)).collect();
+    fn chosen(offers: &[Offer]) -> Vec<(usize, u128)> {
+        let mut lanes: Vec<_> = choose(offers).iter().map(|lane| (lane.offer, lane.served.bits())).collect();
         lanes.sort_unstable();
         lanes
     }

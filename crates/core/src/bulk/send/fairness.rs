@@ -4,7 +4,7 @@
 //! progress around here, and what it has missed of that, its *deficit*, raises its worth until it gets that part.
 //! A listener that keeps up, or to which this node has nothing to give, has no deficit.
 
-use rille_types::{MAX_NODES, NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, PerNode};
 
 /// The part of the mean progress that each listener is due. At 0.8, one that loses 30% got barely 0.6 of the mean.
 const DUE: f32 = 0.85;
@@ -25,9 +25,9 @@ const MOST_WEIGHT: f32 = 16.0;
 #[derive(Default)]
 pub struct Fairness {
     /// For each node, the bytes that it has got in order since the last update.
-    progress: [f32; MAX_NODES],
-    deficits: [f32; MAX_NODES],
-    receptions: [Reception; MAX_NODES],
+    progress: PerNode<f32>,
+    deficits: PerNode<f32>,
+    receptions: PerNode<Reception>,
     /// The deficit that counts for one more listener.
     step: f32,
 }
@@ -52,7 +52,7 @@ impl Fairness {
     }
 
     pub fn note_progress(&mut self, node: NodeId, bytes: u64) {
-        self.progress[node.index()] += bytes as f32;
+        self.progress[node] += bytes as f32;
     }
 
     /// `lag`: the bytes that this node could give a neighbour. `reception`: the deliveries of a node's links, added up.
@@ -64,20 +64,20 @@ impl Fairness {
         reception: impl Fn(NodeId) -> f64,
     ) {
         let (progress, around) = (std::mem::take(&mut self.progress), neighbours | NodeSet::of(me));
-        let due = DUE * around.iter().map(|node| progress[node.index()]).sum::<f32>() / around.len() as f32;
-        around.iter().for_each(|node| self.receptions[node.index()].add(reception(node)));
-        let reception = |node: NodeId| self.receptions[node.index()].mean;
+        let due = DUE * around.iter().map(|node| progress[node]).sum::<f32>() / around.len() as f32;
+        around.iter().for_each(|node| self.receptions[node].add(reception(node)));
+        let reception = |node: NodeId| self.receptions[node].mean;
         let poor = POOR_RECEPTION * around.iter().map(reception).sum::<f64>() / around.len() as f64;
         for node in neighbours.iter() {
             let due = if reception(node) <= poor { due } else { 0.0 };
-            let deficit = &mut self.deficits[node.index()];
+            let deficit = &mut self.deficits[node];
             let most = (lag(node) as f32).min(self.step * (FREE_STEPS + MOST_WEIGHT - 1.0));
-            *deficit = (*deficit + due - progress[node.index()]).clamp(0.0, most);
+            *deficit = (*deficit + due - progress[node]).clamp(0.0, most);
         }
     }
 
     /// For how many ordinary listeners `node` counts.
     pub fn weight(&self, node: NodeId) -> f32 {
-        1.0 + (self.deficits[node.index()] / self.step - FREE_STEPS).max(0.0)
+        1.0 + (self.deficits[node] / self.step - FREE_STEPS).max(0.0)
     }
 }

@@ -248,12 +248,14 @@ fn cut(offers: &[Offer], tracks: &[Track], room: usize) -> Vec<Piece> {
 
 #[cfg(test)]
 mod tests {
+    use rille_types::PerNode;
+
     use super::*;
 
     /// Bytes that only node `wanting` lacks.
     fn offer(wanting: u32, len: u64, weight: f32) -> Offer {
-        let want = NodeSet(1 << wanting);
-        let (have, gains) = (NodeSet(0b11) - want, [1000; _]);
+        let want = NodeSet::from_bits(1 << wanting);
+        let (have, gains) = (NodeSet::from_bits(0b11) - want, PerNode::filled(1000));
         Offer { run: 0, range: 0..len, class: Class::Key, want, have, leads: true, weight, gains }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rille_log::RunNo;
-use rille_types::{MAX_NODES, NodeSet};
+use rille_types::{NodeSet, PerNode};
 
 use super::duty::scramble;
 use crate::bulk::{Bulk, Context};
@@ -28,7 +28,7 @@ pub struct Offer {
     /// What a byte of its type is worth.
     pub weight: f32,
     /// How much of that each listener gains, in units of [`Offer::FULL_GAIN`].
-    pub gains: [u16; MAX_NODES],
+    pub gains: PerNode<u16>,
 }
 
 impl Offer {
@@ -40,8 +40,7 @@ impl Offer {
 
     /// For how many ordinary listeners `nodes` count.
     pub fn gain(&self, nodes: NodeSet) -> f32 {
-        nodes.iter().map(|node| u32::from(self.gains[node.index()])).sum::<u32>() as f32
-            * Self::FULL_GAIN.recip()
+        nodes.iter().map(|node| u32::from(self.gains[node])).sum::<u32>() as f32 * Self::FULL_GAIN.recip()
     }
 
     /// What one byte is worth if `nodes` recover it.
@@ -93,7 +92,7 @@ impl Bulk {
         setting: u64,
         offers: &mut Offers,
     ) {
-        let (mut open, mut runs, mut finished) = (listeners, [0; MAX_NODES], Vec::new());
+        let (mut open, mut runs, mut finished) = (listeners, PerNode::filled(0), Vec::new());
         for &no in active.iter() {
             if open.is_empty() {
                 break;
@@ -121,8 +120,8 @@ impl Bulk {
             offers.unsurveyed += survey.offers.unsurveyed;
             offers.voids.extend_from_slice(&survey.offers.voids);
             for node in (survey.served & open).iter() {
-                runs[node.index()] += 1;
-                if runs[node.index()] == RUNS_A_LISTENER {
+                runs[node] += 1;
+                if runs[node] == RUNS_A_LISTENER {
                     open.remove(node);
                 }
             }
@@ -142,8 +141,7 @@ impl Bulk {
 /// A digest of who hears whom, on which every survey rests.
 fn setting(cx: &Context, listeners: NodeSet) -> u64 {
     let sessions = listeners.iter().map(|node| cx.links.session(node));
-    let words = sessions.flat_map(|session| [session.hears.0.into(), session.since.0]);
-    words.fold(u64::from(listeners.0) << 32 | u64::from(cx.links.heard.0), |digest, word| {
-        scramble(digest) ^ word
-    })
+    let words = sessions.flat_map(|session| [session.hears.bits(), session.since.0.into()]);
+    let words = [listeners.bits(), cx.links.heard.bits()].into_iter().chain(words);
+    words.fold(0, |digest, word| scramble(digest ^ word as u64) ^ scramble(!((word >> 64) as u64)))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet, PerNode, Time};
 
 use super::duty::{self, Duties, Lottery};
 use super::fairness::Fairness;
@@ -83,7 +83,7 @@ struct Surveyor<'a> {
     open: NodeSet,
     /// The bytes after which the search for a listener ends.
     enough: u64,
-    searches: [Search; MAX_NODES],
+    searches: PerNode<Search>,
     survey: Survey,
 }
 
@@ -129,7 +129,7 @@ impl Bulk {
             open: audience,
             enough: ENOUGH_BYTES
                 .max(ENOUGH_ALONE / (cx.links.neighbours.len() * audience.len()).max(1) as u64),
-            searches: [Search::default(); MAX_NODES],
+            searches: PerNode::filled(Search::default()),
             // A listener may stall without any event to show it.
             survey: Survey { offers, served: NodeSet::EMPTY, setting, expires: cx.now + flight_time / 4 },
         };
@@ -184,7 +184,7 @@ impl Surveyor<'_> {
 
     /// The bytes behind the searches that have ended among offers of this node's. Those may be slivers, with much more to come.
     fn unsurveyed(&self, reached: u64, top: u64) -> u64 {
-        let ended = (self.audience - self.open).iter().map(|node| &self.searches[node.index()]);
+        let ended = (self.audience - self.open).iter().map(|node| &self.searches[node]);
         // The search for a listener that is far ahead must not hide the slivers that rewrites have left for another.
         let has_slivers = !self.cx.store.is_ordered(self.no);
         let behind = |search: &Search| match has_slivers && search.mine * 2 < self.enough {
@@ -197,7 +197,7 @@ impl Surveyor<'_> {
 
     /// Counts an offer that is worth air of its own to `nodes`.
     fn count_lead(&mut self, nodes: NodeSet) {
-        (nodes & self.open).iter().for_each(|node| self.searches[node.index()].leads += 1);
+        (nodes & self.open).iter().for_each(|node| self.searches[node].leads += 1);
     }
 
     /// The listeners that should be sent a span, and have room for it. Voids take none.
@@ -249,7 +249,7 @@ impl Surveyor<'_> {
 
     fn count_step(&mut self, nodes: NodeSet, reached: u64) {
         for node in (nodes & self.open).iter() {
-            let search = &mut self.searches[node.index()];
+            let search = &mut self.searches[node];
             (search.steps, search.reached) = (search.steps + 1, reached);
             if search.steps * STEP_BYTES >= self.enough || search.mine >= self.enough {
                 self.open.remove(node);
@@ -274,7 +274,7 @@ impl Surveyor<'_> {
         let bytes = stripe_end - range.start;
         let mut is_needed = !((want & self.open) - duties.theirs - self.survey.served).is_empty();
         for node in (want & self.open).iter() {
-            let search = &mut self.searches[node.index()];
+            let search = &mut self.searches[node];
             let offered = if duties.mine.contains(node) { &mut search.mine } else { &mut search.others };
             is_needed |= *offered < self.enough;
             *offered += bytes;
@@ -306,10 +306,10 @@ impl Surveyor<'_> {
             }
             last.range.end = range.start;
         }
-        let mut gains = [0; MAX_NODES];
+        let mut gains = PerNode::filled(0);
         for node in want.iter() {
             // An offer that is worth nothing would never be sent.
-            gains[node.index()] =
+            gains[node] =
                 ((duties.share(node) * self.gain(node, range.start) * Offer::FULL_GAIN) as u16).max(1);
         }
         let is_lost = span.flying.covers(want);

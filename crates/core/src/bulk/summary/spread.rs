@@ -197,7 +197,7 @@ mod tests {
         let (mut spread, mut bytes) = (Spread::default(), [(NodeSet::EMPTY, NodeSet::EMPTY); 400]);
         let mut most_blocks = 0;
         for _ in 0..5000 {
-            let (start, nodes) = (rng.random_range(0..300), NodeSet(1 << rng.random_range(0..3)));
+            let (start, nodes) = (rng.random_range(0..300), NodeSet::from_bits(1 << rng.random_range(0..3)));
             let longest = if rng.random_bool(0.02) { 100 } else { 5 };
             let range = start..start + rng.random_range(0..longest);
             let slice = start as usize..range.end as usize;

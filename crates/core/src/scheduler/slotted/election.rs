@@ -49,9 +49,10 @@ impl Election {
         frames: f64,
         tuning: &Tuning,
     ) -> Self {
+        let (nodes, bids) = (NodeSet::all(bids.len()), &bids.iter().copied().collect());
         let due =
             |node: NodeId| share::share(node, rivals[node.index()], bids, frames, tuning) * grid.cells as f64;
-        Self { dues: NodeSet::all(bids.len()).iter().map(due).collect(), circles, rivals }
+        Self { dues: nodes.iter().map(due).collect(), circles, rivals }
     }
 
     pub fn rivals(&self, node: NodeId) -> NodeSet {
@@ -86,7 +87,9 @@ impl Election {
 
 /// A number between 0 and 1, by the finaliser of SplitMix64.
 fn draw(cell: i64, node: NodeId) -> f64 {
-    let bits = ((cell as u64) << 5 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    // No cell reaches the top bits, so they can take those of the place that do not fit below it.
+    let bits = ((cell as u64) << 5 ^ u64::from(node.0 & 31) ^ u64::from(node.0 >> 5) << 62)
+        .wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     (((bits ^ bits >> 31) >> 11) as f64 + 0.5) / (1u64 << 53) as f64

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use rille_types::{MAX_NODES, NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet, PerNode, Time};
 
 use super::clock::SlotClock;
 use super::election::Election;
@@ -40,7 +40,7 @@ pub struct Slots {
     pub clock: SlotClock,
     hidden: Hidden,
     table: Table,
-    peers: [SlotPeer; MAX_NODES],
+    peers: PerNode<SlotPeer>,
     /// How far ahead the clock is of a node that does not hear this one, and until when that matters.
     foreign: (i64, Time),
     /// The round of the last call, and the nodes that were heard then.
@@ -76,7 +76,7 @@ impl Slots {
             clock: SlotClock::new(now),
             hidden: Hidden::new(tuning.hidden_after, now),
             table: Table::new(size, &tuning),
-            peers: [SlotPeer { near_at: now, ..SlotPeer::default() }; MAX_NODES],
+            peers: PerNode::filled(SlotPeer { near_at: now, ..SlotPeer::default() }),
             foreign: (0, Time::ZERO),
             round: 0,
             heard: NodeSet::EMPTY,
@@ -112,7 +112,8 @@ impl Slots {
         }
         let round = self.grid.round_at(self.clock.read(now));
         if std::mem::replace(&mut self.round, round) != round {
-            for SlotPeer { usual_air, air, .. } in &mut self.peers {
+            for node in self.team.iter() {
+                let SlotPeer { usual_air, air, .. } = &mut self.peers[node];
                 *usual_air += air.replace(0).map_or(0.0, |air| (air as f64 - *usual_air) * USUAL_GAIN);
             }
             self.is_plan_stale = true;
@@ -133,11 +134,10 @@ impl Slots {
     fn plan_open(&mut self, links: &Links) {
         // A node that has just fallen silent here may only have become hidden, so it keeps its slots while others hear it.
         let present = links.heard | links.layout.beyond | NodeSet::of(self.me);
-        let bids: Vec<_> = self.team.iter().map(|node| self.peers[node.index()].bid).collect();
+        let bids: Vec<_> = self.team.iter().map(|node| self.peers[node].bid).collect();
         let election = Election::among(present, &bids, &self.grid, self.frames_committed(), &self.tuning);
         let round = Round { number: self.round, me: self.me, grid: &self.grid, election: &election };
-        let usual =
-            |node: NodeId| if present.contains(node) { self.peers[node.index()].usual_air as i64 } else { 0 };
+        let usual = |node: NodeId| if present.contains(node) { self.peers[node].usual_air as i64 } else { 0 };
         (self.plan, self.has_hidden_rivals) = (Plan::open(&round, micros(self.tuning.overrun), usual), false);
     }
 
@@ -151,11 +151,11 @@ impl Slots {
         let election = Election::from_table(&entries, &self.grid, self.frames_committed(), &self.tuning);
         for node in self.team.iter() {
             if election.rivals(self.me).contains(node) || entries[node.index()].is_none() {
-                self.peers[node.index()].near_at = now;
+                self.peers[node].near_at = now;
             }
         }
         let forgotten = now - Duration::from_secs_f64(self.tuning.memory);
-        let near = self.team.iter().filter(|node| self.peers[node.index()].near_at >= forgotten).collect();
+        let near = self.team.iter().filter(|&node| self.peers[node].near_at >= forgotten).collect();
         let round = Round { number: self.round, me: self.me, grid: &self.grid, election: &election };
         self.plan = Plan::guarded(&round, near, micros((jitter * self.tuning.jitter_guard).min(MOST_MARGIN)));
         self.has_hidden_rivals = election.has_hidden_rivals(self.me);
@@ -187,7 +187,7 @@ impl Slots {
     }
 
     fn has_spoken(&self, node: NodeId, home: i64) -> bool {
-        self.peers[node.index()].spoke_at >= home - micros(self.tuning.guard)
+        self.peers[node].spoke_at >= home - micros(self.tuning.guard)
     }
 
     /// The full frames that the channel carries until a change of a bid takes effect.
@@ -203,20 +203,20 @@ impl Slots {
     /// A node's newest bid, if it is in range or in the table.
     pub fn bid_of(&self, node: NodeId, links: &Links) -> Option<Bid> {
         match links.neighbours.contains(node) {
-            true => Some(self.peers[node.index()].bid),
+            true => Some(self.peers[node].bid),
             false => self.table.newest(node, self.round).map(|entry| entry.bid),
         }
     }
 
     /// Notes the bid in a frame that was sent or heard.
     pub fn note_bid(&mut self, node: NodeId, bid: Bid) {
-        let before = std::mem::replace(&mut self.peers[node.index()].bid, bid);
+        let before = std::mem::replace(&mut self.peers[node].bid, bid);
         self.is_plan_stale |= !self.is_guarded && (before.backlog == 0) != (bid.backlog == 0);
     }
 
     /// Notes the airtime of a frame that was heard, unless it has bulk.
     pub fn note_air(&mut self, node: NodeId, plain_air: Option<Duration>, is_home: bool) {
-        let so_far = &mut self.peers[node.index()].air;
+        let so_far = &mut self.peers[node].air;
         match plain_air {
             Some(air) => *so_far = so_far.map(|sum| sum + air.as_micros() as i64),
             // A round in which it won its own cell says nothing of those in which another node does.
@@ -254,7 +254,7 @@ impl Slots {
     /// Takes the clock of a fresh home frame, which is ahead by `lead`, and its table.
     pub fn hear_home(&mut self, now: Time, from: NodeId, clock: Clock, lead: i64, entries: &[TableEntry]) {
         self.clock.advance(lead);
-        self.peers[from.index()].spoke_at = clock.micros;
+        self.peers[from].spoke_at = clock.micros;
         if clock.sees_hidden {
             self.hidden.hear_of(now);
         }

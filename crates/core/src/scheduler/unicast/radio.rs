@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rille_types::{MAX_NODES, NodeId, Time};
+use rille_types::{NodeId, PerNode, Time};
 
 /// Frames are forgotten after this long without a receipt, and so is most of the wait for other nodes.
 const MEMORY: Duration = Duration::from_secs(1);
@@ -47,7 +47,7 @@ pub struct RadioQueue {
     /// How long each try waits for other nodes' frames, and when that was measured.
     contention: (f64, Time),
     /// For each node the least round trip beside the frames' bytes, and how many were measured.
-    least_trips: [(f64, u8); MAX_NODES],
+    least_trips: PerNode<(f64, u8)>,
     last_wait: f64,
     /// How long this node's frames have lately waited.
     wait: f64,
@@ -61,7 +61,7 @@ impl RadioQueue {
             empty_at: now,
             last_time: Duration::ZERO,
             contention: (0.0, now),
-            least_trips: [(f64::INFINITY, 0); MAX_NODES],
+            least_trips: PerNode::filled((f64::INFINITY, 0)),
             last_wait: 0.0,
             wait: 0.0,
         }
@@ -157,11 +157,11 @@ impl RadioQueue {
 
     /// The part of a round trip that is beyond the least.
     fn wait_in(&mut self, node: NodeId, trip: f64) -> f64 {
-        let (least, count) = &mut self.least_trips[node.index()];
+        let (least, count) = &mut self.least_trips[node];
         (*least, *count) = (trip.min(*least + TRIP_CREEP), count.saturating_add(1));
         match *count >= SETTLED_TRIPS {
             true => trip - *least,
-            false => trip - self.least_trips.iter().map(|(least, _)| *least).fold(trip, f64::min),
+            false => trip - self.least_trips.values().map(|(least, _)| *least).fold(trip, f64::min),
         }
     }
 

@@ -11,6 +11,7 @@ mod memory;
 mod nonces;
 mod one_way;
 mod own_values;
+mod places;
 mod recordings;
 mod relays;
 mod reports;
