@@ -2,6 +2,7 @@
 //!
 //! `docs/reference/local-speed.md` describes the parts. Files go under `TMPDIR`.
 
+mod c;
 mod calls;
 mod contention;
 #[allow(dead_code)]
@@ -30,12 +31,15 @@ async fn main() {
         match part.as_str() {
             "calls" => calls::rust().await,
             "python" => calls::python().await,
+            "c" => c::run().await,
             "contention" => contention::run().await,
             "keys" => contention::many_keys().await,
             "restart" => restart::run(1).await,
             "restart-10" => restart::run(10).await,
             _ => {
-                panic!("no part is called {part}: try calls, python, contention, keys, restart or restart-10")
+                panic!(
+                    "no part is called {part}: try calls, python, c, contention, keys, restart or restart-10"
+                )
             }
         }
     }

@@ -79,6 +79,11 @@ impl Client {
         self.floors().forget(kind, prefix);
     }
 
+    /// A client with the same floors, on [another connection](Connection::separate).
+    pub(crate) fn separate(&self) -> Self {
+        Self { connection: self.connection.separate(), floors: Arc::clone(&self.floors) }
+    }
+
     pub(crate) fn floors(&self) -> MutexGuard<'_, Floors> {
         // Floors only rise, so a panic elsewhere cannot leave them wrong.
         self.floors.lock().unwrap_or_else(PoisonError::into_inner)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tonic::{Response, Streaming};
 
-use crate::connection::{Connection, Repeat, receive};
+use crate::connection::{Repeat, receive};
 use crate::floors::KEYS_IN_REQUEST;
 use crate::given::Given;
 use crate::proto::{
@@ -40,7 +40,7 @@ impl Client {
     ) -> Result<Subscription> {
         let mut subscription = Subscription::new(self, kinds, false);
         subscription.open(start).await?;
-        subscription.connection.patience = Duration::MAX;
+        subscription.client.connection.patience = Duration::MAX;
         Ok(subscription)
     }
 
@@ -81,8 +81,8 @@ type Slot = (String, String, String);
 /// An open subscription.
 #[derive(Debug)]
 pub struct Subscription {
+    /// Has a connection of its own.
     client: Client,
-    connection: Connection,
     kinds: Vec<String>,
     until_caught_up: bool,
     /// Covers exactly the events that have left `received`.
@@ -100,8 +100,7 @@ pub struct Subscription {
 impl Subscription {
     fn new(client: &Client, kinds: impl IntoIterator<Item: AsRef<str>>, until_caught_up: bool) -> Self {
         Self {
-            client: client.clone(),
-            connection: client.connection.separate(),
+            client: client.separate(),
             kinds: kinds.into_iter().map(|kind| kind.as_ref().to_owned()).collect(),
             until_caught_up,
             token: Token::default(),
@@ -216,7 +215,7 @@ impl Subscription {
             floors: self.floors_to_present(),
             until_caught_up: self.until_caught_up,
         };
-        let open = self.connection.call(Repeat::Safe, |mut node| async move {
+        let open = self.client.connection.call(Repeat::Safe, |mut node| async move {
             let mut stream = node.subscribe(request.clone()).await?.into_inner();
             let first =
                 stream.message().await?.ok_or_else(|| tonic::Status::unavailable("it is stopping"))?;

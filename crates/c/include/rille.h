@@ -1,0 +1,472 @@
+// librille: the client of a Rille node. This file is generated from crates/c/src.
+//
+// Errors     A call that can fail returns a rille_code, and rille_error_message() then names the cause.
+//            A null pointer is RILLE_INVALID, except where a call allows one, or for an array of no items.
+// Text       Text is UTF-8 and ends with a zero byte. Other text is RILLE_INVALID. Payloads are any bytes.
+// Ownership  A call keeps none of its arguments. What it gives through its last argument is the caller's, with all that
+//            this points to, and is NULL unless the code is RILLE_OK. Each call says how to free it.
+// Threads    Each call says which threads may make it. None may be made in a signal handler, or on a handle from
+//            before a fork().
+// Time       Limits are in milliseconds, and a negative one is none. Giving up withdraws nothing that the node has
+//            begun, so a write or a claim may still take effect after RILLE_TIMED_OUT.
+
+#ifndef RILLE_H
+#define RILLE_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+// How a call ended. A write has changed nothing unless this is `RILLE_OK`, `RILLE_TIMED_OUT`, `RILLE_OUTCOME_UNKNOWN`
+// or `RILLE_FAILED`.
+typedef enum {
+  RILLE_OK = 0,
+  // A scan or a replay has no more.
+  RILLE_END = 1,
+  // The call's time limit has passed.
+  RILLE_TIMED_OUT = 2,
+  // The call can never work as it stands.
+  RILLE_INVALID = 3,
+  // A record, key or name is past a limit.
+  RILLE_TOO_LARGE = 4,
+  // A time-sensitive type's rate is spent, or the node has too many connections or large calls.
+  RILLE_OVER_RATE = 5,
+  // The disk or its budget has no room for this class.
+  RILLE_DISK_FULL = 6,
+  // The node's disk is behind what its teammates or this client have seen. Try again later.
+  RILLE_CATCHING_UP = 7,
+  // The team has retired this node.
+  RILLE_RETIRED = 8,
+  // No node answered within the client's patience.
+  RILLE_NODE_DOWN = 9,
+  // The node went away during a call that is not safe to repeat. It may or may not have taken effect.
+  RILLE_OUTCOME_UNKNOWN = 10,
+  // The system refused a thread or a descriptor, the node is of another version, or the library has a bug.
+  RILLE_FAILED = 11,
+} rille_code;
+
+// The state of the link to a teammate.
+typedef enum {
+  // Each hears the other.
+  RILLE_LINK_UP = 1,
+  // This node hears the teammate, which does not hear it.
+  RILLE_LINK_ONE_WAY = 2,
+  // This node does not hear the teammate.
+  RILLE_LINK_DOWN = 3,
+  // The team has retired the teammate.
+  RILLE_LINK_RETIRED = 4,
+} rille_link;
+
+// What an event says.
+typedef enum {
+  // The next record.
+  RILLE_RECORD = 1,
+  // The record's `key` has no value below its `version`, from any origin. It has no payload.
+  RILLE_DELETION = 2,
+  // Records of an `all` or `none` stream, up to the record's `id`, expired, were pruned or were lost with a disk. It has
+  // no key and no payload.
+  RILLE_GAP = 3,
+} rille_event_kind;
+
+// What a majority has answered.
+typedef enum {
+  // The task is this node's. `fence` is higher than that of every earlier grant.
+  RILLE_GRANTED = 1,
+  // `node` held the task at some moment during the call.
+  RILLE_REFUSED = 2,
+  // `node` has completed the task.
+  RILLE_ALREADY_COMPLETED = 3,
+  // The release or completion has a majority, or the task to revoke was free.
+  RILLE_DONE = 4,
+  // This node does not hold the task that it tried to release or complete.
+  RILLE_NOT_HOLDER = 5,
+  // The grant `fence` of `node` has ended. That node believes otherwise until it is next in range.
+  RILLE_REVOKED = 6,
+} rille_outcome_kind;
+
+// Where a task stands.
+typedef enum {
+  // Nobody holds it.
+  RILLE_TASK_FREE = 1,
+  // `node` holds it.
+  RILLE_TASK_HELD = 2,
+  // This node held it before it started, and no majority has confirmed that yet.
+  RILLE_TASK_UNCONFIRMED = 3,
+  // `node` has completed it.
+  RILLE_TASK_COMPLETED = 4,
+} rille_task_state;
+
+// How a wait for a teammate ended.
+typedef enum {
+  // The teammate has fsynced the record.
+  RILLE_REPLICATED = 1,
+  // The record expired, or was lost or overtaken after a disk fault.
+  RILLE_EXPIRED = 2,
+} rille_replication;
+
+// A client of one node. It reconnects by itself, and remembers the versions that it has handed over.
+typedef struct rille_client rille_client;
+
+// A scan in progress.
+typedef struct rille_scan rille_scan;
+
+// An open subscription.
+typedef struct rille_subscription rille_subscription;
+
+// An open watch of the tasks.
+typedef struct rille_watch rille_watch;
+
+// Bytes for the program to store.
+typedef struct {
+  const void *data;
+  size_t size;
+} rille_bytes;
+
+// A record's identity, which is never used twice.
+typedef struct {
+  // Its type.
+  const char *kind;
+  // The node that wrote it.
+  const char *origin;
+  // Names a start of that node. It says nothing about order.
+  uint64_t boot;
+  // Rises within a boot, not always by one.
+  uint64_t seq;
+} rille_record_id;
+
+// A record as programs get it.
+typedef struct {
+  rille_record_id id;
+  const char *key;
+  // Orders the values of a key: the highest wins. It is 0 for bulk `all` records.
+  uint64_t version;
+  // Not aligned, and not followed by a zero byte.
+  const void *payload;
+  size_t size;
+  // When it expires, by `rille_now_us`. It is UINT64_MAX unless the record is time-sensitive.
+  uint64_t expires_us;
+} rille_record;
+
+// Current values, in order of key and then of origin. Expired and deleted ones are left out.
+typedef struct {
+  const rille_record *items;
+  size_t count;
+  // Whether the node has been level with a teammate, for this type, since it started.
+  bool in_step;
+} rille_values;
+
+// A teammate, as this node sees it.
+typedef struct {
+  const char *node;
+  rille_link link;
+  // The time since its last frame, or UINT64_MAX if this node has heard none since it started.
+  uint64_t last_heard_us;
+  // The share of its recent frames that were lost.
+  double loss;
+  // The bytes held here that it has not acknowledged, by urgency.
+  uint64_t owed_time_sensitive;
+  uint64_t owed_mission_critical;
+  uint64_t owed_key;
+  // The time in range that sending it all that would take.
+  uint64_t drain_us;
+} rille_peer;
+
+// How a node is doing.
+typedef struct {
+  const char *team;
+  // This node's name.
+  const char *node;
+  // Names this start of the node.
+  uint64_t boot;
+  // Whether every `latest` type that is not time-sensitive has been level with a teammate since this start.
+  bool in_step;
+  // Whether the node votes on claims.
+  bool voting;
+  // The bytes that the log takes, and that it may still grow by.
+  uint64_t disk_used;
+  uint64_t disk_room;
+  // Every other node of the team.
+  const rille_peer *peers;
+  size_t peer_count;
+  // What is wrong and how to fix it, a sentence or two each.
+  const char *const *problems;
+  size_t problem_count;
+} rille_status;
+
+// Where a subscription starts: by one of `token`, `cursor` and `now`. With all fields zero, it starts at the beginning.
+typedef struct {
+  // After what this token has passed.
+  const void *token;
+  size_t token_size;
+  // After what this named cursor has acknowledged. A new cursor starts at the beginning.
+  const char *cursor;
+  // After what the node holds now.
+  bool now;
+  // Makes it a replay, which ends once the node has no more.
+  bool replay;
+} rille_start;
+
+// One step of a subscription.
+typedef struct {
+  rille_event_kind kind;
+  rille_record record;
+} rille_event;
+
+// A majority's answer. Fields that its kind does not name are empty or 0.
+typedef struct {
+  rille_outcome_kind kind;
+  const char *node;
+  uint64_t fence;
+} rille_outcome;
+
+// What a node knows of a task.
+typedef struct {
+  const char *name;
+  rille_task_state state;
+  const char *node;
+  // The fencing number of its newest known grant.
+  uint64_t fence;
+} rille_task;
+
+// Some tasks.
+typedef struct {
+  const rille_task *items;
+  size_t count;
+} rille_tasks;
+
+// Proof of a saved write. A program may also make one of a record's `id`, `key` and `version`.
+typedef struct {
+  rille_record_id id;
+  const char *key;
+  uint64_t version;
+} rille_receipt;
+
+// A record to save.
+typedef struct {
+  // Its type.
+  const char *kind;
+  // What a `latest` record is a version of. Other policies just carry it.
+  const char *key;
+  const void *payload;
+  size_t size;
+} rille_new_record;
+
+// The receipts of a batch, in its order.
+typedef struct {
+  const rille_receipt *items;
+  size_t count;
+} rille_receipts;
+
+#ifdef __cplusplus
+extern "C" {
+#endif // __cplusplus
+
+// Makes a client of the node whose directory or socket is at `path`. The node need not be running yet: each call waits
+// for it for `patience_ms`, and then fails with `RILLE_NODE_DOWN`. Free the client with `rille_close`. Any thread.
+rille_code rille_open(const char *path, int32_t patience_ms, rille_client **client);
+
+// Frees a client. It does nothing with NULL. The client's scans, subscriptions and watches go on until they are closed.
+// Any thread, once no other is in a call on this client.
+void rille_close(rille_client *client);
+
+// Has a node with an empty or old disk send its `latest` writes and answer reads, although no teammate with a sound disk
+// has answered it. Any thread.
+rille_code rille_resume(const rille_client *client,
+                        int32_t timeout_ms);
+
+// The library's version, such as "1.2.3". The text is the library's, and lasts. Any thread.
+const char *rille_version(void);
+
+// The microseconds of CLOCK_BOOTTIME, by which records expire. Any thread.
+uint64_t rille_now_us(void);
+
+// Why this thread's last failed call did not return `RILLE_OK`. The text is the library's, and lasts until the thread's
+// next such call. Any thread.
+const char *rille_error_message(void);
+
+// Gives the versions of `latest` values that this client has written or handed over. Store them, and no value regresses
+// across a restart of the program either. Free the bytes with `rille_free`. Any thread.
+rille_code rille_save_floors(const rille_client *client, const rille_bytes **floors);
+
+// Raises this client's floors to those of an earlier `rille_save_floors`. Any thread.
+rille_code rille_restore_floors(const rille_client *client, const void *floors, size_t size);
+
+// Drops the floors of a type's keys that start with `prefix`. That frees their memory, and lets reads go on when a version
+// that this client saw was lost with a disk. Those keys may then regress. Any thread.
+rille_code rille_forget_floors(const rille_client *client,
+                               const char *kind,
+                               const char *prefix);
+
+// Frees a result, with all that it points to. It does nothing with NULL. Any thread, also after the client is closed.
+void rille_free(const void *result);
+
+// Reads a key of a `latest` or `none` type: the one value that all nodes converge on, if it has any, or with
+// `each_origin` that of every writer. Free the values with `rille_free`. Any thread.
+rille_code rille_get(const rille_client *client,
+                     const char *kind,
+                     const char *key,
+                     bool each_origin,
+                     int32_t timeout_ms,
+                     const rille_values **values);
+
+// Prepares to read the keys that start with `prefix`, as `rille_get` reads one. Free the scan with `rille_scan_close`.
+// Any thread.
+rille_code rille_scan_open(const rille_client *client,
+                           const char *kind,
+                           const char *prefix,
+                           bool each_origin,
+                           rille_scan **scan);
+
+// Reads the next page, which may be empty, or returns `RILLE_END`. Each page is current when it is read, and the whole is
+// no snapshot. After an error it asks for the same page. Free the page with `rille_free`. One thread at a time.
+rille_code rille_scan_next(rille_scan *scan,
+                           int32_t timeout_ms,
+                           const rille_values **page);
+
+// Frees a scan. It does nothing with NULL. Any thread, once no other is in a call on this scan.
+void rille_scan_close(rille_scan *scan);
+
+// Whether a record has expired by now. It had not when it was handed over. NULL counts as expired. Any thread.
+bool rille_is_expired(const rille_record *record);
+
+// Gives the node's status. Free it with `rille_free`. Any thread.
+rille_code rille_get_status(const rille_client *client, int32_t timeout_ms, const rille_status **status);
+
+// Follows the records of `count` types, this node's own included, across any restart of the node. A NULL `start` is the
+// beginning. Free the subscription with `rille_subscription_close`. A client's first subscription or watch starts one
+// thread. Any thread.
+rille_code rille_subscribe(const rille_client *client,
+                           const char *const *kinds,
+                           size_t count,
+                           const rille_start *start,
+                           int32_t timeout_ms,
+                           rille_subscription **subscription);
+
+// Gives the next event. `RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits. Only a replay returns `RILLE_END`.
+// Free the event with `rille_free`. One thread at a time.
+rille_code rille_subscription_next(rille_subscription *subscription,
+                                   int32_t timeout_ms,
+                                   const rille_event **event);
+
+// A descriptor for poll, select or epoll, or -1 for NULL. When it is readable, call `rille_subscription_next` with a limit
+// of 0. It stays readable until that times out, so with edge triggers call it until then. It is the subscription's, and the
+// same across restarts of the node: do not read or close it. One thread at a time.
+int rille_subscription_fd(const rille_subscription *subscription);
+
+// Gives the place just after the last event that was handed over. Store it together with that event's results, and each
+// record is processed once, whoever crashes. Free the token with `rille_free`. One thread at a time.
+rille_code rille_subscription_token(const rille_subscription *subscription, const rille_bytes **token);
+
+// Frees a subscription. It does nothing with NULL. Any thread, once no other is in a call on this subscription.
+void rille_subscription_close(rille_subscription *subscription);
+
+// Moves a named cursor on to a token, and returns once that is fsynced. Any thread.
+rille_code rille_acknowledge(const rille_client *client,
+                             const char *cursor,
+                             const void *token,
+                             size_t size,
+                             int32_t timeout_ms);
+
+// Forgets a named cursor, so that it no longer keeps records from being pruned. Any thread.
+rille_code rille_delete_cursor(const rille_client *client, const char *cursor, int32_t timeout_ms);
+
+// Asks for a task, and returns `RILLE_OK` when a majority has answered, also with a refusal. After `RILLE_TIMED_OUT` the
+// claim stands: claim again to learn how it went. Free the outcome with `rille_free`. Any thread.
+rille_code rille_claim(const rille_client *client,
+                       const char *task,
+                       int32_t timeout_ms,
+                       const rille_outcome **outcome);
+
+// Gives a task back. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again: `RILLE_NOT_HOLDER` then means that
+// the first call may have worked. Free the outcome with `rille_free`. Any thread.
+rille_code rille_release(const rille_client *client,
+                         const char *task,
+                         int32_t timeout_ms,
+                         const rille_outcome **outcome);
+
+// Finishes a task for good. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again. Free the outcome with
+// `rille_free`. Any thread.
+rille_code rille_complete(const rille_client *client,
+                          const char *task,
+                          int32_t timeout_ms,
+                          const rille_outcome **outcome);
+
+// Takes a task away from the node that has it, and with `reopen` also a completed one. It leaves alone a grant with a
+// higher number than `*fence`. If `fence` is NULL, a repeated call may take the next grant away. Free the outcome with
+// `rille_free`. Any thread.
+rille_code rille_revoke(const rille_client *client,
+                        const char *task,
+                        const uint64_t *fence,
+                        bool reopen,
+                        int32_t timeout_ms,
+                        const rille_outcome **outcome);
+
+// Gives the tasks that this node holds, once a majority has confirmed them. Free them with `rille_free`. Any thread.
+rille_code rille_my_tasks(const rille_client *client, int32_t timeout_ms, const rille_tasks **tasks);
+
+// Gives every task that this node has heard of, which may be out of date. Free them with `rille_free`. Any thread.
+rille_code rille_claims(const rille_client *client, int32_t timeout_ms, const rille_tasks **tasks);
+
+// Follows every known task and then each change, across any restart of the node. Free the watch with `rille_watch_close`.
+// Any thread.
+rille_code rille_watch_claims(const rille_client *client,
+                              int32_t timeout_ms,
+                              rille_watch **watch);
+
+// Gives the next task that is new or has changed. `RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits. Free the
+// task with `rille_free`. One thread at a time.
+rille_code rille_watch_next(rille_watch *watch,
+                            int32_t timeout_ms,
+                            const rille_task **task);
+
+// Like `rille_subscription_fd`, for `rille_watch_next`. One thread at a time.
+int rille_watch_fd(const rille_watch *watch);
+
+// Frees a watch. It does nothing with NULL. Any thread, once no other is in a call on this watch.
+void rille_watch_close(rille_watch *watch);
+
+// Saves one record of the type `kind`, and returns once it is fsynced. `receipt` may be NULL; free what it gets with
+// `rille_free`. Any thread.
+rille_code rille_write(const rille_client *client,
+                       const char *kind,
+                       const char *key,
+                       const void *payload,
+                       size_t size,
+                       int32_t timeout_ms,
+                       const rille_receipt **receipt);
+
+// Saves records together: all of them or none. The age of time-sensitive ones counts from `made_us`, which is an earlier
+// `rille_now_us`, or 0 for now. `receipts` may be NULL; free what it gets with `rille_free`. Any thread.
+rille_code rille_write_batch(const rille_client *client,
+                             const rille_new_record *records,
+                             size_t count,
+                             uint64_t made_us,
+                             int32_t timeout_ms,
+                             const rille_receipts **receipts);
+
+// Deletes a key of a `latest` type that is not time-sensitive, whoever wrote it, and returns once that is fsynced.
+// `receipt` may be NULL; free what it gets with `rille_free`. Any thread.
+rille_code rille_delete(const rille_client *client,
+                        const char *kind,
+                        const char *key,
+                        int32_t timeout_ms,
+                        const rille_receipt **receipt);
+
+// Waits until another node has fsynced the record, or none will, across restarts of this node. Any thread.
+rille_code rille_wait_replicated(const rille_client *client,
+                                 const rille_receipt *receipt,
+                                 int32_t timeout_ms,
+                                 rille_replication *replication);
+
+// Like `rille_wait_replicated`, for the teammate `node`, however many hops away it is. Any thread.
+rille_code rille_wait_received(const rille_client *client,
+                               const rille_receipt *receipt,
+                               const char *node,
+                               int32_t timeout_ms,
+                               rille_replication *replication);
+
+#ifdef __cplusplus
+}  // extern "C"
+#endif  // __cplusplus
+
+#endif  /* RILLE_H */

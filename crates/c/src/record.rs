@@ -1,0 +1,97 @@
+//! Records and receipts, as C sees them.
+
+use std::ffi::{c_char, c_void};
+
+use crate::arguments::{required, text};
+use crate::client::rille_now_us;
+use crate::error::Result;
+use crate::owned::Storage;
+
+/// A record's identity, which is never used twice.
+#[repr(C)]
+pub struct RecordId {
+    /// Its type.
+    pub kind: *const c_char,
+    /// The node that wrote it.
+    pub origin: *const c_char,
+    /// Names a start of that node. It says nothing about order.
+    pub boot: u64,
+    /// Rises within a boot, not always by one.
+    pub seq: u64,
+}
+
+impl RecordId {
+    fn new(id: rille_client::RecordId, storage: &mut Storage) -> Self {
+        Self { kind: storage.text(id.kind), origin: storage.text(id.origin), boot: id.boot, seq: id.seq }
+    }
+}
+
+/// Proof of a saved write. A program may also make one of a record's `id`, `key` and `version`.
+#[repr(C)]
+pub struct Receipt {
+    pub id: RecordId,
+    pub key: *const c_char,
+    pub version: u64,
+}
+
+impl Receipt {
+    pub(crate) fn new(receipt: rille_client::Receipt, storage: &mut Storage) -> Self {
+        Self {
+            id: RecordId::new(receipt.id, storage),
+            key: storage.text(receipt.key),
+            version: receipt.version,
+        }
+    }
+
+    pub(crate) unsafe fn read(receipt: Option<&Self>) -> Result<rille_client::Receipt> {
+        let &Self { id: RecordId { kind, origin, boot, seq }, key, version } = required("receipt", receipt)?;
+        let text = |name, pointer| unsafe { text(name, pointer) }.map(str::to_owned);
+        let (kind, origin) = (text("receipt->id.kind", kind)?, text("receipt->id.origin", origin)?);
+        let id = rille_client::RecordId { kind, origin, boot, seq };
+        Ok(rille_client::Receipt { id, key: text("receipt->key", key)?, version })
+    }
+}
+
+/// A record as programs get it.
+#[repr(C)]
+pub struct Record {
+    pub id: RecordId,
+    pub key: *const c_char,
+    /// Orders the values of a key: the highest wins. It is 0 for bulk `all` records.
+    pub version: u64,
+    /// Not aligned, and not followed by a zero byte.
+    pub payload: *const c_void,
+    pub size: usize,
+    /// When it expires, by `rille_now_us`. It is UINT64_MAX unless the record is time-sensitive.
+    pub expires_us: u64,
+}
+
+impl Record {
+    pub(crate) fn new(record: rille_client::Record, storage: &mut Storage) -> Self {
+        Self {
+            id: RecordId::new(record.id, storage),
+            key: storage.text(record.key),
+            version: record.version,
+            size: record.payload.len(),
+            payload: storage.bytes(record.payload),
+            expires_us: record.expires.map_or(u64::MAX, |expires| expires.as_micros() as u64),
+        }
+    }
+
+    /// What a deletion or a gap has of a record.
+    pub(crate) fn empty(
+        id: rille_client::RecordId,
+        key: String,
+        version: u64,
+        storage: &mut Storage,
+    ) -> Self {
+        let (id, key) = (RecordId::new(id, storage), storage.text(key));
+        Self { id, key, version, payload: c"".as_ptr().cast(), size: 0, expires_us: u64::MAX }
+    }
+}
+
+/// Whether a record has expired by now. It had not when it was handed over. NULL counts as expired. Any thread.
+#[unsafe(no_mangle)]
+pub extern "C" fn rille_is_expired(record: Option<&Record>) -> bool {
+    record.is_none_or(|record| rille_now_us() >= record.expires_us)
+}

@@ -1,0 +1,264 @@
+//! Claims on tasks.
+
+use std::ffi::{c_char, c_int};
+
+use rille_client::proto::task::State;
+use rille_client::{ClaimWatch, RevokeOutcome, Terms};
+
+use crate::arguments::{required, text};
+use crate::client::Client;
+use crate::error::Code;
+use crate::owned::{Storage, close, give, open};
+use crate::polled::Polled;
+
+/// What a majority has answered.
+#[repr(C)]
+pub enum OutcomeKind {
+    /// The task is this node's. `fence` is higher than that of every earlier grant.
+    RilleGranted = 1,
+    /// `node` held the task at some moment during the call.
+    RilleRefused = 2,
+    /// `node` has completed the task.
+    RilleAlreadyCompleted = 3,
+    /// The release or completion has a majority, or the task to revoke was free.
+    RilleDone = 4,
+    /// This node does not hold the task that it tried to release or complete.
+    RilleNotHolder = 5,
+    /// The grant `fence` of `node` has ended. That node believes otherwise until it is next in range.
+    RilleRevoked = 6,
+}
+
+/// A majority's answer. Fields that its kind does not name are empty or 0.
+#[repr(C)]
+pub struct Outcome {
+    pub kind: OutcomeKind,
+    pub node: *const c_char,
+    pub fence: u64,
+}
+
+/// The fields of an [`Outcome`].
+struct Answer(OutcomeKind, String, u64);
+
+impl From<rille_client::Outcome> for Answer {
+    fn from(outcome: rille_client::Outcome) -> Self {
+        use rille_client::Outcome::*;
+        match outcome {
+            Granted { fence } => Self(OutcomeKind::RilleGranted, String::new(), fence),
+            Refused { holder } => Self(OutcomeKind::RilleRefused, holder, 0),
+            AlreadyCompleted { by } => Self(OutcomeKind::RilleAlreadyCompleted, by, 0),
+            Done => Self(OutcomeKind::RilleDone, String::new(), 0),
+            NotHolder => Self(OutcomeKind::RilleNotHolder, String::new(), 0),
+        }
+    }
+}
+
+impl From<RevokeOutcome> for Answer {
+    fn from(outcome: RevokeOutcome) -> Self {
+        match outcome {
+            RevokeOutcome::Revoked { from, fence } => Self(OutcomeKind::RilleRevoked, from, fence),
+            RevokeOutcome::WasFree => rille_client::Outcome::Done.into(),
+            RevokeOutcome::Refused { holder } => rille_client::Outcome::Refused { holder }.into(),
+            RevokeOutcome::AlreadyCompleted { by } => rille_client::Outcome::AlreadyCompleted { by }.into(),
+        }
+    }
+}
+
+/// Where a task stands.
+#[repr(C)]
+pub enum TaskState {
+    /// Nobody holds it.
+    RilleTaskFree = 1,
+    /// `node` holds it.
+    RilleTaskHeld = 2,
+    /// This node held it before it started, and no majority has confirmed that yet.
+    RilleTaskUnconfirmed = 3,
+    /// `node` has completed it.
+    RilleTaskCompleted = 4,
+}
+
+/// What a node knows of a task.
+#[repr(C)]
+pub struct Task {
+    pub name: *const c_char,
+    pub state: TaskState,
+    pub node: *const c_char,
+    /// The fencing number of its newest known grant.
+    pub fence: u64,
+}
+
+impl Task {
+    fn new(task: rille_client::Task, storage: &mut Storage) -> Self {
+        let state = match task.state() {
+            State::Free => TaskState::RilleTaskFree,
+            State::Held => TaskState::RilleTaskHeld,
+            State::Completed => TaskState::RilleTaskCompleted,
+            State::Unconfirmed | State::Unspecified => TaskState::RilleTaskUnconfirmed,
+        };
+        Self { name: storage.text(task.name), state, node: storage.text(task.node), fence: task.fence }
+    }
+}
+
+/// Some tasks.
+#[repr(C)]
+pub struct Tasks {
+    pub items: *const Task,
+    pub count: usize,
+}
+
+/// An open watch of the tasks.
+pub struct Watch {
+    tasks: Polled<ClaimWatch, rille_client::Task>,
+}
+
+unsafe fn ask<A: Into<Answer>>(
+    client: Option<&Client>,
+    task: *const c_char,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+    call: impl AsyncFnOnce(&rille_client::Client, &str) -> rille_client::Result<A>,
+) -> Code {
+    unsafe {
+        give("outcome", outcome, |storage| {
+            let client = required("client", client)?;
+            let Answer(kind, node, fence) =
+                client.call(timeout_ms, call(&client.inner, text("task", task)?))?.into();
+            Ok(Outcome { kind, node: storage.text(node), fence })
+        })
+    }
+}
+
+unsafe fn list(
+    client: Option<&Client>,
+    timeout_ms: i32,
+    tasks: *mut *const Tasks,
+    call: impl AsyncFnOnce(&rille_client::Client) -> rille_client::Result<Vec<rille_client::Task>>,
+) -> Code {
+    unsafe {
+        give("tasks", tasks, |storage| {
+            let client = required("client", client)?;
+            let (items, count) = storage.array(client.call(timeout_ms, call(&client.inner))?, Task::new);
+            Ok(Tasks { items, count })
+        })
+    }
+}
+
+/// Asks for a task, and returns `RILLE_OK` when a majority has answered, also with a refusal. After `RILLE_TIMED_OUT` the
+/// claim stands: claim again to learn how it went. Free the outcome with `rille_free`. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_claim(
+    client: Option<&Client>,
+    task: *const c_char,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+) -> Code {
+    unsafe { ask(client, task, timeout_ms, outcome, async |client, task| client.claim(task).await) }
+}
+
+/// Gives a task back. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again: `RILLE_NOT_HOLDER` then means that
+/// the first call may have worked. Free the outcome with `rille_free`. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_release(
+    client: Option<&Client>,
+    task: *const c_char,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+) -> Code {
+    unsafe { ask(client, task, timeout_ms, outcome, async |client, task| client.release(task).await) }
+}
+
+/// Finishes a task for good. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again. Free the outcome with
+/// `rille_free`. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_complete(
+    client: Option<&Client>,
+    task: *const c_char,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+) -> Code {
+    unsafe { ask(client, task, timeout_ms, outcome, async |client, task| client.complete(task).await) }
+}
+
+/// Takes a task away from the node that has it, and with `reopen` also a completed one. It leaves alone a grant with a
+/// higher number than `*fence`. If `fence` is NULL, a repeated call may take the next grant away. Free the outcome with
+/// `rille_free`. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_revoke(
+    client: Option<&Client>,
+    task: *const c_char,
+    fence: Option<&u64>,
+    reopen: bool,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+) -> Code {
+    let terms = Terms { fence: fence.copied(), reopen };
+    unsafe { ask(client, task, timeout_ms, outcome, async |client, task| client.revoke(task, terms).await) }
+}
+
+/// Gives the tasks that this node holds, once a majority has confirmed them. Free them with `rille_free`. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_my_tasks(
+    client: Option<&Client>,
+    timeout_ms: i32,
+    tasks: *mut *const Tasks,
+) -> Code {
+    unsafe { list(client, timeout_ms, tasks, async |client| client.my_tasks().await) }
+}
+
+/// Gives every task that this node has heard of, which may be out of date. Free them with `rille_free`. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_claims(
+    client: Option<&Client>,
+    timeout_ms: i32,
+    tasks: *mut *const Tasks,
+) -> Code {
+    unsafe { list(client, timeout_ms, tasks, async |client| client.claims().await) }
+}
+
+/// Follows every known task and then each change, across any restart of the node. Free the watch with `rille_watch_close`.
+/// Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_watch_claims(
+    client: Option<&Client>,
+    timeout_ms: i32,
+    watch: *mut *mut Watch,
+) -> Code {
+    unsafe {
+        open("watch", watch, || {
+            let client = required("client", client)?;
+            Ok(Watch { tasks: Polled::open(client, timeout_ms, client.inner.watch_claims())? })
+        })
+    }
+}
+
+/// Gives the next task that is new or has changed. `RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits. Free the
+/// task with `rille_free`. One thread at a time.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_watch_next(
+    watch: Option<&mut Watch>,
+    timeout_ms: i32,
+    task: *mut *const Task,
+) -> Code {
+    unsafe {
+        give("task", task, |storage| {
+            let task = required("watch", watch)?.tasks.next(timeout_ms, |mut tasks| {
+                Box::pin(async move {
+                    let task = tasks.next().await;
+                    (tasks, task)
+                })
+            });
+            Ok(Task::new(task?, storage))
+        })
+    }
+}
+
+/// Like `rille_subscription_fd`, for `rille_watch_next`. One thread at a time.
+#[unsafe(no_mangle)]
+pub extern "C" fn rille_watch_fd(watch: Option<&Watch>) -> c_int {
+    watch.map_or(-1, |watch| watch.tasks.descriptor())
+}
+
+/// Frees a watch. It does nothing with NULL. Any thread, once no other is in a call on this watch.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_watch_close(watch: *mut Watch) {
+    unsafe { close(watch) }
+}

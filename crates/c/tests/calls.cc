@@ -1,0 +1,245 @@
+// Every call of librille, on real nodes. python/tests/test_c.py builds it, and runs `calls CASE NODE_DIRECTORY...`.
+
+#include <poll.h>
+
+#include <cstring>
+#include <functional>
+#include <iostream>
+#include <map>
+#include <rille.hpp>
+#include <thread>
+
+using namespace std::chrono_literals;
+using namespace std::string_literals;
+using rille::Client;
+
+#define EXPECT(condition) \
+    if (!(condition)) std::cerr << "line " << __LINE__ << ": " #condition "; " << rille_error_message() << "\n", std::abort()
+#define REFUSED(call, code, words) EXPECT((call) == (code) && std::strstr(rille_error_message(), words))
+
+static char **nodes;
+
+static rille_code thrown_by(std::function<void()> call) {
+    try {
+        call();
+    } catch (const rille::Error &error) {
+        return error.code();
+    }
+    return RILLE_OK;
+}
+
+static bool is_readable(int descriptor, int timeout_ms) {
+    pollfd source{descriptor, POLLIN, 0};
+    return poll(&source, 1, timeout_ms) == 1;
+}
+
+// The next item, as a program with a poll loop gets it.
+template <class Stream> static auto polled(Stream &stream) {
+    for (;;) {
+        EXPECT(is_readable(stream.fd(), 60'000));
+        if (auto item = stream.next(0ms)) return item;
+    }
+}
+
+// Has the test do something to the first node, and waits until it has.
+static void ask(const char *action) {
+    std::cout << action << std::endl;
+    std::string answer;
+    EXPECT(std::getline(std::cin, answer));
+}
+
+static void records() {
+    const Client lander(nodes[0]), rover(nodes[1]);
+    const auto status = lander.status();
+    EXPECT(status->node == "lander"s && status->peer_count == 2 && status->peers[1].node == "rover-2"s);
+    EXPECT(status->peers[0].link == RILLE_LINK_UP && status->disk_used > 0);
+
+    const auto binary = "\0\xff tile"s;
+    const auto receipt = lander.write("map.coarse", "3/é", binary);
+    EXPECT(receipt->id.origin == "lander"s && receipt->key == "3/é"s && receipt->id.boot == status->boot);
+    EXPECT(lander.wait_replicated(*receipt) == RILLE_REPLICATED);
+    EXPECT(lander.wait_received(*receipt, "rover-1") == RILLE_REPLICATED);
+    auto tiles = rover.subscribe({"map.coarse"});
+    const auto event = tiles.next();
+    EXPECT(event->kind == RILLE_RECORD && rille::payload(event->record) == binary && !rille_is_expired(&event->record));
+
+    rover.write("map.coarse", "3/é", "");
+    const auto winner = rover.get("map.coarse", "3/é");
+    EXPECT(winner.size() == 1 && winner->items[0].size == 0 && winner->items[0].version > receipt->version);
+    EXPECT(rover.get_each_origin("map.coarse", "3/é").size() == 2 && rover.get("map.coarse", "none").size() == 0);
+
+    const auto deletion = rover.delete_key("map.coarse", "3/é");
+    auto change = tiles.next();
+    while (change->kind == RILLE_RECORD) change = tiles.next();
+    EXPECT(change->kind == RILLE_DELETION && change->record.key == "3/é"s && change->record.version == deletion->version);
+
+    std::vector<std::string> keys;
+    std::vector<rille_new_record> batch;
+    for (int number = 10'000; number < 13'000; number++) keys.push_back("4/" + std::to_string(number));
+    for (const auto &key : keys) batch.push_back({"map.coarse", key.c_str(), key.data(), key.size()});
+    const auto receipts = rover.write_batch(batch);
+    EXPECT(receipts.size() == keys.size() && receipts->items[2999].key == keys.back());
+    std::vector<std::string> scanned;
+    auto scan = rover.scan("map.coarse", "4/");
+    while (const auto page = scan.next()) {
+        for (const auto &value : page) scanned.emplace_back(rille::payload(value));
+    }
+    EXPECT(scanned == keys);
+
+    const std::string largest(16 << 20, 'x');
+    lander.write("diagnostics", "dump", largest);
+    EXPECT(rille::payload(lander.get("diagnostics", "dump")->items[0]) == largest);
+}
+
+static void places() {
+    const Client client(nodes[0]);
+    client.write("finding", "first", "");
+    auto present = client.subscribe({"finding"}, rille::start::now());
+    EXPECT(!present.next(0ms) && !present.next(20ms) && !present.has_ended());
+    const auto token = present.token();
+    client.write("finding", "second", "");
+    EXPECT(present.token() == token && polled(present)->record.key == "second"s && present.token() != token);
+
+    client.acknowledge("reader", token);
+    for (const auto &start : {rille::start::after(token), rille::start::cursor("reader")}) {
+        auto replay = client.replay({"finding"}, start);
+        EXPECT(replay.next()->record.key == "second"s && !replay.next() && replay.has_ended());
+    }
+    client.delete_cursor("reader");
+    EXPECT(client.replay({"finding"}, rille::start::cursor("reader")).next()->record.key == "first"s);
+
+    // Streams outlive their client.
+    auto orphan = Client(nodes[0]).replay({"finding"});
+    EXPECT(polled(orphan)->record.key == "first"s);
+}
+
+static void expiry() {
+    const Client client(nodes[0]);
+    auto warnings = client.subscribe({"warning"});
+    const auto receipt = client.write("warning", "unread", "");
+    std::this_thread::sleep_for(2200ms);
+    const auto gap = warnings.next();
+    EXPECT(gap->kind == RILLE_GAP && gap->record.id.seq == receipt->id.seq);
+    EXPECT(client.wait_replicated(*receipt) != RILLE_REPLICATED);
+    const auto finding = client.write("finding", "", "");
+    EXPECT(thrown_by([&] { client.wait_replicated(*finding, 50ms); }) == RILLE_TIMED_OUT);
+    EXPECT(thrown_by([&] { (void)client.claim("site", 50ms); }) == RILLE_TIMED_OUT);
+    EXPECT(client.status()->peers[0].owed_mission_critical > 0);
+}
+
+static void tasks() {
+    const Client lander(nodes[0]), rover(nodes[1]);
+    auto watch = rover.watch_claims();
+    const auto grant = lander.claim("site"), refusal = rover.claim("site");
+    EXPECT(grant->kind == RILLE_GRANTED && refusal->kind == RILLE_REFUSED && refusal->node == "lander"s);
+    for (auto task = polled(watch); task->state != RILLE_TASK_HELD;) task = polled(watch);
+    const auto mine = lander.my_tasks();
+    EXPECT(mine.size() == 1 && mine->items[0].name == "site"s && mine->items[0].fence == grant->fence);
+    EXPECT(rover.release("site")->kind == RILLE_NOT_HOLDER && lander.release("site")->kind == RILLE_DONE);
+
+    const auto second = rover.claim("site");
+    EXPECT(second->fence > grant->fence && lander.revoke("site", grant->fence)->kind == RILLE_REFUSED);
+    EXPECT(lander.revoke("site", second->fence)->kind == RILLE_REVOKED);
+    EXPECT(lander.claim("site")->kind == RILLE_GRANTED && lander.complete("site")->kind == RILLE_DONE);
+    EXPECT(rover.claim("site")->kind == RILLE_ALREADY_COMPLETED);
+    EXPECT(lander.claims()->items[0].state == RILLE_TASK_COMPLETED);
+}
+
+static void restarts() {
+    const Client client(nodes[0], 60s);
+    auto findings = client.subscribe({"finding"});
+    for (const auto key : {"a", "b", "c", "d", "e"}) {
+        // The client has been idle since its node was killed, so it must not take this write for one of unknown outcome.
+        client.write("finding", key, "");
+        EXPECT(polled(findings)->record.key == std::string(key));
+        ask("restart");
+    }
+
+    ask("back up");
+    client.write("map.coarse", "tile", "lost");
+    ask("restore");
+    const Client later(nodes[0]);
+    later.resume();
+    later.restore_floors(client.save_floors());
+    EXPECT(thrown_by([&] { later.get("map.coarse", "tile"); }) == RILLE_CATCHING_UP);
+    later.forget_floors("map.coarse");
+    later.resume();
+    EXPECT(later.get("map.coarse", "tile").size() == 0);
+
+    ask("kill");
+    EXPECT(thrown_by([&] { Client(nodes[0], 100ms).status(); }) == RILLE_NODE_DOWN);
+    EXPECT(thrown_by([&] { client.write("finding", "", "", 100ms); }) == RILLE_TIMED_OUT);
+}
+
+static void threads() {
+    const Client client(nodes[0]);
+    const auto unheard = client.write("finding", "", "");
+    std::thread waiter([&] { EXPECT(thrown_by([&] { client.wait_replicated(*unheard, 300ms); }) == RILLE_TIMED_OUT); });
+    std::vector<std::thread> writers;
+    for (int number = 0; number < 8; number++) writers.emplace_back([&, key = std::to_string(number)] {
+        for (int round = 0; round < 100; round++) {
+            client.write("diagnostics", key, std::to_string(round));
+            EXPECT(rille::payload(client.get("diagnostics", key)->items[0]) == std::to_string(round));
+        }
+    });
+    for (auto &writer : writers) writer.join();
+    waiter.join();
+}
+
+static void mistakes() {
+    const Client owner(nodes[0]);
+    const auto client = owner.handle();
+    const auto stale = owner.write("diagnostics", "", "");
+    const rille_receipt *receipt = stale.get();
+    REFUSED(rille_write(nullptr, "finding", "", "", 0, -1, &receipt), RILLE_INVALID, "`client` is a null pointer");
+    EXPECT(!receipt);
+    REFUSED(rille_write(client, nullptr, "", "", 0, -1, nullptr), RILLE_INVALID, "`kind` is a null pointer");
+    REFUSED(rille_write(client, "finding", "a\xff", "", 0, -1, nullptr), RILLE_INVALID, "`key` is not UTF-8 from byte 1");
+    REFUSED(rille_write(client, "finding", "", nullptr, 1, -1, nullptr), RILLE_INVALID, "`payload`");
+    REFUSED(rille_write(client, "finding", "", "", SIZE_MAX, -1, nullptr), RILLE_TOO_LARGE, "16 MiB");
+    REFUSED(rille_write(client, "finding", std::string(256, 'k').c_str(), "", 0, -1, nullptr), RILLE_TOO_LARGE, "255");
+    REFUSED(rille_write(client, "fnding", "", "", 0, -1, nullptr), RILLE_INVALID, "fnding");
+    REFUSED(rille_write_batch(client, nullptr, 1, 0, -1, nullptr), RILLE_INVALID, "`records`");
+    const rille_new_record batch[] = {{"finding", "", "", 0}, {"finding", nullptr, "", 0}};
+    REFUSED(rille_write_batch(client, batch, 2, 0, -1, nullptr), RILLE_INVALID, "`key`");
+    REFUSED(rille_write_batch(client, batch, SIZE_MAX, 0, -1, nullptr), RILLE_TOO_LARGE, "`records`");
+    REFUSED(rille_write_batch(client, batch, 1, UINT64_MAX, -1, nullptr), RILLE_INVALID, "future");
+    REFUSED(rille_delete(client, "finding", "k", -1, nullptr), RILLE_INVALID, "latest");
+    EXPECT(thrown_by([&] { owner.write("finding", "a\0b"s, ""); }) == RILLE_INVALID);
+
+    rille_replication replication;
+    const rille_receipt blank{};
+    REFUSED(rille_wait_replicated(client, nullptr, -1, &replication), RILLE_INVALID, "`receipt`");
+    REFUSED(rille_wait_replicated(client, &blank, -1, &replication), RILLE_INVALID, "`receipt->id.kind`");
+    REFUSED(rille_wait_replicated(client, stale.get(), -1, nullptr), RILLE_INVALID, "`replication`");
+    REFUSED(rille_wait_received(client, stale.get(), nullptr, -1, &replication), RILLE_INVALID, "`node`");
+    REFUSED(rille_get(client, "pose", "", false, -1, nullptr), RILLE_INVALID, "`values`");
+    REFUSED(rille_claim(client, "site", -1, nullptr), RILLE_INVALID, "`outcome`");
+    REFUSED(rille_restore_floors(client, "junk", 4), RILLE_INVALID, "floors");
+    REFUSED(rille_acknowledge(client, "reader", "junk", 4, -1), RILLE_INVALID, "token");
+
+    rille_client *other;
+    REFUSED(rille_open(nullptr, 0, &other), RILLE_INVALID, "`path`");
+    REFUSED(rille_open("", 0, &other), RILLE_INVALID, "empty");
+    rille_subscription *subscription;
+    const char *kinds[] = {"finding", nullptr};
+    const rille_start both{nullptr, 0, "reader", true, false};
+    REFUSED(rille_subscribe(client, kinds, 2, nullptr, -1, &subscription), RILLE_INVALID, "`kinds[]`");
+    REFUSED(rille_subscribe(client, kinds, 1, &both, -1, &subscription), RILLE_INVALID, "only one");
+    const rille_event *event;
+    REFUSED(rille_subscription_next(subscription, 0, &event), RILLE_INVALID, "`subscription`");
+    EXPECT(rille_subscription_fd(nullptr) == -1 && rille_watch_fd(nullptr) == -1 && rille_is_expired(nullptr));
+    rille_free(nullptr), rille_close(nullptr), rille_scan_close(nullptr);
+    rille_subscription_close(nullptr), rille_watch_close(nullptr);
+
+    EXPECT(!owner.replay({"finding"}).next() && owner.claims().size() == 0);
+}
+
+int main(int, char **arguments) {
+    nodes = arguments + 2;
+    const std::map<std::string, void (*)()> cases = {
+        {"records", records},   {"places", places},   {"expiry", expiry},     {"tasks", tasks},
+        {"restarts", restarts}, {"threads", threads}, {"mistakes", mistakes},
+    };
+    cases.at(arguments[1])();
+}
