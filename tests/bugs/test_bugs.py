@@ -47,6 +47,8 @@ VARIANTS = [
     "export-locks-sibling-logs --moved",
     "export-locks-sibling-logs --read-only",
     "export-mcap-out-of-order --clock",
+    "known-10-double-grant-to-clone --board",
+    "known-10-double-grant-to-clone --volume",
     "known-10-double-grant-to-copies --disks",
     "misplaced-newcomer-takes-anothers-task --checksum",
     "misplaced-newcomer-takes-anothers-task --early",

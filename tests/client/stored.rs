@@ -86,6 +86,7 @@ fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Opt
         boot: BootId::from_u64(boot),
         clock: None,
         team_changed: None,
+        fingerprint: Default::default(),
     };
     let (mut node, later) =
         (rille_core::Node::open(config, Arc::new(disk.clone()), Time::ZERO).ok()?, Time(1 << 30));

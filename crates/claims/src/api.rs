@@ -2,7 +2,7 @@
 
 use rille_types::{BootId, NodeId, NodeSet};
 
-use crate::Change;
+use crate::{Change, Fingerprint};
 
 /// Who this node is.
 #[derive(Clone, Debug, Hash)]
@@ -17,6 +17,8 @@ pub struct Config {
     pub disk_faults: usize,
     /// What the host knows of the disk that this boot starts from.
     pub disk: DiskState,
+    /// Where this boot runs.
+    pub fingerprint: Fingerprint,
 }
 
 /// What opening a disk has shown.
@@ -149,6 +151,10 @@ pub struct Pending {
 pub enum Obstacle {
     /// Another robot runs a copy of this node.
     Copy,
+    /// This node has last run on other hardware, and may still be running there.
+    OtherHardware,
+    /// This node has last run from another directory, and may still be running there.
+    OtherDirectory,
     /// This node's first log has been used before, perhaps by a robot that is still running.
     UsedBefore,
     /// The team has yet to add this node, as far as it knows.
@@ -159,9 +165,11 @@ pub enum Obstacle {
     NoRecovery,
     /// More disks are known to be lost than the team survives, so this boot waits for these voters too.
     LostDisks(NodeSet),
-    /// A majority of its roster have lost their disks and the team has grown since, so it waits for a node that knows how.
-    LostGrowth,
-    /// It waits for these voters, as it does for a moment in every call and after every boot.
+    /// A majority of its roster have lost their disks, and with them any growth. It waits for a later roster, or an operator.
+    LostMajority,
+    /// It votes once so many more of these voters have answered its start, as for a moment after every boot.
+    Recovering(usize, NodeSet),
+    /// It waits for these voters, as it does for a moment in every call.
     Silence(NodeSet),
 }
 

@@ -6,6 +6,7 @@ use std::mem::take;
 use rille_types::{NodeId, NodeSet, Time};
 
 use crate::job::{Context, Goal, Job, Step};
+use crate::recovery::Past;
 use crate::register::Owner;
 use crate::succession::{ChangeCall, ROSTER};
 use crate::{Claims, Outcome, Output, Request};
@@ -93,7 +94,7 @@ impl Claims {
             return;
         }
         self.propose_roster();
-        if self.may_be_copy() {
+        if self.past == Past::SecondFirst {
             return self.run_jobs(ROSTER);
         }
         self.start_inventories();

@@ -6,10 +6,11 @@ use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use crate::barrier::Barriers;
 use crate::calls::Calls;
+use crate::copies::Generations;
 use crate::intents::Intents;
 use crate::job::{Goal, Job};
 use crate::peers::Peers;
-use crate::recovery::{Lookout, Past};
+use crate::recovery::Past;
 use crate::retirements::Retirements;
 use crate::roster::Roster;
 use crate::succession::Succession;
@@ -35,7 +36,11 @@ pub struct Claims {
     /// there is nothing to recover on entering one.
     pub(crate) recovered_while_open: bool,
     pub(crate) past: Past,
-    pub(crate) lookout: Lookout,
+    /// This boot has started on an emptied disk, and has not recovered.
+    pub(crate) is_blank: bool,
+    pub(crate) generations: Generations,
+    /// The boots that have yet to be told of an operator's word about lost disks.
+    pub(crate) excused: Vec<(NodeId, BootId)>,
     pub(crate) has_ruled_out_copy: bool,
     /// The host has heard a running copy of this node.
     hears_copy: bool,
@@ -67,6 +72,7 @@ impl Claims {
             claims = Self::empty(Config { disk: DiskState::Behind, ..config }, now);
             claims.outputs.extend(saved.iter().map(|(key, _)| Output::Save(key.to_vec(), None)));
         }
+        claims.is_blank = saved.is_empty() && claims.config.disk == DiskState::Behind;
         claims.peers.enter(&claims.roster);
         claims.retired = claims.retirements.decide(&claims.roster);
         claims.examine_disk();
@@ -81,7 +87,9 @@ impl Claims {
             recovered: false,
             recovered_while_open: false,
             past: Past::default(),
-            lookout: Lookout::default(),
+            is_blank: false,
+            generations: Generations::default(),
+            excused: Vec::new(),
             has_ruled_out_copy: false,
             hears_copy: false,
             roster: Roster::first(&config),
@@ -147,6 +155,7 @@ impl Claims {
         self.woken = false;
         let was_recovered = self.recovered;
         self.advance_recovery();
+        self.follow_fingerprint();
         self.advance_retirements();
         self.confirm_own_tasks(!was_recovered);
         let acks_needed = self.roster.majority() - usize::from(self.recovered);
@@ -158,8 +167,7 @@ impl Claims {
         self.advance_succession();
         // A team of one passes its barriers alone, so no message will wake it.
         self.woken |= acks_needed == 0 && self.barriers.is_due();
-        let has_news = std::mem::take(&mut self.lookout.has_news);
-        self.speak(has_news || self.recovered != was_recovered);
+        self.speak(self.recovered != was_recovered);
         self.end_recovery();
         self.outputs.extend(self.calls.answers.drain(..));
         self.show_changes();
@@ -171,7 +179,7 @@ impl Claims {
             return self.now;
         }
         let call = self.calls.timers.first().map_or(Time::NEVER, |(at, _)| *at);
-        call.min(self.snapshot_at()).min(self.lookout.ends_at.unwrap_or(Time::NEVER))
+        call.min(self.snapshot_at())
     }
 
     /// The next thing to do.
@@ -219,6 +227,10 @@ impl Claims {
 
     /// Two copies of a node would each take the other's tasks for their own, so neither votes or answers.
     pub(crate) fn has_copy(&self) -> bool {
+        self.has_running_copy() || !self.differences().is_empty()
+    }
+
+    pub(crate) fn has_running_copy(&self) -> bool {
         self.hears_copy || self.peers.has_copy()
     }
 

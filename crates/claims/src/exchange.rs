@@ -52,7 +52,11 @@ impl Claims {
                 }
                 Item::Retire(node, agreed) => self.retirements.agree(node, agreed.voters() | NodeSet::of(me)),
                 Item::Resend(nodes) => self.snapshot_wanted |= nodes.contains(me),
-                Item::Ack(..) | Item::Boot(..) | Item::Boots(..) | Item::Roster(_) => {}
+                Item::Generation(node, generation) => self.generations.learn(node, generation),
+                Item::Excused(node, boot) if (node, boot) == (me, self.config.boot) => {
+                    self.excuse_lost_disk()
+                }
+                Item::Ack(..) | Item::Excused(..) | Item::Boot(..) | Item::Boots(..) | Item::Roster(_) => {}
             }
         }
     }
@@ -87,6 +91,8 @@ impl Claims {
             self.tasks.say_all(&mut items);
         }
         self.peers.say(snapshot, &mut items);
+        self.generations.say(snapshot, &mut items);
+        items.extend(self.excused.drain(..).map(|(node, boot)| Item::Excused(node, boot)));
         self.retirements.say(snapshot, &mut items);
         self.barriers.say_acks(snapshot, self.recovered, &self.peers, &mut items);
         let speaks = must_speak || self.barriers.is_due() || !items.is_empty();
@@ -97,7 +103,6 @@ impl Claims {
                 is_done: self.recovered,
                 disk_faults: Some(self.config.disk_faults as u8),
                 has_lost_disk: self.past.is_lost(),
-                lacks_node: self.lacks_node(),
             },
             barrier: self.barriers.raise(!self.calls.changes.is_empty()),
             items,
@@ -112,6 +117,7 @@ impl Claims {
         }
         self.tasks.save(&mut self.outputs);
         self.retirements.save(&mut self.outputs);
+        self.generations.save(&mut self.outputs);
         // A disk that has a roster also has what the rosters before it decided.
         self.save_roster();
         self.peers.save(&mut self.outputs);

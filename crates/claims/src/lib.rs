@@ -17,6 +17,7 @@ mod barrier;
 mod boots;
 mod calls;
 mod claims;
+mod copies;
 mod exchange;
 mod intents;
 mod job;
@@ -37,4 +38,5 @@ pub use api::{
     Config, DiskState, Obstacle, Outcome, Output, Pending, Request, Revocation, TaskState, TaskView,
 };
 pub use claims::Claims;
+pub use copies::Fingerprint;
 pub use roster::{Change, Newcomer, Roster};

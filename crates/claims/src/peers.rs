@@ -33,9 +33,6 @@ pub struct Head {
     /// Whether it has said, since this boot began, that its disk has lost some of its past.
     #[serde(skip)]
     pub has_lost_disk: bool,
-    /// Whether it has said, since this boot began, that it knows of a node that its roster lacks.
-    #[serde(skip)]
-    pub lacks_node: bool,
 }
 
 /// The teammates that have voted for something, and the boots in which they did.
@@ -181,21 +178,13 @@ impl Peers {
         }
 
         let Message { own_boots, recovery, barrier, .. } = *message;
-        let Recovery { is_done: recovered, disk_faults, has_lost_disk, lacks_node } = recovery;
+        let Recovery { is_done: recovered, disk_faults, has_lost_disk } = recovery;
         let roster = match message.link {
             Link::Snapshot(_) => message.roster().map_or(0, |roster| roster.number),
             Link::Next(_) | Link::After(_) => peer.head.map_or(0, |head| head.roster),
         };
-        peer.head = Some(Head {
-            position,
-            own_boots,
-            recovered,
-            barrier,
-            roster,
-            disk_faults,
-            has_lost_disk,
-            lacks_node,
-        });
+        peer.head =
+            Some(Head { position, own_boots, recovered, barrier, roster, disk_faults, has_lost_disk });
         peer.knows_me |= knows_me;
         if let Link::Snapshot(_) = message.link {
             peer.knows_me = knows_me;

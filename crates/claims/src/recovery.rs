@@ -2,36 +2,19 @@
 //!
 //! `disk_faults` bounds the faults that nobody notices. Those that nodes know of are counted, however many they are.
 //!
-//! A majority that has lost its disks may have lost a growth with them, and the newcomers may hold tasks. So the replies of
-//! all its voters do only if none of them knows of another node.
+//! A majority that has lost its disks may have lost a growth with them, and the newcomers may hold tasks. Nothing at hand
+//! need show that, so it waits for a later roster or for an operator's word.
 //!
 //! A first log says that its node has no past. If the team knows of one all the same, the directory has been handed out
 //! twice, and the robot with the other copy may be working on this node's tasks.
 
-use std::time::Duration;
-
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::NodeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::{Claims, DiskState, Obstacle};
-
-/// A newcomer that is in range has been heard by then, even if it hears nobody. No node is silent for over five seconds.
-const LOOKOUT: Duration = Duration::from_secs(6);
-
-/// Signs that the team is larger than this boot's roster.
-#[derive(Clone, Debug, Default, Hash)]
-pub struct Lookout {
-    /// The last place that the host knows of.
-    last: Option<NodeId>,
-    /// Until when a boot whose majority has lost its disks waits for one.
-    pub ends_at: Option<Time>,
-    has_ended: bool,
-    /// A sign has come that teammates without disks have yet to be told of.
-    pub has_news: bool,
-}
 
 /// What is known of a disk. It outlasts restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -75,30 +58,22 @@ impl Claims {
         }
     }
 
-    /// The host knows that `node` has been in the team, from a list of newcomers or from a frame.
-    pub fn hear_of(&mut self, node: NodeId) {
-        let had_sign = self.lacks_node();
-        self.lookout.last = self.lookout.last.max(Some(node));
-        if !had_sign && self.lacks_node() && !self.peers.lost_repliers().is_empty() {
-            (self.lookout.has_news, self.woken) = (true, true);
-        }
-    }
-
-    pub(crate) fn lacks_node(&self) -> bool {
-        self.lookout.last.is_some_and(|node| !self.roster.declares(node))
-    }
-
     /// Whether calls about tasks wait, because another robot may be taking this node's for its own.
     pub fn may_be_copy(&self) -> bool {
-        self.past == Past::SecondFirst
+        self.past == Past::SecondFirst || !self.differences().is_empty()
     }
 
     /// Takes an operator's word that no other robot runs this node. Returns whether calls were waiting for that.
     pub fn rule_out_copy(&mut self) -> bool {
         let was_waiting = self.may_be_copy();
-        if was_waiting {
+        if self.past == Past::SecondFirst {
             self.set_past(Past::Lost);
-            self.has_ruled_out_copy = true;
+        }
+        if !self.differences().is_empty() {
+            self.start_generation(self.config.fingerprint.clone());
+        }
+        if was_waiting {
+            (self.has_ruled_out_copy, self.woken) = (true, true);
             self.calls.stir_all();
         }
         was_waiting
@@ -109,14 +84,25 @@ impl Claims {
         self.has_ruled_out_copy
     }
 
-    /// Has a node that has lost its disk count on `disk_faults` alone. Returns whether that has ended a wait for teammates.
+    /// Has this node, and the teammates that have answered it and lost their disks too, count on `disk_faults` alone.
+    /// Returns whether that has ended a wait.
     pub fn overlook_lost_disks(&mut self) -> bool {
         let was_waiting = !self.has_ruled_out_copy
-            && matches!(self.obstacle(), Some(Obstacle::LostDisks(_) | Obstacle::LostGrowth));
+            && matches!(self.obstacle(), Some(Obstacle::LostDisks(_) | Obstacle::LostMajority));
         if was_waiting {
-            self.set_past(Past::Whole);
+            let lost = self.peers.lost_repliers();
+            let heads = self.peers.heads().filter(|(node, _)| lost.contains(*node));
+            self.excused = heads.map(|(node, head)| (node, head.position.boot)).collect();
+            self.excuse_lost_disk();
         }
         was_waiting
+    }
+
+    /// Takes that word, from the operator or through a teammate.
+    pub(crate) fn excuse_lost_disk(&mut self) {
+        if self.past == Past::Lost {
+            self.set_past(Past::Whole);
+        }
     }
 
     fn set_past(&mut self, past: Past) {
@@ -137,13 +123,9 @@ impl Claims {
     }
 
     pub(crate) fn advance_recovery(&mut self) {
-        self.lookout.has_ended |= self.lookout.ends_at.take_if(|at| *at <= self.now).is_some();
-        let has_replies = !self.recovered && self.has_enough_replies() && !self.has_lost_growth();
         if !self.may_vote() {
             self.recovered = false;
-        } else if has_replies && self.has_lost_majority() && !self.lookout.has_ended {
-            self.lookout.ends_at.get_or_insert(self.now + LOOKOUT);
-        } else if has_replies {
+        } else if !self.recovered && self.has_enough_replies() && !self.has_lost_majority() {
             self.recovered = true;
             self.tasks.resume_voting(|ballot| self.peers.abandoned(ballot));
             self.calls.stir_all();
@@ -180,14 +162,8 @@ impl Claims {
     }
 
     /// Whether this node and the repliers that have lost their disks too are a majority.
-    fn has_lost_majority(&self) -> bool {
+    pub(crate) fn has_lost_majority(&self) -> bool {
         self.past.is_lost() && self.peers.lost_repliers().len() + 1 >= self.roster.majority()
-    }
-
-    /// Whether such a majority may have chosen a larger roster, and forgotten it.
-    pub(crate) fn has_lost_growth(&self) -> bool {
-        let lacks_node = |node| self.peers.current(node).is_some_and(|head| head.lacks_node);
-        self.has_lost_majority() && (self.lacks_node() || self.roster.voters.iter().any(lacks_node))
     }
 
     /// A node that has lost its disk needs teammates that have not, enough to meet every majority. Or it needs them all.

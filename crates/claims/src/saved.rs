@@ -28,6 +28,8 @@ pub enum Key {
     Boots(NodeId, u32),
     /// What is known of this disk, unless it looks intact.
     Past,
+    /// Where a node has last run.
+    Generation(NodeId),
 }
 
 impl Key {
@@ -41,9 +43,9 @@ impl Key {
 }
 
 impl Claims {
-    /// Whether the host must keep an entry through damage to its disk. No teammate can give it back, and it stands by itself.
+    /// Whether the host must keep an entry through damage to its disk. It shows a copy, and stands by itself.
     pub fn outlasts_damage(key: &[u8]) -> bool {
-        matches!(decode(key), Some(Key::Past))
+        matches!(decode(key), Some(Key::Past | Key::Generation(_)))
     }
 
     /// The node whose retirement an entry is about, if it is.
@@ -61,7 +63,11 @@ impl Claims {
                 };
                 self.tasks.restore(task, decode(value).filter(fits)?);
             }
-            Key::Boot(node, _) | Key::Boots(node, _) | Key::Head(node) | Key::Retirement(node)
+            Key::Boot(node, _)
+            | Key::Boots(node, _)
+            | Key::Head(node)
+            | Key::Retirement(node)
+            | Key::Generation(node)
                 if !node.is_valid() =>
             {
                 return None;
@@ -73,6 +79,7 @@ impl Claims {
                 self.peers.restore_head(node, Head { roster, ..head });
             }
             Key::Retirement(node) => self.retirements.restore(node, decode(value)?),
+            Key::Generation(node) => self.generations.restore(node, decode(value)?),
             Key::Past => self.past = decode(value)?,
             Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,
         }

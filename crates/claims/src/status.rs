@@ -6,9 +6,10 @@ use rille_types::{NodeId, NodeSet};
 
 use crate::calls::Calls;
 use crate::job::{Goal, Job};
+use crate::recovery::Past;
 use crate::register::Owner;
 use crate::succession::{ChangeCall, ROSTER};
-use crate::{Claims, Obstacle, Output, Pending, Request, TaskState, TaskView};
+use crate::{Claims, Fingerprint, Obstacle, Output, Pending, Request, TaskState, TaskView};
 
 /// Why a request has no answer yet, and the nodes whose answer could help.
 type Wait = (String, NodeSet);
@@ -64,18 +65,28 @@ impl Claims {
     /// What keeps this node from voting or from answering its calls. It takes no longer as tasks and calls grow.
     pub fn obstacle(&self) -> Option<Obstacle> {
         let ((repliers, _), replies_needed) = (self.peers.repliers(), self.replies_for_unnoticed_faults());
+        let differences = self.differences();
         Some(match () {
             () if self.retired.contains(self.config.me) => return None,
-            () if self.has_copy() => Obstacle::Copy,
-            () if self.may_be_copy() => Obstacle::UsedBefore,
+            () if self.has_running_copy() => Obstacle::Copy,
+            () if self.past == Past::SecondFirst => Obstacle::UsedBefore,
+            () if differences.iter().any(|source| *source != Fingerprint::DIRECTORY) => {
+                Obstacle::OtherHardware
+            }
+            () if !differences.is_empty() => Obstacle::OtherDirectory,
             () if !self.roster.declares(self.config.me) => Obstacle::NotAdded,
             () if self.teammates().len() + 1 < self.roster.majority() => Obstacle::NoMajority,
             () if !self.recovered && self.teammates().len() < replies_needed => Obstacle::NoRecovery,
-            () if !self.recovered && self.has_lost_growth() => Obstacle::LostGrowth,
             () if !self.recovered && (replies_needed..self.replies_needed()).contains(&repliers.len()) => {
                 Obstacle::LostDisks(self.roster.voters - NodeSet::of(self.config.me) - repliers)
             }
-            () if !self.recovered => Obstacle::Silence(self.teammates() - repliers),
+            () if !self.recovered && repliers.len() >= replies_needed && self.has_lost_majority() => {
+                Obstacle::LostMajority
+            }
+            () if !self.recovered => Obstacle::Recovering(
+                self.replies_needed().saturating_sub(repliers.len()),
+                self.teammates() - repliers,
+            ),
             () => {
                 let job = self.calls.jobs.values().find_map(|queue| queue.front());
                 let answered = match (self.barriers.awaited(), job) {
@@ -95,10 +106,24 @@ impl Claims {
         (is_short && !self.retired.contains(self.config.me)).then(|| self.teammates() - able)
     }
 
+    /// The other voters that have started, and are known not to vote yet.
+    pub fn recovering(&self) -> NodeSet {
+        self.teammates()
+            .iter()
+            .filter(|node| self.peers.current(*node).is_some_and(|head| !head.recovered))
+            .collect()
+    }
+
     /// What holds up every call, if anything does.
     fn explain_closure(&self) -> Option<Wait> {
-        if self.has_copy() {
+        if self.has_running_copy() {
             return Some(("another robot runs a copy of this node".into(), NodeSet::EMPTY));
+        }
+        if self.has_copy() {
+            return Some((
+                "this node has last run elsewhere, and may still be running there".into(),
+                NodeSet::EMPTY,
+            ));
         }
         if self.may_be_copy() {
             return Some((
@@ -132,15 +157,16 @@ impl Claims {
         let mut silent = self.teammates() - answered;
         let (repliers, recovered) = self.peers.repliers();
         let recovering = (repliers - recovered).len();
-        if !self.recovered {
-            let (replies, needed) = (repliers.len(), self.replies_needed());
+        let (replies, needed) = (repliers.len(), self.replies_needed());
+        if !self.recovered && replies < needed {
             reason += &format!(
                 "; this node cannot vote until {needed} teammates answer its restart, and {replies} have"
             );
             silent |= self.teammates() - repliers;
         }
-        if !self.recovered && self.has_lost_growth() {
-            reason += "; the team has grown, and the disks at hand have lost that";
+        if !self.recovered && self.has_lost_majority() {
+            reason +=
+                "; most voters have lost their disks, and may have forgotten nodes that the team has added";
         }
         if recovering > 0 {
             reason += &format!("; teammates that cannot vote yet after a restart: {recovering}");

@@ -5,6 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::copies::Generation;
 use crate::register::{Ballot, Owner, Proposal};
 use crate::retirements::Agreed;
 use crate::roster::Roster;
@@ -44,8 +45,6 @@ pub struct Recovery {
     pub disk_faults: Option<u8>,
     /// The sender knows that its disk has lost some of its past.
     pub has_lost_disk: bool,
-    /// The sender knows of a node that its roster lacks.
-    pub lacks_node: bool,
 }
 
 // The byte has five bits for the disk faults, which can be half of the voters.
@@ -56,16 +55,15 @@ impl From<u8> for Recovery {
         Self {
             is_done: byte & 1 == 1,
             disk_faults: (byte >> 1 & 31).checked_sub(1),
-            lacks_node: byte >> 6 & 1 == 1,
             has_lost_disk: byte >> 7 == 1,
         }
     }
 }
 
 impl From<Recovery> for u8 {
-    fn from(Recovery { is_done, disk_faults, has_lost_disk, lacks_node }: Recovery) -> Self {
+    fn from(Recovery { is_done, disk_faults, has_lost_disk }: Recovery) -> Self {
         let faults = disk_faults.map_or(0, |faults| faults + 1);
-        u8::from(has_lost_disk) << 7 | u8::from(lacks_node) << 6 | faults << 1 | u8::from(is_done)
+        u8::from(has_lost_disk) << 7 | faults << 1 | u8::from(is_done)
     }
 }
 
@@ -114,6 +112,10 @@ pub enum Item {
     Roster(Roster),
     /// As a [`Boot`](Self::Boot) for each.
     Boots(NodeId, Vec<BootId>),
+    /// Where this node has last run.
+    Generation(NodeId, Generation),
+    /// An operator has told the sender to go on after lost disks, and that holds for this boot too.
+    Excused(NodeId, BootId),
 }
 
 /// What a node can say about a task. A ballot's owner asks for votes by casting its own.
@@ -175,9 +177,12 @@ impl Message {
         message.items.retain(|item| !is_early(item));
         let fits = |item: &Item| match item {
             Item::Task(_, fact) => fact.fits(config, roster.size),
-            Item::Boot(node, _) | Item::Boots(node, _) | Item::Ack(node, ..) | Item::Retire(node, _) => {
-                node.is_valid()
-            }
+            Item::Boot(node, _)
+            | Item::Boots(node, _)
+            | Item::Ack(node, ..)
+            | Item::Retire(node, _)
+            | Item::Generation(node, _)
+            | Item::Excused(node, _) => node.is_valid(),
             Item::Resend(_) => true,
             Item::Roster(roster) => roster.fits(config),
         };

@@ -108,7 +108,15 @@ fn report_start(script: &mut Script, boots: u32) {
     assert_eq!(script.history(0, ALL).iter().flatten().count(), 8 * boots as usize);
     let (team, boot) = (Arc::new(script.team.clone()), BootId::from_u64(0));
     let (config, disk) = (
-        Config { team, key: TeamKey([7; 32]), me: NodeId(0), boot, clock: None, team_changed: None },
+        Config {
+            team,
+            key: TeamKey([7; 32]),
+            me: NodeId(0),
+            boot,
+            clock: None,
+            team_changed: None,
+            fingerprint: Default::default(),
+        },
         script.disks[0].snapshot(),
     );
     let open = || Node::open(config.clone(), Arc::new(disk.clone()), script.now).unwrap();

@@ -3,7 +3,7 @@
 use std::ops::Index;
 use std::sync::Arc;
 
-use rille_types::{Policy, Team, TypeDef, TypeId, Urgency};
+use rille_types::{NodeSet, Policy, Team, TypeDef, TypeId, Urgency};
 
 /// The team's types, followed by the hidden one that carries claim messages.
 pub struct Schema {
@@ -17,6 +17,12 @@ pub struct Schema {
 }
 
 impl Schema {
+    /// The names of those of `nodes` that this boot knows, as messages list them.
+    pub fn names(&self, nodes: NodeSet) -> String {
+        let known = (nodes & self.team.everyone()).iter();
+        known.map(|node| format!("{:?}", self.team.nodes[node.index()])).collect::<Vec<_>>().join(", ")
+    }
+
     pub fn new(team: Arc<Team>) -> Self {
         let mut types = team.types.clone();
         types.push(TypeDef {

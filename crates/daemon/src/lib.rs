@@ -13,6 +13,7 @@ mod directory;
 mod driver;
 mod episodes;
 mod files;
+mod fingerprint;
 mod growth;
 mod heap;
 mod link;

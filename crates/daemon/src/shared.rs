@@ -12,9 +12,9 @@ use crate::boot::Boot;
 use crate::clock::Clock;
 use crate::directory::{Identity, open_disk};
 use crate::files::Connections;
-use crate::growth;
 use crate::rest::Rest;
 use crate::room::with_reserve;
+use crate::{fingerprint, growth};
 
 /// Why there is no boot just now.
 #[derive(Clone, Debug)]
@@ -97,20 +97,21 @@ impl Shared {
         let bits = getrandom::u64().map_err(|error| anyhow!("the system gave no random bytes: {error}"))?;
         let Identity { team, me, key, files, .. } = &self.identity;
         let boot = BootId::from_u64(bits);
-        let config = Config {
-            team: team.clone(),
-            key: key.clone(),
-            me: *me,
-            boot,
-            clock: self.clock.name(),
-            team_changed: files.changed,
-        };
         let node = with_reserve(&self.dir, || {
             let disk = open_disk(&self.dir)?
                 .overlooking(self.rest.harmless.clone())
                 .overlooking_above(Above::seen(&self.dir));
-            Node::open(config.clone(), Arc::new(disk), self.clock.now())
-                .with_context(|| format!("cannot open {}", self.dir.log().display()))
+            let cannot_open = || format!("cannot open {}", self.dir.log().display());
+            let config = Config {
+                team: team.clone(),
+                key: key.clone(),
+                me: *me,
+                boot,
+                clock: self.clock.name(),
+                team_changed: files.changed,
+                fingerprint: fingerprint::read(&self.dir.log()).with_context(cannot_open)?,
+            };
+            Node::open(config, Arc::new(disk), self.clock.now()).with_context(cannot_open)
         })?;
         let mut boot = Boot::new(boot, node);
         boot.node.take_chosen_list(growth::chosen(&self.identity).unwrap_or_default());

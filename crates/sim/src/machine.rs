@@ -52,6 +52,8 @@ pub struct Machine {
     me: NodeId,
     /// What the node is told at its next start.
     pub team: Arc<Team>,
+    /// The scenario's nodes, by which the operator knows that a roster lacks none.
+    machines: usize,
     key: TeamKey,
     pub clock: Clock,
     pub storage: Storage,
@@ -80,6 +82,7 @@ impl Machine {
         let mut machine = Self {
             me,
             team: scenario.first_team(me),
+            machines: scenario.nodes.len(),
             key: scenario.key(),
             clock,
             storage: prepared.storage,
@@ -201,6 +204,9 @@ impl Machine {
             }
             process.node.resume_claims(local);
         }
+        if process.node.has_lost_majority() && process.node.roster().size == self.machines {
+            process.node.resume_claims(local);
+        }
         if has_committed && let Some((used, budget)) = self.storage.take_excess() {
             self.recorder.fail(now, self.me, format!("takes {used} bytes of a budget of {budget}"));
         }
@@ -269,6 +275,7 @@ impl Machine {
             boot,
             clock: Some(self.clock.name()),
             team_changed: None,
+            fingerprint: Default::default(),
         };
         match Node::open(config, self.storage.disk(), self.clock.monotonic(now)) {
             Ok(node) => {

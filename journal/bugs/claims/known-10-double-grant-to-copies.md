@@ -1,6 +1,6 @@
 # Two copies of a node were both granted a task
 
-Fixed for a directory that is handed out twice. Open for a clone of one that has been in use.
+Fixed for a directory that is handed out twice. A clone of one that has been in use is told by its [fingerprint](../../fingerprints.md) since 0.6.0.
 
 **Found by** the project's own records, and shown on real processes by a model tester of claims.
 

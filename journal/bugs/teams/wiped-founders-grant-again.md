@@ -1,6 +1,6 @@
 # Wiped founders of a grown team granted a held task again
 
-Fixed wherever a trace of the growth is at hand. Open where none is.
+Since 0.6.0 such a majority [waits for the operator](../../fingerprints.md#blank-founders), which replaces the fix below and closes what it left.
 
 **Found by** a model tester of claims.
 

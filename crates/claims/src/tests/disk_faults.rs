@@ -128,23 +128,20 @@ fn an_operator_can_have_a_team_go_on_that_has_lost_too_many_disks() {
 }
 
 #[test]
-fn a_team_that_has_lost_every_disk_goes_on_unless_it_knows_of_another_node() {
-    for knows in [false, true] {
-        let world = &mut World::settled(3, 1, None);
-        for node in world.team().iter() {
+fn a_majority_that_has_lost_its_disks_waits_for_one_word_of_the_operator() {
+    for (size, lost) in [(2, 2), (3, 2), (3, 3), (8, 8)] {
+        let world = &mut World::settled(size, 1, None);
+        for node in NodeSet::all(lost).iter() {
             world.swap_disk(node, Disk::default().showing(DiskState::Behind));
             world.boot(node);
         }
-        world.team().iter().for_each(|node| world.lose_past(node, world.team()));
-        world.tell(A, if knows { |claims| claims.hear_of(D) } else { |_| () });
-        let granted = Some(Outcome::Granted { fence: 1 });
-        assert_eq!(call_within(world, world.team(), B, claim()), granted.clone().filter(|_| !knows));
-        assert_eq!(world.claims(C).obstacle(), knows.then_some(Obstacle::LostGrowth));
-        for node in [A, B] {
-            assert_eq!(world.tell(node, Claims::overlook_lost_disks), knows);
-        }
+        NodeSet::all(lost).iter().for_each(|node| world.lose_past(node, world.team()));
+        assert_eq!(call_within(world, world.team(), B, claim()), None);
+        assert_eq!(world.claims(A).obstacle(), Some(Obstacle::LostMajority));
+        assert!(world.tell(A, Claims::overlook_lost_disks));
         world.settle(world.team());
-        assert_eq!(world.answers[B.index()], granted);
+        assert_eq!(world.answers[B.index()], Some(Outcome::Granted { fence: 1 }));
+        assert!(world.team().iter().all(|node| world.claims(node).recovered()));
     }
 }
 
@@ -197,14 +194,16 @@ fn such_a_team_does_not_go_on_if_two_disks_are_known_to_be_old() {
 }
 
 #[test]
-fn a_founder_that_hears_a_newcomer_tells_those_that_are_listening_for_one() {
+fn an_earlier_word_about_lost_disks_does_not_count_for_a_later_loss() {
     let world = &mut World::settled(3, 1, None);
-    for node in world.team().iter() {
-        world.swap_disk(node, Disk::default().showing(DiskState::Behind));
-        world.boot(node);
+    for _ in 0..2 {
+        for node in world.team().iter() {
+            world.swap_disk(node, Disk::default().showing(DiskState::Behind));
+            world.boot(node);
+        }
+        assert_eq!(call_within(world, world.team(), B, Request::Mine), None);
+        assert!(world.tell(A, Claims::overlook_lost_disks));
+        world.settle(world.team());
+        assert_eq!(world.answers[B.index()], Some(Outcome::Mine(Vec::new())));
     }
-    world.team().iter().for_each(|node| world.lose_past(node, world.team()));
-    while world.trip(world.team()) {}
-    world.tell(A, |claims| claims.hear_of(D));
-    assert_eq!(call_within(world, world.team(), B, claim()), None);
 }

@@ -342,8 +342,14 @@ fn messages_and_saved_state_of_earlier_versions_are_read() {
         (vec![1, 3, 0], [&[1][..], &boot, &[4, 1, 1, 0]].concat()),
         (vec![1, 4, 2], vec![1, 0b11]),
     ];
-    let config =
-        Config { me: B, boot: BootId::from_u64(8), founders: 3, disk_faults: 1, disk: DiskState::Used };
+    let config = Config {
+        me: B,
+        boot: BootId::from_u64(8),
+        founders: 3,
+        disk_faults: 1,
+        disk: DiskState::Used,
+        fingerprint: Default::default(),
+    };
     let mut claims = Claims::new(config, saved.iter().map(|(key, value)| (&key[..], &value[..])), Time::ZERO);
     assert_eq!((claims.tasks()[0].state, claims.retired()), (TaskState::Held(A), group([C])));
     // Node 0's next message: it has completed the task.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::oracle::{Oracle, Verdict};
-use crate::{Claims, Config, DiskState, Outcome, Output, Request, Roster};
+use crate::{Claims, Config, DiskState, Fingerprint, Outcome, Output, Request, Roster};
 
 /// Ways to get recovery or a change of the team wrong, which the checks must catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -52,6 +52,7 @@ impl Disk {
 pub struct Machine {
     pub disk: Disk,
     pub claims: Option<Claims>,
+    fingerprint: Fingerprint,
     clock: Time,
     boots: u32,
     calls: u64,
@@ -96,6 +97,7 @@ impl World {
                 founders: size,
                 disk_faults,
                 disk: DiskState::Used,
+                fingerprint: Fingerprint::default(),
             }),
             least_faults: disk_faults,
             mistake,
@@ -167,7 +169,14 @@ impl World {
         machine.boots += 1;
         machine.clock = Time::ZERO;
         let disk = machine.disk.sign.take().unwrap_or(DiskState::Used);
-        let config = Config { me: node, boot: boot_id((node, machine.boots)), founders, disk_faults, disk };
+        let config = Config {
+            me: node,
+            boot: boot_id((node, machine.boots)),
+            founders,
+            disk_faults,
+            disk,
+            fingerprint: machine.fingerprint.clone(),
+        };
         let saved = machine.disk.saved.iter().map(|(key, value)| (&key[..], &value[..]));
         let mut claims = Claims::new(config, saved, machine.clock);
         claims.mistake = mistake;
@@ -206,6 +215,13 @@ impl World {
         self.machine_mut(node).disk = disk;
         self.faulted.insert(node);
         self.recovering_from_fault.insert(node);
+    }
+
+    /// Has the node's next boots run where they see these hashes, each with its source.
+    pub fn move_to(&mut self, node: NodeId, hashes: &[(u8, u32)]) {
+        let fingerprint = &mut self.machine_mut(node).fingerprint;
+        *fingerprint = Fingerprint::default();
+        hashes.iter().for_each(|(source, hash)| fingerprint.insert(*source, *hash));
     }
 
     pub fn ask(&mut self, node: NodeId, request: Request) {

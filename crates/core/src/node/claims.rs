@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_claims::{
-    Claims, Config, DiskState, Newcomer, Outcome, Output, Pending, Request, Roster, TaskState, TaskView,
+    Claims, Config, DiskState, Fingerprint, Newcomer, Obstacle, Outcome, Output, Pending, Request, Roster,
+    TaskState, TaskView,
 };
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
@@ -37,7 +38,7 @@ pub struct ClaimsHost {
 }
 
 impl ClaimsHost {
-    pub fn new(store: &mut Store, now: Time) -> Self {
+    pub fn new(store: &mut Store, fingerprint: Fingerprint, now: Time) -> Self {
         let team = &store.schema.team;
         let config = Config {
             me: store.me,
@@ -56,6 +57,7 @@ impl ClaimsHost {
                 _ if store.is_upgraded => DiskState::Upgraded,
                 _ => DiskState::Used,
             },
+            fingerprint,
         };
         if store.opened_damaged() {
             // Some of the state may be missing, though the cursor has passed the messages that made it.
@@ -64,8 +66,7 @@ impl ClaimsHost {
             keys.iter().for_each(|key| store.delete(Section::Claims, key));
             cursors::delete(store, cursors::CLAIMS);
         }
-        let mut machine = Claims::new(config, store.section(Section::Claims), now);
-        store.schema.team.everyone().iter().for_each(|node| machine.hear_of(node));
+        let machine = Claims::new(config, store.section(Section::Claims), now);
         let (kind, (_, token)) = (store.schema.claims, cursors::load(store, cursors::CLAIMS));
         cursors::save(store, cursors::CLAIMS, &[kind], &token);
         let inbox = RunCursor::new(store, vec![kind], &token).with_local_token();
@@ -94,7 +95,7 @@ impl Node {
             (Request::Claim(task), _)
                 if !self.claims.machine.has_task(task) && self.store.are_tasks_too_many() =>
             {
-                let why = self.store.why_full();
+                let why = self.why_full();
                 return Err(Refusal::DiskFull(format!("there is no room for one more task name. {why}")));
             }
             (_, Some(task)) => check_name("a task's name", task)?,
@@ -224,17 +225,22 @@ impl Node {
         !self.claims.machine.has_caught_up() || self.knows_of_growth()
     }
 
-    /// Takes an operator's word that no other robot runs this node, or else that the teammates for whom it waits after too
-    /// many lost disks are gone. Returns whether the claims were waiting for either.
+    /// Takes an operator's word that no other robot runs this node, or else that the team is to go on after too many lost
+    /// disks. Returns whether the claims were waiting for either.
     pub fn resume_claims(&mut self, now: Time) -> bool {
         let was_waiting = self.claims.machine.rule_out_copy() || self.claims.machine.overlook_lost_disks();
         self.step_claims(now);
         was_waiting
     }
 
-    /// Whether calls about tasks wait for [`resume_claims`](Self::resume_claims), because this node's first log has been used before.
+    /// Whether calls about tasks wait for [`resume_claims`](Self::resume_claims), because another robot may be running this node.
     pub fn may_be_copy(&self) -> bool {
         self.claims.machine.may_be_copy()
+    }
+
+    /// Whether claims wait for that because most voters have lost their disks, and may have forgotten added nodes.
+    pub fn has_lost_majority(&self) -> bool {
+        self.claims.machine.obstacle() == Some(Obstacle::LostMajority)
     }
 
     /// The voters, as far as this node knows.

@@ -22,6 +22,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rille_claims::Fingerprint;
 use rille_log::{Disk, Log, RunNo};
 use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 
@@ -66,6 +67,8 @@ pub struct Config {
     pub clock: Option<u64>,
     /// The team file's [change time](rille_log::FileTimes), if that is known.
     pub team_changed: Option<u64>,
+    /// Where it runs. A copy of its directory that runs elsewhere is granted no task.
+    pub fingerprint: Fingerprint,
 }
 
 /// Why a node could not start.
@@ -144,7 +147,7 @@ impl Node {
 
     /// Starts a boot.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
-        let Config { team, key, me, boot, clock, team_changed } = config;
+        let Config { team, key, me, boot, clock, team_changed, fingerprint } = config;
         let (schema, intervals) = (Arc::new(Schema::new(team.clone())), Intervals::new(&team));
         let mut store =
             Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot, team_changed)?;
@@ -157,7 +160,7 @@ impl Node {
             scheduler,
             urgent: Urgent::new(&store, intervals.clone(), now),
             bulk: Bulk::new(&store, intervals.clone(), &audiences),
-            claims: ClaimsHost::new(&mut store, now),
+            claims: ClaimsHost::new(&mut store, fingerprint, now),
             introductions: Default::default(),
             admission: Admission::new(&schema.types, now),
             room_waits: RoomWaits::default(),

@@ -42,7 +42,6 @@ impl Node {
                 None
             }
             Some((envelope, (_, items))) if envelope.sender.index() >= self.schema.team.nodes.len() => {
-                self.claims.machine.hear_of(envelope.sender);
                 self.hear_unlisted(now, &items);
                 None
             }

@@ -82,6 +82,13 @@ impl Node {
         of_peers.flatten().chain(self.own_problems(now)).chain(self.urgent.problems(now)).collect()
     }
 
+    /// In words, what takes the disk's room and what would free it.
+    pub(super) fn why_full(&self) -> String {
+        let neighbours = self.links.neighbours;
+        self.store
+            .why_full(neighbours.iter().fold(neighbours, |near, node| near | self.links.session(node).hears))
+    }
+
     fn peer_status(&self, now: Time, node: NodeId, link: Link, owed: [u64; 2]) -> PeerStatus {
         let last_heard = self.links.last_heard(node).map(|at| now - at);
         let [owed_mission_critical, owed_key] = owed;
@@ -165,12 +172,11 @@ impl Node {
 
     fn query_problem(&self, now: Time) -> Option<String> {
         let awaited = self.bulk.awaited_by_queries(&self.store, now);
-        let names: Vec<_> = awaited.iter().map(|node| &*self.schema.team.nodes[node.index()]).collect();
-        (!names.is_empty()).then(|| {
+        (!awaited.is_empty()).then(|| {
             format!(
                 "A client has presented a token or a receipt from a lost disk or another team. Its call waits for \
                  word from {}.",
-                names.join(", ")
+                self.schema.names(awaited)
             )
         })
     }
@@ -209,7 +215,7 @@ impl Node {
                 )
             }),
             (!self.store.has_room(Class::Key)).then(|| {
-                format!("The disk or its budget is full, so bulk records are refused. {}", self.store.why_full())
+                format!("The disk or its budget is full, so bulk records are refused. {}", self.why_full())
             }),
             self.store.read_error().map(|error| {
                 format!("The disk fails to read stored records ({error}), so all that needs them waits. Check the disk.")

@@ -300,7 +300,7 @@ impl Node {
         }
         Err(Refusal::DiskFull(format!(
             "the write needs {bytes} bytes and the disk or its budget has {room} for its class. {}",
-            self.store.why_full()
+            self.why_full()
         )))
     }
 

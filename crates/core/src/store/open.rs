@@ -251,10 +251,10 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
         && met.len() <= identity.nodes.len() / 2;
     if identity.nodes != team.founders() && !took_newcomers_for_founders {
         return Err(OpenError::Mismatch(format!(
-            "the log belongs to the team {:?}, but the team file lists {:?}. Majorities rest on that list: \
+            "the log belongs to the team of {}, but the team file lists {}. Majorities rest on that list: \
              restore it in its old order, and use `rille retire` or `rille team change`",
-            identity.nodes,
-            team.founders()
+            identity.nodes.join(", "),
+            team.founders().join(", ")
         )));
     }
     if identity.me != me {

@@ -29,8 +29,7 @@ impl Urgent {
             )
         });
         let late = self.lateness.since(now - SHOWN_FOR).into_iter().map(|((sign, kind), nodes)| {
-            let names: Vec<_> = nodes.iter().map(|node| format!("{:?}", self.schema.team.nodes[node.index()])).collect();
-            let (kind, nodes) = (&self.schema[kind].name, names.join(", "));
+            let (kind, nodes) = (&self.schema[kind].name, self.schema.names(nodes));
             let too_short = "The type's `expiry` is too short for the radio's delay and the disk's fsync.";
             match sign {
                 Sign::Late => format!(

@@ -31,7 +31,7 @@ fn status_shows_a_lost_majority_although_no_call_waits() {
     assert_eq!(problems(&team, 0), "");
     team.in_range[2] = false;
     team.run(40);
-    assert!(problems(&team, 0).contains(r#"3 of the 5 voters, and ["n2", "n3", "n4"] are out of reach"#));
+    assert!(problems(&team, 0).contains(r#"3 of the 5 voters. Out of range: "n2", "n3", "n4"."#));
     team.in_range[2] = true;
     team.run(5);
     assert_eq!(problems(&team, 0), "");
@@ -45,6 +45,8 @@ fn both_survivors_show_that_one_of_them_cannot_vote_again() {
     team.restart(0);
     team.run(40);
     assert!((0..2).all(|node| problems(&team, node).contains("Claims cannot be granted")));
+    assert!(problems(&team, 0).contains(r#"answered by 1 more of its teammates. Out of range: "n2"."#));
+    assert!(problems(&team, 1).contains(r#"until more teammates have answered: "n0". Out of range: "n2"."#));
     assert_eq!(answer(&mut team, 1, Request::Retire(NodeId(2))), None);
     assert!(problems(&team, 0).contains("Lower `disk_faults`"));
 }
@@ -57,7 +59,7 @@ fn another_number_of_disk_faults_in_a_team_file_stops_no_record() {
     team.write(2, ALL, "", b"basalt");
     team.run(5);
     assert_eq!(team.history(0, ALL), records(["basalt"]));
-    assert!(problems(&team, 0).contains(r#"["n2"] have another `disk_faults`"#));
+    assert!(problems(&team, 0).contains(r#"of "n2" have another `disk_faults`"#));
 }
 
 #[test]
@@ -138,7 +140,7 @@ fn an_emptied_node_waits_for_the_holder_although_the_team_is_set_to_survive_no_f
     team.group(&[0, 1]);
     team.replace_disk(0, SimDisk::new(9));
     assert_eq!(answer(&mut team, 1, Request::Claim("site".into())), None);
-    assert!(problems(&team, 0).contains(r#"more of ["n2"] have answered"#));
+    assert!(problems(&team, 0).contains(r#"more of "n2" have answered"#));
     // The word for values is none for claims.
     team.nodes[0].resume(team.now);
     assert_eq!(answer(&mut team, 0, Request::Claim("site".into())), None);

@@ -282,25 +282,28 @@ fn wiped_founders_grant_nothing_while_one_of_them_lists_the_newcomers() {
         team.group(&[0, 1, 2]);
         team.run(10);
         assert_eq!(answer(&mut team, 2, Request::Claim("site".into())), None);
-        assert!(problems(&team, 2).contains("the team has added nodes"));
+        assert!(problems(&team, 0).contains("the team has added nodes"));
         team.in_range.fill(true);
         (0..3).for_each(|node| team.restart(node));
         team.run(10);
+        // They are a majority of the five too, and may have changed the team again.
+        assert!(team.nodes[0].resume_claims(team.now));
         let refused = Outcome::Refused { holder: NodeId(3) };
         assert_eq!(answer(&mut team, 2, Request::Claim("site".into())), Some(refused));
     }
 }
 
 #[test]
-fn wiped_founders_without_a_list_listen_for_newcomers_before_they_grant() {
+fn wiped_founders_without_a_list_wait_until_they_meet_a_newcomer() {
     let mut team = wipe_founders(0);
     team.group(&[0, 1, 2]);
     let call = team.nodes[2].claim(team.now, Request::Claim("site".into())).unwrap();
-    // The longest silence of an idle node.
-    team.run(5);
+    team.run(60);
+    assert!(problems(&team, 2).contains(r#"If the team has any node but "n0", "n1", "n2","#));
     team.in_range.fill(true);
     team.run(10);
     assert!(!team.notices[2].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
+    assert!(team.nodes[2].outgrown_by().is_some());
 }
 
 /// Node 3 has been added beside nodes 1 and 2, which have pruned a finding of `origin` that the absent node 0 keeps, and hold `later` ones.

@@ -83,3 +83,34 @@ fn status_does_not_search_a_relayed_record_again_as_it_arrives() {
     assert!(missing[4] > 0 && missing[14] == 0, "{missing:?}");
     assert!(read < 1_000_000, "{read} bytes");
 }
+
+#[test]
+fn a_full_disk_blames_only_the_teammate_that_is_away() {
+    let mut script = Script::new(4, BUDGET);
+    // Node 2 is two hops away.
+    script.cut = vec![(0, 2), (2, 0)];
+    script.run(3);
+    script.in_range[3] = false;
+    script.run(20);
+    while script.write_all(0, ALL, &[("", &[1; 50_000])]).is_ok() {
+        script.run(1);
+    }
+    let why = script.call_write(0, ALL, &[("", &[1; 50_000])]).unwrap_err().to_string();
+    assert!(
+        why.contains(r#"owed to "n3", out of range"#) && !why.contains("n1") && !why.contains("n2"),
+        "{why}"
+    );
+}
+
+#[test]
+fn a_disk_that_fills_faster_than_the_radio_drains_it_advises_no_retirement() {
+    let mut script = Script::new(3, BUDGET);
+    script.team.radio.rate_bps = 200_000;
+    (0..3).for_each(|node| script.restart(node));
+    script.cut = vec![(0, 2), (2, 0)];
+    script.run(3);
+    script.fill(0);
+    script.run(1);
+    let why = script.call_write(0, ALL, &[("", &[1; 50_000])]).unwrap_err().to_string();
+    assert!(why.contains(r#"owed to "n1", "n2", in range"#) && !why.contains("retire"), "{why}");
+}

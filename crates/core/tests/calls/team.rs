@@ -139,6 +139,7 @@ impl Script {
             boot,
             clock,
             team_changed: self.team_changed,
+            fingerprint: Default::default(),
         };
         Node::open(config, Arc::new(self.disks[node].clone()), self.now)
     }

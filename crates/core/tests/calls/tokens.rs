@@ -59,7 +59,10 @@ fn a_foreign_token_holds_up_only_its_own_subscription_until_every_teammate_has_a
         team.run(30);
         assert_eq!(team.drain(0, subscription), []);
         let problems = team.nodes[0].problems(team.now);
-        assert!(problems.iter().any(|problem| problem.ends_with("waits for word from n2.")), "{problems:?}");
+        assert!(
+            problems.iter().any(|problem| problem.ends_with(r#"waits for word from "n2"."#)),
+            "{problems:?}"
+        );
         team.write(origin, ALL, "", b"b");
         // The last teammate's word comes by way of another.
         for in_range in [[true, true, false], [false, true, true], [true, true, false]] {

@@ -48,8 +48,15 @@ impl Pair {
         let team = Arc::new(team(broadcast));
         let mut nodes = [0, 1].map(|index| {
             let (me, boot) = (NodeId(index), BootId::from_u64(boot * 2 + u64::from(index)));
-            let config =
-                Config { team: team.clone(), key: TeamKey(KEY), me, boot, clock: None, team_changed: None };
+            let config = Config {
+                team: team.clone(),
+                key: TeamKey(KEY),
+                me,
+                boot,
+                clock: None,
+                team_changed: None,
+                fingerprint: Default::default(),
+            };
             let disk = Arc::new(SimDisk::new(1));
             Node::format(&team, me, disk.clone()).unwrap();
             Node::open(config, disk, Time::ZERO).unwrap()

@@ -43,7 +43,15 @@ impl Bench {
         trace::enter(Time::ZERO, Some(me));
         let boot = BootId::from_u64(scenario.rng(purpose, me.0.into()).random());
         let node = Node::open(
-            Config { team, key: scenario.key(), me, boot, clock: None, team_changed: None },
+            Config {
+                team,
+                key: scenario.key(),
+                me,
+                boot,
+                clock: None,
+                team_changed: None,
+                fingerprint: Default::default(),
+            },
             storage.disk(),
             Time::ZERO,
         )?;

@@ -12,6 +12,18 @@ fn claims_go_on_after_three_of_eight_are_lost() {
 }
 
 #[test]
+fn claims_go_on_at_the_operators_word_after_most_disks_are_lost() {
+    let report = play(&scenario(
+        "abc",
+        r#"
+        duration = "30s"
+        claims = [{ nodes = ["c"], every = "2s", tasks = 40, hold = "5s" }]
+        fault = [{ at = "10s", node = "a", kind = "wipe", for = "2s" }, { at = "10s", node = "b", kind = "wipe", for = "2s" }]"#,
+    ));
+    assert!(report.claims.pending == 0 && report.claims.granted > 8, "{report}");
+}
+
+#[test]
 fn every_founder_is_replaced_under_load() {
     let scenario = scenario(
         "abcde",

@@ -26,7 +26,7 @@ impl Node {
     pub(in crate::node) fn watch_claims(&mut self, now: Time) {
         self.store.set_in_range(self.links.neighbours);
         let missing = match self.claims.machine.obstacle() {
-            Some(Obstacle::Silence(nodes)) => Some(nodes),
+            Some(Obstacle::Silence(nodes) | Obstacle::Recovering(_, nodes)) => Some(nodes),
             _ => self.group().and_then(|group| self.claims.machine.lacked_by(group)),
         };
         let since = self.claims.watch.stall.map_or(now, |(since, _)| since);
@@ -50,19 +50,24 @@ impl Node {
 
     pub(in crate::node) fn claims_problem(&self, now: Time) -> Option<String> {
         let machine = &self.claims.machine;
-        let (voters, majority) = (machine.roster().voters.len(), machine.roster().majority());
-        let team = &self.schema.team;
-        let names = |nodes: NodeSet| {
-            (nodes & team.everyone()).iter().map(|node| &team.nodes[node.index()]).collect::<Vec<_>>()
-        };
+        let (voters, names) = (machine.roster().voters.len(), |nodes| self.schema.names(nodes));
         let first = if machine.has_ruled_out_copy() { "restart this node and " } else { "" };
         // A dead node's file cannot be edited, and its old messages must not hide what else would help.
         let at_odds = machine.at_odds();
         let is_mendable = !(at_odds & self.links.neighbours).is_empty();
+        let elsewhere = |place| {
+            format!(
+                "This node has last run {place}, so this may be a copy of it, and neither votes nor claims. If the other \
+                 no longer runs, run `rille resume --claims`. If it does, give this robot a name of its own."
+            )
+        };
+        let forgotten = self.schema.team.everyone() - NodeSet::all(machine.roster().size);
         Some(match machine.obstacle() {
             Some(Obstacle::Copy) => "Another robot runs this node too, from a copy of its directory, so this one neither \
                                      votes nor claims. Stop the other and give it a name of its own, then restart this node."
                 .into(),
+            Some(Obstacle::OtherHardware) => elsewhere("on other hardware"),
+            Some(Obstacle::OtherDirectory) => elsewhere("from another directory"),
             Some(Obstacle::UsedBefore) => "This node's directory was handed out twice: its log is as `rille` made it for a \
                                            first start, and the team has met this node before. So its calls about tasks wait. \
                                            If no other robot runs this node, run `rille resume --claims`."
@@ -75,31 +80,62 @@ impl Node {
             Some(Obstacle::NoRecovery) if !is_mendable => "Claims cannot be granted: too few nodes are left for this one to vote again \
                                            after its restart. Lower `disk_faults` in every team file."
                 .into(),
+            Some(Obstacle::LostDisks(_) | Obstacle::LostMajority) if !is_mendable && !forgotten.is_empty() => format!(
+                "Voters have lost their disks, and the team has added nodes that may hold tasks. So this node votes on \
+                 claims only when it has met one that still knows of that: bring one of {} into range. If none is left, \
+                 {first}run `rille resume --claims`: tasks may then be granted again.",
+                names(forgotten)
+            ),
             Some(Obstacle::LostDisks(nodes)) if !is_mendable => format!(
                 "More disks have been lost at once than `disk_faults` allows, so this node votes on claims only when more \
-                 of {:?} have answered it. If they are gone for good, {first}run `rille resume --claims`: their tasks may then be granted \
+                 of {} have answered it. If they are gone for good, {first}run `rille resume --claims`: their tasks may then be granted \
                  again.",
                 names(nodes)
             ),
-            Some(Obstacle::LostGrowth) if !is_mendable => format!(
-                "Most of the voters that this node knows have lost their disks, and the team has added nodes. So it votes \
-                 on claims only when it has met one that still knows of that. If none is left, {first}run `rille resume \
-                 --claims`: tasks may then be granted again."
+            Some(Obstacle::LostMajority) if !is_mendable => format!(
+                "Most voters have lost their disks, and may have forgotten added nodes that hold tasks. So this node does \
+                 not vote on claims. If the team has any node but {}, bring that into range. If not, {first}run `rille \
+                 resume --claims` on one node that says this.",
+                names(NodeSet::all(machine.roster().size))
             ),
             _ if !at_odds.is_empty() => format!(
-                "The team files of {:?} have another `disk_faults` than this node's, so their votes on claims do not \
+                "The team files of {} have another `disk_faults` than this node's, so their votes on claims do not \
                  count here. Give every node the same number.",
                 names(at_odds)
             ),
-            _ => {
+            obstacle => {
                 let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
-                let names = names(missing);
-                format!(
-                    "Claims cannot be granted here just now. They take {majority} of the {voters} voters, and {names:?} \
-                     are out of reach or cannot vote yet after a restart. Bring them into range, and retire each dead \
-                     node while a majority is left."
-                )
+                format!("Claims cannot be granted here just now. {}", self.explain_stall(obstacle, missing))
             }
         })
+    }
+
+    fn explain_stall(&self, obstacle: Option<Obstacle>, missing: NodeSet) -> String {
+        let (machine, names) = (&self.claims.machine, |nodes| self.schema.names(nodes));
+        let (voters, majority) = (machine.roster().voters.len(), machine.roster().majority());
+        // A teammate that recovers is alive, and waits for the same nodes as this one.
+        let recovering = missing & machine.recovering() & self.links.neighbours;
+        let (slow, absent) =
+            ((missing - recovering) & self.links.neighbours, missing - self.links.neighbours);
+        let cause = match obstacle {
+            Some(Obstacle::Recovering(lacking, _)) => {
+                format!(
+                    "This node votes only once its start has been answered by {lacking} more of its teammates."
+                )
+            }
+            _ => format!("They take {majority} of the {voters} voters."),
+        };
+        let details = [
+            (recovering, "Started, and unable to vote until more teammates have answered", ""),
+            (slow, "In range, and yet to answer", ""),
+            (
+                absent,
+                "Out of range",
+                " Bring them into range. Retire any that is gone for good while a majority is left.",
+            ),
+        ];
+        let details = details.into_iter().filter(|(nodes, ..)| !nodes.is_empty());
+        details
+            .fold(cause, |text, (nodes, state, advice)| format!("{text} {state}: {}.{advice}", names(nodes)))
     }
 }

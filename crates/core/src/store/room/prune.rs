@@ -100,8 +100,10 @@ impl Store {
         let teammates = if self.schema.is_bulk(run.name.kind) { self.keepers(no) } else { NodeSet::EMPTY };
         let lagging: NodeSet = teammates.iter().filter(|node| run.acked[node.index()] < run.top()).collect();
         let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
-        self.obstacles.owed += self.held_bytes(no, acked..u64::MAX);
-        self.obstacles.owed_to |= lagging;
+        for node in lagging.iter() {
+            let owed = self.held_bytes(no, self[no].acked[node.index()]..u64::MAX);
+            *self.obstacles.owed.entry(node).or_default() += owed;
+        }
         if passed < acked && self[no].rooted && self.is_readable_at(no, passed.max(self[no].pruned)) {
             let unread = self.held_bytes(no, passed..acked);
             *self.obstacles.unread.entry(self[no].name.kind).or_default() += unread;

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use rille_log::{Log, RunNo};
-use rille_types::{MAX_RECORD_BYTES, NodeSet, TypeId};
+use rille_types::{MAX_RECORD_BYTES, NodeId, NodeSet, TypeId};
 
 use crate::intervals::Class;
 use crate::store::Store;
@@ -27,9 +27,8 @@ const FEW_BYTES: u64 = 16 << 10;
 /// What kept the last pruning from freeing more.
 #[derive(Default)]
 pub struct Obstacles {
-    /// The bytes that teammates have yet to acknowledge, and those teammates.
-    pub owed: u64,
-    pub owed_to: NodeSet,
+    /// For each teammate, the bytes that it has yet to acknowledge.
+    pub owed: BTreeMap<NodeId, u64>,
     /// For each type, the bytes that nobody is owed, but that a named cursor or a subscriber has yet to pass.
     pub unread: BTreeMap<TypeId, u64>,
     /// Where such a reader was last found to stand before a whole record.
@@ -167,25 +166,28 @@ impl Store {
         self.obstacles.unread.values().sum()
     }
 
-    /// In words, what takes the room and what would free it.
-    pub fn why_full(&self) -> String {
-        let (&Obstacles { owed, owed_to, .. }, team) = (&self.obstacles, &self.schema.team);
-        let unread = self.unread_bytes();
-        let names: Vec<_> = owed_to.iter().map(|node| format!("{:?}", team.nodes[node.index()])).collect();
+    /// In words, what takes the room and what would free it. This node or a neighbour hears the `reachable` teammates.
+    pub fn why_full(&self, reachable: NodeSet) -> String {
+        let (owed, team, unread) = (&self.obstacles.owed, &self.schema.team, self.unread_bytes());
+        // Those that are owed far less than another hold nothing up.
+        let most = owed.values().copied().max().unwrap_or(0);
+        let creditors: NodeSet = owed.keys().copied().filter(|node| owed[node] > most / 2).collect();
+        let debt = |nodes: NodeSet| {
+            let bytes = nodes.iter().map(|node| owed[&node]).max()?;
+            Some(format!("{bytes} bytes are owed to {}", self.schema.names(nodes)))
+        };
         let budget = team.disk_budget.filter(|_| !self.log.is_disk_the_limit());
         let causes = [
-            (owed > 0).then(|| {
-                format!(
-                    "{owed} bytes are owed to {}: bring them into range, or retire them.",
-                    names.join(", ")
-                )
+            debt(creditors - reachable).map(|debt| {
+                format!("{debt}, out of range: bring them into range, and retire only those that are gone for good.")
             }),
+            debt(creditors & reachable).map(|debt| format!("{debt}, in range, and are freed as they arrive there.")),
             (unread > 0)
                 .then(|| format!("{unread} bytes are unread: delete named cursors that nobody reads.")),
             Some(match budget {
                 _ if self.log.lacks_files() => "The disk has no inodes left: delete other files.".into(),
                 Some(budget) => {
-                    format!("Rille takes {} bytes of a `disk_budget` of {budget}.", self.log.used())
+                    format!("Rille takes {} bytes of a `disk_budget` of {budget}, and keeps room for more urgent records and for draining.", self.log.used())
                 }
                 None => {
                     format!("Rille takes {} bytes, and other files the rest of the disk.", self.log.used())

@@ -1,0 +1,124 @@
+//! Tells a copy of a node's directory from the original, by where each runs.
+//!
+//! A node notes its [`Fingerprint`] once it has recovered, and the team passes that on as it does boots. So a copy finds the
+//! original's in its own log, or hears of it before it has recovered.
+//!
+//! Invariant: a boot neither votes nor answers while a fingerprint of its node's latest generation differs from its own.
+//! Only an operator's word starts a generation that differs from the last.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use rille_types::{NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::saved::Key;
+use crate::wire::Item;
+use crate::{Claims, Output};
+
+/// Hashes of what a node sees of its hardware and its directory, each with the number of its source.
+///
+/// What is visible varies from boot to boot, as in a container or while a radio is unplugged. So two fingerprints differ only if
+/// both have hashes from a source, and share none of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(BTreeSet<(u8, [u8; 4])>);
+
+impl Fingerprint {
+    /// The source that tells of the directory. All others tell of hardware.
+    pub const DIRECTORY: u8 = 0;
+
+    /// Adds a hash.
+    pub fn insert(&mut self, source: u8, hash: u32) {
+        self.0.insert((source, hash.to_le_bytes()));
+    }
+
+    /// The sources in which the two differ.
+    pub fn differences(&self, other: &Self) -> BTreeSet<u8> {
+        let shared: BTreeSet<_> = self.0.intersection(&other.0).map(|(source, _)| *source).collect();
+        &(&self.sources() & &other.sources()) - &shared
+    }
+
+    fn sources(&self) -> BTreeSet<u8> {
+        self.0.iter().map(|(source, _)| *source).collect()
+    }
+}
+
+/// Where a node has last run. There are several fingerprints only if boots have noted theirs without knowing of each other.
+#[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
+pub struct Generation {
+    number: u32,
+    fingerprints: BTreeSet<Fingerprint>,
+}
+
+/// The latest generation of each node.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Generations {
+    latest: BTreeMap<NodeId, Generation>,
+    unsaid: NodeSet,
+    unsaved: NodeSet,
+}
+
+impl Generations {
+    pub fn restore(&mut self, node: NodeId, generation: Generation) {
+        self.latest.insert(node, generation);
+    }
+
+    pub fn learn(&mut self, node: NodeId, heard: Generation) {
+        let known = self.latest.entry(node).or_default();
+        if heard.number > known.number {
+            *known = heard;
+        } else if heard.number == known.number && !heard.fingerprints.is_subset(&known.fingerprints) {
+            known.fingerprints.extend(heard.fingerprints);
+        } else {
+            return;
+        }
+        self.unsaid.insert(node);
+        self.unsaved.insert(node);
+    }
+
+    pub fn say(&mut self, snapshot: bool, items: &mut Vec<Item>) {
+        let unsaid = take(&mut self.unsaid);
+        let due = self.latest.iter().filter(|(node, _)| snapshot || unsaid.contains(**node));
+        items.extend(due.map(|(node, generation)| Item::Generation(*node, generation.clone())));
+    }
+
+    pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
+        let unsaved = take(&mut self.unsaved).iter();
+        outputs.extend(unsaved.map(|node| Key::Generation(node).save(&self.latest[&node])));
+    }
+
+    fn fingerprints(&self, node: NodeId) -> impl Iterator<Item = &Fingerprint> {
+        self.latest.get(&node).into_iter().flat_map(|generation| &generation.fingerprints)
+    }
+}
+
+impl Claims {
+    /// The sources in which this boot differs from where its node has last run.
+    pub(crate) fn differences(&self) -> BTreeSet<u8> {
+        let known = self.generations.fingerprints(self.config.me);
+        let all = known.flat_map(|known| known.differences(&self.config.fingerprint));
+        // A directory that has been made anew is no copy of one, wherever it has been put.
+        all.filter(|source| !(self.is_blank && *source == Fingerprint::DIRECTORY)).collect()
+    }
+
+    /// Notes what has changed without a difference, as when the directory has been renamed.
+    pub(crate) fn follow_fingerprint(&mut self) {
+        if !self.recovered || self.may_be_copy() {
+            return;
+        }
+        // What this boot cannot see still counts for a later one that can.
+        let (mut merged, visible) = (self.config.fingerprint.clone(), self.config.fingerprint.sources());
+        let known = || self.generations.fingerprints(self.config.me);
+        merged.0.extend(known().flat_map(|known| &known.0).filter(|(source, _)| !visible.contains(source)));
+        if !merged.0.is_empty() && !known().eq([&merged]) {
+            self.start_generation(merged);
+        }
+        self.is_blank = false;
+    }
+
+    pub(crate) fn start_generation(&mut self, fingerprint: Fingerprint) {
+        let me = self.config.me;
+        let number = self.generations.latest.get(&me).map_or(0, |last| last.number).saturating_add(1);
+        self.generations.learn(me, Generation { number, fingerprints: [fingerprint].into() });
+    }
+}

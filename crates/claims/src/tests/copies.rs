@@ -1,0 +1,132 @@
+//! A copy of a node is granted nothing where it can see that it runs elsewhere, and nothing else needs an operator.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use rille_types::NodeSet;
+
+use super::scripts::{A, B, C, D, call, call_within, claim, group};
+use super::world::{Disk, World};
+use crate::{Claims, DiskState, Obstacle, Outcome, Request};
+
+const GRANTED: Outcome = Outcome::Granted { fence: 1 };
+/// A path, an inode and a board.
+const HOME: [(u8, u32); 3] = [(0, 10), (0, 20), (1, 30)];
+const OTHER_BOARD: [(u8, u32); 3] = [(0, 10), (0, 20), (1, 31)];
+const OTHER_DIRECTORY: [(u8, u32); 3] = [(0, 11), (0, 21), (1, 30)];
+
+/// `D` holds the task. Its disk before it had a fingerprint, and afterwards.
+fn team_with_holder() -> (World, [Disk; 2]) {
+    let mut world = World::settled(4, 1, None);
+    let early = world.machine(D).disk.clone();
+    start(&mut world, None, &HOME);
+    assert_eq!(call(&mut world, D, claim()), GRANTED);
+    let late = world.machine(D).disk.clone();
+    (world, [early, late])
+}
+
+/// Starts `D`, whose earlier boots' messages it then hears only through its teammates.
+fn start(world: &mut World, disk: Option<Disk>, hashes: &[(u8, u32)]) {
+    disk.into_iter().for_each(|disk| world.swap_disk(D, disk));
+    world.move_to(D, hashes);
+    world.boot(D);
+    world.lose_past(D, group([D]));
+}
+
+fn blank() -> Disk {
+    Disk::default().showing(DiskState::Behind)
+}
+
+#[test]
+fn a_copy_neither_votes_nor_answers_until_the_operators_word() {
+    let places = [(OTHER_BOARD, Obstacle::OtherHardware), (OTHER_DIRECTORY, Obstacle::OtherDirectory)];
+    for ((place, obstacle), age) in places.iter().flat_map(|place| [(place, 0), (place, 1)]) {
+        let (mut world, disks) = team_with_holder();
+        let (world, team) = (&mut world, NodeSet::all(4));
+        world.swap_disk(D, disks[age].clone());
+        for request in [claim(), Request::Mine, Request::Claim("other".into())] {
+            start(world, None, place);
+            assert_eq!(call_within(world, team, D, request), None);
+            assert_eq!(
+                (world.claims(D).obstacle().as_ref(), world.claims(D).recovered()),
+                (Some(obstacle), false)
+            );
+        }
+        assert!(world.tell(D, Claims::rule_out_copy));
+        world.settle(team);
+        assert_eq!(world.answers[D.index()], Some(GRANTED));
+        start(world, None, place);
+        assert_eq!(call(world, D, claim()), GRANTED);
+
+        // The original turns up after all.
+        start(world, Some(disks[1].clone()), &HOME);
+        assert_eq!(call_within(world, team, D, claim()), None);
+    }
+}
+
+#[test]
+fn a_copy_that_has_met_the_team_does_not_stop_the_original() {
+    let (mut world, [_, disk]) = team_with_holder();
+    for copy in [disk.clone(), blank(), Disk::default().showing(DiskState::New)] {
+        start(&mut world, Some(copy), &OTHER_BOARD);
+        assert_eq!(call_within(&mut world, NodeSet::all(4), D, claim()), None);
+        start(&mut world, Some(disk.clone()), &HOME);
+        assert_eq!(call(&mut world, D, claim()), GRANTED);
+    }
+}
+
+#[test]
+fn a_rename_a_restore_a_container_and_a_new_directory_need_no_operator() {
+    let (mut world, _) = team_with_holder();
+    let boots: [(_, &[_]); 5] = [
+        (None, &[(0, 11), (0, 20), (1, 30)]),
+        (None, &[(0, 11), (0, 21), (1, 30)]),
+        (None, &[(0, 12), (0, 21)]),
+        (Some(blank()), &[(0, 13), (0, 23)]),
+        (None, &[(0, 13), (0, 23)]),
+    ];
+    for (disk, hashes) in boots {
+        start(&mut world, disk, hashes);
+        assert_eq!(call(&mut world, D, claim()), GRANTED, "{hashes:?}");
+    }
+    // The board has not been visible since, and is not forgotten.
+    start(&mut world, None, &[(0, 13), (0, 23), (1, 31)]);
+    assert_eq!(world.claims(D).obstacle(), Some(Obstacle::OtherHardware));
+}
+
+#[test]
+fn of_an_original_that_is_moved_aside_and_a_copy_in_its_place_only_the_first_to_start_goes_on() {
+    let places = [[(0, 11), (0, 20), (1, 30)], [(0, 10), (0, 21), (1, 30)]];
+    for first in 0..2 {
+        let (mut world, [_, disk]) = team_with_holder();
+        start(&mut world, Some(disk.clone()), &places[first]);
+        assert_eq!(call(&mut world, D, claim()), GRANTED);
+        start(&mut world, Some(disk), &places[1 - first]);
+        assert_eq!(call_within(&mut world, NodeSet::all(4), D, claim()), None);
+    }
+}
+
+#[test]
+fn no_order_of_meetings_gives_a_copy_an_answer() {
+    for seed in 0..300 {
+        let random = &mut Pcg64::seed_from_u64(seed);
+        let mut world = World::settled(4, 1, None);
+        let early = world.machine(D).disk.clone();
+        // One teammate misses the original's fingerprint.
+        let met = world.team() - group([*[A, B, C].choose(random).unwrap()]);
+        start(&mut world, None, &HOME);
+        assert_eq!(call_within(&mut world, met, D, claim()), Some(GRANTED));
+        start(&mut world, Some([early, blank()].choose(random).unwrap().clone()), &OTHER_BOARD);
+        world.ask(D, claim());
+        for _ in 0..60 {
+            let [node, origin] = [(); 2].map(|()| *[A, B, C, D].choose(random).unwrap());
+            match random.random_range(0..10) {
+                0 if node != D => world.boot(node),
+                1 => world.lose_past(D, group([node])),
+                _ => world.deliver_each(node, group([origin]), random.random_range(1..4)),
+            }
+        }
+        world.settle(world.team());
+        assert_eq!(world.answers[D.index()], None, "seed {seed}");
+    }
+}

@@ -1,0 +1,162 @@
+//! What a node can see of its hardware and of its directory, so that a copy of it knows itself for one.
+//!
+//! Only what the kernel reads from devices counts. A cloned card has the same `/etc/machine-id` and host name, and each
+//! container has new ones.
+
+use std::fs;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use procfs::process::Process;
+use rille_claims::Fingerprint;
+
+/// The sources' numbers are stored in logs, so none may change.
+const DISKS: u8 = 1;
+const NETWORK_CARDS: u8 = 2;
+const PROCESSOR: u8 = 3;
+/// Below `/sys`. Only root can read the first two.
+const BOARD_FILES: [(u8, &str); 6] = [
+    (4, "class/dmi/id/product_uuid"),
+    (5, "class/dmi/id/board_serial"),
+    (6, "class/dmi/id/board_name"),
+    (7, "class/dmi/id/product_name"),
+    (8, "firmware/devicetree/base/serial-number"),
+    (9, "devices/soc0/serial_number"),
+];
+/// Where SD and eMMC, NVMe, SCSI and virtio disks have their identities, below `/sys/block/NAME`.
+const DISK_FILES: [&str; 4] = ["device/cid", "device/serial", "device/wwid", "serial"];
+/// In the first byte of a MAC address: software has chosen it, perhaps anew at each boot.
+const LOCALLY_ADMINISTERED: u8 = 2;
+
+/// That of this machine, and of the directory `log`.
+pub fn read(log: &Path) -> io::Result<Fingerprint> {
+    let mut fingerprint = of_hardware(Path::new("/"));
+    let log = log.canonicalize()?;
+    let found = fs::metadata(&log)?;
+    let born = found.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    // A backup that is put back keeps the first. A directory that is renamed or mounted elsewhere keeps the second.
+    let path = [log.as_os_str().as_bytes(), b"\0", mounted_directory(&log).as_bytes()].concat();
+    let inode = format!("{} {} {}", found.dev(), found.ino(), born.as_nanos());
+    for mark in [&path[..], inode.as_bytes()] {
+        fingerprint.insert(Fingerprint::DIRECTORY, crc32fast::hash(mark));
+    }
+    Ok(fingerprint)
+}
+
+/// The directory of its file system that the mount of `path` shows. It tells two containers' volumes apart.
+fn mounted_directory(path: &Path) -> String {
+    let mounts = Process::myself().and_then(|process| process.mountinfo()).into_iter().flatten();
+    let around = mounts.filter(|mount| path.starts_with(&mount.mount_point));
+    around.max_by_key(|mount| mount.mount_point.as_os_str().len()).map(|mount| mount.root).unwrap_or_default()
+}
+
+fn of_hardware(root: &Path) -> Fingerprint {
+    let sys = root.join("sys");
+    let board = BOARD_FILES.into_iter().filter_map(|(source, file)| Some((source, text(&sys.join(file))?)));
+    let disks = entries(&sys.join("block")).filter_map(|disk| Some((DISKS, disk_identity(&disk)?)));
+    let cards =
+        entries(&sys.join("class/net")).filter_map(|card| Some((NETWORK_CARDS, makers_address(&card)?)));
+    let processor = processor_serial(&root.join("proc/cpuinfo")).map(|serial| (PROCESSOR, serial));
+    let mut fingerprint = Fingerprint::default();
+    for (source, value) in board.chain(disks).chain(cards).chain(processor) {
+        fingerprint.insert(source, crc32fast::hash(value.as_bytes()));
+    }
+    fingerprint
+}
+
+/// A stick that is plugged in for a while has none.
+fn disk_identity(disk: &Path) -> Option<String> {
+    let is_fixed = text(&disk.join("removable"))? == "0";
+    DISK_FILES.into_iter().filter(|_| is_fixed).find_map(|file| text(&disk.join(file)))
+}
+
+/// Virtual interfaces have none, and neither has a card whose address was drawn or set.
+fn makers_address(card: &Path) -> Option<String> {
+    let address = text(&card.join("address"))?;
+    let is_universal = u8::from_str_radix(address.get(..2)?, 16).ok()? & LOCALLY_ADMINISTERED == 0;
+    let is_permanent = text(&card.join("addr_assign_type"))? == "0";
+    (is_universal && is_permanent && card.join("device").exists()).then_some(address)
+}
+
+/// Some ARM boards have one. Unlike the device tree, it is visible in containers.
+fn processor_serial(cpuinfo: &Path) -> Option<String> {
+    Some(text(cpuinfo)?.lines().find_map(|line| line.strip_prefix("Serial"))?.to_owned())
+}
+
+fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// `None` if the file is missing, empty or only for root.
+fn text(file: &Path) -> Option<String> {
+    let text = String::from_utf8_lossy(&fs::read(file).ok()?).trim().to_owned();
+    (!text.is_empty()).then_some(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A machine that has these files, each given as `path=text`.
+    fn machine(files: &[String]) -> Fingerprint {
+        let root = tempfile::tempdir().unwrap();
+        for (path, text) in files.iter().map(|file| file.split_once('=').unwrap()) {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, format!("{text}\n")).unwrap();
+        }
+        of_hardware(root.path())
+    }
+
+    fn card(name: &str, address: &str, assign_type: u8, device: &str) -> Vec<String> {
+        let files =
+            [format!("address={address}"), format!("addr_assign_type={assign_type}"), format!("{device}=")];
+        files.map(|file| format!("sys/class/net/{name}/{file}")).into()
+    }
+
+    fn disk(file: &str, serial: u8, removable: u8) -> Vec<String> {
+        vec![format!("sys/block/a/{file}={serial}"), format!("sys/block/a/removable={removable}")]
+    }
+
+    fn differs(files: impl Fn(u8) -> Vec<String>) -> bool {
+        !machine(&files(1)).differences(&machine(&files(2))).is_empty()
+    }
+
+    #[test]
+    fn any_one_identity_tells_two_machines_apart() {
+        for (_, file) in BOARD_FILES {
+            assert!(differs(|robot| vec![format!("sys/{file}={robot}")]), "{file}");
+        }
+        assert!(DISK_FILES.into_iter().all(|file| differs(|robot| disk(file, robot, 0))));
+        assert!(differs(|robot| card("wlan0", &format!("00:00:5e:00:53:0{robot}"), 0, "device")));
+        assert!(differs(|robot| vec![format!("proc/cpuinfo=processor\t: 0\nSerial\t\t: 000{robot}")]));
+    }
+
+    #[test]
+    fn what_changes_on_one_machine_is_no_difference() {
+        for (first_byte, assign_type, device) in [("02", 0, "device"), ("00", 3, "device"), ("00", 0, "none")]
+        {
+            assert!(!differs(|boot| card(
+                "eth0",
+                &format!("{first_byte}:00:5e:00:53:0{boot}"),
+                assign_type,
+                device
+            )));
+        }
+        assert!(!differs(|boot| disk("device/serial", boot, 1)));
+        assert!(!differs(|boot| vec![
+            format!("proc/cpuinfo=cpu MHz\t: {boot}"),
+            format!("etc/machine-id={boot}")
+        ]));
+        let built_in = || card("eth0", "00:00:5e:00:53:09", 0, "device");
+        assert!(!differs(|boot| [
+            built_in(),
+            card("wlan0", &format!("00:00:5e:00:53:0{boot}"), 0, "device")
+        ]
+        .concat()));
+        assert!(!differs(|boot| if boot == 1 { built_in() } else { Vec::new() }));
+    }
+}
