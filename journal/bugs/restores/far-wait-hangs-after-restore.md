@@ -1,4 +1,4 @@
-# After a restore, `wait_received` for a distant node stayed open long after the record had arrived (partly open)
+# After a restore, `wait_received` for a distant node stayed open long after the record had arrived
 
 **Found by** a model tester of histories.
 
@@ -22,4 +22,5 @@ On a quiet host the slowest round of each of 24 runs took 17 to 21 s. With 16 ru
 
 **Tried.** Asking once about the earlier runs of all streams did not help: the slowest round still took 20 s in 9 of 12 runs. A trace showed that the word of the new runs is often missing too.
 
-The script is `tests/bugs/open/far-wait-hangs-after-restore.py`, and is expected to fail. With 30 s as its only limit, the host's load decided whether it did. So it now also objects to a round of over 10 s.
+**The second fix** replaced the questions about earlier runs. Hearsay now says whether its node has all that precedes the run, as a summary does ([the pair](../../acknowledgements.md)). That also lets a figure count
+where the relay's run starts in the middle of the origin's. The script is in `tests/bugs/fixed`, and `a_distant_nodes_acknowledgement_covers_what_preceded_a_restore` plays its history.

@@ -11,3 +11,5 @@
 **Cost.** That note is saved every 30 s. So a record that was replicated just before its last recipient was retired stays `expired` too. What was pruned before this version is not noted.
 
 **Test.** `what_was_pruned_without_a_recipient_is_not_replicated_to_a_later_one` in `crates/core/tests/calls/recipients.rs`.
+
+**Replaced** by [the pair](../../acknowledgements.md). The origin notes and gives up nothing when it prunes.

@@ -25,4 +25,4 @@ A named wait for a node that has lost its disk now ends `expired` too, if it has
 ## A false alarm
 The tester's script went on failing, in 2 of 9 runs, and that was put down to two races. It was the script: the newcomer had received the record and [then pruned it](../../test-corrections.md#the-newcomers-scripts-and-a-finding-that-it-had-pruned).
 
-**What is left.** The tester's script still showed the fault in 6 of 16 later runs. That has not been traced.
+The tester's script still showed the fault in 6 of 16 later runs, which was never traced. The mark has been replaced by [the pair](../../acknowledgements.md), and that entry has the search for the race.

@@ -20,3 +20,5 @@ In a stream that has had a disk fault, a wait for a record from before it may ta
 
 ## Test
 `a_skipped_record_is_not_received_although_a_later_run_vouches_for_its_place` in `crates/core/tests/calls/waits.rs`.
+
+The shared mark has been replaced by [the pair](../../acknowledgements.md).

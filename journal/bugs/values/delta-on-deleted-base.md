@@ -28,3 +28,5 @@ mark to the last, and a wait inside it takes a round trip more. The `Z` entry ha
 
 ## Test
 `a_delta_whose_base_a_teammate_has_dropped_is_replicated_only_by_a_copy` in `crates/core/tests/calls/waits.rs`.
+
+The shared mark has been replaced by [the pair](../../acknowledgements.md).

@@ -11,3 +11,5 @@
 **Cost.** Such a wait stays open while a recipient that may have the record is away. It expires if only a former recipient has the record, and the origin never heard so. The notes are on the origin's disk alone: if that is lost, an unproven record counts as replicated once a later recipient has skipped it.
 
 **Test.** `what_a_former_recipient_holds_is_not_given_up` and `what_never_reached_its_former_recipient_is_not_replicated_to_a_later_one` in `crates/core/tests/calls/recipients.rs`, and `tests/bugs/fixed/replicated-records-given-up-with-recipient.py`.
+
+**Replaced** by [the pair](../../acknowledgements.md). The origin notes and gives up nothing when it prunes.

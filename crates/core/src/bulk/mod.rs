@@ -21,7 +21,6 @@ use rille_types::{NodeId, NodeSet, PerNode, Time};
 
 use self::dropped::{DropReport, Dropped};
 use self::mix_cache::MixCache;
-use self::recovery::confirm::HoldChecks;
 use self::recovery::holes::Holes;
 use self::recovery::inquiry::Inquiries;
 use self::recovery::probes::Probes;
@@ -77,7 +76,6 @@ pub struct Bulk {
     standings: Standings,
     pub level: Level,
     repair: Repair,
-    pub confirmations: HoldChecks,
     pub probes: Probes,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
@@ -168,7 +166,6 @@ impl Bulk {
             standings: Standings::new(size),
             level: Level::new(store),
             repair: Repair::default(),
-            confirmations: HoldChecks::default(),
             probes: Probes::default(),
             news: false,
             ahead_of_key: 0,
@@ -342,7 +339,6 @@ impl Bulk {
         self.fill_reports(cx, listeners, draft);
         self.fill_inquiries(cx, listeners, draft);
         self.fill_queries(cx, listeners, draft);
-        self.fill_confirmations(cx, listeners, draft);
         self.probes.fill(cx, listeners, draft);
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
         self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));

@@ -23,10 +23,17 @@ struct Yield {
 }
 
 impl Bulk {
-    pub(super) fn take_void(&mut self, cx: &mut Context, from: NodeId, no: RunNo, range: &Range<u64>) {
+    pub(super) fn take_void(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        no: RunNo,
+        range: &Range<u64>,
+        is_skip: bool,
+    ) {
         self.overhear(cx, from, no, range);
-        if may_fill(cx, from, no, range) {
-            cx.store.put_void(no, range);
+        if may_fill(cx, from, no, range) && cx.store.put_void(no, range) && is_skip {
+            cx.store.note_skipped(no, range.end);
         }
         self.tell(cx, no, range.clone());
     }

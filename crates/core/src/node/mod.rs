@@ -313,7 +313,6 @@ impl Node {
         bulk.tick(&mut cx);
         self.place_waits();
         self.wake_subscriptions(&[]);
-        self.ask_for_confirmations();
         self.ask_named(now);
         self.check_all_waits();
         self.copy_held_values(now);

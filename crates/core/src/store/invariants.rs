@@ -15,6 +15,14 @@ impl Store {
                 run.pruned.max(run.durable()) <= run.prefix(),
                 "{name:?} needs bytes that are pruned or settled"
             );
+            let last_void = self.voids(no).last().map_or(0, |void| void.end);
+            let is_shared = self.is_ordered(no) && self.schema.is_bulk(name.kind);
+            assert!(!is_shared || last_void <= run.skipped, "{name:?} acknowledges a gap as held");
+            let mut acks = self.schema.team.everyone().iter().map(|node| run.ack(node));
+            assert!(
+                acks.all(|ack| ack.from <= ack.to),
+                "an acknowledgement of {name:?} ends before it starts"
+            );
             let is_unknown = run.ancestry == Ancestry::Unknown;
             assert!(!is_unknown || self.held(no).is_empty(), "{name:?} has bytes and no ancestry");
             let is_rooted = run.parent.map_or(!is_unknown, |(parent, len)| {

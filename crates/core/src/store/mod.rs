@@ -105,7 +105,7 @@ pub struct Store {
     hold: Option<Hold>,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,
-    /// Whether this boot has found an older format.
+    /// Whether this boot has found a format before 3.
     pub is_upgraded: bool,
     spare_witness: runs::seek::SpareWitness,
     last_records: runs::missing::LastRecords,

@@ -72,7 +72,7 @@ impl Store {
             digests: Digests::new(schema.types.len(), size),
             hold: Hold::load(&log),
             first_stage: None,
-            is_upgraded: stored_format.is_some_and(|format| format < table::FORMAT),
+            is_upgraded: stored_format.is_some_and(|format| format < 3),
             spare_witness: Default::default(),
             last_records: Default::default(),
             damage: Damage::default(),
@@ -159,6 +159,7 @@ impl Store {
             (run.settled, run.done) = (done.clone(), done);
             run.end = run.top().max(stored.applied).max(run.last_span().start);
             self.load_given_up(no);
+            self.load_skipped(no, is_damaged(kind));
             self.load_before_damage(no, is_damaged(kind));
             // Otherwise a next boot could start below what teammates have said, which would then count for its bytes.
             self[no].end = self[no].end.max(self.furthest_said(no)).max(self.end_before_damage(no));
@@ -195,9 +196,7 @@ impl Store {
         let name = RunName { kind, origin: stored.origin, boot: stored.boot };
         let mut run = Run::new(name, stored.ancestry, self.schema.team.nodes.len());
         (run.later_boots, run.pruned) = (later_boots, stored.pruned);
-        run.acked = table::load(&self.log, &table::key(table::ACKED, &no.to_be_bytes())).unwrap_or(run.acked);
-        // The team may have grown since.
-        run.acked.resize(self.schema.team.nodes.len(), 0);
+        self.load_acks(no, &mut run);
         run
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::wire::Ancestry;
 
 /// The version of everything in this file, and of the records in runs.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 /// [`Identity`].
 pub const IDENTITY: u8 = b'I';
@@ -59,11 +59,13 @@ pub const QUERY: u8 = b'q';
 pub const HEARD_END: u8 = b'E';
 /// Run number: what each node has acknowledged.
 pub const ACKED: u8 = b'A';
+/// Run number: where this node's own acknowledgement starts.
+pub const SKIPPED: u8 = b'@';
 /// Type number: the `to` of an `all` type at the last start, if it had one.
 pub const RECIPIENTS: u8 = b'o';
 /// Run number: how much of it this node held when it became a [carrier](super::runs::carry).
 pub const KEPT: u8 = b'y';
-/// Run number: the end and the start of the bytes that a peer acknowledged while their boot was running.
+/// Run number: the end and the start of the bytes that are [known to be replicated](super::Store::known_replicated).
 pub const REPLICATED: u8 = b'P';
 /// Run number: before which offset this node takes no bytes from which retired nodes.
 pub const PLEDGE: u8 = b'G';
@@ -157,6 +159,16 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 /// The log has checked the bytes and [`Identity::format`] their version, so a failure is a bug.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
     postcard::from_bytes(bytes).expect("a table value of this format version")
+}
+
+/// Takes the next field of a value. One that an older format did not write has its default.
+pub fn take<T: DeserializeOwned + Default>(bytes: &mut &[u8]) -> T {
+    if bytes.is_empty() {
+        return T::default();
+    }
+    let field;
+    (field, *bytes) = postcard::take_from_bytes(bytes).expect("a table value of this format version");
+    field
 }
 
 /// A value and a field after it, which versions up to 0.3.0 did not write.

@@ -3,11 +3,15 @@
 //! Every change is staged while the store opens, so the first commit makes all of them or none. Each step can be
 //! repeated, in case damage takes the part of that commit which has the new format.
 
+use std::ops::Range;
+
+use rille_log::RunNo;
 use rille_types::NodeSet;
 
 use super::table::{self, Current};
 use super::values::versions::Standing;
 use super::{Stage, Store};
+use crate::wire::GivenUp;
 
 /// Run number and start of a value that was sent again: its next place, as a [`Current`].
 const SPARE: u8 = b'X';
@@ -27,23 +31,31 @@ impl Store {
         if stored_format == 2 {
             self.upgrade_from_format_2();
         }
-        if stored_format < 3 {
-            self.note_earlier_skips();
-        }
         if stored_format < 3 && self.run_count() > 0 {
             // There has been a boot, and it did not note whether it had subscriptions.
             self.log.put(&[table::SUBSCRIBED], &[]);
         }
     }
 
-    /// Only its voids show what a node has skipped as pruned under an older format.
-    fn note_earlier_skips(&mut self) {
-        let runs = self.runs().filter(|(_, run)| self.schema.is_bulk(run.name.kind)).map(|(no, _)| no);
-        for no in runs.collect::<Vec<_>>() {
-            let skipped = self.skipped_as_pruned(no);
-            if let Some((first, last)) = skipped.first().zip(skipped.last()) {
-                self.note_skipped(no, first.start..last.end);
-            }
+    /// Format 3 kept one span of what any node may have skipped, behind what was given up. An origin also noted how much a
+    /// former recipient had taken, and what it had pruned without a recipient.
+    ///
+    /// This runs when a run is first loaded, which is in a later boot if the team file lacks its type.
+    pub(super) fn upgrade_skips(&mut self, no: RunNo) {
+        let key = table::key(table::GIVEN_UP, &no.to_be_bytes());
+        let (_, skipped): (GivenUp, Range<u64>) =
+            self.log.get(&key).map(table::decode_extended).unwrap_or_default();
+        let (untaken_key, mut known) = ([key, vec![2]].concat(), self.known_replicated(no));
+        let taken: u64 = table::load(&self.log, &untaken_key).unwrap_or(0);
+        self.log.delete(&untaken_key);
+        if !self.is_ordered(no) {
+            self.note_skipped(no, skipped.end);
+            known.from = known.from.max(skipped.end).min(known.to);
+        } else if taken >= known.from {
+            (known.from, known.to) = (0, known.to.max(taken));
+        }
+        if known != self.known_replicated(no) {
+            self.save_replicated(no, known);
         }
     }
 

@@ -19,10 +19,6 @@ pub struct GivenUp {
     pub vague: Range<u64>,
     /// Where the first hole starts that was given up without asking the origin, because it is retired.
     pub forfeit: Option<u64>,
-    /// Where a node may have acknowledged a record that it never got, and that its origin has no reason to doubt. It is
-    /// saved after the other fields.
-    #[serde(skip)]
-    pub skipped: Range<u64>,
 }
 
 impl GivenUp {
@@ -39,7 +35,7 @@ impl GivenUp {
 
     /// Where its ranges start and end. The answer of [`cuts`](Self::cuts) changes nowhere else.
     pub fn edges(&self) -> impl Iterator<Item = u64> {
-        self.holes.iter().chain([&self.vague, &self.skipped]).flat_map(|bytes| [bytes.start, bytes.end])
+        self.holes.iter().chain([&self.vague]).flat_map(|bytes| [bytes.start, bytes.end])
     }
 
     /// Whether any byte before `end` was given up without asking the origin.
@@ -53,7 +49,6 @@ impl GivenUp {
             holes: holes.into_iter().collect(),
             vague: span([&self.vague, &other.vague]),
             forfeit: self.forfeit.into_iter().chain(other.forfeit).min(),
-            skipped: span([&self.skipped, &other.skipped]),
         }
     }
 
@@ -73,12 +68,9 @@ impl GivenUp {
         }
         put_range(out, 0, &span(untold.iter().chain([&self.vague])));
         out.put_varint(self.forfeit.map_or(0, |start| start + 1));
-        if !self.skipped.is_empty() {
-            put_range(out, 0, &self.skipped);
-        }
     }
 
-    pub(super) fn decode(input: &mut Take, has_skipped: bool) -> Option<Self> {
+    pub(super) fn decode(input: &mut Take) -> Option<Self> {
         let mut holes: Vec<Range<u64>> = Vec::new();
         for _ in 0..input.byte().filter(|count| usize::from(*count) <= TOLD_HOLES)? {
             holes.push(take_range(input, holes.last().map_or(0, |hole| hole.end))?);
@@ -86,7 +78,7 @@ impl GivenUp {
         let start = take_offset(input)?;
         let vague = start..start + take_offset(input)?;
         let forfeit = take_offset(input)?.checked_sub(1);
-        Some(Self { holes, vague, forfeit, skipped: if has_skipped { take_range(input, 0)? } else { 0..0 } })
+        Some(Self { holes, vague, forfeit })
     }
 }
 

@@ -12,7 +12,7 @@ use super::nodes::{put_nodes, take_node, take_nodes};
 use super::said::Said;
 use super::tag::{self, ItemKind};
 use super::{
-    Boots, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, Probe, Schedule, Summary, ValueItem,
+    Ack, Boots, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, Probe, Schedule, Summary, ValueItem,
 };
 use crate::codec::{Put, Take};
 
@@ -53,6 +53,8 @@ pub enum Item<'a> {
         beyond: u64,
         /// Whether the successors of superseded values may lie in other runs.
         is_scattered: bool,
+        /// Whether they may have gone for another reason than later values of their origin.
+        is_skip: bool,
     },
     /// The sender has pruned or voided these bytes, so a mix must not count on them.
     Dropped {
@@ -74,8 +76,7 @@ pub enum Item<'a> {
     Hearsay {
         run: Label,
         node: NodeId,
-        /// `None` if it is the run's origin, and has all of it.
-        acked: Option<u64>,
+        ack: Ack,
         /// How often that has been seen to fall, in a run with carriers.
         setbacks: u64,
     },
@@ -98,17 +99,6 @@ pub enum Item<'a> {
         range: Range<u64>,
         terms: Terms,
         signed: NodeSet,
-    },
-    /// Asks whether listeners have fsynced all of the record that ends at `end`.
-    AskWhole {
-        run: Label,
-        end: u64,
-    },
-    /// The answer to that, which holds for every record whose last byte is in `range`.
-    Whole {
-        run: Label,
-        range: Range<u64>,
-        whole: bool,
     },
     /// The sender has no room for key records, or for mission-critical ones either. It says so in every frame.
     Full {
@@ -189,13 +179,11 @@ impl<'a> Item<'a> {
             }
             Self::Summary(summary) => summary.encode(out, said),
             Self::Mix(mix) => mix.encode(out, said),
-            Self::Void { run, range, beyond, is_scattered } => {
-                out.push(ItemKind::Void.tag(&[*beyond > 0, *is_scattered]));
+            Self::Void { run, range, beyond, is_scattered, is_skip } => {
+                out.push(ItemKind::Void.tag(&[*is_skip, *is_scattered]));
                 run.encode(out, said);
                 put_range(out, 0, range);
-                if *beyond > 0 {
-                    out.put_varint(*beyond);
-                }
+                out.put_varint(*beyond);
             }
             Self::Dropped { run, range } => {
                 out.push(ItemKind::Dropped.tag(&[]));
@@ -203,7 +191,7 @@ impl<'a> Item<'a> {
                 put_range(out, 0, range);
             }
             Self::GivenUp { run, given_up } => {
-                out.push(ItemKind::GivenUp.tag(&[!given_up.skipped.is_empty()]));
+                out.push(ItemKind::GivenUp.tag(&[]));
                 run.encode(out, said);
                 given_up.encode(out);
             }
@@ -212,13 +200,16 @@ impl<'a> Item<'a> {
                 out.put_varint((*alias).into());
             }
             Self::Boots(boots) => boots.encode(out),
-            Self::Hearsay { run, node, acked, setbacks } => {
-                out.extend([ItemKind::Hearsay.tag(&[acked.is_none(), *setbacks > 0]), node.0]);
+            Self::Hearsay { run, node, ack, setbacks } => {
+                let (is_writer, has_start) = (ack.to == u64::MAX, ack.from > 0);
+                out.push(ItemKind::Hearsay.tag(&[is_writer, has_start, ack.is_rooted, *setbacks > 0]));
+                out.push(node.0);
                 run.encode(out, said);
-                acked
+                let numbers = [(!is_writer, ack.to), (has_start, ack.from), (*setbacks > 0, *setbacks)];
+                numbers
                     .iter()
-                    .chain(Some(setbacks).filter(|count| **count > 0))
-                    .for_each(|number| out.put_varint(*number));
+                    .filter(|(is_told, _)| *is_told)
+                    .for_each(|(_, number)| out.put_varint(*number));
             }
             Self::Hearing { shares, hops } => {
                 out.push(ItemKind::Hearing.tag(&[]));
@@ -239,16 +230,6 @@ impl<'a> Item<'a> {
                 put_nodes(out, *signed);
                 put_nodes(out, terms.excused);
                 out.extend(terms.boot.iter().flat_map(|boot| boot.0));
-            }
-            Self::AskWhole { run, end } => {
-                out.push(ItemKind::AskWhole.tag(&[]));
-                run.encode(out, said);
-                out.put_varint(*end);
-            }
-            Self::Whole { run, range, whole } => {
-                out.push(ItemKind::Whole.tag(&[*whole]));
-                run.encode(out, said);
-                put_range(out, 0, range);
             }
             Self::Full { mission_critical } => out.push(ItemKind::Full.tag(&[*mission_critical])),
             Self::Introduction(line) => line.encode(out),
@@ -305,14 +286,14 @@ impl<'a> Item<'a> {
             ItemKind::Dropped => {
                 Self::Dropped { run: Label::decode(input, said)?, range: take_range(input, 0)? }
             }
-            ItemKind::GivenUp => Self::GivenUp {
-                run: Label::decode(input, said)?,
-                given_up: GivenUp::decode(input, flags[0])?,
-            },
+            ItemKind::GivenUp => {
+                Self::GivenUp { run: Label::decode(input, said)?, given_up: GivenUp::decode(input)? }
+            }
             ItemKind::Void => Self::Void {
                 run: Label::decode(input, said)?,
                 range: take_range(input, 0)?,
-                beyond: if flags[0] { take_offset(input)? } else { 0 },
+                beyond: take_offset(input)?,
+                is_skip: flags[0],
                 is_scattered: flags[1],
             },
             ItemKind::AskBoots | ItemKind::Boots | ItemKind::Query => {
@@ -335,17 +316,12 @@ impl<'a> Item<'a> {
             ItemKind::Hearsay => Self::Hearsay {
                 node: take_node(input)?,
                 run: Label::decode(input, said)?,
-                acked: if flags[0] { None } else { Some(take_offset(input)?) },
-                setbacks: if flags[1] { take_offset(input)? } else { 0 },
-            },
-            ItemKind::AskWhole => Self::AskWhole {
-                run: Label::decode(input, said)?,
-                end: take_offset(input).filter(|end| *end > 0)?,
-            },
-            ItemKind::Whole => Self::Whole {
-                run: Label::decode(input, said)?,
-                range: take_range(input, 0)?,
-                whole: flags[0],
+                ack: {
+                    let to = if flags[0] { u64::MAX } else { take_offset(input)? };
+                    let from = if flags[1] { take_offset(input).filter(|from| *from <= to)? } else { 0 };
+                    Ack { from, to, is_rooted: flags[2] }
+                },
+                setbacks: if flags[3] { take_offset(input)? } else { 0 },
             },
             ItemKind::Lack => Self::Lack {
                 run: Label::decode(input, said)?,

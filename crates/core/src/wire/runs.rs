@@ -21,6 +21,7 @@ const LAGS: u8 = 1;
 const ASKS: u8 = 2;
 const PRUNED: u8 = 4;
 const LIMITED: u8 = 8;
+const SKIPPED: u8 = 16;
 
 /// An offset or a length: its multiple of the grid, or else itself, with a lowest bit that tells which.
 fn to_word(bytes: u64) -> u64 {
@@ -36,16 +37,35 @@ fn take_bytes(input: &mut Take) -> Option<u64> {
     from_word(input.varint()?)
 }
 
+/// What a node acknowledges of a run. The two ends always travel together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ack {
+    /// It may lack records before this, although it does not need them.
+    pub from: u64,
+    /// It needs nothing before this, and has fsynced that.
+    pub to: u64,
+    /// The same goes for all that precedes the run in its stream.
+    pub is_rooted: bool,
+}
+
+impl Ack {
+    /// That of a run's origin, which has whatever it adds.
+    pub const WRITER: Self = Self { from: 0, to: u64::MAX, is_rooted: false };
+
+    /// For a prefix of which only the end is known.
+    pub fn bare(to: u64) -> Self {
+        Self { from: to, to, is_rooted: false }
+    }
+}
+
 /// What the sender holds of a run. Within a boot, summaries add up.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Summary {
     pub run: Label,
     /// The first byte that it needs.
     pub prefix: u64,
-    /// The first byte that it has not fsynced.
-    pub durable: u64,
-    /// It has fsynced all that precedes the run in its stream.
-    pub rooted: bool,
+    /// It ends no later than `prefix`.
+    pub ack: Ack,
     /// The nodes whose summaries of this run it wants.
     pub ask: NodeSet,
     /// The run is at least `end` long, and the sender has pruned what precedes `pruned`.
@@ -60,14 +80,15 @@ impl Summary {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
         let pruned = self.extent.map_or(0, |extent| extent.pruned);
         let rare = [
-            (LAGS, self.prefix - self.durable),
+            (LAGS, self.prefix - self.ack.to),
             (PRUNED, pruned),
             (LIMITED, self.limit.map_or(0, |limit| limit + 1)),
+            (SKIPPED, self.ack.from),
         ];
         let rare = || rare.iter().filter(|(_, value)| *value > 0);
         let flags = rare().map(|(flag, _)| flag).sum::<u8>() + ASKS * u8::from(!self.ask.is_empty());
         out.push(ItemKind::Summary.tag(&[
-            self.rooted,
+            self.ack.is_rooted,
             self.extent.is_some(),
             !self.ranges.is_empty(),
             flags > 0,
@@ -98,14 +119,15 @@ impl Summary {
     pub(super) fn decode(
         input: &mut Take,
         said: &mut Said,
-        [rooted, has_extent, has_ranges, has_rare]: Flags,
+        [is_rooted, has_extent, has_ranges, has_rare]: Flags,
     ) -> Option<Self> {
         let (run, prefix) = (Label::decode(input, said)?, take_bytes(input)?);
         let flags = if has_rare { input.byte()? } else { 0 };
         let ask = if flags & ASKS == 0 { NodeSet::EMPTY } else { take_nodes(input)? };
         let mut rare = |flag| if flags & flag == 0 { Some(0) } else { take_offset(input) };
-        let (durable, pruned) = (prefix.checked_sub(rare(LAGS)?)?, rare(PRUNED)?);
+        let (to, pruned) = (prefix.checked_sub(rare(LAGS)?)?, rare(PRUNED)?);
         let limit = rare(LIMITED)?.checked_sub(1);
+        let ack = Ack { from: rare(SKIPPED).filter(|from| *from <= to)?, to, is_rooted };
         let extent =
             if has_extent { Some(Extent { end: prefix + take_offset(input)?, pruned }) } else { None };
         let (mut ranges, mut after) = (Vec::new(), prefix);
@@ -114,7 +136,7 @@ impl Summary {
             after = start + take_bytes(input).filter(|len| *len > 0)?;
             ranges.push(start..after);
         }
-        Some(Self { run, prefix, durable, rooted, ask, extent, limit, ranges })
+        Some(Self { run, prefix, ack, ask, extent, limit, ranges })
     }
 }
 
@@ -226,8 +248,11 @@ mod tests {
         Summary {
             run: label(rng),
             prefix,
-            durable,
-            rooted: rng.random(),
+            ack: Ack {
+                from: if rng.random() { durable / 3 } else { 0 },
+                to: durable,
+                is_rooted: rng.random(),
+            },
             ask,
             extent,
             limit: rng.random_bool(0.2).then(|| rng.random_range(0..1 << 30)),

@@ -58,8 +58,8 @@ kinds! {
 
     // Runs
     Void = 0x78, flags: 2;
-    Hearsay = 0x7c, flags: 2;
-    GivenUp = 0x80, flags: 1;
+    Hearsay = 0xc0, flags: 4;
+    GivenUp = 0x80, flags: 0;
     Dropped = 0x82, flags: 0;
     Unknown = 0x83, flags: 0;
     AskBoots = 0x84, flags: 0;
@@ -68,8 +68,6 @@ kinds! {
 
     // Recovery
     Lack = 0x90, flags: 2;
-    Whole = 0x94, flags: 1;
-    AskWhole = 0x96, flags: 0;
     Query = 0x97, flags: 0;
     Transit = 0x98, flags: 0;
     Probe = 0x99, flags: 0;

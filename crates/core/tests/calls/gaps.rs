@@ -227,7 +227,7 @@ fn a_record_of_which_a_part_was_given_up_is_not_replicated_once_the_rest_is_prun
         let [lost, kept] =
             [lost, kept].map(|receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap());
         team.run(5);
-        assert_eq!(team.notices[0], [Notice::Expired(lost), Notice::Replicated(kept)]);
+        assert_eq!(team.answers(0), [Notice::Expired(lost), Notice::Replicated(kept)]);
     }
 }
 
@@ -347,7 +347,7 @@ fn a_record_between_two_gaps_is_not_called_lost_by_a_neighbour_that_skipped_it_a
         meet(&mut team, &[0, 1]);
         assert!(team.notices[0].iter().all(|notice| expected.contains(notice)), "{:?}", team.notices[0]);
         meet(&mut team, &[0, 1, 2]);
-        assert_eq!(team.notices[0], expected);
+        assert_eq!(team.answers(0), expected);
     }
 }
 

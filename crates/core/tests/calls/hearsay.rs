@@ -146,32 +146,53 @@ fn probes_cross_a_relay_whose_two_links_fade_in_turn() {
     assert_eq!(open(&team, &calls), 0);
 }
 
+/// Node 0 has been restored two hops from node 2, and has missed a second and a half of its relay's news.
+fn restored_behind_a_relay(fade_at: u64) -> (Script, Vec<TypeId>) {
+    let (mut team, kinds) = busy_team(3, true);
+    let write = |team: &mut Script| kinds.iter().for_each(|kind| _ = team.write(0, *kind, "", b"x"));
+    // The backup does not know that node 2 has these.
+    team.group(&[]);
+    write(&mut team);
+    let backup = team.disks[0].copy_files();
+    team.group(&[0, 1, 2]);
+    for _ in 0..12 {
+        team.restart(0);
+        write(&mut team);
+    }
+    team.run(10);
+    team.group(&[1, 2]);
+    team.run(6);
+    team.replace_disk(0, backup);
+    team.group(&[0, 1, 2]);
+    team.cut = vec![(0, 2), (2, 0)];
+    team.run_lossy(fade_at, 0, 0);
+    team.cut.push((1, 0));
+    team.run_lossy(1500, 0, 0);
+    team.cut.pop();
+    (team, kinds)
+}
+
 #[test]
 fn a_wait_asks_for_a_distant_nodes_acknowledgement_of_what_preceded_a_restore() {
     for fade_at in [50, 150, 300, 450] {
-        let (mut team, kinds) = busy_team(3, true);
-        let write = |team: &mut Script| kinds.iter().for_each(|kind| _ = team.write(0, *kind, "", b"x"));
-        // The backup does not know that node 2 has these.
-        team.group(&[]);
-        write(&mut team);
-        let backup = team.disks[0].copy_files();
-        team.group(&[0, 1, 2]);
-        for _ in 0..12 {
-            team.restart(0);
-            write(&mut team);
-        }
-        team.run(10);
-        team.group(&[1, 2]);
-        team.run(6);
-        team.replace_disk(0, backup);
-        team.group(&[0, 1, 2]);
-        team.cut = vec![(0, 2), (2, 0)];
-        team.run_lossy(fade_at, 0, 0);
-        team.cut.push((1, 0));
-        team.run_lossy(1500, 0, 0);
-        team.cut.pop();
+        let (mut team, kinds) = restored_behind_a_relay(fade_at);
         let calls = write_and_wait(&mut team, &kinds);
         team.run(8);
+        assert_eq!(open(&team, &calls), 0, "{fade_at}");
+    }
+}
+
+#[test]
+fn a_distant_nodes_acknowledgement_covers_what_preceded_a_restore() {
+    for fade_at in [50, 150, 300, 450] {
+        let (mut team, kinds) = restored_behind_a_relay(fade_at);
+        let receipts: Vec<_> = kinds.iter().map(|kind| team.write(0, *kind, "", b"y")).collect();
+        team.run(8);
+        // No question gets an answer now.
+        team.group(&[]);
+        let wait = |receipt| team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+        let calls: Vec<_> = receipts.into_iter().map(wait).collect();
+        team.step();
         assert_eq!(open(&team, &calls), 0, "{fade_at}");
     }
 }

@@ -1,5 +1,6 @@
 //! Calls and histories that the swarm does not draw, or draws too seldom.
 
+mod acknowledgements;
 mod aging;
 mod backlogs;
 mod batches;

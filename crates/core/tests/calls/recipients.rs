@@ -130,7 +130,7 @@ fn what_was_pruned_without_a_recipient_is_not_replicated_to_a_later_one() {
     team.notices[2].clear();
     let [pruned, kept] = [pruned, kept].map(|it| team.nodes[2].wait_replicated(team.now, it).unwrap());
     team.run(120);
-    assert_eq!(team.notices[2], [Notice::Expired(pruned), Notice::Replicated(kept)]);
+    assert_eq!(team.answers(2), [Notice::Expired(pruned), Notice::Replicated(kept)]);
     assert_eq!(team.history(1, ALL).last(), Some(&Some(b"the last".to_vec())));
 }
 

@@ -290,6 +290,17 @@ impl Script {
         }
     }
 
+    /// How a node's waits have ended, in the order of their calls.
+    pub fn answers(&self, node: usize) -> Vec<Notice> {
+        let call = |notice: &Notice| match *notice {
+            Notice::Replicated(call) | Notice::Expired(call) | Notice::Retired(call) => Some(call),
+            _ => None,
+        };
+        let mut answers = self.notices[node].clone();
+        answers.sort_by_key(call);
+        answers
+    }
+
     pub fn write(&mut self, node: usize, kind: TypeId, key: &str, payload: &[u8]) -> Receipt {
         self.write_all(node, kind, &[(key, payload)]).unwrap().remove(0)
     }

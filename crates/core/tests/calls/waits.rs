@@ -34,7 +34,7 @@ fn short_contact(team: &mut Script, nodes: [usize; 2]) {
     team.group(&[]);
 }
 
-fn run_until_answer(team: &mut Script, node: usize, call: CallId) {
+pub fn run_until_answer(team: &mut Script, node: usize, call: CallId) {
     let end = team.now + std::time::Duration::from_secs(60);
     while !team.notices[node].contains(&Notice::Replicated(call)) {
         assert!(team.now < end, "{:?}", team.notices[node]);

@@ -115,7 +115,6 @@ impl Bulk {
             && (cx.store.teammates() - holders).contains(cx.store[no].name.origin);
         let skips = skips && (is_patient || !waits);
         if skips {
-            cx.store.note_skipped(no, gone.clone());
             self.give_up(cx, no, gone, "the neighbours have pruned these bytes");
         }
         skips
@@ -145,6 +144,7 @@ impl Bulk {
 
     pub(super) fn give_up(&mut self, cx: &mut Context, no: RunNo, lost: Range<u64>, why: &str) {
         if cx.store.put_void(no, &lost) {
+            cx.store.note_skipped(no, lost.end);
             tracing::warn!(name = ?cx.store[no].name, ?lost, "{why}; subscribers are told of a gap");
             self.holes.given_up += 1;
             self.tell(cx, no, lost);

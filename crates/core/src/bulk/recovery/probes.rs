@@ -207,7 +207,8 @@ fn holds(cx: &mut Context, &Probe { origin, kind, ref subject, .. }: &Probe) -> 
     match *subject {
         Subject::Record { boot, seq } => {
             let (no, end) = cx.store.locate(RecordId { kind, origin, boot, seq })?;
-            cx.store.has_record(no, end)
+            // An `all` record counts only with everything before it.
+            cx.store[no].rooted.then(|| cx.store.has_record(no, end))?
         }
         Subject::Value { ref key, is_tombstone, version } => {
             Some(cx.store.has_version(kind, key, (!is_tombstone).then_some(origin), version))

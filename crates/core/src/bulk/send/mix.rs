@@ -66,8 +66,8 @@ impl Bulk {
                 continue;
             }
             let written = cx.store[no].durable();
-            let (name, skipped) = (cx.store[no].name, cx.store.given_up(no).skipped);
-            let is_scattered = skipped.start < range.end && range.start < skipped.end
+            let (name, is_skip) = (cx.store[no].name, range.start < cx.store[no].skipped);
+            let is_scattered = is_skip
                 || cx
                     .store
                     .stream(name.kind, name.origin)
@@ -82,6 +82,7 @@ impl Bulk {
                 range: range.clone(),
                 beyond: written.saturating_sub(range.end),
                 is_scattered,
+                is_skip,
             };
             if !self.names.push(cx.store, no, listeners, frame.draft, void) {
                 break;

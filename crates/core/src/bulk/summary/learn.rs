@@ -7,7 +7,7 @@ use crate::Counters;
 use crate::bulk::{Bulk, Context, NodeView};
 use crate::intervals::Class;
 use crate::store::Transit;
-use crate::wire::{GivenUp, Item, Summary, ValueItem};
+use crate::wire::{Ack, GivenUp, Item, Summary, ValueItem};
 
 impl Bulk {
     /// Takes one item of a frame of `from`. Items that are not about runs are ignored.
@@ -19,14 +19,11 @@ impl Bulk {
                 let top = summary.ranges.last().map_or(summary.prefix, |range| range.end);
                 let end = summary.extent.map_or(top, |extent| extent.end.max(top));
                 for stretch in self.resolve(cx, from, &summary.run, end) {
-                    if summary.rooted {
-                        doubt_implied(cx, from, stretch.no, stretch.start);
-                    }
                     let summary = self.translate(cx, from, &stretch, summary);
                     self.take_summary(cx, from, stretch.no, &summary);
                 }
             }
-            Item::Void { run, range, beyond, is_scattered } => {
+            Item::Void { run, range, beyond, is_scattered, is_skip } => {
                 for stretch in self.resolve(cx, from, run, range.end + beyond) {
                     if let Some(void) = stretch.range(range) {
                         if cx.store[stretch.no].done.gaps(&void).next().is_some() {
@@ -36,7 +33,7 @@ impl Bulk {
                                 is_near.then(|| stretch.position(range.end + beyond)),
                             );
                         }
-                        self.take_void(cx, from, stretch.no, &void);
+                        self.take_void(cx, from, stretch.no, &void, *is_skip);
                     }
                 }
             }
@@ -56,11 +53,11 @@ impl Bulk {
                     }
                 }
             }
-            &Item::Hearsay { ref run, node, acked, setbacks }
+            &Item::Hearsay { ref run, node, ack, setbacks }
                 if node.index() < cx.store.schema.team.nodes.len() =>
             {
-                for stretch in self.resolve(cx, from, run, acked.unwrap_or(0)) {
-                    self.take_hearsay(cx, from, &stretch, node, acked, setbacks);
+                for stretch in self.resolve(cx, from, run, if ack.to < u64::MAX { ack.to } else { 0 }) {
+                    self.take_hearsay(cx, from, &stretch, node, ack, setbacks);
                 }
             }
             &Item::Transit { round, proposer, ref run, end, signed } => {
@@ -71,16 +68,6 @@ impl Bulk {
             Item::Lack { run, range, terms, signed } => {
                 for (no, range) in self.resolve_range(cx, from, run, range) {
                     self.take_lack(cx, no, range, *terms, *signed);
-                }
-            }
-            Item::AskWhole { run, end } => {
-                for (no, last_byte) in self.resolve_range(cx, from, run, &(end - 1..*end)) {
-                    self.confirmations.asked(cx, no, last_byte.end);
-                }
-            }
-            Item::Whole { run, range, whole } => {
-                for (no, range) in self.resolve_range(cx, from, run, range) {
-                    self.take_verdict(cx, no, range, *whole);
                 }
             }
             Item::Probe { probe, seconds } => self.take_probe(cx, from, probe, *seconds),
@@ -260,12 +247,13 @@ impl Bulk {
         if is_first {
             self.follow_ups.note_introduction(cx.now, from);
         }
-        (node.prefix, node.rooted, node.told_at) = (prefix, summary.rooted, cx.links.answered_until(from));
+        (node.prefix, node.rooted, node.told_at) =
+            (prefix, summary.ack.is_rooted, cx.links.answered_until(from));
         node.limit = summary.limit;
         view.known.insert(from);
         self.wake(no);
-        self.acknowledge(cx, no, from, if prefix == u64::MAX { prefix } else { summary.durable });
-        if summary.rooted {
+        self.acknowledge(cx, no, from, if prefix == u64::MAX { Ack::WRITER } else { summary.ack });
+        if summary.ack.is_rooted {
             self.take_ancestors(cx, from, no);
         } else if is_first {
             self.ask_about_parent(cx, no, from);
@@ -292,17 +280,11 @@ impl Bulk {
                 if cx.store[parent].end <= len {
                     view.known.insert(from);
                 }
-                doubt_implied(cx, from, parent, len);
-                self.acknowledge(cx, parent, from, cx.store[parent].acked[from.index()].max(len));
+                // Its word on a later run does not say what it has skipped of this one.
+                let known = cx.store[parent].ack(from);
+                self.acknowledge(cx, parent, from, if known.to < len { Ack::bare(len) } else { known });
             }
             no = parent;
         }
-    }
-}
-
-/// Notes that `from` may have skipped what only its word on a later run acknowledges, up to `end`. Its own mark does not go with that.
-fn doubt_implied(cx: &mut Context, from: NodeId, no: RunNo, end: u64) {
-    if cx.class(no) != Class::Claims && from != cx.store[no].name.origin {
-        cx.store.note_skipped(no, cx.store[no].acked[from.index()]..end);
     }
 }

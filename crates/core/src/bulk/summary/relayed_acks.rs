@@ -21,7 +21,7 @@ use crate::bucket::Bucket;
 use crate::bulk::{Bulk, Context};
 use crate::intervals::Intervals;
 use crate::store::{Run, Store};
-use crate::wire::{Draft, Item};
+use crate::wire::{Ack, Draft, Item};
 
 const GAP: Duration = Duration::from_secs(2);
 /// For this long after nodes meet, a link that seems to work one way has most likely just not been reported yet.
@@ -147,23 +147,23 @@ impl RelayedAcks {
 
 impl Bulk {
     /// Takes a node's own word for what it has fsynced. That may be less than before.
-    pub(super) fn acknowledge(&mut self, cx: &mut Context, no: RunNo, node: NodeId, mut acked: u64) {
+    pub(super) fn acknowledge(&mut self, cx: &mut Context, no: RunNo, node: NodeId, mut ack: Ack) {
         let (run, is_counted) =
             (&cx.store[no], cx.store.has_carriers(no) && cx.store.keepers(no).contains(node));
         // An origin that has all of its run will have whatever it adds.
-        if is_counted && node == run.name.origin && acked >= run.end {
-            acked = u64::MAX;
+        if is_counted && node == run.name.origin && ack.to >= run.end {
+            ack = Ack::WRITER;
         }
-        let has_fallen = is_counted
-            && (acked < run.acked[node.index()] || acked == 0 && cx.store.presumed(no, node).is_some());
-        self.note_acked(cx, no, node, acked);
+        let has_fallen =
+            is_counted && (ack.to < run.ack(node).to || ack.to == 0 && cx.store.presumed(no, node).is_some());
+        self.note_acked(cx, no, node, ack);
         if has_fallen {
             cx.store.set_setbacks(no, node, cx.store.setbacks(no, node) + 1);
         }
     }
 
-    fn note_acked(&mut self, cx: &mut Context, no: RunNo, node: NodeId, acked: u64) {
-        if cx.store.set_acked(no, node, acked) {
+    fn note_acked(&mut self, cx: &mut Context, no: RunNo, node: NodeId, ack: Ack) {
+        if cx.store.set_ack(no, node, ack) {
             self.hearsay.plan((no, node), cx.store.teammates());
             if cx.store[no].name.origin == cx.store.me {
                 self.hearsay.note_own(no);
@@ -182,7 +182,7 @@ impl Bulk {
         from: NodeId,
         stretch: &Stretch,
         node: NodeId,
-        acked: Option<u64>,
+        theirs: Ack,
         setbacks: u64,
     ) {
         let (no, ours) = (stretch.no, cx.store.setbacks(stretch.no, node));
@@ -192,10 +192,15 @@ impl Bulk {
             return self.hearsay.disputed.entry((no, node)).or_default().insert(from);
         }
         let has_fallen = setbacks > ours && cx.store.has_carriers(no);
-        let known = if has_fallen { 0 } else { cx.store[no].acked[node.index()] };
+        let known = if has_fallen { Ack::default() } else { cx.store[no].ack(node) };
         // A neighbour speaks for itself. Taking a higher figure all the same shows when it has to be taken back.
         if !cx.links.neighbours.contains(node) || cx.store.has_carriers(no) {
-            self.note_acked(cx, no, node, acked.map_or(u64::MAX, |acked| stretch.extend(known, acked)));
+            self.note_acked(
+                cx,
+                no,
+                node,
+                if theirs.to == u64::MAX { Ack::WRITER } else { stretch.ack(known, theirs, false) },
+            );
         }
         if has_fallen {
             cx.store.set_setbacks(no, node, setbacks);
@@ -203,10 +208,13 @@ impl Bulk {
         }
         // A figure is compared only where both runs have the same bytes, or each side could find the other's too low.
         let goes_on_alike = stretch.theirs.end == u64::MAX;
-        let Some(theirs) = acked.filter(|acked| goes_on_alike || stretch.theirs.contains(acked)) else {
+        if theirs.to == u64::MAX || !(goes_on_alike || stretch.theirs.contains(&theirs.to)) {
             return;
-        };
-        if stretch.position(theirs) < cx.store[no].acked[node.index()] {
+        }
+        let is_rooted = stretch.theirs.start == 0 && cx.store.is_rooted_at(no, node);
+        if (stretch.position(theirs.to), theirs.is_rooted) < (cx.store[no].ack(node).to, is_rooted)
+            && says_something(cx.store, (no, node))
+        {
             self.hearsay.plan((no, node), NodeSet::of(from));
         } else if let Some(untold) = self.hearsay.untold.get_mut(&(no, node)).filter(|_| goes_on_alike) {
             untold.iter_mut().for_each(|nodes| nodes.remove(from));
@@ -325,14 +333,10 @@ impl Bulk {
         listeners: NodeSet,
         draft: &mut Draft,
     ) -> bool {
-        let acked = Some(cx.store[no].acked[node.index()]).filter(|acked| *acked < u64::MAX);
+        let ack = Ack { is_rooted: cx.store.is_rooted_at(no, node), ..cx.store[no].ack(node) };
         let setbacks = cx.store.setbacks(no, node);
-        let fits = self.names.push(cx.store, no, listeners, draft, |run| Item::Hearsay {
-            run,
-            node,
-            acked,
-            setbacks,
-        });
+        let fits =
+            self.names.push(cx.store, no, listeners, draft, |run| Item::Hearsay { run, node, ack, setbacks });
         if let Some(untold) = self.hearsay.untold.get_mut(&(no, node)).filter(|_| fits) {
             // A listener that has fallen silent may have left, or loses many frames. The last telling waits for it.
             let present = present(cx, listeners);

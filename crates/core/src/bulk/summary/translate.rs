@@ -11,7 +11,7 @@ use rille_types::{NodeId, NodeSet};
 use super::names::our_name;
 use crate::RecordId;
 use crate::bulk::{Bulk, Context};
-use crate::wire::{Boots, Extent, GivenUp, Label, Meaning, RunName, Summary};
+use crate::wire::{Ack, Boots, Extent, GivenUp, Label, Meaning, RunName, Summary};
 
 /// A part of a peer's run that lies in one run here.
 #[derive(Clone, Debug)]
@@ -42,11 +42,40 @@ impl Stretch {
         }
     }
 
+    /// The same for a node's own word, which may also take back what was known. Of a stretch that starts inside a run, only
+    /// a node that `is_rooted` says what comes before.
+    fn prefix(&self, known: u64, theirs: u64, is_rooted: bool) -> u64 {
+        match self.start == 0 || is_rooted {
+            true if self.theirs.contains(&theirs) => self.position(theirs),
+            true => known.max(self.position(theirs)),
+            false => self.extend(known, theirs),
+        }
+    }
+
+    /// What is known of a node once `theirs` has been added to `known`. Its own word may end before that, and hearsay not.
+    pub fn ack(&self, known: Ack, theirs: Ack, is_own_word: bool) -> Ack {
+        let to = self.prefix(known.to, theirs.to, theirs.is_rooted);
+        if to < known.to && !is_own_word {
+            return known;
+        }
+        let is_whole_run = self.start == 0 && self.theirs.end == u64::MAX;
+        let earlier = match () {
+            () if is_own_word && is_whole_run => 0,
+            // It has not said what it has skipped before the stretch.
+            () if known.to < self.start && to > known.to => self.start,
+            () => known.from,
+        };
+        let skipped =
+            if theirs.from > self.theirs.start && to > self.start { self.position(theirs.from) } else { 0 };
+        let is_rooted = theirs.is_rooted && theirs.to >= self.theirs.start
+            || known.is_rooted && !(is_own_word && self.start == 0);
+        Ack { from: earlier.max(skipped).min(to), to, is_rooted }
+    }
+
     pub fn given_up(&self, theirs: &GivenUp) -> GivenUp {
         GivenUp {
             holes: theirs.holes.iter().filter_map(|hole| self.range(hole)).collect(),
             vague: self.range(&theirs.vague).unwrap_or_default(),
-            skipped: self.range(&theirs.skipped).unwrap_or_default(),
             forfeit: theirs
                 .forfeit
                 .filter(|start| *start < self.theirs.end)
@@ -128,16 +157,11 @@ impl Bulk {
         theirs: &Summary,
     ) -> Summary {
         let (run, said) = (&cx.store[stretch.no], &self.views[stretch.no as usize].nodes[from.index()]);
-        // Of a stretch that starts inside a run, only a rooted summary says what comes before.
-        let is_anchored = stretch.start == 0 || theirs.rooted;
-        let prefix_of = |prefix: u64, known: u64| match is_anchored {
-            true if stretch.theirs.contains(&prefix) => stretch.position(prefix),
-            true => known.max(stretch.position(prefix)),
-            false => stretch.extend(known, prefix),
-        };
         let known = said.prefix.min(run.end);
-        let prefix = prefix_of(theirs.prefix, known);
-        let durable = prefix_of(theirs.durable, known.min(run.acked[from.index()])).min(prefix);
+        let prefix = stretch.prefix(known, theirs.prefix, theirs.ack.is_rooted);
+        let known = Ack { to: known.min(run.ack(from).to), is_rooted: said.rooted, ..run.ack(from) };
+        let ack = stretch.ack(known, theirs.ack, true);
+        let ack = Ack { from: ack.from.min(prefix), to: ack.to.min(prefix), ..ack };
         let done = std::iter::once(0..theirs.prefix).chain(theirs.ranges.iter().cloned());
         let ranges =
             done.filter_map(|range| stretch.range(&range)).filter(|range| range.end > prefix).collect();
@@ -149,13 +173,9 @@ impl Bulk {
                 false => stretch.extend(said.pruned, extent.pruned),
             },
         });
-        let rooted = match stretch.start {
-            0 => theirs.rooted && theirs.durable >= stretch.theirs.start,
-            _ => theirs.rooted || said.rooted,
-        };
         let limit =
             theirs.limit.filter(|limit| *limit < stretch.theirs.end).map(|limit| stretch.position(limit));
-        Summary { prefix, durable, rooted, extent, limit, ranges, ..*theirs }
+        Summary { prefix, ack, extent, limit, ranges, ..*theirs }
     }
 
     /// Takes an item about the boots of a stream.

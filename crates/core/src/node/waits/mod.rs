@@ -1,6 +1,7 @@
 //! Waits for replication (P2).
 //!
-//! Invariant: an acknowledgement ends a wait only if its node cannot have skipped the record. Otherwise that node is asked.
+//! Invariant: a wait ends true only if its record lies within a node's [acknowledgement](crate::wire::Ack), or if that node
+//! says that it has the record. A node that is past the record without vouching for it is asked.
 
 mod probing;
 
@@ -12,7 +13,7 @@ use rille_types::{NodeId, NodeSet, Policy, Time};
 use self::probing::{Question, value_subject};
 use super::Node;
 use crate::store::{Current, Presence, Store, epoch_of};
-use crate::wire::{RunName, Subject};
+use crate::wire::{Ack, RunName, Subject};
 use crate::{CallId, Notice, Receipt, RecordId, Refusal};
 
 #[derive(Default)]
@@ -41,12 +42,6 @@ impl Waits {
     /// The first run from `no` on that has waits.
     fn first_run(&self, no: RunNo) -> Option<RunNo> {
         self.receipts.range((no, 0, CallId(0))..).next().map(|(&(no, ..), _)| no)
-    }
-
-    /// Whether the wait before this one is for any node. That may await a confirmation, behind which this one waits too.
-    fn follows_unnamed(&self, call: CallId, (no, end): (RunNo, u64)) -> bool {
-        let before = self.receipts.range((no, 0, CallId(0))..(no, end, call)).next_back();
-        before.is_some_and(|((.., call), _)| !self.named.contains_key(call))
     }
 
     fn receipt(&self, call: CallId) -> Option<&Receipt> {
@@ -176,10 +171,10 @@ impl Node {
             let last = (no, judged_end(&self.store, no), CallId(u64::MAX));
             while let Some((&(_, end, call), _)) = self.waits.receipts.range(from..=last).next() {
                 from = (no, end, CallId(call.0 + 1));
-                match self.judge_wait(call, (no, end)) {
-                    Verdict::Moved(to, _) if (to.run, to.end) < (no, end) => next = next.min(to.run),
-                    Verdict::Unconfirmed => break,
-                    _ => {}
+                if let Verdict::Moved(to, _) = self.judge_wait(call, (no, end))
+                    && (to.run, to.end) < (no, end)
+                {
+                    next = next.min(to.run);
                 }
             }
         }
@@ -189,7 +184,6 @@ impl Node {
     fn check_new_wait(&mut self, call: CallId) {
         while let Some(&(no, end)) = self.waits.places.get(&call)
             && end <= judged_end(&self.store, no)
-            && !self.waits.follows_unnamed(call, (no, end))
             && matches!(self.judge_wait(call, (no, end)), Verdict::Moved(..))
         {}
     }
@@ -200,8 +194,8 @@ impl Node {
         let verdict = match self.store.is_ordered(no) {
             _ if nodes.is_empty() => Verdict::Lost,
             _ if is_named && acknowledged(&self.store, no, nodes) < end => Verdict::Open,
-            true => self.judge_record(no, end, call, is_named),
-            false => self.judge_value(no, end, &self.waits.receipts[&(no, end, call)].clone(), is_named),
+            true => self.judge_record(no, end, call),
+            false => self.judge_value(no, end, call),
         };
         match &verdict {
             Verdict::Replicated => self.end_wait(call, Notice::Replicated(call)),
@@ -221,7 +215,7 @@ impl Node {
                 let receipt = self.waits.remove(call).expect("it has a place");
                 self.waits.insert(call, (to.run, to.end), receipt);
             }
-            Verdict::Open | Verdict::Unconfirmed => {}
+            Verdict::Open => {}
         }
         verdict
     }
@@ -232,49 +226,45 @@ impl Node {
         self.waits.named.get(&call).map_or_else(keepers, |node| NodeSet::of(*node)) - self.store.retired
     }
 
-    /// What has become of an `all` record whose place a peer has acknowledged. A peer acknowledges a void too.
-    fn judge_record(&mut self, no: RunNo, end: u64, call: CallId, is_named: bool) -> Verdict {
-        let store = &mut self.store;
-        let confirmation =
-            needs_confirmation(store, no, end).then(|| self.bulk.confirmations.verdict(no, end));
-        // A neighbour may know what has become of a record that this disk has skipped as pruned.
-        let is_kept = match store.is_kept(no, end) {
-            Some(true) => store.has_lost_base(no, end).map(|is_lost| !is_lost),
-            other => other,
-        };
-        // What was skipped as pruned has been replicated, unless it had no recipient then. So mostly, only a named
-        // node's own word is in doubt.
-        let is_in_doubt =
-            store.may_be_skipped(no, end) || confirmation.is_some() && store.given_up(no).has_losses();
-        if (is_named && is_in_doubt || store.is_unproven(no, end)) && is_kept != Some(false) {
-            let RecordId { boot, seq, .. } = store[no].id_at(end);
-            return match self.waits.questions.get(&call).and_then(|question| question.answer) {
-                None => Verdict::Doubtful(Subject::Record { boot, seq }),
-                Some(false) => Verdict::Lost,
-                Some(true) if store.given_up(no).is_forfeit(end) => Verdict::AfterGap,
-                Some(true) => Verdict::Replicated,
-            };
-        }
-        match (is_kept.or(confirmation.flatten()), confirmation) {
-            (None, _) | (Some(true), Some(None)) => Verdict::Unconfirmed,
-            (Some(false), _) | (_, Some(Some(false))) => Verdict::Lost,
-            (_, Some(_)) if store.given_up(no).is_forfeit(end) => Verdict::AfterGap,
-            _ => Verdict::Replicated,
+    /// Whether the record that ends at `end` lies within the acknowledgement of a node that a wait is for.
+    fn is_vouched_for(&mut self, call: CallId, no: RunNo, end: u64) -> bool {
+        let (nodes, store) = (self.waited_for(call), &mut self.store);
+        let acks = counted(store, no, nodes).filter(|ack| ack.to >= end);
+        acks.min_by_key(|ack| ack.from).is_some_and(|ack| store.lies_within(no, end, ack))
+    }
+
+    /// Whether a wait for any node is for a record that a keeper has vouched for at some time.
+    fn was_vouched_for(&mut self, call: CallId, no: RunNo, end: u64) -> bool {
+        !self.waits.named.contains_key(&call)
+            && self.store.lies_within(no, end, self.store.known_replicated(no))
+    }
+
+    /// What has become of an `all` record whose place a peer has acknowledged.
+    fn judge_record(&mut self, no: RunNo, end: u64, call: CallId) -> Verdict {
+        let answer = self.waits.questions.get(&call).and_then(|question| question.answer);
+        if self.store.is_lost(no, end) {
+            Verdict::Lost
+        } else if answer == Some(true)
+            || self.is_vouched_for(call, no, end)
+            || self.was_vouched_for(call, no, end)
+        {
+            if self.store.given_up(no).is_forfeit(end) { Verdict::AfterGap } else { Verdict::Replicated }
+        } else if answer == Some(false) {
+            Verdict::Lost
+        } else {
+            let RecordId { boot, seq, .. } = self.store[no].id_at(end);
+            Verdict::Doubtful(Subject::Record { boot, seq })
         }
     }
 
     /// The same for a `latest` value. The place is the receipt's, or that of a successor or a copy.
-    fn judge_value(
-        &mut self,
-        no: RunNo,
-        end: u64,
-        Receipt { id, key, version }: &Receipt,
-        is_named: bool,
-    ) -> Verdict {
+    fn judge_value(&mut self, no: RunNo, end: u64, call: CallId) -> Verdict {
+        let Receipt { id, key, version } = &self.waits.receipts[&(no, end, call)].clone();
+        let is_named = self.waits.named.contains_key(&call);
         let (store, RecordId { kind, origin, .. }) = (&mut self.store, *id);
         // Until the lost past is in the table, nothing says whether it has overtaken the value.
         let is_known = !self.bulk.level.awaits_past(kind) && store.hold_stage().is_none();
-        let Some(is_kept) = store.is_kept(no, end).filter(|_| is_known) else { return Verdict::Unconfirmed };
+        let Some(is_whole) = store.is_whole(no, end).filter(|_| is_known) else { return Verdict::Open };
         let written = store.locate(*id).unwrap_or((no, end));
         let own = store.current(kind, key, origin).filter(|value| value.version >= *version);
         let deletes =
@@ -288,7 +278,7 @@ impl Node {
             let subject = value_subject(key, theirs, true);
             return match is_named {
                 true if (theirs.run, theirs.end) != (no, end) => Verdict::Moved(theirs, subject),
-                true if store.may_be_skipped(no, end) => Verdict::Doubtful(subject),
+                true if !self.is_vouched_for(call, no, end) => Verdict::Doubtful(subject),
                 _ => Verdict::Replicated,
             };
         }
@@ -313,34 +303,30 @@ impl Node {
         };
         let (has_moved, subject) =
             ((value.run, value.end) != (no, end), value_subject(key, value, own.is_none()));
-        let is_plain = is_kept && !store.may_be_skipped(no, end);
-        match needs_confirmation(store, no, end).then(|| self.bulk.confirmations.verdict(no, end)) {
-            // A relay that has the successor may have told the node to skip this place.
-            _ if is_named && has_moved => Verdict::Moved(value, subject),
-            None | Some(Some(true)) if is_plain => Verdict::Replicated,
-            Some(None) if is_plain => Verdict::Unconfirmed,
-            _ if has_moved => Verdict::Moved(value, subject),
-            _ => Verdict::Doubtful(subject),
+        // A node may have passed the place for a successor that it has yet to get. Only the boot that wrote the value is sure
+        // to know of those, and a named node must get the successor itself.
+        let may_trust = is_whole
+            && !(is_named && has_moved)
+            && (store.is_of_this_boot(no, end) || self.was_vouched_for(call, no, end));
+        match may_trust && self.is_vouched_for(call, no, end) {
+            true => Verdict::Replicated,
+            false if has_moved => Verdict::Moved(value, subject),
+            false => Verdict::Doubtful(subject),
         }
     }
 
     /// Asks the nodes whose acknowledgements are in doubt, and for those of named nodes that have given none.
     pub(super) fn ask_named(&mut self, now: Time) {
-        /// For one wait at a time. A stream from an old log can have a run for each boot.
-        const MOST_ASKED_RUNS: usize = 4;
         self.take_probe_answers(now);
         self.send_probes(now);
         for (call, &node) in &self.waits.named {
-            let Some(&place) = self.waits.places.get(call) else { continue };
-            // An `all` record counts only with everything before it.
-            let before = self.store.ancestors(place.0).take_while(|_| self.store.is_ordered(place.0));
-            let is_lacking = |&(no, end): &(RunNo, u64)| self.store[no].acked[node.index()] < end;
-            for (no, end) in std::iter::once(place).chain(before).filter(is_lacking).take(MOST_ASKED_RUNS) {
-                if self.links.neighbours.contains(node) {
-                    self.bulk.seek_word(now, no, node);
-                } else if !self.store.is_current(no) || end <= self.store[no].sent {
-                    self.bulk.seek_hearsay(no, node);
-                }
+            let is_lacking =
+                |&&(no, end): &&(RunNo, u64)| acknowledged(&self.store, no, NodeSet::of(node)) < end;
+            let Some(&(no, end)) = self.waits.places.get(call).filter(is_lacking) else { continue };
+            if self.links.neighbours.contains(node) {
+                self.bulk.seek_word(now, no, node);
+            } else if !self.store.is_current(no) || end <= self.store[no].sent {
+                self.bulk.seek_hearsay(no, node);
             }
         }
     }
@@ -367,23 +353,6 @@ impl Node {
             }
         }
     }
-
-    /// Asks neighbours about the first record of each run that waits only for their word.
-    pub(super) fn ask_for_confirmations(&mut self) {
-        let mut next = 0;
-        while let Some(no) = self.waits.first_run(next) {
-            next = no + 1;
-            let acknowledged = (no, 0, CallId(0))..=(no, replicated(&self.store, no), CallId(u64::MAX));
-            let mut ends = self.waits.receipts.range(acknowledged).map(|(&(_, end, _), _)| end);
-            let is_open = |end: &u64| {
-                needs_confirmation(&self.store, no, *end)
-                    && self.bulk.confirmations.verdict(no, *end).is_none()
-            };
-            if let Some(end) = ends.find(is_open) {
-                self.bulk.confirmations.ask(no, end, self.links.neighbours);
-            }
-        }
-    }
 }
 
 enum Verdict {
@@ -395,15 +364,8 @@ enum Verdict {
     Moved(Current, Subject),
     /// The nodes that have acknowledged it may have skipped it.
     Doubtful(Subject),
-    /// A successor or a copy is on its way.
+    /// A successor or a copy is on its way, or this node cannot tell yet.
     Open,
-    /// No neighbour has said yet whether it holds the bytes, or has returned those that are lacking here.
-    Unconfirmed,
-}
-
-fn needs_confirmation(store: &Store, no: RunNo, end: u64) -> bool {
-    store.given_up(no).is_forfeit(end)
-        || !store.is_of_this_boot(no, end) && !store.known_replicated(no).contains(&(end - 1))
 }
 
 /// How far the waits on a run can be judged.
@@ -417,14 +379,13 @@ fn replicated(store: &Store, no: RunNo) -> u64 {
     if keepers.is_empty() { u64::MAX } else { acknowledged(store, no, keepers) }
 }
 
-/// The longest prefix of an own run that one of `nodes` has fsynced, for `all` with everything before it in the stream.
+/// The longest prefix of a run that one of `nodes` has acknowledged.
 fn acknowledged(store: &Store, no: RunNo, nodes: NodeSet) -> u64 {
-    let in_order = store.is_ordered(no);
-    let has_ancestors = |node: usize| store.ancestors(no).all(|(run, len)| store[run].acked[node] >= len);
-    let peers = nodes.iter().map(|node| node.index());
-    peers
-        .filter(|node| !in_order || has_ancestors(*node))
-        .map(|node| store[no].acked[node])
-        .max()
-        .unwrap_or(0)
+    counted(store, no, nodes).map(|ack| ack.to).max().unwrap_or(0)
+}
+
+/// The acknowledgements of `nodes`. One of an `all` run counts only with everything before it in the stream.
+fn counted(store: &Store, no: RunNo, nodes: NodeSet) -> impl Iterator<Item = Ack> {
+    let counts = move |node: &NodeId| !store.is_ordered(no) || store.is_rooted_at(no, *node);
+    nodes.iter().filter(counts).map(move |node| store[no].ack(node))
 }

@@ -22,7 +22,7 @@ const MOST_KEYS: usize = 8192;
 const LEAST_BYTES: usize = 256;
 /// Unpruned windows take at most this part of a disk budget, and each at most 1 MiB.
 const BUDGET_PARTS: u64 = 32;
-const MOST_WINDOW_BITS: u32 = 20;
+pub(super) const MOST_WINDOW_BITS: u32 = 20;
 
 /// How long a chain may grow. `journal/deltas.md` has the measurements.
 struct Rule {
@@ -146,16 +146,6 @@ impl Store {
         let fits = start + (payload.bytes.len() + MOST_OVERHEAD_BYTES) as u64 <= chain.last_end;
         let is_intact = chain.places.iter().all(|place| self.holds(no, place));
         (fits && is_intact).then_some((Content { key: String::new(), version: 0, payload }, chain))
-    }
-
-    /// How far back the base of an own `all` record may end. An earlier boot may have had another team file.
-    pub(in crate::store) fn reach_of_deltas(&self, no: RunNo, end: u64) -> u64 {
-        match self.is_of_this_boot(no, end) {
-            _ if !self.is_ordered(no) => 0,
-            true if !self.schema[self[no].name.kind].compress => 0,
-            true => 1 << self.window_bits(),
-            false => 1 << MOST_WINDOW_BITS,
-        }
     }
 
     fn window_bits(&self) -> u8 {

@@ -12,8 +12,9 @@ use std::ops::Range;
 use rille_log::RunNo;
 use serde::{Deserialize, Serialize};
 
+use super::bases::MOST_WINDOW_BITS;
 use crate::RecordId;
-use crate::store::record::{Content, Decoded};
+use crate::store::record::{Content, Decoded, MAX_BODY_BYTES, MAX_HEAD_BYTES};
 use crate::store::{Current, Span, Store};
 
 /// Most bases are shorter than this, and take one read.
@@ -82,16 +83,31 @@ impl Store {
         Ok(Content { version, payload, ..stored })
     }
 
-    /// Whether the whole `all` record that ends at `end` is a delta whose base the team has given up. `None` while
-    /// that cannot be told.
-    pub fn has_lost_base(&mut self, no: RunNo, end: u64) -> Option<bool> {
-        match self.find_base(no, end) {
-            Ok(()) => Some(false),
-            Err(NoBase::NotYet) => None,
-            Err(NoBase::Gone(None)) => Some(true),
-            // A void that is not lost was skipped as pruned.
-            Err(NoBase::Gone(Some((run, position)))) => self.given_up(run).cuts(position + 1),
+    /// Whether the whole `all` record that ends at `end` is a delta whose base the team is known to have given up.
+    pub(in crate::store) fn has_lost_base(&mut self, no: RunNo, end: u64) -> bool {
+        let Err(NoBase::Gone(place)) = self.find_base(no, end) else { return false };
+        // A void that is not lost was skipped as pruned.
+        place.is_none_or(|(run, position)| self.given_up(run).cuts(position + 1) == Some(true))
+    }
+
+    /// Whether the record that ends at `end` is known to start at `from` or later, and for `all` its bases too.
+    /// A node that lacks the base of a `latest` delta skips the delta as well.
+    pub(in crate::store) fn needs_nothing_before(&mut self, no: RunNo, end: u64, from: u64) -> bool {
+        // No record or delta reaches into another boot, or further back than this.
+        let reach = (MAX_BODY_BYTES + MAX_HEAD_BYTES + (1 << MOST_WINDOW_BITS)) as u64;
+        let span = self[no].span_before(end);
+        if from <= span.start && (span.offset == 0 || !self.is_ordered(no)) || from + reach <= end {
+            return true;
         }
+        let Some(start) = self.boundary_before(no, end - 1).filter(|start| (from..end - 1).contains(start))
+        else {
+            return false;
+        };
+        let mut bases = Vec::new();
+        !self.is_ordered(no)
+            || (self.read_base(no, start))
+                .and_then(|(stored, _)| self.read_chain(Place { run: no, start, end }, stored, &mut bases))
+                .is_ok_and(|_| bases.iter().all(|base| base.run == no && base.start >= from))
     }
 
     /// Fails if that record is an unpruned delta that cannot be read for want of its base.

@@ -63,6 +63,10 @@ impl Store {
     /// Voids what is held of a gap in a bulk `latest` run: the pieces that came before the rest of a value was skipped.
     pub(in crate::store) fn void_fragments(&mut self, no: RunNo, gap: Range<u64>) {
         if self.schema.is_bulk_latest(self[no].name.kind) && self.log.held(no).overlaps(&gap) {
+            if (1..gap.end).contains(&self[no].skipped) && gap.start <= self[no].skipped {
+                // A teammate that is sent the void for these pieces may have the rest of a skipped value.
+                self.note_skipped(no, gap.end);
+            }
             self.log.void(no, gap);
         }
     }
@@ -135,7 +139,6 @@ impl Store {
             self.obstacles.in_windows.remove(&no);
         }
         if end > self[no].pruned {
-            self.note_untaken(no, self[no].pruned..end);
             self.log.discard(no, 0..end);
             self[no].pruned = end;
             self.save_run(no);

@@ -1,27 +1,88 @@
-//! How much of each run the teammates have said that they have fsynced.
+//! What each node has acknowledged of each run (P2).
+//!
+//! Invariant: a node has fsynced every record between the two ends of its [`Ack`], or has been told that a later value of
+//! the same origin supersedes it. Whatever else it passes without the record moves the start: pruned bytes, a hole that was
+//! given up, a value that another node has deleted, a delta without its base, and values that it has yet to enter.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
-use crate::store::{Store, table};
+use crate::store::{Run, Store, table};
+use crate::wire::Ack;
+
+/// The [`ACKED`](table::ACKED) entry: each node's `to`, its [setbacks](Store::setbacks), and the rest of its `Ack`.
+type Saved = (Vec<u64>, BTreeMap<NodeId, u64>, Vec<(u64, bool)>);
+
+impl Run {
+    pub fn ack(&self, node: NodeId) -> Ack {
+        let (from, is_rooted) = self.ack_starts[node.index()];
+        Ack { from, to: self.acked[node.index()], is_rooted }
+    }
+
+    /// What this node acknowledges.
+    pub fn own_ack(&self) -> Ack {
+        Ack { from: self.skipped.min(self.durable()), to: self.durable(), is_rooted: self.rooted }
+    }
+}
 
 impl Store {
-    pub fn set_acked(&mut self, no: RunNo, node: NodeId, acked: u64) -> bool {
-        let changed = self[no].acked[node.index()] != acked;
+    /// Returns whether that is a change.
+    pub fn set_ack(&mut self, no: RunNo, node: NodeId, ack: Ack) -> bool {
+        let (run, index) = (&mut self[no], node.index());
+        let changed = run.ack(node) != ack;
         if changed {
-            self[no].acked[node.index()] = acked;
+            (run.acked[index], run.ack_starts[index]) = (ack.to, (ack.from, ack.is_rooted));
             self.unsaved_acks.insert(no);
         }
         changed
     }
 
+    /// Notes that this node may acknowledge the bytes before `end` without having had their records.
+    pub fn note_skipped(&mut self, no: RunNo, end: u64) {
+        if end > self[no].skipped && self.schema.is_bulk(self[no].name.kind) {
+            self[no].skipped = end;
+            self.save_skipped(no);
+            self.repeat_run(no);
+        }
+    }
+
+    /// Each bulk run has this entry from its start, so that its absence shows an older format or damage.
+    pub(super) fn save_skipped(&mut self, no: RunNo) {
+        let Run { name, skipped, .. } = self[no];
+        if self.schema.is_bulk(name.kind) {
+            table::save(&mut self.log, &table::key(table::SKIPPED, &no.to_be_bytes()), &skipped);
+        }
+    }
+
+    /// Any void may be a skip if the entry is in doubt. One in an `all` run always is.
+    pub(in crate::store) fn load_skipped(&mut self, no: RunNo, is_damaged: bool) {
+        let saved = table::load(&self.log, &table::key(table::SKIPPED, &no.to_be_bytes()));
+        self[no].skipped = saved.unwrap_or(0);
+        if saved.is_none() && self.schema.is_bulk(self[no].name.kind) {
+            self.upgrade_skips(no);
+            self.save_skipped(no);
+        }
+        if saved.is_none() || is_damaged || self.is_ordered(no) {
+            self.note_skipped(no, self.log.voids(no).last().map_or(0, |void| void.end));
+        }
+    }
+
+    /// Whether `node` has fsynced all that precedes a run in its stream.
+    pub fn is_rooted_at(&self, no: RunNo, node: NodeId) -> bool {
+        self[no].ack(node).is_rooted || self.ancestors(no).all(|(run, len)| self[run].ack(node).to >= len)
+    }
+
+    /// Whether the record that ends at `end` lies within `ack`, with the bases that it needs.
+    pub fn lies_within(&mut self, no: RunNo, end: u64, Ack { from, to, .. }: Ack) -> bool {
+        from < end && end <= to && self.needs_nothing_before(no, end, from)
+    }
+
     /// Voids, with the next commit, what all but the origin have acknowledged of a run.
     pub(super) fn forget_acks(&mut self, no: RunNo) {
         for node in (self.schema.team.everyone() - NodeSet::of(self[no].name.origin)).iter() {
-            self.set_acked(no, node, 0);
+            self.set_ack(no, node, Ack::default());
         }
         self.save_acks();
     }
@@ -29,59 +90,77 @@ impl Store {
     /// Acknowledgements are only a memory aid after a restart, so they are saved now and then.
     pub fn save_acks(&mut self) {
         for no in std::mem::take(&mut self.unsaved_acks) {
-            self.save_acked(no, &self.all_setbacks(no));
-            if self.is_current(no) {
-                let prefix = self.acked_by_any(no).min(self.given_up(no).forfeit.unwrap_or(u64::MAX));
-                // A bare prefix says nothing of an earlier boot's records.
-                let (known, own) = (self.known_replicated(no), self[no].last_span().start);
-                if prefix > own {
-                    let start = if known.end >= own { known.start } else { own };
-                    table::save(
-                        &mut self.log,
-                        &table::key(table::REPLICATED, &no.to_be_bytes()),
-                        &(prefix, start),
-                    );
-                }
-            }
+            self.save_acked(no, self.saved_acks(no).1);
+            self.note_replicated(no);
         }
     }
 
     /// How often a node's acknowledgement of a run with carriers has been seen to fall.
     pub fn setbacks(&self, no: RunNo, node: NodeId) -> u64 {
-        self.has_carriers(no).then(|| self.all_setbacks(no).get(&node).copied()).flatten().unwrap_or(0)
+        self.has_carriers(no).then(|| self.saved_acks(no).1.get(&node).copied()).flatten().unwrap_or(0)
     }
 
     /// Saves that count soon, with the acknowledgement that it belongs to. No later figure would bring the fall back.
     pub fn set_setbacks(&mut self, no: RunNo, node: NodeId, count: u64) {
-        let mut setbacks = self.all_setbacks(no);
+        let mut setbacks = self.saved_acks(no).1;
         setbacks.insert(node, count);
-        self.save_acked(no, &setbacks);
+        self.save_acked(no, setbacks);
         self.staged.push((no, 0..0));
     }
 
-    fn all_setbacks(&self, no: RunNo) -> BTreeMap<NodeId, u64> {
-        let entry = self.log.get(&table::key(table::ACKED, &no.to_be_bytes()));
-        entry.map(table::decode_extended::<Vec<u64>, _>).unwrap_or_default().1
+    /// Up to format 3 only `to` was saved. Such an acknowledgement vouches for no record.
+    pub(in crate::store) fn load_acks(&self, no: RunNo, run: &mut Run) {
+        let (acked, _, starts) = self.saved_acks(no);
+        for (index, &to) in acked.iter().enumerate().take(run.acked.len()) {
+            let unknown = (if to == u64::MAX { 0 } else { to }, false);
+            (run.acked[index], run.ack_starts[index]) = (to, starts.get(index).copied().unwrap_or(unknown));
+        }
     }
 
-    fn save_acked(&mut self, no: RunNo, setbacks: &BTreeMap<NodeId, u64>) {
-        let entry = table::encode(&(&self[no].acked, setbacks));
+    fn saved_acks(&self, no: RunNo) -> Saved {
+        let mut rest = self.log.get(&table::key(table::ACKED, &no.to_be_bytes())).unwrap_or_default();
+        (table::take(&mut rest), table::take(&mut rest), table::take(&mut rest))
+    }
+
+    fn save_acked(&mut self, no: RunNo, setbacks: BTreeMap<NodeId, u64>) {
+        let entry = table::encode(&(&self[no].acked, setbacks, &self[no].ack_starts));
         self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &entry);
         self.repeat_run(no);
     }
 
-    /// The latest bytes of an own run that peers had acknowledged while a bare prefix could be trusted.
-    pub fn known_replicated(&self, no: RunNo) -> Range<u64> {
+    /// The latest unbroken stretch of an own run that keepers have vouched for. It outlasts their disks and their roles.
+    pub fn known_replicated(&self, no: RunNo) -> Ack {
         let entry = self.log.get(&table::key(table::REPLICATED, &no.to_be_bytes()));
-        let (end, start) = entry.map(table::decode_extended).unwrap_or_default();
-        start..end
+        let (to, from) = entry.map(table::decode_extended).unwrap_or_default();
+        Ack { from, to, is_rooted: true }
     }
 
-    /// The highest position in a run that teammates have acknowledged or given up.
+    pub(in crate::store) fn save_replicated(&mut self, no: RunNo, Ack { from, to, .. }: Ack) {
+        table::save(&mut self.log, &table::key(table::REPLICATED, &no.to_be_bytes()), &(to, from));
+    }
+
+    fn note_replicated(&mut self, no: RunNo) {
+        // Only the boot that writes a value is sure to know of its successors.
+        let first = match self.is_ordered(no) {
+            true if self[no].name.origin == self.me => 0,
+            false if self.is_current(no) => self[no].last_span().start,
+            _ => return,
+        };
+        let acks = self.keepers(no).iter().map(|node| self[no].ack(node));
+        let mut stretches: rangemap::RangeSet<u64> =
+            acks.map(|ack| ack.from.max(first)..ack.to).filter(|bytes| !bytes.is_empty()).collect();
+        let known = self.known_replicated(no);
+        stretches.extend(Some(known.from..known.to).filter(|bytes| !bytes.is_empty()));
+        if let Some(last) = stretches.last().filter(|last| **last != (known.from..known.to)) {
+            self.save_replicated(no, Ack { from: last.start, to: last.end, ..known });
+        }
+    }
+
+    /// The highest position in a run that has been acknowledged, skipped or given up.
     pub(in crate::store) fn furthest_said(&self, no: RunNo) -> u64 {
         let (acked, given_up) =
             (self[no].acked.iter().copied().filter(|acked| *acked < u64::MAX), self.given_up(no));
-        acked.chain(given_up.edges()).chain(given_up.forfeit).max().unwrap_or(0)
+        acked.chain(given_up.edges()).chain(given_up.forfeit).fold(self[no].skipped, u64::max)
     }
 
     /// The prefix of a run that every keeper has acknowledged.

@@ -7,7 +7,7 @@ use rille_log::RunNo;
 use rille_types::TypeId;
 
 use crate::store::{Run, Store, table};
-use crate::wire::{Ancestry, RunName};
+use crate::wire::{Ack, Ancestry, RunName};
 
 impl Store {
     /// Finds or adds a boot, and learns its ancestry. Returns the run in which it starts.
@@ -34,6 +34,7 @@ impl Store {
         self.insert_run(no, Run::new(name, ancestry, self.schema.team.nodes.len()));
         self.link(no, ancestry);
         self.save_run(no);
+        self.save_skipped(no);
         self.staged.push((no, 0..0));
         no
     }
@@ -62,7 +63,7 @@ impl Store {
         if self.is_current(no) {
             (self[no].reached, self[no].sent) = (start, start);
         }
-        self.set_acked(no, name.origin, u64::MAX);
+        self.set_ack(no, name.origin, Ack::WRITER);
         self.extended.insert((name.kind, name.origin, no));
         self.touch_last_page(no);
         self.save_run(no);

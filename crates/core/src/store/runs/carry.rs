@@ -74,9 +74,6 @@ impl Store {
             };
             for no in runs {
                 self.presume_delivered(no, is_unknown);
-                if !is_unknown {
-                    self.note_taken(no, before);
-                }
                 self.forget_acks(no);
                 if was_keeper && self.is_carried(no) && self[no].rooted {
                     let readable = self.last_boundary(no);

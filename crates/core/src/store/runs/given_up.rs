@@ -1,12 +1,8 @@
-//! Remembers what the team has given up of each run, so that a wait does not take a gap for a record (P2).
+//! Remembers what the team has given up of each run.
 //!
-//! An acknowledgement passes over voids, and a void does not say why it is there: its bytes may be lost, or delivered
-//! to all and pruned. So a run's [`GivenUp`] goes ahead of whatever a node says of that run. Whoever is past a hole that
-//! was given up knows of it, and so does whoever hears that from them.
-//!
-//! Invariant: whoever voids a record for any reason but a newer value of its own origin notes it as *skipped*, before it
-//! says anything more of that run. An origin can see its own newer values, and nothing else would tell it to doubt an
-//! acknowledgement. Whoever infers an acknowledgement from a summary of a later run notes it in the same way.
+//! A void in an `all` run does not say why it is there: its bytes may be lost, or delivered to all and pruned. So a run's
+//! [`GivenUp`] goes ahead of whatever a node says of that run. Whoever is past a hole that was given up knows of it, and so
+//! does whoever hears that from them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -37,11 +33,9 @@ impl Store {
                 holes: Vec::new(),
                 vague: if self.is_ordered(no) { bytes } else { 0..0 },
                 forfeit,
-                skipped: 0..0,
             })
         };
-        let saved = self.log.get(&key(no)).map(table::decode_extended::<_, Range<u64>>);
-        if let Some(given_up) = saved.map(|(lost, skipped)| GivenUp { skipped, ..lost }).or_else(presume) {
+        if let Some(given_up) = table::load(&self.log, &key(no)).or_else(presume) {
             self.remember_given_up(no, given_up);
         }
     }
@@ -59,15 +53,8 @@ impl Store {
     pub fn note_lost(&mut self, no: RunNo, bytes: Range<u64>, is_forfeit: bool) {
         let forfeit = is_forfeit.then_some(bytes.start);
         self.note_successors(no, None);
-        let skipped = if self.is_ordered(no) { 0..0 } else { bytes.clone() };
-        self.learn_given_up(no, &GivenUp { holes: vec![bytes], vague: 0..0, forfeit, skipped });
-    }
-
-    /// Notes that this node may acknowledge `bytes` without having had their records, or have others do so.
-    pub fn note_skipped(&mut self, no: RunNo, bytes: Range<u64>) {
-        if !bytes.is_empty() {
-            self.learn_given_up(no, &GivenUp { skipped: bytes, ..GivenUp::default() });
-        }
+        self.note_skipped(no, bytes.end);
+        self.learn_given_up(no, &GivenUp { holes: vec![bytes], vague: 0..0, forfeit });
     }
 
     /// Notes that this node is taking a void for values that it never had. Their successors lie before `end` in that run,
@@ -109,13 +96,6 @@ impl Store {
         skipped
     }
 
-    /// Whether a node that has acknowledged the record that ends at `end` may have skipped it, or its base.
-    pub fn may_be_skipped(&self, no: RunNo, end: u64) -> bool {
-        let (given_up, reach) = (self.given_up(no), self.reach_of_deltas(no, end));
-        let Range { start, end: last } = given_up.skipped;
-        start < last && start < end && end <= last + reach
-    }
-
     /// Whether this node can read the `all` record that ends at `end`, or could until it was pruned. `None` if that
     /// cannot be told yet.
     pub fn has_record(&mut self, no: RunNo, end: u64) -> Option<bool> {
@@ -133,7 +113,7 @@ impl Store {
         let known = self.given_up.by_run.get(&no);
         let given_up = known.map_or(news.clone(), |known| known.join(news));
         if known != Some(&given_up) {
-            table::save(&mut self.log, &key(no), &(&given_up, &given_up.skipped));
+            table::save(&mut self.log, &key(no), &given_up);
             self.repeat_run(no);
             self.remember_given_up(no, given_up);
         }
@@ -149,58 +129,26 @@ impl Store {
         }
     }
 
-    /// Notes what this node is about to prune of its own run with no teammate left to take it. A later recipient's
-    /// acknowledgement would make it pass for replicated. Only what has never been sent is given up.
-    pub(in crate::store) fn note_untaken(&mut self, no: RunNo, range: Range<u64>) {
-        let name = self[no].name;
-        let is_shared = self.schema.is_bulk(name.kind) && name.kind != self.schema.claims;
-        if !is_shared || name.origin != self.me || !self.keepers(no).is_empty() {
-            return;
-        }
-        self.note_taken(no, self.schema[name.kind].to);
-        let (taken, mut unproven) = self.load_untaken(no);
-        let start = range.start.max(taken).max(self.known_replicated(no).end).min(range.end);
-        let unsent = if self.is_current(no) { self[no].sent.clamp(start, range.end) } else { range.end };
-        if start < unsent {
-            match unproven.last_mut() {
-                Some(last) if last.end == start => last.end = unsent,
-                _ => unproven.push(start..unsent),
-            }
-            table::save(&mut self.log, &untaken_key(no), &(taken, unproven));
-        }
-        if unsent < range.end {
-            self.log.void(no, unsent..range.end);
-            self.note_lost(no, unsent..range.end, false);
-        }
+    /// Whether this node knows that the team has given up some of the durable `all` record that ends at `end`, or of its bases.
+    pub fn is_lost(&mut self, no: RunNo, end: u64) -> bool {
+        let given_up = self.given_up(no);
+        // A void that is not lost was skipped as pruned. A backup may hold what is.
+        let is_cut = given_up
+            .holes
+            .iter()
+            .rfind(|hole| hole.start < end)
+            .is_some_and(|hole| hole.end >= end || self.lies_across(no, hole.end, end));
+        is_cut || self.has_lost_base(no, end)
     }
 
-    /// Remembers how much of an own run one of the recipients `to` has acknowledged, when they cease to count.
-    pub(super) fn note_taken(&mut self, no: RunNo, to: Option<NodeSet>) {
-        let recipients = to.unwrap_or(self.schema.team.everyone()) - NodeSet::of(self.me);
-        let acked = recipients.iter().filter_map(|node| self[no].acked.get(node.index()).copied()).max();
-        let (taken, unproven) = self.load_untaken(no);
-        if let Some(acked) = acked.filter(|acked| self[no].name.origin == self.me && *acked > taken) {
-            table::save(&mut self.log, &untaken_key(no), &(acked, unproven));
+    /// Whether the record that ends at `end` is known to have bytes before `offset`.
+    fn lies_across(&mut self, no: RunNo, offset: u64, end: u64) -> bool {
+        match self.log.voids(no).overlapping(0..end).next_back() {
+            Some(void) if void.end >= offset => void.end == offset && self.is_whole(no, end) == Some(false),
+            _ => self
+                .boundary_before(no, end - 1)
+                .is_some_and(|start| start < offset && self.holds(no, &(start..end))),
         }
-    }
-
-    /// Whether this node has pruned the own record that ends at `end` without knowing if a teammate has it.
-    pub fn is_unproven(&self, no: RunNo, end: u64) -> bool {
-        end <= self[no].pruned && self.load_untaken(no).1.iter().any(|bytes| bytes.contains(&(end - 1)))
-    }
-
-    /// The prefix that a former recipient has acknowledged, and the bytes that are [unproven](Self::is_unproven).
-    fn load_untaken(&self, no: RunNo) -> (u64, Vec<Range<u64>>) {
-        table::load(&self.log, &untaken_key(no)).unwrap_or_default()
-    }
-
-    /// Whether the durable record that ends at `end` is here, or has been pruned. `None` if this node cannot tell.
-    pub fn is_kept(&mut self, no: RunNo, end: u64) -> Option<bool> {
-        let is_whole = self.is_whole(no, end)?;
-        let void = self.log.voids(no).overlapping(0..end).next_back();
-        let Some(void) = void.filter(|_| !is_whole && self.is_ordered(no)) else { return Some(is_whole) };
-        // A void that is not lost was skipped as pruned.
-        self.given_up(no).cuts(void.end.min(end)).map(|is_lost| !is_lost)
     }
 
     /// Whether the run is of an `all` type.
@@ -222,8 +170,4 @@ fn key(no: RunNo) -> Vec<u8> {
 
 fn successors_key(no: RunNo) -> Vec<u8> {
     [key(no), vec![0]].concat()
-}
-
-fn untaken_key(no: RunNo) -> Vec<u8> {
-    [key(no), vec![2]].concat()
 }

@@ -40,6 +40,10 @@ pub struct Run {
     pub applied: u64,
     /// For each node, the prefix that it has said it has fsynced.
     pub acked: Vec<u64>,
+    /// For each node, the rest of its [`ack`](Self::ack).
+    pub(super) ack_starts: Vec<(u64, bool)>,
+    /// This node may have passed records before this without having them.
+    pub skipped: u64,
     /// No byte from here on has been sent in this boot.
     pub sent: u64,
     /// The neighbours that are taking it, and the superseded records that are [spared](crate::store::values::stale) for them.
@@ -72,6 +76,8 @@ impl Run {
             delivered: 0,
             applied: 0,
             acked,
+            ack_starts: vec![(0, false); team_size],
+            skipped: 0,
             sent: 0,
             listeners: NodeSet::EMPTY,
             spared: Vec::new(),

@@ -29,6 +29,7 @@ impl Store {
             self.give_up_damaged(no, range);
             self.void_dependants(no, range);
             if self.is_ordered(no) {
+                self.note_skipped(no, needed[needed.len() - 1].end);
                 // Without an entry, a restart would take these bytes for lost.
                 self.learn_given_up(no, &GivenUp::default());
             }

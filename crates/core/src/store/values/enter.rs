@@ -51,10 +51,9 @@ impl Store {
                 }
             };
         }
-        let RunName { kind, origin, .. } = self[no].name;
-        if !is_read && origin != self.me && self.schema.is_bulk(kind) {
+        if !is_read && self[no].name.origin != self.me && self[no].applied < self[no].durable() {
             // These bytes are acknowledged before readers get them, or anything shows whether their deltas have bases.
-            self.note_skipped(no, self[no].applied..self[no].durable());
+            self.note_skipped(no, self[no].durable());
         }
         if self[no].applied != before {
             self.save_run(no);
@@ -122,7 +121,7 @@ impl Store {
         // Waits for a deleted value follow its tombstone, and their node need not know that one's successor.
         if self.schema.is_bulk(kind) && (origin != self[winner.run].name.origin || deleted_key(key).is_some())
         {
-            self.note_skipped(loser.run, loser.start..loser.end);
+            self.note_skipped(loser.run, loser.end);
         }
         self.supersede(loser, winner);
     }

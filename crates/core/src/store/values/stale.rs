@@ -19,6 +19,7 @@ use super::tombstone::plain_key;
 use crate::store::Store;
 use crate::store::record::Content;
 use crate::store::table::{self, Current};
+use crate::wire::Ack;
 
 /// A smaller record takes a few frames, and is not worth sparing.
 const LEAST_SPARED_BYTES: u64 = 8 << 10;
@@ -97,7 +98,10 @@ impl Store {
                 self.log.delete(&key);
                 // A teammate acknowledges a void too.
                 let is_held = self.holds(winner.run, &(winner.start..winner.end));
-                match is_held && !self.may_be_skipped(winner.run, winner.end) {
+                let has_it = |ack: Ack| ack.from <= winner.start && winner.end <= ack.to;
+                match is_held
+                    && self.keepers(winner.run).iter().any(|node| has_it(self[winner.run].ack(node)))
+                {
                     // Damage has taken its run's name, and the bytes went with that.
                     _ if self.get(loser.run).is_none() => {}
                     true => self.drop_superseded(loser.run, loser.start..loser.end),

@@ -1,0 +1,142 @@
+//! An acknowledgement says from where its node really holds records.
+
+use std::sync::Arc;
+
+use rille_core::{Notice, Receipt};
+use rille_log::{Log, SimDisk};
+use rille_types::{NodeId, NodeSet};
+
+use crate::team::*;
+use crate::waits::{NEW, backlog, skipped_for_a_deletion};
+
+/// Restarts a node on its disk, once `edit` has changed the table there.
+fn restart_edited(team: &mut Script, node: usize, edit: impl FnOnce(&mut Log)) {
+    team.disks[node].crash(0);
+    let mut log = Log::open(Arc::new(team.disks[node].clone()), None).unwrap();
+    edit(&mut log);
+    log.commit(0).unwrap();
+    drop(log);
+    team.restart(node);
+}
+
+fn entries(log: &Log, tags: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let tagged = log.entries_from(b"").filter(|(key, _)| tags.contains(&key[0]));
+    tagged.map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+}
+
+/// Node 2 is new, and has skipped the first of two records beside node 1. Their origin was away, and has pruned it too.
+fn beside_a_newcomer() -> (Script, [Receipt; 2]) {
+    let mut team = Script::new(2, BUDGET);
+    let pruned = team.write(0, ALL, "", &[1; 500_000]);
+    team.run(5);
+    (0..2).for_each(|node| team.prune(node));
+    team.add_node(SimDisk::new(9));
+    (0..2).for_each(|node| team.restart(node));
+    team.group(&[1, 2]);
+    team.run(10);
+    // It waits for the origin until more of the stream arrives.
+    team.group(&[0, 1]);
+    let kept = team.write(0, ALL, "", b"kept");
+    team.run(5);
+    team.group(&[1, 2]);
+    team.run(45);
+    team.group(&[]);
+    (team, [pruned, kept])
+}
+
+#[test]
+fn a_newcomer_that_has_lost_its_notes_has_still_not_received_what_it_skipped() {
+    let (mut team, receipts) = beside_a_newcomer();
+    assert_eq!(team.history(2, ALL), [None, Some(b"kept".to_vec())]);
+    // As damage would take them.
+    restart_edited(&mut team, 2, |log| entries(log, b"Z@").iter().for_each(|(key, _)| log.delete(key)));
+    team.group(&[0, 2]);
+    let [pruned, kept] = receipts.map(|it| team.nodes[0].wait_received(team.now, it, NodeId(2)).unwrap());
+    team.run(20);
+    assert_eq!(team.answers(0), [Notice::Expired(pruned), Notice::Replicated(kept)]);
+}
+
+#[test]
+fn what_was_pruned_without_a_recipient_is_not_replicated_once_its_origin_has_lost_its_disk() {
+    let mut team = Script::new(2, BUDGET);
+    let address = |team: &mut Script, to| {
+        team.team.types[ALL.index()].to = Some(NodeSet::of(NodeId(to)));
+        (0..2).for_each(|node| team.restart(node));
+    };
+    team.group(&[]);
+    let pruned = team.write(0, ALL, "", &[1; 500_000]);
+    address(&mut team, 0);
+    team.run(15);
+    team.prune(0);
+    let kept = team.write(0, ALL, "", b"kept");
+    address(&mut team, 1);
+    team.group(&[0, 1]);
+    team.run(45);
+    assert_eq!(team.history(1, ALL), [None, Some(b"kept".to_vec())]);
+    team.replace_disk(0, SimDisk::new(9));
+    let [pruned, kept] = [pruned, kept].map(|it| team.nodes[0].wait_replicated(team.now, it).unwrap());
+    team.run(60);
+    assert_eq!(team.answers(0), [Notice::Expired(pruned), Notice::Replicated(kept)]);
+}
+
+#[test]
+fn a_record_stays_replicated_when_its_only_keeper_loses_its_disk_after_both_have_pruned_it() {
+    let mut team = Script::new(2, BUDGET);
+    let receipt = team.write(0, ALL, "", &[1; 500_000]);
+    team.run(5);
+    (0..2).for_each(|node| team.prune(node));
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(45);
+    team.restart(0);
+    assert_eq!(team.history(1, ALL), [None]);
+    let any = team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
+    team.run(5);
+    let named = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+    team.run(5);
+    assert_eq!(team.answers(0), [Notice::Replicated(any), Notice::Expired(named)]);
+}
+
+#[test]
+fn a_value_that_was_skipped_for_a_successor_which_its_origin_has_forgotten_is_not_received() {
+    let mut team = Script::new(2, None);
+    team.run(5);
+    team.group(&[]);
+    team.run(10);
+    let receipt = team.write(0, LATEST, "key", b"first");
+    backlog(&mut team, 0);
+    let backup = team.disks[0].snapshot();
+    team.write(0, LATEST, "key", b"forgotten");
+    team.group(&[0, 1]);
+    while team.get(1, LATEST, "other-5").is_none() {
+        team.step();
+    }
+    team.replace_disk(0, backup);
+    assert_eq!(team.get(1, LATEST, "key"), None);
+    let call = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+    for _ in 0..30_000 {
+        if team.notices[0].contains(&Notice::Replicated(call)) {
+            return assert_eq!(team.get(1, LATEST, "key").unwrap(), b"first");
+        }
+        team.step();
+    }
+    panic!("the wait has not ended");
+}
+
+#[test]
+fn a_value_that_was_skipped_under_format_3_is_not_received() {
+    let (mut team, receipt) = skipped_for_a_deletion("key");
+    for node in 0..4 {
+        restart_edited(&mut team, node, |log| {
+            log.put(b"I", &[&[3], &log.get(b"I").unwrap()[1..]].concat());
+            entries(log, b"@").iter().for_each(|(key, _)| log.delete(key));
+            for (key, value) in entries(log, b"A") {
+                let (prefixes, _): (Vec<u64>, _) = postcard::take_from_bytes(&value).unwrap();
+                log.put(&key, &postcard::to_stdvec(&prefixes).unwrap());
+            }
+        });
+    }
+    team.group(&[0, 1]);
+    let call = team.nodes[1].wait_received(team.now, receipt, NodeId(0)).unwrap();
+    crate::waits::run_until_answer(&mut team, 1, call);
+    assert!(team.get(0, LATEST, "key").unwrap() == NEW);
+}
