@@ -6,16 +6,14 @@ use std::time::Duration;
 
 use rille_types::{Team, Urgency};
 
+use crate::rate::{PACKET_HEADER_BYTES, Rate};
 use crate::wire::{SEAL_BYTES, TICK_MICROS, extra_set_bytes};
-
-/// IP and UDP headers.
-const PACKET_HEADER_BYTES: usize = 28;
 
 /// About what one echo takes.
 const ECHO_BYTES: usize = 20;
 
-/// On a slow radio frames are kept short enough for this many, or a warning would wait too long behind a few.
-const FRAMES_A_SECOND: usize = 50;
+/// On a slow radio frames are kept this short, or a warning would wait too long behind a few.
+const LONGEST_FRAME: Duration = ms(20);
 
 /// News of key records waits for this many times the air that a round of summaries takes.
 const SUMMARY_ROUNDS: u32 = 28;
@@ -28,7 +26,8 @@ pub const fn ms(millis: u64) -> Duration {
 
 #[derive(Clone, Debug)]
 pub struct Intervals {
-    rate_bps: u64,
+    /// The rate that every link is taken to have at least.
+    pub base_rate: Rate,
     /// The largest UDP payload.
     pub frame_bytes: usize,
     /// What a reserve for a set of nodes needs more in a team of this size.
@@ -60,14 +59,11 @@ pub struct Intervals {
 }
 
 impl Intervals {
-    /// A guess at the preamble and the wait before each frame. An error shows as delay, which the pacer answers.
-    pub const FRAME_OVERHEAD: Duration = Duration::from_micros(800);
-
     pub fn new(team: &Team) -> Self {
+        let rate = Rate::of(&team.radio);
         let mut intervals = Self {
-            rate_bps: team.radio.rate_bps,
-            frame_bytes: team.radio.mtu.min((team.radio.rate_bps as usize / 8 / FRAMES_A_SECOND).max(250))
-                - PACKET_HEADER_BYTES,
+            base_rate: rate,
+            frame_bytes: team.radio.mtu.min(rate.bytes_in(LONGEST_FRAME).max(250)) - PACKET_HEADER_BYTES,
             extra_set_bytes: extra_set_bytes(team.nodes.len()),
             stamp_micros: TICK_MICROS,
             full_frame: Duration::ZERO,
@@ -82,18 +78,18 @@ impl Intervals {
             claims_gap: Duration::ZERO,
             summary_delay: Duration::ZERO,
         };
-        if intervals.packet_time(intervals.frame_bytes) < Duration::from_micros(TICK_MICROS) {
+        if rate.packet_time(intervals.frame_bytes) < Duration::from_micros(TICK_MICROS) {
             intervals.stamp_micros = 1;
         }
         let size = team.nodes.len() as u32;
         let copies = if team.radio.broadcast { 1 } else { size - 1 };
-        let beacon_round = intervals.airtime(SEAL_BYTES + 4 + 2 * size as usize) * size * copies;
-        intervals.full_frame = intervals.airtime(intervals.frame_bytes);
+        let beacon_round = rate.airtime(SEAL_BYTES + 4 + 2 * size as usize) * size * copies;
+        intervals.full_frame = rate.airtime(intervals.frame_bytes);
         (intervals.beacon_round, intervals.answer_gap) = (beacon_round, beacon_round * 2 / copies);
         // A round of bare beacons takes at most a sixth of the air when fast, and 2% when idle.
         intervals.fast_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
         intervals.idle_beacon = (beacon_round * 50).clamp(ms(500), ms(5000));
-        intervals.echo_round = intervals.bytes_time(ECHO_BYTES) * size * (size - 1);
+        intervals.echo_round = rate.bytes_time(ECHO_BYTES) * size * (size - 1);
         let greeting_round = beacon_round + intervals.echo_round;
         intervals.greeting_gap = (greeting_round * 3).clamp(ms(30), ms(2000));
         intervals.pressed_greeting_gap = (beacon_round / 2).max(ms(30));
@@ -101,32 +97,12 @@ impl Intervals {
         intervals.claims_gap =
             (beacon_round * if team.radio.broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
         // Every node reports on every origin, so the cost of a round of summaries is quadratic.
-        let summary_round = intervals.bytes_time(40) * size * size;
+        let summary_round = rate.bytes_time(40) * size * size;
         intervals.summary_delay = (summary_round * SUMMARY_ROUNDS).clamp(ms(250), ms(20_000));
         // Summaries then come about twice as often, so this costs no frames, and one that is lost stops no sender.
         intervals.receiving_beacon =
             (intervals.summary_delay * 5 / 4).clamp(intervals.fast_beacon, intervals.idle_beacon);
         intervals
-    }
-
-    /// How long `bytes` more make a frame.
-    pub fn bytes_time(&self, bytes: usize) -> Duration {
-        Duration::from_micros(bytes as u64 * 8_000_000 / self.rate_bps)
-    }
-
-    /// The bytes that take `time`.
-    pub fn bytes_in(&self, time: Duration) -> usize {
-        (time.as_micros() as u64 * self.rate_bps / 8_000_000) as usize
-    }
-
-    /// How long the IP packet of a UDP payload takes, without the radio's overhead.
-    pub fn packet_time(&self, bytes: usize) -> Duration {
-        self.bytes_time(bytes + PACKET_HEADER_BYTES)
-    }
-
-    /// How long a UDP payload of `bytes` holds the channel at the nominal rate.
-    pub fn airtime(&self, bytes: usize) -> Duration {
-        Self::FRAME_OVERHEAD + self.packet_time(bytes)
     }
 
     /// How long news of a run may wait for a summary. Haste is cheap for a lone record, and dear for a steady flow.

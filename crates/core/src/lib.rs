@@ -22,6 +22,7 @@ mod intervals;
 mod link;
 mod node;
 mod offline;
+mod rate;
 mod scheduler;
 mod schema;
 mod status;

@@ -151,7 +151,7 @@ impl Bulk {
             active: vec![BTreeSet::new(); store.schema.types.len()],
             neighbours: NodeSet::EMPTY,
             weights: Weights::new(&store.schema, intervals.frame_bytes),
-            fairness: Fairness::new(store.schema.team.radio.rate_bps as f32 / 8.0),
+            fairness: Fairness::new(intervals.base_rate.bytes_a_second()),
             names: Names::new(size),
             lineage: Lineage::default(),
             queries: Queries::default(),

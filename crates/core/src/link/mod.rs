@@ -26,6 +26,7 @@ use self::layout::Layout;
 use self::loss::Losses;
 pub use self::session::Session;
 use crate::intervals::{Class, Intervals, ms};
+use crate::rate::Rate;
 use crate::schema::Schema;
 use crate::wire::{Echo, Envelope, FrameReceipt, Item, Preamble, Schedule};
 
@@ -33,6 +34,7 @@ pub struct Links {
     schema: Arc<Schema>,
     me: NodeId,
     boot: BootId,
+    base_rate: Rate,
     echo_round: Duration,
     /// The gap between greetings to a node whose time-sensitive parts wait for its echo.
     pressed_gap: Duration,
@@ -105,6 +107,7 @@ impl Links {
             type_askers: vec![NodeSet::EMPTY; schema.types.len()],
             sharing: vec![NodeSet::EMPTY; schema.types.len()],
             writers: 0,
+            base_rate: intervals.base_rate,
             echo_round: intervals.echo_round,
             pressed_gap: intervals.answer_gap.max(ms(5)),
             report_gap: intervals.idle_beacon * 3,
@@ -123,6 +126,16 @@ impl Links {
 
     pub fn peer(&self, node: NodeId) -> &Peer {
         &self.peers[node.index()]
+    }
+
+    /// The rate of a frame between this node and `audience`. Every link has the team file's.
+    pub fn rate(&self, _audience: NodeSet) -> Rate {
+        self.base_rate
+    }
+
+    /// How long a UDP payload of `bytes` for `audience` holds the channel.
+    pub fn airtime(&self, audience: NodeSet, bytes: usize) -> Duration {
+        self.rate(audience).airtime(bytes)
     }
 
     /// The session of a node that has been heard.

@@ -1,6 +1,6 @@
 //! Checks each frame, and hands its items to the parts that they are for.
 
-use rille_types::{NodeId, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::Node;
 use crate::bulk::Context;
@@ -71,9 +71,9 @@ impl Node {
             Item::Echo(echo) if echo.node == me => Some(echo),
             _ => None,
         });
-        let heard = Heard { from, arrived, bytes: size, preamble, items };
-        let arrival =
-            self.links.receive(now, arrived, envelope, preamble, echo, self.intervals.packet_time(size));
+        let rate = self.links.rate(NodeSet::of(from));
+        let heard = Heard { from, arrived, rate, bytes: size, preamble, items };
+        let arrival = self.links.receive(now, arrived, envelope, preamble, echo, rate.packet_time(size));
         // Without broadcast, a node that does not hear this one asks only while it has a record for it.
         let is_question = !self.schema.team.radio.broadcast
             && items.iter().any(|item| matches!(item, Item::Feedback(Feedback::Ask(_))));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::unicast::Awaited;
+use crate::rate::Rate;
 use crate::wire::{Item, Preamble};
 
 /// From when each kind of content wants a frame for one outlet.
@@ -129,6 +130,7 @@ pub struct Sent<'a> {
 pub struct Heard<'a> {
     pub from: NodeId,
     pub arrived: Time,
+    pub rate: Rate,
     pub bytes: usize,
     pub preamble: Preamble,
     pub items: &'a [Item<'a>],

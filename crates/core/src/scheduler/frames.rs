@@ -92,8 +92,11 @@ impl Scheduler {
 
     /// Notes that the frame of a grant has left.
     pub fn sent(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic, sent: &Sent) {
-        let (air, own_air) =
-            (self.airtime(sent.frame.len()), self.airtime(sent.frame.len() - sent.optional_bytes));
+        let rate = links.rate(grant.audience);
+        let (air, own_air) = (
+            self.airtime(rate, sent.frame.len()),
+            self.airtime(rate, sent.frame.len() - sent.optional_bytes),
+        );
         let (pace, queue) = (self.pace(traffic), self.queue(now));
         if self.broadcast {
             // The radio serves the nodes in turn, so a frame may wait for another node's. The frames of one burst wait
@@ -119,7 +122,13 @@ impl Scheduler {
     /// Notes a frame of a boot that has no session. It may be a replay.
     pub fn hear_stranger(&mut self, now: Time, links: &Links, heard: &Heard) {
         self.hear_addressed(now, links, heard, None);
-        self.own_queue.hear(heard.from, heard.arrived, self.airtime(heard.bytes), Duration::MAX, 0.0);
+        self.own_queue.hear(
+            heard.from,
+            heard.arrived,
+            self.airtime(heard.rate, heard.bytes),
+            Duration::MAX,
+            0.0,
+        );
         if let Some((_, lead)) = self.clock_in(heard) {
             self.slots.hear_foreign(now, lead);
         }
@@ -129,7 +138,8 @@ impl Scheduler {
     pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Duration) {
         let Heard { from, bytes, items, .. } = *heard;
         self.hear_congestion(now, heard, wait);
-        let (air, has_bulk) = (self.airtime(bytes), items.iter().any(|item| matches!(item, Item::Mix(_))));
+        let (air, has_bulk) =
+            (self.airtime(heard.rate, bytes), items.iter().any(|item| matches!(item, Item::Mix(_))));
         self.hear_addressed(now, links, heard, Some(wait));
         let real_air = air.mul_f64((self.slowdown.factor() / self.slots.slowdown()).max(1.0));
         self.own_queue.hear(from, heard.arrived, real_air, wait, links.losses.share(from));
@@ -163,7 +173,7 @@ impl Scheduler {
 
     fn hear_congestion(&mut self, now: Time, heard: &Heard, wait: Duration) {
         let Heard { from, arrived, bytes, preamble: Preamble { congestion, .. }, .. } = *heard;
-        let (bytes_time, wait) = (self.intervals.packet_time(bytes).as_secs_f64(), wait.as_secs_f64());
+        let (bytes_time, wait) = (heard.rate.packet_time(bytes).as_secs_f64(), wait.as_secs_f64());
         let reported = congestion.map_or(0.0, |congestion| f64::from(congestion.queue) / 1000.0);
         if now - arrived < STALE_TIME {
             self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
@@ -185,9 +195,6 @@ impl Scheduler {
             Item::Schedule(Schedule::Clock(clock)) => Some(*clock),
             _ => None,
         })?;
-        Some((
-            clock,
-            self.slots.clock.lead(heard.arrived, clock.micros, self.intervals.packet_time(heard.bytes)),
-        ))
+        Some((clock, self.slots.clock.lead(heard.arrived, clock.micros, heard.rate.packet_time(heard.bytes))))
     }
 }

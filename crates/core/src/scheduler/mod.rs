@@ -44,6 +44,7 @@ pub use self::tuning::Tuning;
 use self::unicast::Unicast;
 use crate::intervals::{Intervals, ms};
 use crate::link::Links;
+use crate::rate::{FRAME_OVERHEAD, Rate};
 use crate::wire::Bid;
 
 /// P6's limit does not follow the frames' length, so the queue's target counts in frames within these seconds.
@@ -110,7 +111,7 @@ impl Scheduler {
             outlets: Outlet::all(team, me),
             pacer: Pacer::new(tuning, now),
             delay: Delay::new(tuning, now),
-            slowdown: Slowdown::new(intervals.packet_time(intervals.frame_bytes)),
+            slowdown: Slowdown::new(intervals.base_rate.packet_time(intervals.frame_bytes)),
             slots: Slots::new(me, size, intervals, tuning, now),
             unicast: Unicast::new(me, size, tuning, now),
             worth: Worth::new(team.radio.broadcast, &tuning),
@@ -237,17 +238,16 @@ impl Scheduler {
     }
 
     /// What a frame takes of the channel. The radio's overhead may be far below the guess, as its latency shows.
-    fn airtime(&self, bytes: usize) -> Duration {
+    fn airtime(&self, rate: Rate, bytes: usize) -> Duration {
         let measured = self.slots.clock.latency().map(|latency| latency.mul_f64(self.tuning.overhead));
-        let overhead =
-            measured.map_or(Intervals::FRAME_OVERHEAD, |measured| measured.min(Intervals::FRAME_OVERHEAD));
-        overhead + self.intervals.packet_time(bytes).mul_f64(self.slots.slowdown())
+        let overhead = measured.map_or(FRAME_OVERHEAD, |measured| measured.min(FRAME_OVERHEAD));
+        overhead + rate.packet_time(bytes).mul_f64(self.slots.slowdown())
     }
 
     /// The largest UDP payload that takes no more than `air`.
-    fn bytes_in(&self, air: Duration) -> usize {
-        let time = air.saturating_sub(self.airtime(0)).div_f64(self.slots.slowdown());
-        self.intervals.bytes_in(time).min(self.intervals.frame_bytes)
+    fn bytes_in(&self, rate: Rate, air: Duration) -> usize {
+        let time = air.saturating_sub(self.airtime(rate, 0)).div_f64(self.slots.slowdown());
+        rate.bytes_in(time).min(self.intervals.frame_bytes)
     }
 
     /// Notes the bytes of bulk that wait for an outlet.

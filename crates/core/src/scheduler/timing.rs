@@ -98,6 +98,7 @@ impl Scheduler {
         // Bulk that starts with the home slot makes the home frame.
         let is_home = timer.is_home || self.slots.next_home(now - ms(1)) <= now && self.home_at + ms(2) < now;
         let bytes = self.bytes_in(
+            links.rate(outlet.audience),
             self.slots.air_left(now).saturating_sub(self.own_queue.drained_at() - now + self.trim()),
         );
         let bytes = if reason == Reason::Bulk && !is_home { bytes.max(self.least_bytes()) } else { bytes };
@@ -229,7 +230,8 @@ impl Asking<'_> {
         // On a poor link there is no time to wait.
         let patience = (2.0 - links.losses.radio_risk() / POOR_RISK * 2.0).clamp(0.0, 1.0);
         let held_until = self.home_from(now) - Duration::from_secs_f64(tuning.hold * patience);
-        let least_air = scheduler.airtime(scheduler.least_bytes());
+        let rate = links.rate(outlet.audience);
+        let least_air = scheduler.airtime(rate, scheduler.least_bytes());
         // Where slots may overlap, a frame that cannot be cut leaves if half of it fits.
         let least_air = if slots.is_guarded() { least_air } else { least_air.min(intervals.full_frame / 2) };
         let pressing = self.pressing().map(|(due, reason)| match reason {
@@ -241,7 +243,7 @@ impl Asking<'_> {
                 (due, reason)
             }
             Reason::Overflow => (fit(due, least_air, false), reason),
-            _ => (fit(due, scheduler.airtime(SHORT_BYTES), true), reason),
+            _ => (fit(due, scheduler.airtime(rate, SHORT_BYTES), true), reason),
         });
         let bulk = fit(
             demand.bulk.max(scheduler.bulk_at(now, links, outlet, 0.0)).max(self.room_at(SPARE_FRAMES)),

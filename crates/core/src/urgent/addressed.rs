@@ -120,7 +120,7 @@ impl Lack<'_> {
         let mut bytes = 0;
         let can_cross = living().all(|(_, part)| {
             bytes += part.bytes.len();
-            intervals.bytes_time(bytes) < DEADLINE
+            self.links.rate(NodeSet::of(node)).bytes_time(bytes) < DEADLINE
         });
         let is_awaited = can_cross && newest_awaited(now, feed, node).is_some();
         let closing = || feed.closing(now, node).filter(|(_, part)| part.seq >= start);

@@ -148,9 +148,9 @@ impl Budget {
     /// Pays for one of `bytes`, as one of `sharers`.
     pub fn pay_guess(&mut self, now: Time, bytes: usize, opens_frame: bool, sharers: u32) {
         let air = if opens_frame {
-            self.intervals.airtime(bytes + FRAME_BYTES)
+            self.intervals.base_rate.airtime(bytes + FRAME_BYTES)
         } else {
-            self.intervals.bytes_time(bytes)
+            self.intervals.base_rate.bytes_time(bytes)
         }
         .as_secs_f64();
         let price = if self.channel.is_idle { GUESS_SHARE / IDLE_GUESS_SHARE } else { 1.0 };
@@ -169,8 +169,12 @@ impl Budget {
 
     /// Pays for a part of `bytes`, as one of `origins`. `opens_frame`: whether the frame leaves for it.
     pub fn pay(&mut self, now: Time, reason: Purpose, bytes: usize, opens_frame: bool, origins: usize) {
-        let air = if opens_frame { self.intervals.airtime(bytes) } else { self.intervals.bytes_time(bytes) }
-            .as_secs_f64();
+        let air = if opens_frame {
+            self.intervals.base_rate.airtime(bytes)
+        } else {
+            self.intervals.base_rate.bytes_time(bytes)
+        }
+        .as_secs_f64();
         match reason {
             // Each such frame asks for answers, which are frames too, unless they ride in one that leaves anyway.
             Purpose::Late if opens_frame => {

@@ -125,7 +125,8 @@ impl Load {
     pub fn air(&self, size: usize) -> Duration {
         let frames = (size + RECORD_HEADER_BYTES) as f64 / self.intervals.frame_bytes as f64;
         let bare_frames = if self.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
-        (self.intervals.full_frame.mul_f64(frames) + self.intervals.airtime(ANNOUNCEMENT_BYTES) * bare_frames)
+        (self.intervals.full_frame.mul_f64(frames)
+            + self.intervals.base_rate.airtime(ANNOUNCEMENT_BYTES) * bare_frames)
             .div_f64(self.capacity)
     }
 
@@ -252,7 +253,7 @@ impl Load {
             false => (DEADLINE, DEADLINE, 1.0),
         };
         let tries = self.copies + (self.tries - self.copies) * weight;
-        let (least, air) = (self.intervals.bytes_time(size), self.air(size).mul_f64(tries));
+        let (least, air) = (self.intervals.base_rate.bytes_time(size), self.air(size).mul_f64(tries));
         let why = |air: Duration, how, longest: Duration| {
             format!(
                 "this {:?} record would take {} ms of air {how}, and may take {} ms if it is to arrive within {DEADLINE:?}; \
@@ -467,8 +468,9 @@ impl Load {
             return f64::INFINITY;
         }
         let part = UNANNOUNCED_SHARE * self.present / ((links.heard | links.layout.beyond).len() + 1) as f64;
-        let announcement =
-            self.intervals.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE) * 3.0 * self.copies;
+        let announcement = self.intervals.base_rate.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE)
+            * 3.0
+            * self.copies;
         // A need that grows only because neighbours return is no burst.
         let known = |kind| self.announcements.known(now, kind) * self.tries;
         let others = self.flows.iter().filter(|(other, _)| **other != kind).map(|(other, flow)| {

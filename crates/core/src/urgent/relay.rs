@@ -145,8 +145,8 @@ impl Urgent {
             if held.bytes.len() > self.intervals.frame_bytes / 4 && now < session.since + DEADLINE {
                 continue;
             }
-            let gap =
-                (last_call(oldest) - now).mul_f64(HELP_GAP) + self.intervals.bytes_time(held.bytes.len()) * 2;
+            let gap = (last_call(oldest) - now).mul_f64(HELP_GAP)
+                + links.rate(NodeSet::of(node)).bytes_time(held.bytes.len()) * 2;
             pick(Pick::new(Purpose::Help, index, part, open_at.max(held.sent[node.index()] + gap)));
         }
     }

@@ -63,8 +63,8 @@ impl TeamReports {
     pub fn new(team: &Team, intervals: &Intervals, me: NodeId) -> Self {
         let size = team.nodes.len() as u32;
         let copies = if team.radio.broadcast { 1 } else { size - 1 };
-        let round =
-            (intervals.bytes_time(REPORT_BYTES + size as usize) * size * copies).div_f64(REPORT_SHARE);
+        let round = (intervals.base_rate.bytes_time(REPORT_BYTES + size as usize) * size * copies)
+            .div_f64(REPORT_SHARE);
         Self {
             me,
             period: round.max(LEAST_PERIOD),

@@ -9,8 +9,9 @@ use rille_types::{NodeId, NodeSet, Time};
 use super::feed::{Feed, Held};
 use super::pick::{Pick, Purpose};
 use super::{DEADLINE, Urgent};
-use crate::intervals::{Intervals, ms};
+use crate::intervals::ms;
 use crate::link::Links;
+use crate::rate::FRAME_OVERHEAD;
 
 /// The room for a question or an answer about replication, which must follow the parts.
 const CONFIRMATION_BYTES: usize = 12;
@@ -202,7 +203,7 @@ impl Urgent {
     ) {
         let Some(node) = audience.iter().next() else { return };
         let Some(session) = &links.peer(node).session else { return };
-        let mut room = self.intervals.bytes_in(Intervals::FRAME_OVERHEAD / 2);
+        let mut room = links.rate(audience).bytes_in(FRAME_OVERHEAD / 2);
         for (feed, own) in self.own_feeds().filter(|(_, own)| session.kinds.shares(own.kind)) {
             let young = own.lacking(node).rev().take_while(|(_, part)| part.is_young(now));
             for (index, part) in young.filter(|(_, part)| part.count == 1 && part.is_live(now)) {

@@ -57,7 +57,7 @@ impl Bulk {
                 Some(nodes) => {
                     let backlog =
                         nodes.iter().map(|node| self.backlog(cx, no, node, target)).fold(0, u64::max);
-                    let seconds = backlog as f32 * 8.0 / store.schema.team.radio.rate_bps as f32;
+                    let seconds = backlog as f32 / cx.links.rate(nodes).bytes_a_second();
                     let worth = CARRY_WORTH / (1.0 + seconds / BACKLOG_SECONDS) / nodes.len() as f32;
                     routes.ways.push(Way { nodes, worth });
                 }

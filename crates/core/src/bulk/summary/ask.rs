@@ -132,7 +132,7 @@ impl Bulk {
             let listeners = if is_reminder { cx.links.neighbours } else { asked };
             asked.iter().for_each(|node| self.names.retell_run(node, no));
             let copies = self.teller.follow_up(cx.now, no, listeners, asked);
-            let airtime = self.intervals.bytes_time(SUMMARY_BYTES * (copies + asked.len()));
+            let airtime = cx.links.rate(listeners).bytes_time(SUMMARY_BYTES * (copies + asked.len()));
             self.follow_ups.air.spend(cx.now, airtime.as_secs_f64());
         }
     }

@@ -280,8 +280,10 @@ impl Bulk {
                     // One that fits in no frame must not hold up the others.
                     return self.hearsay.rounds[outlet].queue.rotate_left(1);
                 } else if least == 0 {
-                    let airtime =
-                        self.intervals.bytes_time((room - draft.room()) * (cx.links.neighbours.len() + 1));
+                    let airtime = cx
+                        .links
+                        .rate(listeners)
+                        .bytes_time((room - draft.room()) * (cx.links.neighbours.len() + 1));
                     self.hearsay.air.spend(cx.now, airtime.as_secs_f64());
                 }
                 least = least.saturating_sub(1);

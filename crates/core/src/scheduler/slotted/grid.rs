@@ -9,6 +9,7 @@ use std::ops::Range;
 use rille_types::NodeId;
 
 use crate::intervals::Intervals;
+use crate::rate::FRAME_OVERHEAD;
 use crate::scheduler::Tuning;
 
 /// On a fast radio, slots are no shorter than this, which timers can keep to.
@@ -34,9 +35,8 @@ impl Grid {
     }
 
     pub fn new(intervals: &Intervals, nodes: usize, slowness: u8, tuning: &Tuning) -> Self {
-        let air = |bytes| {
-            Intervals::FRAME_OVERHEAD + intervals.packet_time(bytes).mul_f64(Self::slowdown(slowness))
-        };
+        let air =
+            |bytes| FRAME_OVERHEAD + intervals.base_rate.packet_time(bytes).mul_f64(Self::slowdown(slowness));
         let slot = |bytes| air(bytes).as_micros() as i64 + (tuning.guard * 1e6) as i64;
         let home_bytes = (tuning.home_bytes as usize + nodes).min(intervals.frame_bytes);
         let (home, round) = (slot(home_bytes).max(LEAST_HOME), (tuning.round * 1e6) as i64);

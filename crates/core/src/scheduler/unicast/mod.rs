@@ -117,8 +117,8 @@ impl Scheduler {
         let (present, risk) =
             (links.neighbours.len(), links.losses.radio_risk().max(self.unicast.unknown_risk()));
         let copies = present as f64 + (self.outlets.len() - present) as f64 * ABSENT_WEIGHT;
-        self.unicast.longest_wait =
-            WAITING_TIME / (copies * self.tries(risk).count()) - self.airtime(0).as_secs_f64() * OWN_FRAMES;
+        self.unicast.longest_wait = WAITING_TIME / (copies * self.tries(risk).count())
+            - self.airtime(self.intervals.base_rate, 0).as_secs_f64() * OWN_FRAMES;
     }
 
     fn tries(&self, risk: f64) -> AddressedTries {
@@ -157,7 +157,10 @@ impl Scheduler {
         air: Duration,
     ) {
         let Some(to) = grant.to else { return };
-        let (queue, own_air) = (self.queue(now), self.airtime(sent.frame.len() - sent.optional_bytes));
+        let (queue, own_air) = (
+            self.queue(now),
+            self.airtime(links.rate(grant.audience), sent.frame.len() - sent.optional_bytes),
+        );
         let is_blind = self.is_blind(now, links);
         let answer_time = self.latency() + queue + self.intervals.answer_gap;
         let Unicast { peers, radio, probes, writers, meeting_paid_at, .. } = &mut self.unicast;
@@ -205,7 +208,7 @@ impl Scheduler {
         }
         self.unicast.heard_at = now;
         let Heard { from, arrived, bytes, items, .. } = *heard;
-        let (air, target) = (self.airtime(bytes), self.queue_target());
+        let (air, target) = (self.airtime(heard.rate, bytes), self.queue_target());
         let Unicast { peers, radio, probes, writers, frames_heard, .. } = &mut self.unicast;
         let peer = &mut peers[from.index()];
         probes.refund(from);

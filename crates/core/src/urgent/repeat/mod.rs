@@ -45,6 +45,7 @@ struct Lag {
 struct Need<'a> {
     now: Time,
     intervals: &'a Intervals,
+    links: &'a Links,
     budget: &'a Budget,
     channel: Channel,
     feed: &'a Feed,
@@ -94,6 +95,7 @@ impl Urgent {
         let mut need = Need {
             now,
             intervals: &self.intervals,
+            links,
             budget: &self.budget,
             channel,
             feed,
@@ -180,7 +182,7 @@ impl Need<'_> {
         let mut bytes = 0;
         self.feed.owed(self.now, self.node, start).all(|(_, part)| {
             bytes += part.bytes.len();
-            self.intervals.bytes_time(bytes) < DEADLINE
+            self.links.rate(NodeSet::of(self.node)).bytes_time(bytes) < DEADLINE
         })
     }
 

@@ -164,9 +164,11 @@ impl Retry<'_> {
             true => self.usual_gap().min((race.last_call - need.now).div_f64(self.missing.safe.max(1.0))),
             false => self.usual_gap(),
         };
-        let (air, answer) = (intervals.bytes_time(self.bytes), latency + intervals.answer_gap + round / 4);
+        let listener = NodeSet::of(need.node);
+        let (air, answer) =
+            (need.links.rate(listener).bytes_time(self.bytes), latency + intervals.answer_gap + round / 4);
         let patience = (air * need.sharers * PATIENCE * 2).min(answer).max(air * (PATIENCE - 1));
-        wanted.max(intervals.airtime(part.bytes.len()) * PATIENCE).max(patience)
+        wanted.max(need.links.airtime(listener, part.bytes.len()) * PATIENCE).max(patience)
     }
 
     /// From when it rides in a frame that leaves anyway.
