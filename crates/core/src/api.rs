@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rille_claims::{Outcome, TaskView};
 use rille_types::{BootId, NodeId, Time, TypeId};
 
-use crate::store::values::tombstone::deleted_key;
+use crate::key::deleted_key;
 
 /// A version from a client counts only up to this, which leaves room above it for ever. Twice as much is refused.
 pub const MAX_VERSION: u64 = 1 << 55;
@@ -145,6 +145,20 @@ impl Event {
         let deletion = record.as_ref().and_then(Deletion::of);
         Self { place, replaces, record: record.filter(|_| deletion.is_none()), deletion }
     }
+}
+
+/// Why a node could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The log could not be opened.
+    #[error(transparent)]
+    Log(#[from] rille_log::OpenError),
+    /// The first commit failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// The directory does not fit the team file.
+    #[error("{0}")]
+    Mismatch(String),
 }
 
 impl Deletion {

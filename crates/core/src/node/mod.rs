@@ -18,7 +18,6 @@ mod waits;
 mod write;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,7 +43,7 @@ use crate::store::{self, AbsentReaders, Store, StoreEvent};
 use crate::subscription::{Subscription, cursors};
 use crate::urgent::Urgent;
 use crate::wire::Sealer;
-use crate::{CallId, Counters, FrameBytes, Notice, SubscriptionId};
+use crate::{CallId, Counters, FrameBytes, Notice, OpenError, SubscriptionId};
 
 /// How often chores are done, and every how many times the slow ones.
 const TICK: Duration = rille_log::RETRY_PAUSE;
@@ -69,20 +68,6 @@ pub struct Config {
     pub team_changed: Option<u64>,
     /// Where it runs. A copy of its directory that runs elsewhere is granted no task.
     pub fingerprint: Fingerprint,
-}
-
-/// Why a node could not start.
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    /// The log could not be opened.
-    #[error(transparent)]
-    Log(#[from] rille_log::OpenError),
-    /// The first commit failed.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    /// The directory does not fit the team file.
-    #[error("{0}")]
-    Mismatch(String),
 }
 
 /// A frame to give to the radio at once.
@@ -149,8 +134,14 @@ impl Node {
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
         let Config { team, key, me, boot, clock, team_changed, fingerprint } = config;
         let (schema, intervals) = (Arc::new(Schema::new(team.clone())), Intervals::new(&team));
-        let mut store =
-            Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot, team_changed)?;
+        let mut store = Store::open(
+            Log::open(disk, team.disk_budget)?,
+            schema.clone(),
+            me,
+            boot,
+            team_changed,
+            cursors::may_be_owed,
+        )?;
         store.load_births(now, clock);
         let scheduler = Scheduler::new(&team, &intervals, Tuning::DEFAULT, me, now);
         let audiences: Vec<_> = scheduler.audiences().collect();

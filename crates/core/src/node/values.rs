@@ -6,13 +6,13 @@ use std::time::Duration;
 use rille_log::{Disk, Log, RunNo};
 use rille_types::{NodeId, NodeSet, Team, Time};
 
-use super::{Node, OpenError};
-use crate::Floor;
+use super::Node;
 use crate::store::record::Content;
 use crate::store::values::tombstone::plain_key;
 use crate::store::{self, Current, Stage};
 use crate::subscription::Subscription;
 use crate::wire::RunName;
+use crate::{Floor, OpenError};
 
 /// The most of the held values that is copied at a time, so that poses do not wait for it.
 const COPY_BYTES: u64 = 1 << 20;

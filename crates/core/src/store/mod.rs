@@ -43,8 +43,8 @@ pub use runs::seek::Presence;
 pub use runs::spans::Span;
 pub use table::Current;
 pub use values::current::{PAGE_BYTES, PAGE_KEYS};
-pub use values::hold::{Answer, Stage, mark_newcomer};
-pub use values::versions::{Standing, epoch_of};
+pub use values::hold::{Stage, mark_newcomer};
+pub use values::versions::epoch_of;
 
 use self::room::living::Living;
 use self::runs::given_up::GivenUpByRun;

@@ -9,9 +9,8 @@ use rille_log::RunNo;
 use rille_types::NodeSet;
 
 use super::table::{self, Current};
-use super::values::versions::Standing;
 use super::{Stage, Store};
-use crate::wire::GivenUp;
+use crate::wire::{GivenUp, Standing};
 
 /// Run number and start of a value that was sent again: its next place, as a [`Current`].
 const SPARE: u8 = b'X';

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rille_log::RunNo;
 use rille_types::{BootId, NodeId, TypeId};
 use serde::{Deserialize, Serialize};
 
@@ -175,6 +176,24 @@ pub fn delete(store: &mut Store, name: &str) {
 /// Every cursor's name, [`CLAIMS`] included.
 pub fn names(store: &Store) -> Vec<String> {
     store.section(Section::Cursors).map(|(name, _)| String::from_utf8_lossy(name).into()).collect()
+}
+
+/// Whether a named cursor may be owed records that came under another team file.
+pub fn may_be_owed(store: &mut Store, kind: TypeId, file_since: Option<u64>) -> bool {
+    let Some(since) = file_since else {
+        return names(store).iter().any(|name| load(store, name).0.contains(&kind));
+    };
+    let cursors = places(store);
+    let first_unread = |no: RunNo| {
+        let passed = cursors.iter().map(|cursor| cursor.passed(store, no)).min()?;
+        let held = store.held(no).iter().find(|held| held.end > passed)?;
+        Some((no, held.start.max(passed)))
+    };
+    let carried = store.runs_of(kind).map(|(no, _)| no).filter(|no| store.is_carried(*no));
+    carried.filter_map(first_unread).collect::<Vec<_>>().into_iter().any(|(no, start)| {
+        let times = store.commit_times(no, start..start + 1).unwrap_or_default();
+        times.first().is_none_or(|(_, saved_ms)| saved_ms.saturating_mul(1_000_000) < since)
+    })
 }
 
 /// Every cursor's place in the runs.

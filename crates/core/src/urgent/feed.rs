@@ -64,7 +64,7 @@ pub struct Feed {
     pub opened: Time,
     pub updated: Time,
     /// For each node, what it last said that it has.
-    pub acks: Vec<Ack>,
+    pub acks: Vec<FeedAck>,
     /// For each node, when a part was last sent within its hearing.
     pub sent: Vec<Time>,
     /// For each [line](Held::line) and node, the version that was last relayed within its hearing.
@@ -86,7 +86,7 @@ pub struct Relay {
 }
 
 #[derive(Clone, Default)]
-pub struct Ack {
+pub struct FeedAck {
     pub frontier: u64,
     pub islands: Vec<Range<u64>>,
     /// What was sent until then had arrived or been lost when the node said this.
@@ -168,7 +168,7 @@ impl Feed {
             youngest: i64::MIN,
             opened: Time::NEVER,
             updated: Time::ZERO,
-            acks: vec![Ack::default(); team_size],
+            acks: vec![FeedAck::default(); team_size],
             sent: vec![Time::ZERO; team_size],
             relayed: BTreeMap::new(),
             waiting: BTreeMap::new(),
@@ -495,7 +495,7 @@ fn is_begun(relayed: &BTreeMap<(u64, NodeId), Relay>, part: &Held) -> bool {
     part.count > 1 && versions.any(|(_, relay)| relay.first == part.first())
 }
 
-impl Ack {
+impl FeedAck {
     /// The parts just before the island at `place`, or after the last.
     fn hole(&self, place: usize) -> Range<u64> {
         let start = place.checked_sub(1).map_or(self.frontier, |before| self.islands[before].end);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rille_types::{BootId, DEADLINE, NodeId, Time};
 
-use super::feed::{Ack, Feed, Held};
+use super::feed::{Feed, FeedAck, Held};
 use super::{Urgent, seq_after};
 use crate::RecordId;
 use crate::store::Store;
@@ -48,7 +48,7 @@ impl Urgent {
     pub(super) fn is_premature(&self, feed: &Feed, node: NodeId) -> bool {
         let is_successor =
             |other: &Feed| other.is_current && (other.kind, other.origin) == (feed.kind, feed.origin);
-        let lacks_all = |ack: &Ack| ack.frontier == 0 && ack.islands.is_empty();
+        let lacks_all = |ack: &FeedAck| ack.frontier == 0 && ack.islands.is_empty();
         !feed.is_current
             && self
                 .active_feeds()

@@ -8,14 +8,14 @@ use rille_types::NodeSet;
 use super::Bid;
 use super::nodes::HearsForm;
 use crate::codec::Take;
-use crate::intervals::ms;
 
 /// The bits of a frame's count that are sent.
 const COUNT_MASK: u8 = 0x7f;
 
 /// The paces that a frame can give, in steps of an eighth from 140 ms to 5.4 s.
-static PACES: LazyLock<[Duration; 32]> =
-    LazyLock::new(|| std::array::from_fn(|step| ms(140).mul_f64(1.125f64.powi(step as i32))));
+static PACES: LazyLock<[Duration; 32]> = LazyLock::new(|| {
+    std::array::from_fn(|step| Duration::from_millis(140).mul_f64(1.125f64.powi(step as i32)))
+});
 
 /// What every frame says first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +79,10 @@ impl Preamble {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
 
     #[test]
     fn only_the_pace_and_the_count_lose_anything_on_the_wire() {

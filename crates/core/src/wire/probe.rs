@@ -7,7 +7,7 @@ use super::fields::take_offset;
 use super::nodes::{put_nodes, take_node, take_nodes};
 use super::tag::ItemKind;
 use crate::codec::{Put, Take};
-use crate::store::values::digest::key_hash;
+use crate::key::key_hash;
 
 /// A longer key is named by its hash, so that a probe fits in any frame.
 const KEY_BYTES: usize = 64;

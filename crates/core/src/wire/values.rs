@@ -1,11 +1,11 @@
 //! The items by which nodes agree on `latest` values.
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
+use serde::{Deserialize, Serialize};
 
 use super::nodes::{put_nodes, take_node, take_nodes};
 use super::tag::{Flags, ItemKind};
 use crate::codec::{Put, Take};
-use crate::store::{Answer, Standing};
 
 /// The children of a bucket of key hashes.
 pub const FAN_OUT: usize = 8;
@@ -31,6 +31,27 @@ pub enum ValueItem {
     Listing { node: NodeId, kind: TypeId, bucket: u64, contents: Contents },
     /// The sender has long lacked a version that `node` has listed.
     AskCopy { node: NodeId, kind: TypeId, hash: u64, version: u64 },
+}
+
+/// What a node knows of the team's past. Neighbours tell each other, and each keeps the most of both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub epoch: u64,
+    /// The nodes that have been answered by a teammate, and so may have sent values.
+    pub met: NodeSet,
+}
+
+/// What a neighbour says to a node in a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The highest version that it has heard from the asker.
+    pub top: u64,
+    /// Above the versions that its clients can have seen of time-sensitive types.
+    pub clock: u64,
+    /// Whether it has values of the hold's first boot, or of one that follows that.
+    pub knows_boot: bool,
+    /// Whether it is in a hold itself, as a node that is behind or a newcomer, or knows that it is retired.
+    pub is_behind: bool,
 }
 
 /// What a node has in a bucket of key hashes.

@@ -8,8 +8,7 @@ use std::time::Duration;
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use crate::bulk::Context;
-use crate::store::Standing;
-use crate::wire::{Draft, Item, ValueItem};
+use crate::wire::{Draft, Item, Standing, ValueItem};
 
 /// How long a neighbour gets to reply. It takes two fast beacons, if nothing is lost.
 const REPLY_TIME: Duration = Duration::from_millis(400);

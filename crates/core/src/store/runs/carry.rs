@@ -15,10 +15,13 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Policy, TypeId};
 
 use crate::store::{Store, table};
-use crate::subscription::cursors;
 
 /// The note of a type whose `to` at the last start is not known. No team file can name these.
 pub(in crate::store) const UNKNOWN_RECIPIENTS: NodeSet = NodeSet::EMPTY;
+
+/// Tells whether a named cursor may be owed records of a type that came before a time. Only subscriptions can read
+/// cursors, so whoever opens the store brings this.
+pub type MayOweCursor = fn(&mut Store, TypeId, Option<u64>) -> bool;
 
 impl Store {
     /// The unretired nodes that are owed a run, with its origin.
@@ -50,7 +53,12 @@ impl Store {
     /// Follows the changes that the team file has made to the types' recipients. Format 1 had none. Format 2 did not note
     /// them, so any `to` may have changed. A node whose cursor would then lose records counts as a former recipient,
     /// unless the team file was there before those records and the last boot: `file_since`, in Unix nanoseconds.
-    pub(in crate::store) fn load_recipients(&mut self, stored_format: u32, file_since: Option<u64>) {
+    pub(in crate::store) fn load_recipients(
+        &mut self,
+        stored_format: u32,
+        file_since: Option<u64>,
+        may_owe_cursor: MayOweCursor,
+    ) {
         let kinds =
             self.schema.ids().filter(|kind| self.schema.is_bulk(*kind) && *kind != self.schema.claims);
         for kind in kinds.collect::<Vec<_>>() {
@@ -68,7 +76,7 @@ impl Store {
             let runs = self.by_kind[kind.index()].clone();
             let was_keeper = match before {
                 None if is_unknown => {
-                    runs.iter().any(|no| self.holds_delivered(*no)) || self.may_owe_cursor(kind, file_since)
+                    runs.iter().any(|no| self.holds_delivered(*no)) || may_owe_cursor(self, kind, file_since)
                 }
                 _ => before.is_none_or(|to| to.contains(self.me)),
             };
@@ -119,24 +127,6 @@ impl Store {
         keepers
             .any(|node| self.presumed(no, node).is_some())
             .then(|| self.keepers(no).iter().map(has).min())?
-    }
-
-    /// Whether a named cursor may be owed records that came under another team file.
-    fn may_owe_cursor(&mut self, kind: TypeId, file_since: Option<u64>) -> bool {
-        let Some(since) = file_since else {
-            return cursors::names(self).iter().any(|name| cursors::load(self, name).0.contains(&kind));
-        };
-        let cursors = cursors::places(self);
-        let first_unread = |no: RunNo| {
-            let passed = cursors.iter().map(|cursor| cursor.passed(self, no)).min()?;
-            let held = self.held(no).iter().find(|held| held.end > passed)?;
-            Some((no, held.start.max(passed)))
-        };
-        let carried = self.runs_of(kind).map(|(no, _)| no).filter(|no| self.is_carried(*no));
-        carried.filter_map(first_unread).collect::<Vec<_>>().into_iter().any(|(no, start)| {
-            let times = self.commit_times(no, start..start + 1).unwrap_or_default();
-            times.first().is_none_or(|(_, saved_ms)| saved_ms.saturating_mul(1_000_000) < since)
-        })
     }
 
     /// How much of a carried run this node held as a keeper, and still keeps.

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use rille_log::RunNo;
 use rille_types::{NodeId, TypeId};
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::tombstone::{deleted_key, plain_key};
 use crate::intervals::Class;
+pub use crate::key::key_hash;
 use crate::store::Store;
 use crate::store::table::{self, Checksum, Current};
 use crate::wire::ShortKey;
@@ -141,10 +142,6 @@ fn value_hash(key_hash: u64, checksum: Checksum) -> u64 {
 
 pub fn is_same_key(hash: u64, other: u64) -> bool {
     hash ^ other <= u16::MAX.into()
-}
-
-pub fn key_hash(key: &str) -> u64 {
-    xxh3_64(key.as_bytes())
 }
 
 pub fn fingerprint(key_hash: u64, version: u64) -> u32 {

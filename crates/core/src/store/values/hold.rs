@@ -19,11 +19,11 @@ use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use super::tombstone::{deleted_key, tombstone_key};
-use super::versions::{Standing, moved_to_epoch};
+use super::versions::moved_to_epoch;
 use crate::MAX_VERSION;
 use crate::store::table::{self, Current};
 use crate::store::{Store, StoreEvent};
-use crate::wire::RunName;
+use crate::wire::{Answer, RunName, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
@@ -63,19 +63,6 @@ pub struct Hold {
     /// The teammates that have answered in this boot, and are behind themselves.
     #[serde(skip)]
     answered: NodeSet,
-}
-
-/// What a neighbour says to a node in a hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Answer {
-    /// The highest version that it has heard from the asker.
-    pub top: u64,
-    /// Above the versions that its clients can have seen of time-sensitive types.
-    pub clock: u64,
-    /// Whether it has values of the hold's first boot, or of one that follows that.
-    pub knows_boot: bool,
-    /// Whether it is in a hold of [`Stage::Behind`] or [`Stage::Newcomer`] itself, or knows that it is retired.
-    pub is_behind: bool,
 }
 
 /// Stages the hold of a node that has just been added. Like one that is behind, it catches up before it is read.

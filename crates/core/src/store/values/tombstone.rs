@@ -8,22 +8,9 @@
 
 use rille_types::{NodeId, TypeId};
 
+pub use crate::key::{deleted_key, plain_key, tombstone_key};
 use crate::store::Store;
 use crate::store::table::Current;
-
-pub fn tombstone_key(key: &str) -> String {
-    format!("{key}\0")
-}
-
-/// The key that a record's key deletes, if it is a tombstone's.
-pub fn deleted_key(key: &str) -> Option<&str> {
-    key.strip_suffix('\0')
-}
-
-/// The application's key, for a value's or a tombstone's.
-pub fn plain_key(key: &str) -> &str {
-    deleted_key(key).unwrap_or(key)
-}
 
 impl Store {
     /// Orders the values and tombstones of one key.

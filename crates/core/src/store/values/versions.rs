@@ -11,24 +11,16 @@
 use rille_log::Log;
 use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use super::clock::{Distinct, Stamp};
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::store::{Store, table};
+use crate::wire::Standing;
 use crate::{Floor, MAX_VERSION};
 
 /// The versions in one epoch. Half of them are Unix milliseconds, up to the year 2109, and the rest leave room to count.
 const EPOCH_SPAN: u64 = 1 << 43;
 const LAST_EPOCH: u64 = MAX_VERSION / EPOCH_SPAN - 1;
-
-/// What a node knows of the team's past. Neighbours tell each other, and each keeps the most of both.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
-    pub epoch: u64,
-    /// The nodes that have been answered by a teammate, and so may have sent values.
-    pub met: NodeSet,
-}
 
 impl Standing {
     pub fn join(self, other: Self) -> Self {
