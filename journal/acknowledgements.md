@@ -38,3 +38,10 @@ Four details were not in the first design.
 | Rooted hearsay | [The stall after a restore](bugs/restores/far-wait-hangs-after-restore.md). | One flag. As two bits of the figure itself, the flags often took a byte more. |
 
 Answers to different waits no longer come in the order of their records, since one may need a probe and the next not. No promise had that order.
+
+## Silence is not no
+Only a neighbour confirms a time-sensitive record. So `rille put --received-by` said `expired`, with the status for "no", of a command that had arrived two hops away
+after 0.4 s, and an operator would have sent it again. Such a wait now ends *unconfirmed*, and so does one for a named node that has been retired.
+
+The `.proto` sets `expired` as before and adds a field, so old clients see no change. A third variant of Rust's `Replication` would have broken exhaustive matches,
+and made a test for `Expired` pass silence for success. `None` from Python's waits would have broken `is False`. So both clients have a new call, `confirm`.

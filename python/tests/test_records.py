@@ -95,6 +95,20 @@ def test_an_expired_value_is_not_returned(alone: Node) -> None:
     assert payload(alone.client, "pose", "lander") is None
 
 
+def test_silence_is_unknown_and_a_record_that_no_node_knows_is_lost(team: list[Node]) -> None:
+    lander = team[0].client
+    receipt = lander.write("finding", "k", b"x")
+    assert lander.confirm(receipt, "rover-1", timeout=LONG) is rille.Confirmation.RECEIVED
+    made_up = receipt._replace(id=receipt.id._replace(boot=receipt.id.boot ^ 1))
+    assert lander.confirm(made_up, timeout=LONG) is rille.Confirmation.LOST
+    team[1].pause()
+    warning = lander.write("warning", "k", b"stop")
+    answer = lander.confirm(warning, "rover-1", timeout=LONG)
+    assert answer is rille.Confirmation.UNKNOWN and not answer
+    assert lander.wait_received(warning, "rover-1", timeout=LONG) is False
+    team[1].resume()
+
+
 def test_a_value_ages_while_its_write_waits_for_a_frozen_node(alone: Node) -> None:
     alone.pause()
     threading.Timer(PAST_EXPIRY, alone.resume).start()

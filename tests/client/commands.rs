@@ -225,7 +225,7 @@ fn without_teammates_waits_time_out_and_status_shows_the_debt() {
     let (_team, node) = team::alone();
     let put = ["put", "finding", "k", "ice", "--replicated", "--timeout", "200ms"];
     assert_eq!(text(&node, &put, 4), "saved finding k\n");
-    assert_eq!(text(&node, &["put", "warning", "k", "stop", "--replicated"], 3), "expired warning k\n");
+    assert_eq!(text(&node, &["put", "warning", "k", "stop", "--replicated"], 4), "unknown warning k\n");
     assert_eq!(objects(&node, &["claim", "pit", "--timeout", "200ms"], 4)[0]["outcome"], "pending");
     let status = &objects(&node, &["status"], 0)[0];
     assert_eq!(status["pending_claims"][0]["subject"], "pit");

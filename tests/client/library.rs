@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use rille_client::proto::task::State;
 use rille_client::{
-    ClaimWatch, Client, Error, Event, NewRecord, Outcome, Replication, Start, Subscription, Token,
+    ClaimWatch, Client, Confirmation, Error, Event, NewRecord, Outcome, Replication, Start, Subscription,
+    Token,
 };
 use tokio::time::{sleep, timeout};
 
@@ -63,6 +64,7 @@ async fn a_teammate_gets_each_record_once_across_restarts_of_both() {
     assert!(timeout(MOMENT, findings.next()).await.is_err());
     let receipt = soon(writer.write("finding", "f", "x")).await;
     assert_eq!(soon(writer.wait_replicated(&receipt)).await, Replication::Replicated);
+    assert_eq!(soon(writer.confirm(&receipt, Some("lander"))).await, Confirmation::Received);
     assert_eq!(keys(&mut findings, 1).await, "f");
 }
 

@@ -55,7 +55,7 @@ pub use record::{Deletion, Event, NewRecord, Receipt, Record};
 pub use socket::Socket;
 pub use subscription::{Start, Subscription};
 pub use token::Token;
-pub use write::{Receipts, Replication, Writer};
+pub use write::{Confirmation, Receipts, Replication, Writer};
 
 /// The largest gRPC message, each way: a record of 16 MiB with room to spare.
 pub const MAX_MESSAGE_BYTES: usize = 17 << 20;

@@ -26,8 +26,26 @@ type Sent = Vec<NewRecord>;
 pub enum Replication {
     /// Another node has fsynced the record.
     Replicated,
-    /// The record expired, or was lost or overtaken after a disk fault.
+    /// No node will confirm the record. It may have arrived all the same, which [`Client::confirm`] tells apart.
     Expired,
+}
+
+/// What became of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Confirmation {
+    /// A node that the wait was for has fsynced it.
+    Received,
+    /// It is lost, has been overtaken after a disk fault, or will not reach such a node.
+    Lost,
+    /// It may have arrived, and no answer can come any more. It is time-sensitive and has expired, or the named node
+    /// has been retired.
+    Unknown,
+}
+
+impl From<Confirmation> for Replication {
+    fn from(confirmation: Confirmation) -> Self {
+        if confirmation == Confirmation::Received { Self::Replicated } else { Self::Expired }
+    }
 }
 
 impl Client {
@@ -92,20 +110,34 @@ impl Client {
 
     /// Waits until another node has fsynced the record, across restarts of this one.
     pub async fn wait_replicated(&self, receipt: &Receipt) -> Result<Replication> {
-        let request = &request_for(receipt);
-        let wait = self
-            .connection
-            .call(Repeat::Safe, |mut node| async move { node.wait_replicated(request.clone()).await });
-        Ok(if wait.await?.expired { Replication::Expired } else { Replication::Replicated })
+        Ok(self.confirm(receipt, None).await?.into())
     }
 
     /// Waits until the teammate `node` has fsynced the record, however many hops away it is.
     pub async fn wait_received(&self, receipt: &Receipt, node: &str) -> Result<Replication> {
-        let request = &proto::WaitReceivedRequest { receipt: Some(request_for(receipt)), node: node.into() };
-        let wait = self
-            .connection
-            .call(Repeat::Safe, |mut node| async move { node.wait_received(request.clone()).await });
-        Ok(if wait.await?.expired { Replication::Expired } else { Replication::Replicated })
+        Ok(self.confirm(receipt, Some(node)).await?.into())
+    }
+
+    /// Waits for the teammate `node`, or else for any, and tells a record that is lost from one whose fate is unknown.
+    pub async fn confirm(&self, receipt: &Receipt, node: Option<&str>) -> Result<Confirmation> {
+        let record = &request_for(receipt);
+        let wait = self.connection.call(Repeat::Safe, |mut api| async move {
+            match node {
+                None => api.wait_replicated(record.clone()).await,
+                Some(node) => {
+                    api.wait_received(proto::WaitReceivedRequest {
+                        receipt: Some(record.clone()),
+                        node: node.into(),
+                    })
+                    .await
+                }
+            }
+        });
+        Ok(match wait.await? {
+            proto::Replication { unconfirmed: true, .. } => Confirmation::Unknown,
+            proto::Replication { expired: true, .. } => Confirmation::Lost,
+            _ => Confirmation::Received,
+        })
     }
 
     fn write_request(

@@ -240,8 +240,11 @@ pub enum Notice {
     Refused(CallId, Refusal),
     /// Another node has fsynced the record.
     Replicated(CallId),
-    /// The record expired, or was lost with this node's disk, before another node acknowledged it.
+    /// The record is lost, has been overtaken after a disk fault, or will not reach the nodes that the wait is for.
     Expired(CallId),
+    /// No answer can come any more, although the record may have arrived. It is time-sensitive and has expired, or the
+    /// named node has been retired.
+    Unconfirmed(CallId),
     /// The team has retired this node and given up an earlier record of the stream, so this one is never replicated.
     Retired(CallId),
     /// The change to a named cursor is fsynced.

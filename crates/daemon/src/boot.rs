@@ -80,6 +80,7 @@ impl Boot {
                 | Notice::Refused(call, _)
                 | Notice::Replicated(call)
                 | Notice::Expired(call)
+                | Notice::Unconfirmed(call)
                 | Notice::Retired(call)
                 | Notice::CursorSaved(call)
                 | Notice::Claim(call, _) => {

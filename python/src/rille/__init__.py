@@ -22,7 +22,7 @@ from ._errors import (
     Retired,
     TooLarge,
 )
-from ._records import Deletion, Gap, NewRecord, Receipt, Record, RecordId, Value, Values
+from ._records import Confirmation, Deletion, Gap, NewRecord, Receipt, Record, RecordId, Value, Values
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import AlreadyCompleted, Done, Granted, NotHolder, Outcome, Refused, Revoked, RevokeOutcome, Task
@@ -37,6 +37,7 @@ __all__ = [
     "CatchingUp",
     "ClaimWatch",
     "Client",
+    "Confirmation",
     "Deletion",
     "DiskFull",
     "Done",

@@ -116,6 +116,7 @@ class Client:
     delete = _block(AsyncClient.delete)
     wait_replicated = _block(AsyncClient.wait_replicated)
     wait_received = _block(AsyncClient.wait_received)
+    confirm = _block(AsyncClient.confirm)
     get = _block(AsyncClient.get)
     get_each_origin = _block(AsyncClient.get_each_origin)
     acknowledge = _block(AsyncClient.acknowledge)

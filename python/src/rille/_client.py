@@ -14,7 +14,7 @@ from . import rille_pb2 as proto
 from ._connection import Connection, Deadline, M
 from ._errors import Invalid, Overtaken
 from ._progress import Floors, token_from_bytes
-from ._records import Receipt, Value, Values, id_from, record_from
+from ._records import Confirmation, Receipt, Value, Values, id_from, record_from
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
@@ -67,17 +67,26 @@ class AsyncClient:
         return Receipt(id_from(reply.id), key, reply.version)
 
     async def wait_replicated(self, receipt: Receipt, *, timeout: float | None = None) -> bool:
-        """Waits until another node has fsynced the record. Returns False if it expired first."""
-        request = proto.Receipt(id=receipt.id._asdict(), key=receipt.key, version=receipt.version)
-        reply = await self._connection.call("WaitReplicated", request, proto.Replication, timeout=timeout)
-        return not reply.expired
+        """Waits until another node has fsynced the record. Returns False if none will confirm that."""
+        return await self.confirm(receipt, timeout=timeout) is Confirmation.RECEIVED
 
     async def wait_received(self, receipt: Receipt, node: str, *, timeout: float | None = None) -> bool:
-        """Waits until the teammate `node` has fsynced the record. Returns False if it never will."""
+        """Waits until the teammate `node` has fsynced the record. Returns False if it cannot say so."""
+        return await self.confirm(receipt, node, timeout=timeout) is Confirmation.RECEIVED
+
+    async def confirm(
+        self, receipt: Receipt, node: str | None = None, *, timeout: float | None = None
+    ) -> Confirmation:
+        """Waits for the teammate `node`, or else for any. Tells a lost record from an unconfirmed one."""
         record = proto.Receipt(id=receipt.id._asdict(), key=receipt.key, version=receipt.version)
-        request = proto.WaitReceivedRequest(receipt=record, node=node)
-        reply = await self._connection.call("WaitReceived", request, proto.Replication, timeout=timeout)
-        return not reply.expired
+        if node is None:
+            reply = await self._connection.call("WaitReplicated", record, proto.Replication, timeout=timeout)
+        else:
+            request = proto.WaitReceivedRequest(receipt=record, node=node)
+            reply = await self._connection.call("WaitReceived", request, proto.Replication, timeout=timeout)
+        if reply.unconfirmed:
+            return Confirmation.UNKNOWN
+        return Confirmation.LOST if reply.expired else Confirmation.RECEIVED
 
     async def get(self, kind: str, key: str) -> Value:
         """The value of a key that all nodes converge on, for a `latest` or `none` type."""

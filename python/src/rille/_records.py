@@ -1,5 +1,6 @@
 """Records, as applications give and get them."""
 
+import enum
 import time
 from typing import NamedTuple
 
@@ -29,6 +30,20 @@ class Receipt(NamedTuple):
     id: RecordId
     key: str
     version: int
+
+
+class Confirmation(enum.Enum):
+    """What became of a record. Only `RECEIVED` is true."""
+
+    RECEIVED = enum.auto()
+    """A node that the wait was for has fsynced it."""
+    LOST = enum.auto()
+    """It is lost, has been overtaken after a disk fault, or will not reach such a node."""
+    UNKNOWN = enum.auto()
+    """It may have arrived. It is time-sensitive and has expired, or the named node has been retired."""
+
+    def __bool__(self) -> bool:
+        return self is Confirmation.RECEIVED
 
 
 class Record(NamedTuple):

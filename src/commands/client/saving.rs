@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use rille_client::{Client, Receipt, Replication};
+use rille_client::{Client, Confirmation, Receipt};
 use serde_json::Value;
 
 use super::{NO, Output, PENDING, Printable, Target, Timeout, records, text};
@@ -29,13 +29,11 @@ impl Saving {
     /// Waits for replication if that was asked for, and prints how far the record has come.
     pub async fn report(&self, client: &Client, receipt: Receipt) -> Result<ExitCode> {
         let (state, status) = if self.replicated || self.received_by.is_some() {
-            let wait = match &self.received_by {
-                Some(node) => self.timeout.wait(client.wait_received(&receipt, node)).await,
-                None => self.timeout.wait(client.wait_replicated(&receipt)).await,
-            };
+            let wait = self.timeout.wait(client.confirm(&receipt, self.received_by.as_deref())).await;
             match wait.context("the record is saved, but the wait for its replication failed")? {
-                Some(Replication::Replicated) => ("replicated", 0),
-                Some(Replication::Expired) => ("expired", NO),
+                Some(Confirmation::Received) => ("replicated", 0),
+                Some(Confirmation::Lost) => ("expired", NO),
+                Some(Confirmation::Unknown) => ("unknown", PENDING),
                 None => ("saved", PENDING),
             }
         } else {

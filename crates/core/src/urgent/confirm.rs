@@ -147,7 +147,7 @@ impl Urgent {
         let mut waits = std::mem::take(&mut self.confirmations.waits);
         let has_ended =
             |_: &CallId, wait: &mut Wait| wait.ends <= now || !self.is_answerable(now, &wait.receipt);
-        waits.extract_if(.., has_ended).for_each(|(call, _)| notify(Notice::Expired(call)));
+        waits.extract_if(.., has_ended).for_each(|(call, _)| notify(Notice::Unconfirmed(call)));
         self.confirmations.waits = waits;
     }
 

@@ -293,7 +293,10 @@ impl Script {
     /// How a node's waits have ended, in the order of their calls.
     pub fn answers(&self, node: usize) -> Vec<Notice> {
         let call = |notice: &Notice| match *notice {
-            Notice::Replicated(call) | Notice::Expired(call) | Notice::Retired(call) => Some(call),
+            Notice::Replicated(call)
+            | Notice::Expired(call)
+            | Notice::Unconfirmed(call)
+            | Notice::Retired(call) => Some(call),
             _ => None,
         };
         let mut answers = self.notices[node].clone();

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rille_content::{Content, Source};
 use rille_core::{CallId, Notice};
 use rille_log::SimDisk;
-use rille_types::NodeId;
+use rille_types::{NodeId, Policy};
 
 use crate::team::*;
 
@@ -224,6 +224,22 @@ fn a_receipt_comes_along_a_line_whose_far_end_is_heard_one_way() {
     assert_eq!(team.notices[0], [Notice::Replicated(call)]);
 }
 
+#[test]
+fn a_time_sensitive_record_that_arrives_two_hops_away_is_not_called_lost() {
+    let mut team = Script::new(3, None);
+    let command = team.add_urgent_type(Policy::All, std::time::Duration::from_secs(10));
+    team.cut = vec![(0, 2), (2, 0)];
+    team.run(5);
+    let receipt = team.write(0, command, "", b"drill");
+    let call = team.nodes[0].wait_received(team.now, receipt.clone(), NodeId(2)).unwrap();
+    team.run(2);
+    assert_eq!(team.history(2, command), records(["drill"]));
+    team.run(10);
+    let late = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+    team.step();
+    assert_eq!(team.answers(0), [Notice::Unconfirmed(call), Notice::Unconfirmed(late)]);
+}
+
 /// Node 2 is retired, and has not heard of anything since the team was together.
 pub fn with_one_retired() -> Script {
     let mut team = Script::new(3, None);
@@ -241,7 +257,7 @@ fn a_wait_for_a_retired_node_ends_though_nobody_is_in_range() {
     let receipt = team.write(0, ALL, "", b"finding");
     let call = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
     team.run(2);
-    assert!(team.notices[0].contains(&Notice::Expired(call)));
+    assert!(team.notices[0].contains(&Notice::Unconfirmed(call)));
 }
 
 #[test]

@@ -85,8 +85,9 @@ impl Calls {
         let (boot, call, answer) = self.start(call)?;
         let _wait = Wait { shared: &self.shared, boot, call };
         match answer.await? {
-            Notice::Replicated(_) => Ok(proto::Replication { expired: false }.into()),
-            Notice::Expired(_) => Ok(proto::Replication { expired: true }.into()),
+            Notice::Replicated(_) => Ok(proto::Replication { expired: false, unconfirmed: false }.into()),
+            Notice::Expired(_) => Ok(proto::Replication { expired: true, unconfirmed: false }.into()),
+            Notice::Unconfirmed(_) => Ok(proto::Replication { expired: true, unconfirmed: true }.into()),
             Notice::Retired(_) => Err(replies::refusal(Refusal::Retired)),
             other => Err(replies::mismatch(other)),
         }

@@ -325,7 +325,9 @@ impl Application {
         };
         match notice {
             Notice::Replicated(call) => wait_ended(call, Path::WaitReplicated, Observation::Replicated),
-            Notice::Expired(call) => wait_ended(call, Path::WaitExpired, Observation::Expired),
+            Notice::Expired(call) | Notice::Unconfirmed(call) => {
+                wait_ended(call, Path::WaitExpired, Observation::Expired)
+            }
             Notice::Retired(call) => drop(self.open_waits.remove(&call)),
             Notice::Saved(call, receipts) => self.saved(call, receipts, cx),
             Notice::Refused(call, refusal) => match self.open_writes.remove(&call) {

@@ -61,8 +61,8 @@ impl Waits {
 }
 
 impl Node {
-    /// Answered by [`Notice::Replicated`], [`Notice::Expired`] or [`Notice::Retired`]. Works for receipts of earlier
-    /// boots too.
+    /// Answered by [`Notice::Replicated`], [`Notice::Expired`], [`Notice::Unconfirmed`] or [`Notice::Retired`]. Works for
+    /// receipts of earlier boots too.
     pub fn wait_replicated(&mut self, now: Time, receipt: Receipt) -> Result<CallId, Refusal> {
         self.wait(now, receipt, None)
     }
@@ -95,7 +95,7 @@ impl Node {
         if def.limits.is_some() {
             let call = self.next_call();
             if !self.urgent.wait(now, call, receipt, named) {
-                self.notices.push_back(Notice::Expired(call));
+                self.notices.push_back(Notice::Unconfirmed(call));
             }
             return Ok(call);
         }
@@ -151,7 +151,7 @@ impl Node {
         let is_vain = |(call, node): (&CallId, &NodeId)| self.store.retired.contains(*node).then_some(*call);
         for call in self.waits.named.iter().filter_map(is_vain).collect::<Vec<_>>() {
             self.cancel_wait(call);
-            self.notices.push_back(Notice::Expired(call));
+            self.notices.push_back(Notice::Unconfirmed(call));
         }
         let next = |no: &RunNo| self.waits.first_run(no + 1);
         let runs: Vec<_> = std::iter::successors(self.waits.first_run(0), next).collect();
@@ -192,7 +192,8 @@ impl Node {
     fn judge_wait(&mut self, call: CallId, (no, end): (RunNo, u64)) -> Verdict {
         let (is_named, nodes) = (self.waits.named.contains_key(&call), self.waited_for(call));
         let verdict = match self.store.is_ordered(no) {
-            _ if nodes.is_empty() => Verdict::Lost,
+            // The next tick ends a wait for a node that has been retired.
+            _ if nodes.is_empty() && !is_named => Verdict::Lost,
             _ if is_named && acknowledged(&self.store, no, nodes) < end => Verdict::Open,
             true => self.judge_record(no, end, call),
             false => self.judge_value(no, end, call),
