@@ -36,7 +36,7 @@ pub struct Args {
     /// Play random teams, radios, loads and faults, one case for each seed
     #[arg(long, conflicts_with = "scenario")]
     swarm: bool,
-    /// What the swarm draws: `everything`, or small teams with lost `disks`, brief `contacts` or little `room`
+    /// What the swarm draws: `everything`, or small teams with lost `disks`, brief `contacts`, little `room` or many `restarts`
     #[arg(long, default_value_t, conflicts_with = "scenario", value_parser = focus)]
     focus: Focus,
     /// The swarm's seeds, with both ends
@@ -72,7 +72,7 @@ fn setting(text: &str) -> Result<(String, f64), String> {
 }
 
 fn focus(text: &str) -> Result<Focus, &'static str> {
-    text.parse().or(Err("expected `everything`, `disks`, `contacts` or `room`"))
+    text.parse().or(Err("expected `everything`, `disks`, `contacts`, `room` or `restarts`"))
 }
 
 fn seed_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {

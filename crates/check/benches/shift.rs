@@ -76,6 +76,7 @@ fn setup() -> Setup {
         settle: DURATION,
         deadline_is_possible: true,
         overloads: Vec::new(),
+        loses_little: true,
         is_calm: true,
         is_quiet: false,
         clocks_are_right: true,

@@ -32,6 +32,8 @@ pub struct Checker {
     /// The subscriptions that started during the run.
     joiners: Order,
     skips: Skips,
+    /// When a wait said that one of some nodes has an `all` record, which none of their applications had yet.
+    held_unread: Vec<(Time, RecordId, NodeSet)>,
     latest: Latest,
     holdings: Holdings,
     starvation: Starvation,
@@ -55,6 +57,7 @@ impl Checker {
             joiners: Order::new(&facts, Start::Never),
             starvation: Starvation::default(),
             skips: Skips::default(),
+            held_unread: Vec::new(),
             latest: Latest::default(),
             holdings: Holdings::default(),
             deadline: Deadline::default(),
@@ -77,6 +80,11 @@ impl Checker {
                 let call = self.facts.history.call(at, call, (node, kind, key), payload, phase);
                 self.write_called(&call);
             }
+            Observation::WriteHandedOver(call) => {
+                if let Some(call) = self.facts.history.get(call) {
+                    self.rates.handed_over(&self.facts, at, call);
+                }
+            }
             Observation::Batch(calls) => self.facts.history.join(&calls),
             Observation::WriteSaved { call, id, version } => self.write_saved(at, call, id, version),
             Observation::NoRoom(node) => self.refusals.no_room(&self.facts, &mut self.violations, at, node),
@@ -90,8 +98,8 @@ impl Checker {
                     p2_replicated::replicated(&self.facts, &mut self.violations, at, &entry);
                     if self.is_latest(id.kind) {
                         self.latest.deletions.note_replicated(&self.facts, &entry);
-                        self.value_held(at, &entry, self.facts.setup.team.everyone());
                     }
+                    self.held(at, id, &entry, self.facts.setup.team.everyone());
                     let with_earlier = p2_replicated::vouches_for_earlier(&self.facts, &entry);
                     self.facts.history.mark_replicated(&entry, with_earlier);
                 }
@@ -99,9 +107,7 @@ impl Checker {
             Observation::Received(id, node) => {
                 if let Some(entry) = self.facts.history.find(id) {
                     p2_replicated::received(&self.facts, &mut self.violations, at, &entry, node);
-                    if self.is_latest(id.kind) {
-                        self.value_held(at, &entry, NodeSet::of(node));
-                    }
+                    self.held(at, id, &entry, NodeSet::of(node));
                 }
             }
             Observation::Expired(id) => self.expired(at, id, None),
@@ -137,7 +143,7 @@ impl Checker {
                 self.refusals.misled(node);
                 self.latest.mislead(node);
             }
-            Observation::Read { node, called, kind, key, each_origin, records } => {
+            Observation::Read { node, called, kind, key, each_origin, records, .. } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
             }
             Observation::Holds { node, mut records } => {
@@ -148,6 +154,9 @@ impl Checker {
                 });
                 let versions = versions.collect();
                 self.holdings.replace(node, versions);
+            }
+            Observation::CaughtUp(node) => {
+                self.order.demand_bulk(&self.facts, &mut self.violations, at, node)
             }
             Observation::CatchingUp { node, kind, for_floors } => {
                 self.refusals.catching_up(&self.facts, &mut self.violations, at, (node, kind), for_floors);
@@ -205,8 +214,15 @@ impl Checker {
         }
     }
 
-    fn value_held(&mut self, at: Time, entry: &Entry, nodes: NodeSet) {
-        p2_replicated::value_held(&self.facts, &self.latest, &mut self.violations, at, entry, nodes);
+    /// A wait has said that one of `nodes` has a record.
+    fn held(&mut self, at: Time, id: RecordId, entry: &Entry, nodes: NodeSet) {
+        if self.is_latest(id.kind) {
+            p2_replicated::value_held(&self.facts, &self.latest, &mut self.violations, at, entry, nodes);
+        } else if !self.is_urgent(id.kind)
+            && (nodes & (entry.write.given - NodeSet::of(id.origin))).is_empty()
+        {
+            self.held_unread.push((at, id, nodes));
+        }
     }
 
     fn is_latest(&self, kind: TypeId) -> bool {
@@ -245,7 +261,7 @@ impl Checker {
     }
 
     fn over_rate(&mut self, at: Time, name: u64) {
-        let Some(call) = self.facts.history.open.get(&name).cloned() else { return };
+        let Some(call) = self.facts.history.get(name).cloned() else { return };
         if !self.rates.may_refuse(&self.facts, at, &call) {
             let objection = "it was refused as over the rate, within its `max_rate` and with air to spare";
             self.object_to_call(Promise::Service, at, &call, objection);
@@ -346,7 +362,7 @@ impl Checker {
     }
 
     fn node_changed(&mut self, at: Time, node: NodeId, change: NodeChange) {
-        if matches!(change, NodeChange::PowerOff | NodeChange::Retire) {
+        if matches!(change, NodeChange::PowerOff | NodeChange::Stop | NodeChange::Retire) {
             self.facts.history.power_off(node);
             self.claims.cut_off_all(at, node);
             self.refusals.power_off(&self.facts, at, node);
@@ -365,7 +381,7 @@ impl Checker {
                 self.claims.retire(node);
             }
             NodeChange::PowerOn => self.latest.resume(node),
-            NodeChange::PowerOff | NodeChange::Pause | NodeChange::Resume => {}
+            NodeChange::PowerOff | NodeChange::Stop | NodeChange::Pause | NodeChange::Resume => {}
         }
         self.facts.world.change(at, node, change);
     }
@@ -383,8 +399,8 @@ impl Checker {
         self.facts.history.open.is_empty()
             && self.claims.is_settled()
             && self.refusals.is_settled()
-            && self.order.is_settled(&self.facts)
-            && self.joiners.is_settled(&self.facts)
+            && self.order.is_settled(&self.facts, now)
+            && self.joiners.is_settled(&self.facts, now)
             && self.latest.is_settled(&self.facts, now)
             && p1_batches::is_settled(&self.facts, &self.latest.deletions)
     }
@@ -414,6 +430,9 @@ impl Checker {
             latest = self.latest.demand_all(&self.facts, &mut self.violations, end);
             self.holdings.demand_all(&self.facts, &self.latest, &mut self.violations, end);
             p1_batches::demand_all(&self.facts, &self.latest.deletions, &mut self.violations, end);
+            for &(at, id, nodes) in &self.held_unread {
+                p2_replicated::demand_held(&self.facts, &mut self.violations, at, id, nodes);
+            }
             self.claims.demand_all(&mut self.violations, end);
             self.refusals.demand_all(&self.facts, &mut self.violations, end);
             for call in std::mem::take(&mut self.facts.history.open).values() {

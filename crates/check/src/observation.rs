@@ -32,6 +32,8 @@ pub struct Setup {
     pub deadline_is_possible: bool,
     /// The times at which a type may be refused because the team's time-sensitive records need too much air.
     pub overloads: Vec<(TypeId, Range<Time>)>,
+    /// Whether so few frames are lost that neighbours surely greet each other within seconds.
+    pub loses_little: bool,
     /// Whether the radio and the disks leave no excuse for a slow answer between awake neighbours.
     pub is_calm: bool,
     /// Whether nothing changes or is lost, and the load is so light that relays have no excuse either.
@@ -56,6 +58,7 @@ impl Setup {
             settle: scenario.settle,
             deadline_is_possible: scenario.check_deadline,
             overloads: scenario.overloads(),
+            loses_little: loses_little(scenario),
             is_calm: is_calm(scenario),
             is_quiet: is_quiet(scenario),
             clocks_are_right: clocks_are_right(scenario),
@@ -73,14 +76,18 @@ fn clocks_are_right(scenario: &Scenario) -> bool {
             .any(|fault| matches!(fault.kind, FaultKind::Trouble(Trouble::ClockStep(_))))
 }
 
+fn loses_little(scenario: &Scenario) -> bool {
+    let (radio, loss) = (&scenario.radio, scenario.worst_loss());
+    let in_burst = if loss > 0.0 { loss.max(1.0 - 1.0 / radio.loss_burst) } else { 0.0 };
+    in_burst + radio.mischief.delay + scenario.frame_damage <= CALM_LOSS
+}
+
 fn is_calm(scenario: &Scenario) -> bool {
     let radio = &scenario.radio;
-    let loss = scenario.worst_loss();
-    let in_burst = if loss > 0.0 { loss.max(1.0 - 1.0 / radio.loss_burst) } else { 0.0 };
     scenario.check_deadline
         && radio.access == Access::Queue
         && (radio.latency + radio.jitter + radio.send_jitter).is_zero()
-        && in_burst + radio.mischief.delay + scenario.frame_damage <= CALM_LOSS
+        && loses_little(scenario)
         && !fills_a_disk(scenario)
         && !scenario
             .faults
@@ -127,6 +134,8 @@ pub enum Observation {
         /// Whether it is part of the run or of the starting state.
         phase: Phase,
     },
+    /// An open call has waited in its client for the node to start, and reaches it now.
+    WriteHandedOver(u64),
     /// These open calls are one batch.
     Batch(Vec<u64>),
     /// The write returned its receipt. Teammates may have been given the record already.
@@ -222,6 +231,8 @@ pub enum Observation {
         each_origin: bool,
         /// The answer.
         records: Vec<Record>,
+        /// Whether the node said that it has been level with a peer since it booted.
+        in_step: bool,
     },
     /// A node was asked, without floors, for every origin's values of all `latest` types that are not time-sensitive.
     Holds {
@@ -230,6 +241,8 @@ pub enum Observation {
         /// Its answers.
         records: Vec<Record>,
     },
+    /// The scenario has left this node's application time for every bulk `all` record so far.
+    CaughtUp(NodeId),
     /// A read was refused with "catching up".
     CatchingUp {
         /// The reader.
@@ -345,6 +358,8 @@ pub struct Record {
 pub enum NodeChange {
     /// Its power is cut: a sleep, or the start of a kill, wipe or rollback.
     PowerOff,
+    /// Its process is killed, while its host and its clocks run on. [`PowerOn`](Self::PowerOn) starts it again.
+    Stop,
     /// Its power returns. It is awake one second later.
     PowerOn,
     /// It is frozen.

@@ -29,7 +29,7 @@ impl Moment {
 #[derive(Clone, Copy, Default)]
 pub struct Place {
     /// The nodes with power that its frames reach, if it has power itself.
-    reaches: NodeSet,
+    pub reaches: NodeSet,
     /// The awake nodes with a link to it in both directions, if it is awake itself.
     pub neighbours: NodeSet,
     /// Itself, its neighbours, theirs, and so on. Empty unless it is awake.
@@ -66,7 +66,10 @@ pub struct World {
     pub growths: Vec<(Time, NodeId, usize)>,
     motions: Vec<Motion>,
     pub moments: Vec<Moment>,
+    /// A [`NodeChange::Stop`] is listed as a power cut, since either ends a boot.
     pub changes: Vec<(Time, NodeId, NodeChange)>,
+    /// The true power cuts, which also restart a node's clock.
+    pub reboots: Vec<(Time, NodeId)>,
     pub losses: Vec<DiskLoss>,
 }
 
@@ -86,6 +89,7 @@ impl World {
             motions: Vec::new(),
             moments: Vec::new(),
             changes: Vec::new(),
+            reboots: Vec::new(),
             losses: Vec::new(),
         };
         world.begin_moment(Time::ZERO);
@@ -110,7 +114,8 @@ impl World {
     pub fn change(&mut self, at: Time, node: NodeId, change: NodeChange) {
         let mut lose_disk = |back_to| self.losses.push(DiskLoss { node, at, back_to });
         match change {
-            NodeChange::PowerOff => {
+            NodeChange::PowerOff | NodeChange::Stop => {
+                self.reboots.extend((change == NodeChange::PowerOff).then_some((at, node)));
                 self.powered.remove(node);
                 self.paused.remove(node);
             }
@@ -129,7 +134,7 @@ impl World {
         } else if self.awake_from[node.index()] == Time::NEVER {
             self.awake_from[node.index()] = at + WAKING;
         }
-        self.changes.push((at, node, change));
+        self.changes.push((at, node, if change == NodeChange::Stop { NodeChange::PowerOff } else { change }));
         self.begin_moment(at);
     }
 

@@ -255,6 +255,7 @@ pub struct FaultTable {
 #[serde(rename_all = "kebab-case")]
 pub enum FaultWord {
     Kill,
+    Restart,
     Pause,
     Cut,
     Wipe,
@@ -280,8 +281,10 @@ pub enum FaultWord {
     ForeignToken,
     AbsurdFloor,
     DeleteAgain,
+    WaitAgain,
     Mirror,
     Compare,
+    CaughtUp,
     Budget,
     Drained,
 }

@@ -78,6 +78,11 @@ impl Scenario {
         self.team_file.types[kind.index()].max_bytes.is_some()
     }
 
+    /// Whether some node has this trouble.
+    pub fn has(&self, trouble: Trouble) -> bool {
+        self.faults.iter().any(|fault| fault.kind == FaultKind::Trouble(trouble))
+    }
+
     /// The first thing that this scenario asks for and that only the simulator can play, if any.
     pub fn simulator_only(&self) -> Option<&'static str> {
         if self.radio.mischief != Mischief::default() || self.frame_damage > 0.0 {
@@ -257,6 +262,8 @@ pub enum Quirk {
     Delete,
     /// It deletes the key that it last deleted once more.
     DeleteAgain,
+    /// It waits for some of its earlier bulk records to reach each recipient that its node knows of, newcomers too.
+    WaitAgain,
     /// A further application keeps a copy of the bulk `latest` values from now on.
     Mirror,
     /// A client subscribes with a token that is not of this team.
@@ -271,6 +278,8 @@ pub enum Trouble {
     /// The node's next commit is cut off by a loss of power, which returns at once. If it writes batches, it is
     /// some commit while one is open.
     Crash,
+    /// Its process is killed and started again. Its host, its clocks and its application run on.
+    Restart,
     /// Its wall clock jumps by this many milliseconds.
     ClockStep(i64),
     /// Each fsync takes this long.
@@ -299,6 +308,8 @@ pub enum Trouble {
     Drained,
     /// It must hold the same bulk `latest` values as its neighbours.
     Compare,
+    /// Its application must have every bulk `all` record that it is owed.
+    CaughtUp,
     /// Its clients do this, as soon as it is running.
     Client(Quirk),
 }

@@ -7,7 +7,7 @@ use rand_pcg::Pcg64Mcg;
 use rille_check::Observation;
 use rille_core::{FrameBytes, Transmit};
 use rille_radio::{Channel, Dropped, Event, Settings};
-use rille_scenario::{FaultKind, Scenario, Topology, Trouble};
+use rille_scenario::{Scenario, Topology, Trouble};
 use rille_types::{NodeId, NodeSet, Time};
 
 use crate::judge::Judge;
@@ -46,7 +46,7 @@ impl Air {
             queue_drops: 0,
             radio,
             damage,
-            has_crashes: scenario.faults.iter().any(|fault| fault.kind == FaultKind::Trouble(Trouble::Crash)),
+            has_crashes: scenario.has(Trouble::Crash),
             reach,
             reach_recorded: false,
             real_mtu: radio.mtu,
@@ -84,6 +84,7 @@ impl Air {
         match effect {
             Effect::Show(observation) => judge.queue(at, observation),
             Effect::Send(transmit) => self.send(at, node, transmit, judge),
+            Effect::Trust(..) => {}
             Effect::Power(on) => self.channel.set_power(at, node, on),
         }
     }

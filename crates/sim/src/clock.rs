@@ -15,6 +15,8 @@ pub struct Clock {
     started: Time,
     /// Its reading then.
     first_reading: Time,
+    /// Changes whenever it starts again.
+    pub name: u64,
     /// A planted bug: the "monotonic" clock is stepped with the wall clock.
     pub follows_wall: bool,
 }
@@ -26,18 +28,19 @@ impl Clock {
             wall_zero_ms: EPOCH_MS as i64 + spec.clock_offset_ms,
             started: Time::ZERO,
             first_reading: Time::ZERO,
+            name: 0,
             follows_wall: false,
         }
     }
 
     /// Starts the monotonic clock again, at `reading`.
     pub fn restart(&mut self, now: Time, reading: Time) {
-        (self.started, self.first_reading) = (now, reading);
+        (self.started, self.first_reading, self.name) = (now, reading, self.name + 1);
     }
 
-    /// Changes whenever the monotonic clock starts again.
-    pub fn name(&self) -> u64 {
-        self.started.0 ^ self.first_reading.0 << 44
+    /// The same clock, if its monotonic one shows `reading` at time 0.
+    pub fn showing(self, reading: Time) -> Self {
+        Self { first_reading: reading, ..self }
     }
 
     pub fn step_wall(&mut self, now: Time, by_ms: i64) {

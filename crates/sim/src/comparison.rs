@@ -1,7 +1,8 @@
-//! Compares what a node's reads give with a mirror of it, and with its neighbours.
+//! Compares what a node's reads give with a mirror of it, with its neighbours, and with what waits say of it.
 
 use std::time::Duration;
 
+use rille_core::Receipt;
 use rille_scenario::{FaultKind, Scenario, Trouble};
 use rille_types::{NodeId, NodeSet, Time};
 
@@ -24,6 +25,26 @@ pub fn with_mirror(crew: &mut Crew, scenario: &Scenario, node: NodeId, now: Time
         found = mirrored.and_then(|mirrored| difference(scenario, &machine.versions(now)?, &mirrored));
     });
     found
+}
+
+/// Objects if `holder` reads nothing as new as a value that it is said to have, though its disk has had no fault.
+pub fn with_receipt(
+    crew: &mut Crew,
+    scenario: &Scenario,
+    holder: NodeId,
+    receipt: &Receipt,
+    now: Time,
+) -> Option<String> {
+    let mut lacks = false;
+    crew.with(holder, |machine| lacks = machine.lacks(receipt, now));
+    let (holder, kind) =
+        (&scenario.team.nodes[holder.index()], &scenario.team.types[receipt.id.kind.index()].name);
+    let Receipt { key, version, .. } = receipt;
+    lacks.then(|| {
+        format!(
+            "was told that {holder} has its {kind} {key:?} of version {version}, which {holder} does not read"
+        )
+    })
 }
 
 /// The comparisons of neighbours. Nodes that stay connected end with the same values, whoever else is away.

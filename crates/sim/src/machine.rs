@@ -7,7 +7,7 @@ use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, NodeChange, Observation, Record, TypeBytes};
 use rille_claims::TaskView;
-use rille_core::{Config, Counters, Node, Status, Tuning};
+use rille_core::{Config, Counters, Keys, Node, Read, Receipt, Status, Tuning};
 use rille_log::Commit;
 use rille_scenario::{Notice, Scenario, Trouble};
 use rille_types::{BootId, NodeId, Team, TeamKey, Time};
@@ -62,9 +62,12 @@ pub struct Machine {
     process: Option<Process>,
     powered: bool,
     paused: bool,
+    /// While this is above zero, the node's process is not started.
+    stops: u32,
     /// Whether the checker was last told that the machine is paused.
     excused: bool,
     crash_at_next_commit: bool,
+    has_had_disk_fault: bool,
     /// Whether a fault may have given it a first log for a second time.
     may_reuse_first_log: bool,
     /// Whether the node asserts its invariants after every step.
@@ -77,8 +80,7 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(scenario: &Scenario, me: NodeId, prepared: Prepared) -> Self {
-        let mut clock = Clock::new(&scenario.nodes[me.index()]);
-        clock.restart(Time::ZERO, prepared.local);
+        let clock = Clock::new(&scenario.nodes[me.index()]).showing(prepared.local);
         let mut machine = Self {
             me,
             team: scenario.first_team(me),
@@ -91,8 +93,10 @@ impl Machine {
             process: None,
             powered: true,
             paused: false,
+            stops: 0,
             excused: false,
             crash_at_next_commit: false,
+            has_had_disk_fault: false,
             may_reuse_first_log: false,
             checks_invariants: true,
             tuning: Tuning::DEFAULT,
@@ -145,6 +149,10 @@ impl Machine {
 
     fn wake(&mut self, now: Time) {
         trace::enter(now, Some(self.me));
+        if self.stops > 0 {
+            self.due = self.application.write_to_stopped_node(self.me, now, &mut self.recorder);
+            return;
+        }
         if self.process.is_none() {
             self.open(now);
         }
@@ -273,7 +281,7 @@ impl Machine {
             key: self.key.clone(),
             me: self.me,
             boot,
-            clock: Some(self.clock.name()),
+            clock: Some(self.clock.name),
             team_changed: None,
             fingerprint: Default::default(),
         };
@@ -286,7 +294,7 @@ impl Machine {
                 self.recorder.count(Path::FailedOpen);
                 if self.storage.explains_failure() {
                     tracing::debug!("did not start: {error}");
-                    self.tell(NodeChange::PowerOff, now);
+                    self.tell(NodeChange::Stop, now);
                     self.tell(NodeChange::PowerOn, now);
                 } else {
                     self.recorder.fail(now, self.me, format!("did not start: {error}"));
@@ -339,6 +347,22 @@ impl Machine {
         Some(values.map(|record| ((record.id.kind, record.key, record.id.origin), record.version)).collect())
     }
 
+    /// Whether it reads nothing as new as `receipt`, from a disk that has had no fault.
+    pub fn lacks(&mut self, Receipt { id, key, version }: &Receipt, now: Time) -> bool {
+        let read =
+            Read { kind: id.kind, keys: Keys::One(key.clone()), each_origin: true, floors: Vec::new() };
+        let process = self.process.as_mut().filter(|_| !self.has_had_disk_fault);
+        process.and_then(|process| process.node.read(self.clock.monotonic(now), &read).ok()).is_some_and(
+            |values| {
+                !values
+                    .records
+                    .iter()
+                    .any(|record| record.id.origin == id.origin && record.version >= *version)
+                    && !values.deletions.iter().any(|deletion| deletion.version >= *version)
+            },
+        )
+    }
+
     /// Why it does not give all those values, although it has power.
     pub fn withholds_values(&mut self, now: Time) -> Option<String> {
         match self.holdings(now) {
@@ -368,10 +392,10 @@ impl Machine {
         self.reopen(now);
     }
 
-    /// The node starts again on the same page cache. To the checker that is a very short power cut.
+    /// The node starts again on the same page cache. To the checker that is a very short stop.
     fn reopen(&mut self, now: Time) {
         self.close(now);
-        self.tell(NodeChange::PowerOff, now);
+        self.tell(NodeChange::Stop, now);
         self.tell(NodeChange::PowerOn, now);
         self.due = now;
     }
@@ -381,6 +405,7 @@ impl Machine {
         self.recorder.count(Path::PowerCut);
         self.recorder.add(Path::PowerCutDuringCommit, u64::from(commit.is_some()));
         self.storage.cut_power(commit);
+        self.application.lose_power();
         self.recorder.record(now, Effect::Power(false));
         (self.powered, self.paused, self.due) = (false, false, Time::NEVER);
         self.tell(NodeChange::PowerOff, now);
@@ -391,7 +416,28 @@ impl Machine {
         self.clock.restart(now, Time(self.rng.random_range(0..1_000_000)));
         self.recorder.record(now, Effect::Power(true));
         (self.powered, self.due) = (true, now);
-        self.tell(NodeChange::PowerOn, now);
+        if self.stops == 0 {
+            self.tell(NodeChange::PowerOn, now);
+        }
+    }
+
+    /// Kills the node's process, and leaves its host running.
+    fn stop(&mut self, now: Time) {
+        self.stops += 1;
+        if self.powered && self.stops == 1 {
+            let commit = self.close(now);
+            self.storage.kill_during(commit);
+            self.recorder.count(Path::Restart);
+            self.tell(NodeChange::Stop, now);
+            self.nudge(now);
+        }
+    }
+
+    fn start(&mut self, now: Time) {
+        self.stops -= 1;
+        if self.powered && self.stops == 0 {
+            self.tell(NodeChange::PowerOn, now);
+        }
     }
 
     pub fn pause(&mut self, now: Time) {
@@ -446,6 +492,8 @@ impl Machine {
     pub fn start_trouble(&mut self, trouble: Trouble, now: Time) {
         match trouble {
             Trouble::Crash => self.crash_at_next_commit = true,
+            Trouble::Restart => self.stop(now),
+            Trouble::CaughtUp => self.recorder.observe(now, Observation::CaughtUp(self.me)),
             Trouble::ClockStep(by_ms) => self.clock.step_wall(now, by_ms),
             Trouble::SlowSync(sync) => self.storage.slow_down(sync),
             Trouble::FailedSync => self.storage.fail_next_sync(),
@@ -478,6 +526,7 @@ impl Machine {
 
     pub fn end_trouble(&mut self, trouble: Trouble, now: Time) {
         match trouble {
+            Trouble::Restart => self.start(now),
             Trouble::SlowSync(sync) => self.storage.speed_up(sync),
             Trouble::ReadErrors(_) => self.storage.mend_reads(now),
             Trouble::FullDisk(_) => self.storage.make_room(now),
@@ -490,7 +539,9 @@ impl Machine {
 
     fn tell(&mut self, change: NodeChange, now: Time) {
         self.recorder.observe(now, Observation::Node(self.me, change));
-        if change == NodeChange::PowerOn {
+        use NodeChange::*;
+        self.has_had_disk_fault |= matches!(change, Wipe | NewLog | Rollback(_) | Restore(_) | Damage);
+        if change == PowerOn {
             self.excused = false;
             self.update_excuse(now);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rille_check::{Digest, Observation};
-use rille_core::{Counters, Transmit};
+use rille_core::{Counters, Receipt, Transmit};
 use rille_types::{NodeId, Time};
 
 /// Something rare that a run went through. The counts show that a set of runs tested what it claims to.
@@ -26,6 +26,7 @@ use rille_types::{NodeId, Time};
 pub enum Path {
     PowerCut,
     PowerCutDuringCommit,
+    Restart,
     FailedCommit,
     FailedOpen,
     Wipe,
@@ -41,6 +42,7 @@ pub enum Path {
     UndecodableMixByte,
     RadioQueueFull,
     WriteCutOff,
+    WriteWaitedForNode,
     BatchSaved,
     BatchCutOff,
     WriteRefusedForSize,
@@ -56,6 +58,7 @@ pub enum Path {
     WaitReplicated,
     WaitExpired,
     WaitAcrossBoots,
+    WaitForOldRecord,
     CursorRepeat,
     EventForLateSubscriber,
     DeletionDelivered,
@@ -84,6 +87,8 @@ pub enum Effect {
     Send(Transmit),
     /// Its radio is switched on or off.
     Power(bool),
+    /// It has been told that this teammate has this `latest` value, which the teammate's reads must bear out.
+    Trust(NodeId, Receipt),
 }
 
 /// What set a machine going. At one instant, frames come first.

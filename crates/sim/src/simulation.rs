@@ -5,9 +5,9 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rille_check::Report;
+use rille_check::{Observation, Report};
 use rille_core::{Status, Tuning};
-use rille_scenario::{Change, FaultKind, Scenario, Timeline, Trouble};
+use rille_scenario::{Change, FaultKind, Quirk, Scenario, Timeline, Trouble};
 use rille_types::{NodeId, NodeSet, Team, Time};
 
 use crate::air::{Air, Arrival, Frame};
@@ -15,7 +15,7 @@ use crate::comparison::Comparisons;
 use crate::crew::Crew;
 use crate::judge::Judge;
 use crate::machine::{Machine, Stint};
-use crate::recorder::{Path, PathCounts};
+use crate::recorder::{Effect, Path, PathCounts};
 use crate::setup::{SetupError, prepare};
 use crate::trace;
 use crate::{comparison, operator};
@@ -195,13 +195,24 @@ impl Simulation {
 
     /// Gives what the machines have done to the radio and the checker, in the order in which it happened.
     fn pass_on_effects(&mut self) {
+        let mut trusted = Vec::new();
         for entry in self.crew.take_effects() {
             // While no link is up, a stint runs past the ends of frames.
             while entry.at > self.now && self.air.channel.poll_at() <= entry.at {
                 let arrival = self.air.poll(self.air.channel.poll_at(), &mut self.judge);
                 assert!(listeners_of(&arrival).is_empty(), "a machine ran past a frame");
             }
+            if let Effect::Trust(holder, receipt) = &entry.effect {
+                trusted.push((entry.at, entry.node, *holder, receipt.clone()));
+            }
             self.air.apply(entry, &mut self.judge);
+        }
+        for (at, node, holder, receipt) in trusted {
+            if let Some(evidence) =
+                comparison::with_receipt(&mut self.crew, &self.scenario, holder, &receipt, at)
+            {
+                self.judge.show(at, Observation::Failure(node, evidence));
+            }
         }
     }
 
@@ -212,7 +223,9 @@ impl Simulation {
 
     /// The same, with the same outcome, on up to so many threads. Log lines then come out of order.
     pub fn finish_on(mut self, threads: NonZeroUsize) -> Outcome {
-        self.crew.hire(threads.get() - 1);
+        // The answer to such a wait is compared with another machine at that instant, so none may run ahead.
+        let is_in_lockstep = self.scenario.has(Trouble::Client(Quirk::WaitAgain));
+        self.crew.hire(if is_in_lockstep { 0 } else { threads.get() - 1 });
         let end = self.scenario.end();
         self.run_until(end);
         self.record_counters();
@@ -249,7 +262,7 @@ impl Simulation {
     fn demand_waits(&mut self) {
         for node in self.alive().iter() {
             self.crew.with(node, |machine| {
-                for receipt in machine.application.awaited() {
+                for receipt in machine.application.waits.awaited() {
                     machine.recorder.fail(self.now, node, format!("never ended the wait for {receipt:?}"));
                 }
             });
@@ -281,7 +294,7 @@ impl Simulation {
     fn is_settled(&mut self) -> bool {
         let is_idle = |node| {
             let application = &self.crew.look(node).application;
-            application.tasks.is_idle(self.now) && application.awaited().next().is_none()
+            application.tasks.is_idle(self.now) && application.waits.awaited().next().is_none()
         };
         self.alive().iter().all(is_idle) && self.judge.catch_up().is_settled(self.now)
     }

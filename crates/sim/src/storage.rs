@@ -82,6 +82,13 @@ impl Storage {
         self.sync_will_fail = false;
     }
 
+    /// The process of a commit in flight is killed just before it, or just after.
+    pub fn kill_during(&mut self, in_flight: Option<Commit>) {
+        if let Some(commit) = in_flight.filter(|_| self.rng.random()) {
+            commit.run();
+        }
+    }
+
     pub fn wipe(&mut self) {
         let empty = SimDisk::sharing(self.rng.random(), &self.archive);
         self.replace(empty);

@@ -181,6 +181,12 @@ impl History {
         }
     }
 
+    /// The call `name`, until it is answered.
+    pub fn get(&self, name: u64) -> Option<&Call> {
+        let cut_off = || self.cut_off.iter().rfind(|(other, _)| *other == name).map(|(_, call)| call);
+        self.open.get(&name).or_else(cut_off)
+    }
+
     /// The calls that were cut off, and have had no receipt since.
     pub fn unanswered(&self) -> impl Iterator<Item = &Call> {
         self.cut_off.iter().map(|(_, call)| call)

@@ -18,6 +18,8 @@ use crate::{NodeChange, Promise};
 const CONFIRMATION_TIME: Duration = Duration::from_millis(1500);
 /// A node allows for a slow clock, so it may take a record for expired at this share of its lifetime.
 const LEAST_LIFE: f64 = 0.99;
+/// It adds this part of the time that a write has waited in its client, whose clock may have been slewed.
+const WAIT_DIVISOR: u32 = 8;
 /// Time enough for a team that is together to decide a claim, although a lost disk costs it up to 10 s.
 const CLAIM_TIME: Duration = Duration::from_secs(20);
 /// Time enough for it to acknowledge and prune a record.
@@ -56,8 +58,11 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
     let neighbours = life.iter().map(|moment| moment.places[origin.index()].neighbours);
     let at_hand =
         neighbours.reduce(|all, these| all & these).and_then(|nodes| (nodes & acquaintances).iter().next());
+    let has_waited = !life[0].awake.contains(origin);
+    let padding =
+        if has_waited { (entry.write.saved().min(at) - called) / WAIT_DIVISOR } else { Duration::ZERO };
     let objection = match at_hand {
-        _ if at < called + expiry.mul_f64(LEAST_LIFE) => "it is still alive".to_owned(),
+        _ if at + padding < called + expiry.mul_f64(LEAST_LIFE) => "it is still alive".to_owned(),
         Some(node) if facts.setup.is_calm && expiry >= CONFIRMATION_TIME => {
             format!("{} was a neighbour all its life", facts.name(node))
         }

@@ -16,10 +16,20 @@ pub struct Rates(BTreeMap<(NodeId, TypeId), (f64, Time)>);
 
 impl Rates {
     pub fn called(&mut self, facts: &Facts, call: &Call) {
+        self.count(facts, call.write.called, call);
+    }
+
+    /// A write that has waited for its node counts from when the node gets it.
+    pub fn handed_over(&mut self, facts: &Facts, at: Time, call: &Call) {
+        self.refused(call);
+        self.count(facts, at, call);
+    }
+
+    fn count(&mut self, facts: &Facts, now: Time, call: &Call) {
         let Some(limits) = facts.def(call.kind).limits else { return };
         let (ahead, at) = self.0.entry((call.origin, call.kind)).or_default();
-        *ahead = (*ahead - (call.write.called - *at).as_secs_f64() * limits.max_rate).max(0.0) + 1.0;
-        *at = call.write.called.max(*at);
+        *ahead = (*ahead - (now - *at).as_secs_f64() * limits.max_rate).max(0.0) + 1.0;
+        *at = now.max(*at);
     }
 
     /// A refused write does not count against later ones.

@@ -7,7 +7,7 @@ use super::p4_latest::Latest;
 use crate::facts::Facts;
 use crate::history::Entry;
 use crate::violation::Violations;
-use crate::{Phase, Promise};
+use crate::{NodeChange, Phase, Promise, RecordId};
 
 /// A wait ended in "replicated".
 pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
@@ -35,6 +35,22 @@ pub fn received(facts: &Facts, violations: &mut Violations, at: Time, entry: &En
     if !entry.write.given.contains(node) && !may_hold {
         violations.add(Promise::P2, at, entry.origin, || {
             format!("was told that {} has {}, but it has not", facts.name(node), facts.describe(entry))
+        });
+    }
+}
+
+/// The time to settle is over, and a wait said at `at` that one of `nodes` has a bulk `all` record. A subscriber that keeps
+/// reading is not overtaken by pruning, so only a lost disk or a pause can have kept it from the application.
+pub fn demand_held(facts: &Facts, violations: &mut Violations, at: Time, id: RecordId, nodes: NodeSet) {
+    let Some(entry) = facts.history.find(id).filter(|_| !facts.setup.applications_may_lag) else { return };
+    let (world, written) = (&facts.world, Some(entry.write.called));
+    let may_have_had = |node| {
+        entry.write.given.contains(node)
+            || world.last_loss(node).max(world.last(node, NodeChange::Resume)) >= written
+    };
+    if !(nodes - NodeSet::of(entry.origin)).iter().any(may_have_had) {
+        violations.add(Promise::P2, at, entry.origin, || {
+            format!("was told that a teammate has {}, which it never got", facts.describe(&entry))
         });
     }
 }

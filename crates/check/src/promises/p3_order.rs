@@ -7,7 +7,7 @@
 use rille_types::{NodeId, Policy, Time};
 
 use super::pruning::{self, Progress};
-use super::{blame, may_be_lost};
+use super::{blame, living, may_be_lost};
 use crate::facts::Facts;
 use crate::history::{Entry, Run, Stream, Write};
 use crate::violation::{Violations, seconds};
@@ -243,13 +243,20 @@ impl Order {
         }
     }
 
-    /// What `node` has yet to get of a stream.
-    fn owed<'a>(&'a self, facts: &'a Facts, node: NodeId, index: usize) -> impl Iterator<Item = Entry> + 'a {
+    /// What `node` has yet to get of a stream, if the team is together at `now`.
+    fn owed<'a>(
+        &'a self,
+        facts: &'a Facts,
+        now: Time,
+        node: NodeId,
+        index: usize,
+    ) -> impl Iterator<Item = Entry> + 'a {
         let stream = &facts.history.streams[index];
-        let lasting = facts.def(stream.kind).policy != Policy::Latest && facts.expiry(stream.kind).is_none();
+        let (policy, is_urgent) = (facts.def(stream.kind).policy, facts.expiry(stream.kind).is_some());
+        let is_ordered = policy == Policy::All || policy == Policy::None && !is_urgent;
         let (start, reader) = (self.starts[node.index()], &self.readers[index][node.index()]);
         let is_owed =
-            lasting && start != Start::Never && facts.audience(stream.origin, stream.kind).contains(node);
+            is_ordered && start != Start::Never && facts.audience(stream.origin, stream.kind).contains(node);
         let unread = (0..stream.runs.len()).filter(move |_| is_owed).flat_map(move |run| {
             let Cursor { next, is_cut, is_covered, .. } =
                 reader.cursors.get(run).copied().unwrap_or_default();
@@ -257,15 +264,17 @@ impl Order {
             let unread = between(stream, run, next, u64::MAX).iter().skip(usize::from(is_cut));
             unread.map(move |write| stream.entry(run, write))
         });
-        unread
-            .filter(move |entry| !reader.may_begin_after(stream, start, entry) && !may_be_lost(facts, entry))
+        let must_come = move |entry: &Entry| {
+            if is_urgent { living::is_owed(facts, entry, now) } else { !may_be_lost(facts, entry) }
+        };
+        unread.filter(move |entry| !reader.may_begin_after(stream, start, entry) && must_come(entry))
     }
 
-    pub fn is_settled(&mut self, facts: &Facts) -> bool {
+    pub fn is_settled(&mut self, facts: &Facts, now: Time) -> bool {
         let everyone = facts.setup.team.everyone();
         let mut streams = (self.unfinished..facts.history.streams.len()).chain(0..self.unfinished);
-        let found =
-            streams.find(|&index| everyone.iter().any(|node| self.owed(facts, node, index).next().is_some()));
+        let found = streams
+            .find(|&index| everyone.iter().any(|node| self.owed(facts, now, node, index).next().is_some()));
         self.unfinished = found.unwrap_or(0);
         found.is_none()
     }
@@ -275,8 +284,26 @@ impl Order {
         for index in 0..facts.history.streams.len() {
             for node in facts.setup.team.everyone().iter() {
                 let start = self.starts[node.index()];
-                object(facts, violations, end, (node, start), self.owed(facts, node, index), "never got");
+                object(
+                    facts,
+                    violations,
+                    end,
+                    (node, start),
+                    self.owed(facts, end, node, index),
+                    "never got",
+                );
             }
+        }
+    }
+
+    /// The scenario has left `node` time for all bulk records.
+    pub fn demand_bulk(&self, facts: &Facts, violations: &mut Violations, at: Time, node: NodeId) {
+        let owed = (0..facts.history.streams.len()).flat_map(|index| self.owed(facts, at, node, index));
+        let mut late = owed.filter(|entry| facts.expiry(entry.kind).is_none());
+        if let Some(first) = late.next() {
+            violations.add_many(Promise::Service, at, node, 1 + late.count() as u64, || {
+                format!("still lacks {}, though the air has had room for it", facts.describe(&first))
+            });
         }
     }
 }
@@ -292,7 +319,10 @@ impl Step<'_> {
         let Some(expiry) = facts.expiry(entry.kind) else {
             return may_be_lost(facts, entry) || self.may_be_pruned(entry);
         };
-        // Nodes know only an upper bound of a record's age, and none after a restart, so they give up early.
+        if living::comes_first(facts, entry, node, at) {
+            return false;
+        }
+        // Nodes know only an upper bound of a record's age, and may know none after a restart, so they give up early.
         let moments = facts.world.during(entry.write.called, at);
         let restarted =
             moments.iter().any(|moment| !moment.awake.contains(node) || !moment.awake.contains(entry.origin));
@@ -404,7 +434,7 @@ fn object(
         };
         let count = 1 + missing.count() as u64;
         violations.add_many(promise, at, node, count, || {
-            format!("{}{what} {}", start.prefix(), facts.describe(&first))
+            format!("{}{what} {}{}", start.prefix(), facts.describe(&first), living::why(facts, &first, at))
         });
     }
 }

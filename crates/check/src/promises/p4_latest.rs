@@ -14,7 +14,7 @@ use rille_types::{NodeId, Time, TypeId};
 use rustc_hash::FxHashMap;
 
 use super::p4_deletions::Deletions;
-use super::{blame, may_be_lost};
+use super::{blame, living, may_be_lost};
 use crate::facts::Facts;
 use crate::history::{Call, EPOCH, Entry};
 use crate::violation::{Violations, seconds};
@@ -336,6 +336,25 @@ impl Latest {
         })
     }
 
+    /// The last value of a time-sensitive slot, while it must still come, for each node whose subscription has not given it.
+    fn owed_living(&self, facts: &Facts, slot: usize, now: Time) -> Vec<(NodeId, Entry)> {
+        let Some(last) = self.slots[slot].last else { return Vec::new() };
+        let entry = last.entry(facts, slot);
+        let lacks = |node: &NodeId| {
+            self.slots[slot].seen[node.index()].delivered.is_none_or(|sight| !sight.is_same_write(&last))
+        };
+        let lacking: Vec<_> = facts.audience(entry.origin, entry.kind).iter().filter(lacks).collect();
+        // A later write may have been saved without a receipt.
+        let may_replace = |call: &Call| {
+            (call.kind, call.write.slot) == (entry.kind, entry.write.slot) && call.write.called > last.called
+        };
+        let is_owed = !lacking.is_empty()
+            && is_order_promised(facts, entry.origin)
+            && living::is_owed(facts, &entry, now)
+            && !facts.history.unanswered().any(may_replace);
+        lacking.into_iter().filter(|_| is_owed).map(|node| (node, entry)).collect()
+    }
+
     /// The value on top of `slot`, if it beats a surviving write that came after it, and that write.
     fn wrong_winner(&self, facts: &Facts, slot: usize) -> Option<(Entry, Entry)> {
         let (values, top) = (&self.slots[slot], self.living_top(facts, slot)?);
@@ -359,6 +378,7 @@ impl Latest {
         let mut slots = (self.unfinished..self.slots.len()).chain(0..self.unfinished);
         let found = slots.find(|&slot| {
             self.owed(facts, slot).next().is_some()
+                || !self.owed_living(facts, slot, now).is_empty()
                 || awaits_order && self.wrong_winner(facts, slot).is_some()
         });
         self.unfinished = found.unwrap_or(0);
@@ -373,6 +393,15 @@ impl Latest {
             for (node, entry) in self.owed(facts, slot) {
                 violations.add(blame(facts, &entry, node, Promise::P4), end, node, || {
                     format!("did not end with {}", facts.describe(&entry))
+                });
+            }
+            for (node, entry) in self.owed_living(facts, slot, end) {
+                violations.add(Promise::P4, end, node, || {
+                    format!(
+                        "did not end with the living {}{}",
+                        facts.describe(&entry),
+                        living::why(facts, &entry, end)
+                    )
                 });
             }
             let Some((winner, loser)) = self.wrong_winner(facts, slot) else { continue };

@@ -58,6 +58,6 @@ fn fault(change: NodeChange) -> Option<&'static str> {
         NodeChange::Rollback(_) | NodeChange::Restore(_) => Some("rollback"),
         NodeChange::Damage => Some("damage"),
         NodeChange::Retire => Some("retire"),
-        NodeChange::PowerOff | NodeChange::PowerOn | NodeChange::Resume => None,
+        NodeChange::PowerOff | NodeChange::Stop | NodeChange::PowerOn | NodeChange::Resume => None,
     }
 }

@@ -2,6 +2,7 @@
 
 mod figures;
 mod integrity;
+mod living;
 mod needless;
 mod p1_saved;
 mod p2_replicated;

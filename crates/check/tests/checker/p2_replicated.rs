@@ -20,7 +20,8 @@ fn objects_to_losing_a_replicated_write_or_those_before_it_with_one_disk() {
     let [_, replicated, _] = [1.0, 2.0, 3.0].map(|at| story.at(at).write(A, FINDING));
     story.observe(Observation::Replicated(replicated.id));
     story.at(4.0).wipe(A);
-    assert_eq!(story.breaks(Promise::P2, "never got").violation_count, 2 * 3);
+    // Each node lacks two records, and the wait was wrong.
+    assert_eq!(story.breaks(Promise::P2, "never got").violation_count, 2 * 3 + 1);
 }
 
 #[test]
@@ -108,4 +109,18 @@ fn a_wait_for_an_emptied_node_expires_only_for_a_gap_over_what_everybody_had() {
     with(&[A, B], [false, false]).breaks(Promise::P2, "neither time-sensitive nor lost");
     with(&[A, B, C], [true, false]).breaks(Promise::P2, "neither time-sensitive nor lost");
     with(&[A, B, C], [false, true]).breaks(Promise::P2, "though a wait for that expired");
+}
+
+#[test]
+fn a_node_that_is_said_to_have_a_record_must_get_it() {
+    let mut story = Story::with(Setup { may_prune: true, ..setup() });
+    story.restart(C, None);
+    let record = story.write(A, FINDING);
+    story.deliver(&record, &[A, B]);
+    story.at(5.0).observe(Observation::Received(record.id, C));
+    let report = story.finish();
+    assert!(
+        report.violations.iter().any(|violation| violation.evidence.contains("which it never got")),
+        "{report}"
+    );
 }

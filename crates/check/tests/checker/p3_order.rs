@@ -255,3 +255,13 @@ fn a_subscriber_that_starts_now_is_not_given_what_its_node_had_handed_over() {
     story.observe(Observation::JoinerGot { node: B, record });
     story.breaks(Promise::P3, "from before its start");
 }
+
+#[test]
+fn a_node_that_must_have_caught_up_lacks_no_bulk_record() {
+    let mut story = Story::new();
+    let record = story.write(A, FINDING);
+    story.deliver(&record, &[A, B]);
+    [B, C].into_iter().for_each(|node| story.observe(Observation::CaughtUp(node)));
+    story.deliver(&record, &[C]);
+    assert_eq!(story.breaks(Promise::Service, "still lacks").violations.len(), 1);
+}

@@ -51,6 +51,7 @@ pub fn setup() -> Setup {
         settle: duration,
         deadline_is_possible: true,
         overloads: Vec::new(),
+        loses_little: true,
         is_calm: true,
         is_quiet: false,
         clocks_are_right: false,
@@ -145,11 +146,11 @@ impl Story {
     pub fn read(&mut self, node: NodeId, kind: TypeId, each_origin: bool, records: &[&Record]) {
         let (called, key) = (self.now, "key".to_owned());
         let records = records.iter().map(|&record| record.clone()).collect();
-        self.observe(Observation::Read { node, called, kind, key, each_origin, records });
+        self.observe(Observation::Read { node, called, kind, key, each_origin, records, in_step: false });
     }
 
     pub fn change(&mut self, node: NodeId, change: NodeChange) {
-        self.boots[node.index()] += u64::from(change == NodeChange::PowerOff);
+        self.boots[node.index()] += u64::from(matches!(change, NodeChange::PowerOff | NodeChange::Stop));
         self.observe(Observation::Node(node, change));
     }
 

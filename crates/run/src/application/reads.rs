@@ -58,9 +58,18 @@ impl Session<'_> {
                     }
                     answer => answer.context("it refused a read")?,
                 };
+            let in_step = values.in_step;
             let records = values.records.into_iter().map(|record| recorder.record(record));
             let records = records.collect::<Result<_>>()?;
-            recorder.observe(Observation::Read { node, called, kind, key, each_origin: true, records });
+            recorder.observe(Observation::Read {
+                node,
+                called,
+                kind,
+                key,
+                each_origin: true,
+                records,
+                in_step,
+            });
         }
     }
 }

@@ -323,7 +323,7 @@ impl FaultTable {
         let lasts = goes_back
             || matches!(
                 self.kind,
-                Kill | Pause | Cut | Wipe | NewLog | SlowSync | ReadErrors | FullDisk | Stall
+                Kill | Restart | Pause | Cut | Wipe | NewLog | SlowSync | ReadErrors | FullDisk | Stall
             );
         let keys = [
             ("for", self.length.is_some(), lasts),
@@ -351,6 +351,7 @@ impl FaultTable {
         let to = instant("to", self.to.unwrap_or_default())?;
         let kind = match self.kind {
             Kill => FaultKind::Kill,
+            Restart => FaultKind::Trouble(Trouble::Restart),
             Pause => FaultKind::Pause,
             Cut => FaultKind::Cut,
             Wipe => FaultKind::Wipe,
@@ -364,8 +365,10 @@ impl FaultTable {
             ForeignToken => FaultKind::Trouble(Trouble::Client(Quirk::ForeignToken)),
             AbsurdFloor => FaultKind::Trouble(Trouble::Client(Quirk::AbsurdFloor)),
             DeleteAgain => FaultKind::Trouble(Trouble::Client(Quirk::DeleteAgain)),
+            WaitAgain => FaultKind::Trouble(Trouble::Client(Quirk::WaitAgain)),
             Mirror => FaultKind::Trouble(Trouble::Client(Quirk::Mirror)),
             Compare => FaultKind::Trouble(Trouble::Compare),
+            CaughtUp => FaultKind::Trouble(Trouble::CaughtUp),
             Budget => match (team.disk_budget, self.disk_budget) {
                 (Some(least), Some(budget)) if budget.as_u64() >= least => {
                     FaultKind::Trouble(Trouble::Budget(budget.as_u64()))

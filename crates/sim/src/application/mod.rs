@@ -6,6 +6,7 @@ mod memory;
 mod mirror;
 mod stranger;
 mod subscriber;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
@@ -15,23 +16,22 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, Observation, Outcome, Phase, Request};
-use rille_core::{CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Values, Write};
+use rille_core::{Batch, CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Values, Write};
 use rille_scenario::{PlannedClaim, PlannedWrite, Quirk, Scenario, TaskKeeper};
-use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeId};
+use rille_types::{NodeId, Policy, Team, Time, TypeId};
 
 use self::joiner::Joiner;
 use self::memory::Memory;
 use self::mirror::Mirror;
 use self::stranger::Stranger;
 use self::subscriber::Subscriber;
+use self::waits::Waits;
 use crate::recorder::{self, Path, Recorder};
 
 const LONGEST_GAP_BETWEEN_READS: Duration = Duration::from_secs(2);
-/// The share of saved writes whose replication is waited for, and of time-sensitive ones, which are many.
-const WAIT_SHARE: f64 = 0.1;
-const URGENT_WAIT_SHARE: f64 = 0.01;
-const MOST_OPEN_WAITS: usize = 64;
 const MOST_CONCURRENT_BATCHES: usize = 3;
+/// The daemon adds this part of the time that a write has waited in its client, whose clock may have been slewed.
+const WAIT_DIVISOR: u32 = 8;
 
 /// A running node at one instant, as its application sees it.
 pub struct Context<'a> {
@@ -82,6 +82,8 @@ pub struct Application {
     batch_every: Option<Duration>,
     /// The bulk records for the next batches.
     gathered: Vec<PlannedWrite>,
+    /// The writes that wait for the node to start, each with when it was called and the checker's number for it.
+    waiting: Vec<(Time, u64, Write)>,
     /// The keys that it has deleted.
     deleted: BTreeSet<(TypeId, String)>,
     /// The last of them to be saved. Without that receipt, the checker could not tell two deletions of a key apart.
@@ -101,11 +103,7 @@ pub struct Application {
     /// The open calls, with the checker's numbers for them.
     open_writes: BTreeMap<CallId, (TypeId, Vec<u64>)>,
     open_claims: BTreeMap<CallId, (u64, Request)>,
-    open_waits: BTreeMap<CallId, Receipt>,
-    /// The nodes that are in the team throughout, for which it may wait by name.
-    lasting: NodeSet,
-    /// Waits that a boot took with it, to ask of the next.
-    cut_waits: Vec<Receipt>,
+    pub waits: Waits,
     next_read: Time,
     /// While it is not awake, it makes no claim calls.
     pub awake: bool,
@@ -126,6 +124,7 @@ impl Application {
             limited: scenario.team.type_ids().map(|kind| scenario.sets_max_bytes(kind)).collect(),
             batch_every: scenario.nodes[me.index()].batch_every,
             gathered: Vec::new(),
+            waiting: Vec::new(),
             deleted: BTreeSet::new(),
             last_deleted: None,
             open_deletions: BTreeSet::new(),
@@ -139,9 +138,7 @@ impl Application {
             memory: Memory::new(scenario.team.types.len(), token),
             open_writes: BTreeMap::new(),
             open_claims: BTreeMap::new(),
-            open_waits: BTreeMap::new(),
-            lasting: NodeSet::all(scenario.nodes.len() - scenario.team.newcomers) - scenario.retired(),
-            cut_waits: Vec::new(),
+            waits: Waits::new(scenario),
             next_read: Time::ZERO,
             awake: true,
             stalls: 0,
@@ -160,10 +157,34 @@ impl Application {
         self.mirror.iter_mut().for_each(|mirror| mirror.connect(cx));
         self.show_quirks(cx);
         self.subscriber.connect(&mut self.memory, cx);
-        for receipt in std::mem::take(&mut self.cut_waits) {
-            cx.recorder.count(Path::WaitAcrossBoots);
-            self.wait_replicated(receipt, cx);
+        self.waits.connect(cx);
+        for (called, call, write) in std::mem::take(&mut self.waiting) {
+            cx.recorder.count(Path::WriteWaitedForNode);
+            cx.observe(Observation::WriteHandedOver(call));
+            let (kind, waited) = (write.kind, cx.now - called);
+            let mut batch = Batch::new(cx.team, vec![write]);
+            batch.age = waited + waited / WAIT_DIVISOR;
+            cx.node.find_bases(cx.local, &mut batch);
+            let outcome = cx.node.write_batch(cx.local, cx.wall_ms, batch);
+            self.follow_write(kind, vec![call], outcome, cx);
         }
+    }
+
+    /// Calls the writes that are due while the node is stopped, and returns when the next is. Each type has a thread of
+    /// its own, which its first write blocks.
+    pub fn write_to_stopped_node(&mut self, me: NodeId, now: Time, recorder: &mut Recorder) -> Time {
+        while let Some(planned) = self.writes.next_if(|write| write.at <= now) {
+            if self.waiting.iter().all(|(.., write)| write.kind != planned.kind) {
+                let (call, write) = self.announce(planned, me, now, recorder);
+                self.waiting.push((now, call, write));
+            }
+        }
+        self.writes.peek().map_or(Time::NEVER, |write| write.at)
+    }
+
+    /// The host has lost power, and with it the calls that were waiting.
+    pub fn lose_power(&mut self) {
+        self.waiting.clear();
     }
 
     /// A boot has ended, and its open calls with it.
@@ -171,7 +192,7 @@ impl Application {
         recorder.add(Path::BatchCutOff, self.open_batches() as u64);
         recorder.add(Path::WriteCutOff, std::mem::take(&mut self.open_writes).len() as u64);
         recorder.add(Path::ClaimCutOff, std::mem::take(&mut self.open_claims).len() as u64);
-        self.cut_waits.extend(std::mem::take(&mut self.open_waits).into_values());
+        self.waits.disconnect();
         self.tasks.disconnected();
         self.gathered.clear();
         self.subscriber.disconnect();
@@ -203,7 +224,7 @@ impl Application {
         self.subscriber.wipe();
         self.joiner = Joiner::default();
         self.quirks.extend(self.mirror.take().map(|_| Quirk::Mirror));
-        self.cut_waits.clear();
+        self.waits.wipe();
         self.tasks.wiped();
     }
 
@@ -211,11 +232,6 @@ impl Application {
     pub fn disk_went_back(&mut self) {
         self.subscriber.forget_acknowledgements();
         self.quirks.extend(self.mirror.take().map(|_| Quirk::Mirror));
-    }
-
-    /// The records whose replication it is waiting for.
-    pub fn awaited(&self) -> impl Iterator<Item = &Receipt> {
-        self.open_waits.values().chain(&self.cut_waits)
     }
 
     /// When [`act`](Self::act) next has something to do. That may be in the past.
@@ -247,6 +263,7 @@ impl Application {
                 Quirk::DeleteAgain => {
                     self.last_deleted.take().into_iter().for_each(|(kind, key)| self.delete(kind, key, cx))
                 }
+                Quirk::WaitAgain => self.waits.wait_again(&mut self.rng, cx),
                 Quirk::Mirror => {
                     self.mirror.insert(Mirror::new(Pcg64Mcg::from_rng(&mut self.rng))).connect(cx)
                 }
@@ -308,27 +325,10 @@ impl Application {
     }
 
     fn notice(&mut self, notice: Notice, cx: &mut Context) {
-        let mut wait_ended = |call, path, observation: fn(_) -> _| match self.open_waits.remove(&call) {
-            Some(receipt) => {
-                cx.recorder.count(path);
-                let observation = observation(recorder::record_id(receipt.id));
-                match (&observation, named_node(&receipt, self.lasting, cx)) {
-                    (&Observation::Replicated(id), Some(node)) => {
-                        cx.observe(Observation::Received(id, node));
-                        cx.observe(observation);
-                    }
-                    (&Observation::Expired(id), Some(node)) => cx.observe(Observation::NotReceived(id, node)),
-                    _ => cx.observe(observation),
-                }
-            }
-            None => cx.fail(format!("ended the wait {call:?}, which is not open")),
-        };
         match notice {
-            Notice::Replicated(call) => wait_ended(call, Path::WaitReplicated, Observation::Replicated),
-            Notice::Expired(call) | Notice::Unconfirmed(call) => {
-                wait_ended(call, Path::WaitExpired, Observation::Expired)
-            }
-            Notice::Retired(call) => drop(self.open_waits.remove(&call)),
+            Notice::Replicated(call) => self.waits.ended(call, true, cx),
+            Notice::Expired(call) | Notice::Unconfirmed(call) => self.waits.ended(call, false, cx),
+            Notice::Retired(call) => self.waits.give_up(call),
             Notice::Saved(call, receipts) => self.saved(call, receipts, cx),
             Notice::Refused(call, refusal) => match self.open_writes.remove(&call) {
                 Some((kind, calls)) => self.follow_write(kind, calls, Err(refusal), cx),
@@ -341,12 +341,21 @@ impl Application {
         }
     }
 
+    fn announce(
+        &self,
+        planned: PlannedWrite,
+        me: NodeId,
+        now: Time,
+        recorder: &mut Recorder,
+    ) -> (u64, Write) {
+        let after = self.memory.highest(planned.kind, &planned.key);
+        let (call, write) = announce(planned, me, Phase::Run, now, recorder);
+        (call, Write { after, ..write })
+    }
+
     fn write(&mut self, batch: &[PlannedWrite], cx: &mut Context) {
-        let announced = batch.iter().map(|planned| {
-            let after = self.memory.highest(planned.kind, &planned.key);
-            let (call, write) = announce(planned.clone(), cx.me, Phase::Run, cx.now, cx.recorder);
-            (call, Write { after, ..write })
-        });
+        let announced =
+            batch.iter().map(|planned| self.announce(planned.clone(), cx.me, cx.now, cx.recorder));
         let (calls, writes): (Vec<_>, Vec<_>) = announced.unzip();
         if calls.len() > 1 {
             cx.observe(Observation::Batch(calls.clone()));
@@ -434,22 +443,7 @@ impl Application {
         if definition.policy != Policy::All {
             self.memory.see(receipt.id, &receipt.key, receipt.version, false);
         }
-        let share = if definition.limits.is_some() { URGENT_WAIT_SHARE } else { WAIT_SHARE };
-        let may_wait = definition.policy != Policy::None && self.open_waits.len() < MOST_OPEN_WAITS;
-        if may_wait && self.rng.random_bool(share) {
-            self.wait_replicated(receipt, cx);
-        }
-    }
-
-    fn wait_replicated(&mut self, receipt: Receipt, cx: &mut Context) {
-        let outcome = match named_node(&receipt, self.lasting, cx) {
-            Some(node) => cx.node.wait_received(cx.local, receipt.clone(), node),
-            None => cx.node.wait_replicated(cx.local, receipt.clone()),
-        };
-        match outcome {
-            Ok(call) => drop(self.open_waits.insert(call, receipt)),
-            Err(refusal) => cx.refused("to wait for replication", &refusal),
-        }
+        self.waits.saved(receipt, &mut self.rng, cx);
     }
 
     fn read(&mut self, cx: &mut Context) {
@@ -467,7 +461,7 @@ impl Application {
                 for deletion in &values.deletions {
                     self.memory.see(deletion.id, &deletion.key, deletion.version, false);
                 }
-                let records = observed(values).collect();
+                let (in_step, records) = (values.in_step, observed(values).collect());
                 cx.observe(Observation::Read {
                     node: cx.me,
                     called: cx.now,
@@ -475,6 +469,7 @@ impl Application {
                     key,
                     each_origin,
                     records,
+                    in_step,
                 });
             }
             Err(Refusal::CatchingUp(cause))
@@ -547,13 +542,6 @@ pub fn holdings(node: &mut Node, team: &Team, local: Time) -> (Vec<rille_check::
         }
     }
     (records, refused)
-}
-
-/// The recipient for which one in four waits for a bulk record is. It follows from the receipt, so restarts keep it.
-fn named_node(Receipt { id, .. }: &Receipt, lasting: NodeSet, cx: &Context) -> Option<NodeId> {
-    let def = &cx.team.types[id.kind.index()];
-    let nodes = (def.to.unwrap_or(cx.team.everyone()) & lasting) - NodeSet::of(cx.me);
-    nodes.iter().nth(id.seq as usize % (4 * nodes.len()).max(1)).filter(|_| def.limits.is_none())
 }
 
 /// Makes the write that `planned` stands for, and tells the checker that it is about to be called.

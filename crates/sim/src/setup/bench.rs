@@ -42,20 +42,21 @@ impl Bench {
     ) -> Result<Self, SetupError> {
         trace::enter(Time::ZERO, Some(me));
         let boot = BootId::from_u64(scenario.rng(purpose, me.0.into()).random());
+        let clock = Clock::new(&scenario.nodes[me.index()]);
         let node = Node::open(
             Config {
                 team,
                 key: scenario.key(),
                 me,
                 boot,
-                clock: None,
+                clock: Some(clock.name),
                 team_changed: None,
                 fingerprint: Default::default(),
             },
             storage.disk(),
             Time::ZERO,
         )?;
-        let wall_ms = Clock::new(&scenario.nodes[me.index()]).wall_ms(Time::ZERO).saturating_sub(3_600_000);
+        let wall_ms = clock.wall_ms(Time::ZERO).saturating_sub(3_600_000);
         Ok(Self { node, me, now: Time::ZERO, wall_ms })
     }
 

@@ -8,13 +8,16 @@ use super::draw::{Draw, Theme, list, name, time};
 /// The seconds at the end of a case in which nothing is written and nothing fails.
 pub(super) const QUIET: f64 = 120.0;
 /// The most seconds of air that one type's backlogs take.
-const BACKLOG: f64 = 15.0;
+pub(super) const BACKLOG: f64 = 15.0;
 pub(super) const LEAST_BUDGET: f64 = (4 << 20) as f64;
 
 impl Draw {
     pub fn contacts(&mut self) {
         let is_full = self.theme == Theme::Budget;
         let newcomer = (self.size > 2 && !is_full && self.chance(0.25)).then_some(self.size - 1);
+        let newcomer = newcomer.or_else(|| {
+            self.aside(|draw| (draw.size > 2 && is_full && draw.chance(0.5)).then_some(draw.size - 1))
+        });
         self.meetings(is_full);
         for (kind, policy, urgency) in [
             ("map", "latest", "key"),
@@ -33,8 +36,10 @@ impl Draw {
         let has_lost_disk = self.chance(0.35);
         if has_lost_disk {
             let (at, node) = (self.moment(), self.rng.random_range(0..self.size));
-            let (kind, length) =
-                (self.one_of(["wipe", "wipe", "restore", "copy-back"]), self.any_scale(0.1..=5.0));
+            let (kind, length) = (
+                self.one_of(["wipe", "wipe", "rollback", "restore", "copy-back"]),
+                self.any_scale(0.1..=5.0),
+            );
             self.lasting_fault(at, node, kind, length);
         }
         for node in 0..self.size {
@@ -46,6 +51,15 @@ impl Draw {
         }
         if is_full {
             self.budgets();
+        }
+        self.aside(Self::late_waits);
+    }
+
+    /// Waits for records that may since have been skipped, pruned or lost.
+    fn late_waits(&mut self) {
+        for _ in 0..self.one_of([0, 4, 12]) {
+            let (at, node) = (self.uniform(0.0..=self.duration), self.rng.random_range(0..self.size));
+            self.lasting_fault(at, node, "wait-again", 0.0);
         }
     }
 
@@ -73,7 +87,7 @@ impl Draw {
         self.groups_at(self.duration - QUIET, if end_together { 1 } else { self.size.div_ceil(2).max(2) });
     }
 
-    fn groups_at(&mut self, at: f64, count: usize) {
+    pub fn groups_at(&mut self, at: f64, count: usize) {
         let mut groups = vec![Vec::new(); count];
         (0..self.size).for_each(|node| groups[self.rng.random_range(0..count)].push(name(node)));
         self.table("[[topology]]");
@@ -82,8 +96,12 @@ impl Draw {
     }
 
     /// Starts a load of some writers, from `from` until `until`.
-    pub fn window(&mut self, kind: &str, writers: usize, (from, until): (f64, f64), every: f64) {
+    pub fn window(&mut self, kind: &str, writers: usize, times: (f64, f64), every: f64) {
         let writers = self.some_nodes(writers);
+        self.window_of(kind, writers, times, every);
+    }
+
+    pub fn window_of(&mut self, kind: &str, writers: Vec<usize>, (from, until): (f64, f64), every: f64) {
         self.table("[[load]]");
         self.set("type", format_args!("\"{kind}\""));
         self.set("nodes", list(writers.into_iter().map(name)));

@@ -17,6 +17,7 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
     match focus {
         Focus::Everything | Focus::Disks => draw.anything(),
         Focus::Contacts | Focus::Room => draw.calm_team(),
+        Focus::Restarts => draw.restarts(),
     }
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
@@ -145,6 +146,12 @@ impl Draw {
         (self.size, self.disk_faults) = (self.one_of([2, 3, 4, 4, 5, 5]), 1);
         self.duration = self.any_scale(15.0..=150.0).round() + QUIET;
         self.rate_bps = if self.theme == Theme::Budget { 20e6 } else { self.one_of([100e3, 250e3, 1e6]) };
+        self.calm_radio_and_nodes();
+        if self.focus == Focus::Room { self.room() } else { self.contacts() }
+    }
+
+    /// The tables of a team whose size and rate have been drawn.
+    pub fn calm_radio_and_nodes(&mut self) {
         (self.mtu, self.overhead, self.broadcast) = (1500, 100e-6, self.chance(0.7));
         self.table("[radio]");
         self.set("rate_bps", self.rate_bps);
@@ -161,7 +168,6 @@ impl Draw {
                 self.set("clock", "{ offset = \"60s\" }");
             }
         }
-        if self.focus == Focus::Room { self.room() } else { self.contacts() }
     }
 
     /// The values that the tables so far give to `key`.

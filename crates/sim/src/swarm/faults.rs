@@ -208,13 +208,7 @@ impl Draw {
             // Just after the fault, so that a node without power is asked only when it is back.
             self.lasting_fault(at + 0.001, node, "lose-floors", 0.0);
         }
-        self.table("[[fault]]");
-        self.set("at", time(at));
-        self.set("node", name(node));
-        self.set("kind", format_args!("\"{kind}\""));
-        if lasts(kind) {
-            self.set("for", time(length));
-        }
+        self.fault_table(at, node, kind, length);
         let (key, value) = match kind {
             "rollback" | "restore" | "copy-back" => ("to", time(at * self.uniform(0.0..=1.0))),
             "clock-step" => ("by", time(self.clock_offset())),
@@ -224,9 +218,20 @@ impl Draw {
         };
         self.set(key, value);
     }
+
+    /// Starts the table of a fault, without the keys of its kind.
+    pub fn fault_table(&mut self, at: f64, node: usize, kind: &str, length: f64) {
+        self.table("[[fault]]");
+        self.set("at", time(at));
+        self.set("node", name(node));
+        self.set("kind", format_args!("\"{kind}\""));
+        if lasts(kind) {
+            self.set("for", time(length));
+        }
+    }
 }
 
 fn lasts(kind: &str) -> bool {
     let of_disks = ["wipe", "new-log", "rollback", "restore", "copy-back", "slow-sync", "full-disk"];
-    of_disks.contains(&kind) || ["kill", "pause", "cut", "stall", "read-errors"].contains(&kind)
+    of_disks.contains(&kind) || ["kill", "restart", "pause", "cut", "stall", "read-errors"].contains(&kind)
 }

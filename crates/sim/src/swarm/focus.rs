@@ -13,6 +13,8 @@ pub enum Focus {
     Contacts,
     /// Small teams whose budgets change and fill up, and whose disks fail for a while.
     Room,
+    /// Small teams that write long-lived time-sensitive records through many power cuts and restarts, also over relays.
+    Restarts,
 }
 
 impl Focus {
@@ -20,7 +22,7 @@ impl Focus {
     pub(super) fn pick<T>(self, everything: T, small: T) -> T {
         match self {
             Self::Everything => everything,
-            Self::Disks | Self::Contacts | Self::Room => small,
+            Self::Disks | Self::Contacts | Self::Room | Self::Restarts => small,
         }
     }
 

@@ -7,6 +7,7 @@ mod draw;
 mod faults;
 mod focus;
 mod report;
+mod restarts;
 mod room;
 mod traffic;
 

@@ -73,3 +73,34 @@ fn a_rover_takes_it_to_a_recipient_that_its_origin_never_meets() {
     ));
     assert_eq!(report.delivered_share, 1.0);
 }
+
+/// The checker knows only the last team file, and so takes `b`'s gap for needless. It does know who has what.
+#[test]
+fn a_record_that_was_pruned_without_a_recipient_is_not_replicated_once_its_origin_has_lost_its_disk() {
+    let body = r#"
+        duration = "200s"
+        settle = "10m"
+        disk_budget = "4 MiB"
+        topology = [{ at = "0s", groups = [] }, { at = "60s" }]
+        load = [
+          { type = "tile", nodes = ["a"], every = "2s", arrivals = "periodic", bytes = 300000, from = "3s", until = "40s" },
+          { type = "tile", nodes = ["a"], every = "1s", bytes = 100, from = "55s", until = "65s" },
+        ]
+        fault = [
+          { at = "11s", node = "a", kind = "restart", for = "100ms" },
+          { at = "50s", node = "a", kind = "restart", for = "100ms" },
+          { at = "150s", node = "a", kind = "wipe", for = "1s" },
+          { at = "151s", node = "a", kind = "wait-again" },
+        ]"#;
+    let scenario = scenario("ab", body);
+    let (a, mut alone) = (rille_types::NodeId(0), (*scenario.team).clone());
+    alone.types.last_mut().unwrap().to = Some(rille_types::NodeSet::of(a));
+    let mut simulation = start(&scenario);
+    simulation.set_team(a, alone);
+    simulation.run_until(seconds(45));
+    simulation.set_team(a, (*scenario.team).clone());
+    let outcome = simulation.finish();
+    assert!(outcome.paths.contains_key(&rille_sim::Path::GapInBulkStream));
+    let is_wrong = |violation: &rille_check::Violation| violation.evidence.contains("which it never got");
+    assert!(!outcome.report.violations.iter().any(is_wrong), "{}", outcome.report);
+}

@@ -1,0 +1,97 @@
+//! A time-sensitive record is owed like any other for as long as it lives, and somebody can prove that it does.
+//!
+//! Its origin can while its clock has run on, through restarts too. After a power cut it needs a *witness*: a teammate
+//! that it had met before the write, and that has kept running since. A teammate can for its own copy, until it restarts.
+//!
+//! Nodes know only an upper bound of an age, so only a record with much of its life left is held to this.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Time};
+
+use crate::NodeChange;
+use crate::facts::Facts;
+use crate::history::Entry;
+use crate::world::Moment;
+
+/// More than a node can overestimate an age by: twice the longest that the swarm delays a frame.
+const DOUBT: Duration = Duration::from_secs(240);
+/// Time enough for neighbours to read each other's clocks, if few frames are lost.
+const MEETING: Duration = Duration::from_secs(5);
+
+/// Whether a node can know at `at` that a record lives, if all that it knows is that it is from after `since`.
+fn surely_lives(facts: &Facts, entry: &Entry, since: Time, at: Time) -> bool {
+    facts.expiry(entry.kind).is_some_and(|expiry| (at - since) * 2 + DOUBT <= expiry)
+}
+
+/// Whether the record lives, and its origin has said that it is saved and still has that disk.
+fn is_kept(facts: &Facts, entry: &Entry, at: Time) -> bool {
+    surely_lives(facts, entry, entry.write.called, at)
+        && entry.write.saved() != Time::NEVER
+        && facts.world.last_loss(entry.origin) < Some(entry.write.called)
+        && !may_have_noticed_fault(facts, entry, at)
+}
+
+/// A node may find damage, or a silent restore, long after it happened. Its next boot then takes the disk for behind.
+fn may_have_noticed_fault(facts: &Facts, entry: &Entry, at: Time) -> bool {
+    let is_hidden = |change| matches!(change, NodeChange::Damage | NodeChange::Rollback(_));
+    facts.world.changes.iter().any(|&(_, node, change)| node == entry.origin && is_hidden(change))
+        && last_stop(facts, entry.origin, at) >= Some(entry.write.called)
+}
+
+fn first_reboot(facts: &Facts, entry: &Entry) -> Option<Time> {
+    let mut reboots = facts.world.reboots.iter();
+    reboots.find(|&&(at, node)| node == entry.origin && at >= entry.write.called).map(|&(at, _)| at)
+}
+
+/// When the boot that `node` had at `at` began, at the earliest.
+fn last_stop(facts: &Facts, node: NodeId, at: Time) -> Option<Time> {
+    let mut changes = facts.world.changes.iter();
+    changes
+        .rfind(|change| change.0 <= at && (change.1, change.2) == (node, NodeChange::PowerOff))
+        .map(|it| it.0)
+}
+
+fn witnesses(facts: &Facts, entry: &Entry, at: Time) -> NodeSet {
+    let (Facts { setup, world, .. }, origin, called) = (facts, entry.origin, entry.write.called);
+    let is_witness = |&node: &NodeId| {
+        let since = last_stop(facts, origin, called).max(last_stop(facts, node, at)).unwrap_or(Time::ZERO);
+        let spans = world.spans(called, |moment| moment.places[origin.index()].neighbours.contains(node));
+        spans.into_iter().any(|(from, until)| {
+            from.max(since) + MEETING <= until
+                && surely_lives(facts, entry, until - MEETING, at)
+                && world.acquaintances(&setup.team, origin, until - MEETING).contains(node)
+        })
+    };
+    setup.team.everyone().iter().filter(|_| setup.loses_little).filter(is_witness).collect()
+}
+
+/// Whether a team that is together at `at` must get the record to all who have not passed it.
+pub fn is_owed(facts: &Facts, entry: &Entry, at: Time) -> bool {
+    let has_copy = |node| last_stop(facts, node, at) < Some(entry.write.called);
+    is_kept(facts, entry, at)
+        && (first_reboot(facts, entry).is_none()
+            || entry.write.given.iter().any(has_copy)
+            || !witnesses(facts, entry, at).is_empty())
+}
+
+/// Whether the origin could send the record ahead of all that it has sent `node` since, so that no gap may stand for it.
+pub fn comes_first(facts: &Facts, entry: &Entry, node: NodeId, at: Time) -> bool {
+    let has_met_only_witnesses = |reboot| {
+        let witnesses = witnesses(facts, entry, at);
+        let is_among_them = |moment: &Moment| witnesses.covers(moment.places[entry.origin.index()].reaches);
+        node != entry.origin && facts.world.during(reboot, at).iter().all(is_among_them)
+    };
+    is_kept(facts, entry, at) && first_reboot(facts, entry).is_none_or(has_met_only_witnesses)
+}
+
+/// What to add to the evidence for a record that is missing.
+pub fn why(facts: &Facts, entry: &Entry, at: Time) -> String {
+    match (
+        facts.expiry(entry.kind),
+        first_reboot(facts, entry).and(witnesses(facts, entry, at).iter().next()),
+    ) {
+        (Some(_), Some(witness)) => format!(", which {}'s clock could date", facts.name(witness)),
+        _ => String::new(),
+    }
+}

@@ -1,0 +1,94 @@
+//! Time-sensitive records that outlive boots.
+
+use std::time::Duration;
+
+use rille_check::*;
+
+use crate::story::*;
+
+/// Records live for a day, and only `b` hears `a`. That has been so for ten seconds.
+fn long_lived() -> Story {
+    let mut setup = Setup { deadline_is_possible: false, ..setup() };
+    let limits = setup.team.types.iter_mut().filter_map(|kind| kind.limits.as_mut());
+    limits.for_each(|limits| limits.expiry = Duration::from_secs(86_400));
+    let mut story = Story::with(setup);
+    story.link(&[(A, B), (B, C)]);
+    story.at(10.0);
+    story
+}
+
+/// `a` writes a record that only its own application gets, and then its boot ends.
+fn written_before(end: NodeChange, kind: rille_types::TypeId) -> (Story, Record) {
+    let mut story = long_lived();
+    let record = story.write(A, kind);
+    story.deliver(&record, &[A]);
+    story.at(11.0).change(A, end);
+    story.at(12.0).change(A, NodeChange::PowerOn);
+    story.at(20.0);
+    (story, record)
+}
+
+#[test]
+fn a_record_is_owed_after_a_restart() {
+    written_before(NodeChange::Stop, WARNING).0.breaks(Promise::P3, "never got");
+    written_before(NodeChange::Stop, POSE).0.breaks(Promise::P4, "did not end with the living");
+    for kind in [WARNING, POSE] {
+        let (mut story, record) = written_before(NodeChange::Stop, kind);
+        assert!(!story.is_settled());
+        story.deliver(&record, &[B, C]);
+        assert!(story.is_settled());
+        story.keeps_all();
+    }
+}
+
+#[test]
+fn no_gap_may_stand_for_it() {
+    let (mut story, record) = written_before(NodeChange::Stop, WARNING);
+    story.deliver(&record, &[B]);
+    story.gap(&record, C);
+    story.breaks(Promise::P3, "needless gap");
+}
+
+#[test]
+fn after_a_power_cut_it_is_owed_only_while_a_witness_runs() {
+    written_before(NodeChange::PowerOff, WARNING).0.breaks(Promise::P3, "b's clock could date");
+    let (mut story, _) = written_before(NodeChange::PowerOff, WARNING);
+    story.restart(B, None);
+    story.keeps_all();
+}
+
+#[test]
+fn after_a_power_cut_a_gap_needs_a_meeting_with_a_node_that_is_no_witness() {
+    let gaps = |links: &[_]| {
+        let (mut story, record) = written_before(NodeChange::PowerOff, WARNING);
+        story.link(links);
+        story.at(21.0).gap(&record, C);
+        story.deliver(&record, &[B]);
+        story
+    };
+    gaps(&[(A, B), (B, C)]).breaks(Promise::P3, "needless gap");
+    gaps(&[(A, C)]).keeps_all();
+}
+
+#[test]
+fn a_teammates_copy_is_owed_until_that_teammate_restarts() {
+    let copied = || {
+        let mut story = long_lived();
+        story.restart(B, None);
+        let record = story.at(12.0).write(A, WARNING);
+        story.deliver(&record, &[A, B]);
+        story.at(13.0).restart(A, None);
+        story
+    };
+    copied().breaks(Promise::P3, "never got");
+    let mut story = copied();
+    story.restart(B, None);
+    story.keeps_all();
+}
+
+#[test]
+fn a_record_is_not_owed_once_its_origin_has_lost_its_disk() {
+    let (mut story, _) = written_before(NodeChange::Stop, WARNING);
+    story.wipe(A);
+    story.keeps_all();
+}
