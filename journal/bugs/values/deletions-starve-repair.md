@@ -1,5 +1,7 @@
 # Neighbours disagreed on a key for as long as other keys were being deleted
 
+[One comparison](../../one-comparison.md) has replaced this fix.
+
 ## Who found it
 A model tester of values.
 

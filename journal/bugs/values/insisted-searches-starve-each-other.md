@@ -1,5 +1,7 @@
 # Two neighbours that insisted in the same rhythm kept a skipped value away
 
+[One comparison](../../one-comparison.md) has replaced this fix.
+
 **Found by** a model fixer. A change to hearsay moved frames, and `a_node_gets_the_value_that_it_has_skipped_while_other_keys_are_being_deleted` failed. Without that change, the same
 history failed in 5 of 16 phases of the meeting.
 

@@ -1,5 +1,7 @@
 # Connected nodes disagreed on a key while a third was away
 
+[One comparison](../../one-comparison.md) has replaced this fix.
+
 ## Who found it
 A model tester of values (also `known-17-nodes-disagree`, which is known 17a), and one of leads (`crash-in-repair-blocks-repair`).
 

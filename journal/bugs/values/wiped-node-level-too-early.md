@@ -1,5 +1,7 @@
 # A node stopped catching up before it had its neighbour's values
 
+[One comparison](../../one-comparison.md) has replaced this fix.
+
 ## Who found it
 A model tester of values, and one of histories (`in-step-with-overwritten-value`).
 

@@ -87,7 +87,8 @@ class Value(NamedTuple):
     record: Record | None
     """None if the key has no value, or it has expired or been deleted."""
     in_step: bool
-    """Whether the node has been level with a peer, for this type, since it booted."""
+    """Whether the node has been level with a peer, for this type, since it booted. It is false again while a
+    neighbour is known to have a deletion that the node lacks, or a value that it has skipped."""
 
 
 class Values(NamedTuple):

@@ -39,8 +39,10 @@ use self::summary::names::Names;
 use self::summary::relayed_acks::RelayedAcks;
 use self::summary::spread::Spread;
 use self::summary::tell::Teller;
+use self::values::copies::Copies;
+use self::values::digests::DigestTeller;
 pub use self::values::level::Level;
-use self::values::repair::Repair;
+use self::values::matching::Matching;
 use crate::intervals::{Class, Intervals};
 use crate::link::Links;
 use crate::store::Store;
@@ -75,7 +77,9 @@ pub struct Bulk {
     reports: Vec<DropReport>,
     standings: Standings,
     pub level: Level,
-    repair: Repair,
+    digests: DigestTeller,
+    matching: Matching,
+    copies: Copies,
     pub probes: Probes,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
@@ -165,7 +169,9 @@ impl Bulk {
             reports: Vec::new(),
             standings: Standings::new(size),
             level: Level::new(store),
-            repair: Repair::default(),
+            digests: DigestTeller::new(store, intervals.base_rate),
+            matching: Matching::new(store, intervals.base_rate),
+            copies: Copies::default(),
             probes: Probes::default(),
             news: false,
             ahead_of_key: 0,
@@ -198,6 +204,11 @@ impl Bulk {
                 self.presume_all(cx, no);
             }
         }
+    }
+
+    /// The first byte of a run that the present boot of `node` is known to need.
+    fn prefix_of(&self, node: NodeId, no: RunNo) -> u64 {
+        self.views.get(no as usize).map_or(0, |view| view.nodes[node.index()].prefix)
     }
 
     /// Notes the boot that a run may have gained.
@@ -300,8 +311,7 @@ impl Bulk {
         self.tell_of_room(cx);
         self.chase_holes(cx);
         self.follow_up(cx);
-        self.conclude_level(cx);
-        self.tend_repair(cx);
+        self.tend_values(cx);
         self.tend_queries(cx);
         self.probes.tend(cx);
         self.lineage.expire(cx.now, cx.links.neighbours);
@@ -323,7 +333,7 @@ impl Bulk {
         match self.lineage.has_news(listeners) {
             // Every item about the run waits for it, claim messages too.
             true => (Time::ZERO, Time::ZERO),
-            false if self.level.matching.has_backlog(listeners) => (Time::ZERO, self.teller.due(outlet).1),
+            false if self.matching.has_backlog(listeners) => (Time::ZERO, self.teller.due(outlet).1),
             false => self.teller.due(outlet),
         }
     }
@@ -340,11 +350,7 @@ impl Bulk {
         self.fill_inquiries(cx, listeners, draft);
         self.fill_queries(cx, listeners, draft);
         self.probes.fill(cx, listeners, draft);
-        let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
-        self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
-        self.level.fill(cx, listeners, draft);
-        self.teller.hasten(cx.now, self.level.matching.addressees());
-        self.repair.fill(cx, listeners, draft);
+        self.fill_values(cx, listeners, draft);
         self.fill_hearsay(cx, outlet, listeners, draft);
     }
 }

@@ -180,7 +180,7 @@ impl Node {
             records,
             deletions,
             next,
-            in_step: self.bulk.level.is_level(read.kind) && self.store.unentered(read.kind).next().is_none(),
+            in_step: self.bulk.is_in_step(read.kind) && self.store.unentered(read.kind).next().is_none(),
         })
     }
 

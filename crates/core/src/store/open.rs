@@ -71,7 +71,7 @@ impl Store {
             sweeps: BTreeMap::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
             versions: Versions::load(&log, me, size, schema.types.len()),
-            digests: Digests::new(schema.types.len(), size),
+            digests: Digests::new(schema.types.len()),
             hold: Hold::load(&log),
             first_stage: None,
             is_upgraded: stored_format.is_some_and(|format| format < 3),

@@ -49,10 +49,6 @@ pub enum Item<'a> {
     Void {
         run: Label,
         range: Range<u64>,
-        /// How much further in the run the successors of superseded values may lie.
-        beyond: u64,
-        /// Whether the successors of superseded values may lie in other runs.
-        is_scattered: bool,
         /// Whether they may have gone for another reason than later values of their origin.
         is_skip: bool,
     },
@@ -179,11 +175,10 @@ impl<'a> Item<'a> {
             }
             Self::Summary(summary) => summary.encode(out, said),
             Self::Mix(mix) => mix.encode(out, said),
-            Self::Void { run, range, beyond, is_scattered, is_skip } => {
-                out.push(ItemKind::Void.tag(&[*is_skip, *is_scattered]));
+            Self::Void { run, range, is_skip } => {
+                out.push(ItemKind::Void.tag(&[*is_skip]));
                 run.encode(out, said);
                 put_range(out, 0, range);
-                out.put_varint(*beyond);
             }
             Self::Dropped { run, range } => {
                 out.push(ItemKind::Dropped.tag(&[]));
@@ -292,9 +287,7 @@ impl<'a> Item<'a> {
             ItemKind::Void => Self::Void {
                 run: Label::decode(input, said)?,
                 range: take_range(input, 0)?,
-                beyond: take_offset(input)?,
                 is_skip: flags[0],
-                is_scattered: flags[1],
             },
             ItemKind::AskBoots | ItemKind::Boots | ItemKind::Query => {
                 Self::Boots(Boots::decode(input, kind)?)
@@ -337,7 +330,6 @@ impl<'a> Item<'a> {
             ItemKind::HoldAnswer
             | ItemKind::Standing
             | ItemKind::HoldQuestion
-            | ItemKind::Bucket
             | ItemKind::Listing
             | ItemKind::Digest
             | ItemKind::AskBucket

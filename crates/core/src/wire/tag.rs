@@ -57,7 +57,7 @@ kinds! {
     Saved = 0x65, flags: 0;
 
     // Runs
-    Void = 0x78, flags: 2;
+    Void = 0x78, flags: 1;
     Hearsay = 0xc0, flags: 4;
     GivenUp = 0x80, flags: 0;
     Dropped = 0x82, flags: 0;
@@ -76,9 +76,8 @@ kinds! {
     HoldAnswer = 0xa8, flags: 2;
     Standing = 0xac, flags: 1;
     HoldQuestion = 0xae, flags: 1;
-    Bucket = 0xb0, flags: 2;
+    Digest = 0xb0, flags: 2;
     Listing = 0xb4, flags: 2;
-    Digest = 0xb8, flags: 0;
     AskBucket = 0xb9, flags: 0;
     AskCopy = 0xba, flags: 0;
     AskLevel = 0xbb, flags: 0;

@@ -9,8 +9,8 @@ use crate::codec::{Put, Take};
 
 /// The children of a bucket of key hashes.
 pub const FAN_OUT: usize = 8;
-/// The most keys in a list. It then fits beside the other items in the least room that a frame has for them.
-pub const LIST_KEYS: usize = 6;
+/// The most entries in a list. It then fits beside the other items in the least room that a frame has for them.
+pub const LIST_ENTRIES: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ValueItem {
@@ -20,17 +20,15 @@ pub enum ValueItem {
     Question(Option<BootId>),
     /// Follows the sender's standing in its frame.
     Answer { node: NodeId, answer: Answer },
-    /// The digest of a stream's values. The `asked` have all of the stream that the sender has, and are to compare it.
-    /// `insists`: they are to search whatever is still on its way.
-    Digest { kind: TypeId, origin: NodeId, digest: u32, asked: NodeSet, insists: bool },
-    /// One step of the search for the keys that differ, after a `digest` that did.
-    Bucket { node: NodeId, kind: TypeId, origin: NodeId, digest: u32, bucket: u64, contents: Contents },
-    /// Asks `node` what it has in a bucket of all a type's values.
-    AskBucket { node: NodeId, kind: TypeId, bucket: u64 },
+    /// The digest of a type's values. `asks`: the listeners are to tell theirs. `has_backlog`: much of the type is on its way
+    /// to the sender.
+    Digest { kind: TypeId, digest: TypeDigest, asks: bool, has_backlog: bool },
+    /// Asks `node` what it has in a bucket of a type's values.
+    AskBucket { node: NodeId, kind: TypeId, bucket: TreeBucket },
     /// The answer to that.
-    Listing { node: NodeId, kind: TypeId, bucket: u64, contents: Contents },
-    /// The sender has long lacked a version that `node` has listed.
-    AskCopy { node: NodeId, kind: TypeId, hash: u64, version: u64 },
+    Listing { node: NodeId, kind: TypeId, bucket: TreeBucket, contents: Contents },
+    /// The sender lacks a version that `node` has listed.
+    AskCopy { node: NodeId, kind: TypeId, id: u64, version: u64 },
 }
 
 /// What a node knows of the team's past. Neighbours tell each other, and each keeps the most of both.
@@ -54,13 +52,40 @@ pub struct Answer {
     pub is_behind: bool,
 }
 
-/// What a node has in a bucket of key hashes.
+/// Sums over a type's entries. Both are zero for an empty table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TypeDigest {
+    pub values: u32,
+    pub tombstones: u32,
+}
+
+/// The entries whose keys' hashes begin alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TreeBucket {
+    /// Those bits, behind a leading one.
+    pub number: u64,
+    /// Zero, or the first id that is meant, if a list has had no room for them all.
+    pub from: u64,
+}
+
+/// What a node has in a bucket.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Contents {
-    /// The digest of each child.
+    /// The sum of each child.
     Sums([u32; FAN_OUT]),
-    /// Each key's hash and version. `is_last`: it answers a list, and needs no answer.
-    List { keys: Vec<(u64, u64)>, is_last: bool },
+    /// The first entries, in the order of their ids.
+    List { entries: Vec<Listed>, has_more: bool },
+}
+
+/// One origin's value of a key, or a tombstone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub id: u64,
+    pub version: u64,
+    /// Of its payload.
+    pub checksum: [u8; 2],
+    /// Whether the asker has said that it needs no more of its bytes.
+    pub is_passed: bool,
 }
 
 impl ValueItem {
@@ -80,30 +105,23 @@ impl ValueItem {
                 out.put_varint(*top);
                 out.put_varint(*clock);
             }
-            Self::Digest { kind, origin, digest, asked, insists } => {
-                out.extend([ItemKind::Digest.tag(&[]), kind.0, origin.0]);
-                out.extend(digest.to_le_bytes());
-                put_nodes(out, *asked);
-                out.push(u8::from(*insists));
-            }
-            Self::Bucket { node, kind, origin, digest, bucket, contents } => {
-                out.extend([ItemKind::Bucket.tag(&contents.flags()), node.0, kind.0, origin.0]);
-                out.extend(digest.to_le_bytes());
-                out.put_varint(*bucket);
-                contents.encode(out);
+            Self::Digest { kind, digest, asks, has_backlog } => {
+                out.extend([ItemKind::Digest.tag(&[*asks, *has_backlog]), kind.0]);
+                out.extend(digest.values.to_le_bytes());
+                out.put_varint(digest.tombstones.into());
             }
             Self::AskBucket { node, kind, bucket } => {
                 out.extend([ItemKind::AskBucket.tag(&[]), node.0, kind.0]);
-                out.put_varint(*bucket);
+                bucket.encode(out);
             }
             Self::Listing { node, kind, bucket, contents } => {
                 out.extend([ItemKind::Listing.tag(&contents.flags()), node.0, kind.0]);
-                out.put_varint(*bucket);
+                bucket.encode(out);
                 contents.encode(out);
             }
-            Self::AskCopy { node, kind, hash, version } => {
+            Self::AskCopy { node, kind, id, version } => {
                 out.extend([ItemKind::AskCopy.tag(&[]), node.0, kind.0]);
-                out.extend(hash.to_le_bytes());
+                out.extend(id.to_le_bytes());
                 out.put_varint(*version);
             }
         }
@@ -127,34 +145,25 @@ impl ValueItem {
             },
             ItemKind::Digest => Self::Digest {
                 kind: TypeId(input.byte()?),
-                origin: take_node(input)?,
-                digest: input.u32()?,
-                asked: take_nodes(input)?,
-                insists: input.byte()? != 0,
-            },
-            ItemKind::Bucket => Self::Bucket {
-                node: take_node(input)?,
-                kind: TypeId(input.byte()?),
-                origin: take_node(input)?,
-                digest: input.u32()?,
-                bucket: input.varint().filter(|bucket| *bucket > 0)?,
-                contents: Contents::decode(input, flags)?,
+                digest: TypeDigest { values: input.u32()?, tombstones: input.varint()?.try_into().ok()? },
+                asks: flags[0],
+                has_backlog: flags[1],
             },
             ItemKind::AskCopy => Self::AskCopy {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
-                hash: u64::from_le_bytes(input.array()?),
+                id: u64::from_le_bytes(input.array()?),
                 version: input.varint()?,
             },
             ItemKind::AskBucket => Self::AskBucket {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
-                bucket: input.varint().filter(|bucket| *bucket > 0)?,
+                bucket: TreeBucket::decode(input)?,
             },
             ItemKind::Listing => Self::Listing {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
-                bucket: input.varint().filter(|bucket| *bucket > 0)?,
+                bucket: TreeBucket::decode(input)?,
                 contents: Contents::decode(input, flags)?,
             },
             _ => return None,
@@ -162,32 +171,72 @@ impl ValueItem {
     }
 }
 
+impl TreeBucket {
+    /// The bucket of all entries.
+    pub const ROOT: Self = Self { number: 1, from: 0 };
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.number << 1 | u64::from(self.from > 0));
+        if self.from > 0 {
+            out.extend(self.from.to_le_bytes());
+        }
+    }
+
+    fn decode(input: &mut Take) -> Option<Self> {
+        let word = input.varint().filter(|word| *word > 1)?;
+        Some(Self {
+            number: word >> 1,
+            from: if word & 1 == 1 { u64::from_le_bytes(input.array()?) } else { 0 },
+        })
+    }
+}
+
 impl Contents {
-    /// Whether it is a list, and whether it is the last.
+    pub fn entries(&self) -> &[Listed] {
+        match self {
+            Self::Sums(_) => &[],
+            Self::List { entries, .. } => entries,
+        }
+    }
+
+    /// Whether it is a list, and whether that has more.
     fn flags(&self) -> [bool; 2] {
-        [matches!(self, Self::List { .. }), matches!(self, Self::List { is_last: true, .. })]
+        [matches!(self, Self::List { .. }), matches!(self, Self::List { has_more: true, .. })]
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Sums(sums) => out.extend(sums.iter().flat_map(|sum| sum.to_le_bytes())),
-            Self::List { keys, .. } => {
-                out.push(keys.len() as u8);
-                for (hash, version) in keys {
-                    out.extend(hash.to_le_bytes());
+            Self::List { entries, .. } => {
+                // A bit for each entry, behind a leading one that so gives their number.
+                out.push(entries.iter().rfold(1, |bits, entry| bits << 1 | u8::from(entry.is_passed)));
+                for Listed { id, version, checksum, .. } in entries {
+                    out.extend(id.to_le_bytes());
+                    out.extend(checksum);
                     out.put_varint(*version);
                 }
             }
         }
     }
 
-    fn decode(input: &mut Take, [is_list, is_last, ..]: Flags) -> Option<Self> {
+    fn decode(input: &mut Take, [is_list, has_more, ..]: Flags) -> Option<Self> {
         if !is_list {
             let sums: Option<Vec<_>> = (0..FAN_OUT).map(|_| input.u32()).collect();
             return Some(Self::Sums(sums?.try_into().ok()?));
         }
-        let keys = (0..input.byte()?).map(|_| Some((u64::from_le_bytes(input.array()?), input.varint()?)));
-        Some(Self::List { keys: keys.collect::<Option<_>>()?, is_last })
+        let passed = input.byte()?;
+        let entry = |index: u32| {
+            Some(Listed {
+                id: u64::from_le_bytes(input.array()?),
+                checksum: input.array()?,
+                version: input.varint()?,
+                is_passed: passed >> index & 1 == 1,
+            })
+        };
+        Some(Self::List {
+            entries: (0..passed.checked_ilog2()?).map(entry).collect::<Option<_>>()?,
+            has_more,
+        })
     }
 }
 
@@ -198,36 +247,31 @@ mod tests {
 
     #[test]
     fn each_item_is_read_as_it_was_written_and_never_from_less() {
-        let (node, kind, origin, digest) = (NodeId(127), TypeId(99), NodeId(2), 0xdead_beef);
+        let (node, kind) = (NodeId(127), TypeId(99));
         let standing = Standing { epoch: 4095, met: NodeSet::ANYBODY };
-        let bucket = |contents| ValueItem::Bucket { node, kind, origin, digest, bucket: 0o1234, contents };
         let mut items = vec![
             ValueItem::Question(None),
             ValueItem::Question(Some(BootId::from_u64(77))),
-            bucket(Contents::Sums([1, 2, 3, 4, 5, 6, 7, u32::MAX])),
-            ValueItem::AskBucket { node, kind, bucket: 1 },
-            ValueItem::Listing { node, kind, bucket: 8, contents: Contents::Sums([9; FAN_OUT]) },
+            ValueItem::AskBucket { node, kind, bucket: TreeBucket::ROOT },
             ValueItem::Listing {
                 node,
                 kind,
-                bucket: 8,
-                contents: Contents::List { keys: vec![(1, 2)], is_last: false },
+                bucket: TreeBucket::ROOT,
+                contents: Contents::Sums([9; FAN_OUT]),
             },
-            ValueItem::AskCopy { node, kind, hash: u64::MAX, version: 1 << 55 },
+            ValueItem::AskCopy { node, kind, id: u64::MAX, version: 1 << 55 },
         ];
         for flag in [false, true] {
             let answer = Answer { top: 1 << 55, clock: 1 << 52, knows_boot: flag, is_behind: !flag };
-            let keys = vec![(u64::MAX, 1 << 55); LIST_KEYS * usize::from(flag)];
+            let entry = |id| Listed { id, version: 1 << 55, checksum: [3, 4], is_passed: id % 3 == 0 };
+            let entries = (0..LIST_ENTRIES as u64 * u64::from(flag)).map(entry).collect();
+            let (bucket, contents) =
+                (TreeBucket { number: 0o1234, from: 77 }, Contents::List { entries, has_more: flag });
+            let digest = TypeDigest { values: 0xdead_beef, tombstones: u32::MAX * u32::from(flag) };
             items.push(ValueItem::Standing { standing, asks: flag });
-            items.push(ValueItem::Digest {
-                kind,
-                origin,
-                digest,
-                asked: NodeSet::from_bits(5),
-                insists: flag,
-            });
+            items.push(ValueItem::Digest { kind, digest, asks: flag, has_backlog: !flag });
             items.push(ValueItem::Answer { node, answer });
-            items.push(bucket(Contents::List { keys, is_last: flag }));
+            items.push(ValueItem::Listing { node, kind, bucket, contents });
         }
         for item in items {
             let mut out = Vec::new();

@@ -130,6 +130,66 @@ fn a_node_that_has_skipped_a_value_for_a_deletion_is_not_in_step_with_one_that_h
     assert!(first_in_step(&mut team, 0, |_| ()).unwrap() == NEW);
 }
 
+/// A team of four on a slow radio, in which all have node 0's value.
+fn slow_team_with_a_value(has_broadcast: bool) -> Script {
+    let mut team = Script::new(4, None);
+    (team.team.radio.rate_bps, team.team.radio.broadcast) = (100_000, has_broadcast);
+    (0..4).for_each(|node| team.restart(node));
+    team.write(0, LATEST, "key", b"value");
+    team.run(20);
+    team
+}
+
+fn delete(team: &mut Script, node: usize) {
+    let call = team.nodes[node].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+    team.receipts(node, call);
+}
+
+/// Asserts that node 3 soon stops saying that its value is in step, and then drops it within `seconds`.
+fn assert_learns_of_deletion(team: &mut Script, notice_seconds: u64, seconds: u64) {
+    assert!(team.get(3, LATEST, "key").is_some(), "it must lack the deletion at first");
+    let began = team.now;
+    while let Some(values) = try_read(team, 3).filter(|values| !values.records.is_empty()) {
+        let waited = (team.now - began).as_secs();
+        assert!(!values.in_step || waited < notice_seconds, "it is in step beside a deletion that it lacks");
+        assert!(waited < seconds, "it still has the deleted value");
+        team.step();
+    }
+}
+
+#[test]
+fn a_node_soon_gets_a_deletion_that_it_has_skipped_for_a_second_one() {
+    for has_broadcast in [false, true] {
+        let mut team = slow_team_with_a_value(has_broadcast);
+        team.group(&[1, 2]);
+        delete(&mut team, 1);
+        team.run(20);
+        team.group(&[0, 1]);
+        team.write_all(1, LATEST, &[("a", &[1; 500]), ("b", &[1; 20_000])]).unwrap();
+        delete(&mut team, 1);
+        team.run(60);
+        team.group(&[1, 3]);
+        while team.get(3, LATEST, "a").is_none() {
+            team.step();
+        }
+        team.group(&[]);
+        team.run(30);
+        team.group(&[2, 3]);
+        // The first beacon takes up to 5 s.
+        assert_learns_of_deletion(&mut team, 8, 12);
+        team.run(2);
+        assert!(try_read(&mut team, 3).unwrap().in_step);
+    }
+}
+
+#[test]
+fn a_deletion_does_not_wait_for_a_backlog_of_its_type() {
+    let mut team = slow_team_with_a_value(true);
+    team.write(1, LATEST, "backlog", &vec![1; 2_000_000]);
+    delete(&mut team, 1);
+    assert_learns_of_deletion(&mut team, 8, 12);
+}
+
 #[test]
 fn an_emptied_disk_catches_up_while_values_are_rewritten_faster_than_the_radio() {
     let (mut team, mut rng) = (Script::new(2, None), rand_pcg::Pcg64::seed_from_u64(1));

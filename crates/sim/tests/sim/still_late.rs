@@ -98,11 +98,6 @@ fn a_value_still_never_reaches_one_node_of_a_large_team() {
 }
 
 #[test]
-fn two_neighbours_still_differ_on_a_key() {
-    expect_break_within(54005023..=54005023, Promise::Service, "differs from", "neighbours-differ-on-a-key");
-}
-
-#[test]
 fn a_write_is_still_refused_with_air_to_spare() {
     expect_break_within(7710450..=7710450, Promise::Service, "air to spare", "refused-with-air-to-spare");
 }

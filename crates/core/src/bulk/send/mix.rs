@@ -65,25 +65,8 @@ impl Bulk {
             if range.end > cx.store.held_from(no) {
                 continue;
             }
-            let written = cx.store[no].durable();
-            let (name, is_skip) = (cx.store[no].name, range.start < cx.store[no].skipped);
-            let is_scattered = is_skip
-                || cx
-                    .store
-                    .stream(name.kind, name.origin)
-                    .any(|other| other != no && cx.store[other].top() > 0);
-            // A relay may have yet to get the successors of what it has skipped itself.
-            let (written, is_scattered) = match cx.store.successors_end(no) {
-                end if end > cx.store[no].end => (written, true),
-                end => (written.max(end), is_scattered),
-            };
-            let void = |run| Item::Void {
-                run,
-                range: range.clone(),
-                beyond: written.saturating_sub(range.end),
-                is_scattered,
-                is_skip,
-            };
+            let is_skip = range.start < cx.store[no].skipped;
+            let void = |run| Item::Void { run, range: range.clone(), is_skip };
             if !self.names.push(cx.store, no, listeners, frame.draft, void) {
                 break;
             }

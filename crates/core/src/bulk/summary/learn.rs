@@ -23,18 +23,9 @@ impl Bulk {
                     self.take_summary(cx, from, stretch.no, &summary);
                 }
             }
-            Item::Void { run, range, beyond, is_scattered, is_skip } => {
-                for stretch in self.resolve(cx, from, run, range.end + beyond) {
-                    if let Some(void) = stretch.range(range) {
-                        if cx.store[stretch.no].done.gaps(&void).next().is_some() {
-                            let is_near = !is_scattered && range.end + beyond <= stretch.theirs.end;
-                            cx.store.note_successors(
-                                stretch.no,
-                                is_near.then(|| stretch.position(range.end + beyond)),
-                            );
-                        }
-                        self.take_void(cx, from, stretch.no, &void, *is_skip);
-                    }
+            Item::Void { run, range, is_skip } => {
+                for (no, void) in self.resolve_range(cx, from, run, range) {
+                    self.take_void(cx, from, no, &void, *is_skip);
                 }
             }
             Item::Dropped { run, range } => {
@@ -76,7 +67,7 @@ impl Bulk {
             Item::AskLevel { round } => self.level.asked(cx, from, *round),
             Item::Level { node, round, behind, kinds } if *node == me => {
                 self.level.answered(cx, from, *round, *behind, kinds);
-                self.conclude_level(cx);
+                self.compare_all(cx);
             }
             Item::Value(item) => self.take_value_item(cx, from, item),
             _ => {}
@@ -84,13 +75,6 @@ impl Bulk {
     }
 
     fn take_value_item(&mut self, cx: &mut Context, from: NodeId, item: &ValueItem) {
-        let (me, schema) = (cx.store.me, &cx.store.schema);
-        let ours = |kind| {
-            cx.links.session(from).kinds.ours(schema, kind).filter(|kind| schema.is_bulk_latest(*kind))
-        };
-        let stream = |kind, origin| {
-            ours(kind).zip(Some(origin).filter(|origin| schema.team.everyone().contains(*origin)))
-        };
         match *item {
             ValueItem::Standing { standing, asks } => {
                 self.standings.take_standing(cx, from, standing, asks);
@@ -99,35 +83,8 @@ impl Bulk {
                 self.standings.take_question(from, boot);
                 self.teller.hasten(cx.now, NodeSet::of(from));
             }
-            ValueItem::Answer { node, answer } if node == me => cx.store.take_answer(from, answer),
-            ValueItem::Digest { kind, origin, digest, asked, insists } => {
-                if let Some(stream) = stream(kind, origin) {
-                    self.take_digest(cx, from, stream, digest, (asked.contains(me), insists));
-                }
-            }
-            ValueItem::Bucket { node, kind, origin, digest, bucket, ref contents } if node == me => {
-                if let Some(stream) = stream(kind, origin) {
-                    self.take_bucket(cx, from, (stream, digest), bucket, contents);
-                }
-            }
-            ValueItem::AskBucket { node, kind, bucket } if node == me => {
-                if let Some(kind) = ours(kind) {
-                    self.level.describe(cx, from, kind, bucket);
-                    self.teller.hasten(cx.now, NodeSet::of(from));
-                }
-            }
-            ValueItem::Listing { node, kind, bucket, ref contents } if node == me => {
-                if let Some(kind) = ours(kind) {
-                    self.level.matching.take_listing(cx.now, from, kind, bucket, contents);
-                    self.conclude_level(cx);
-                }
-            }
-            ValueItem::AskCopy { node, kind, hash, version } if node == me => {
-                if let Some(kind) = ours(kind) {
-                    self.take_copy_request(cx, from, kind, (hash, version));
-                }
-            }
-            _ => {}
+            ValueItem::Answer { node, answer } if node == cx.store.me => cx.store.take_answer(from, answer),
+            _ => self.take_comparison(cx, from, item),
         }
     }
 
@@ -157,7 +114,8 @@ impl Bulk {
         self.names.forget(node);
         self.level.forget(node);
         self.standings.forget(node);
-        self.repair.forget(node);
+        self.digests.forget(node);
+        self.matching.forget(node);
         self.neighbours.remove(node);
         for (no, _) in cx.store.bulk_runs() {
             let view = &mut self.views[no as usize];
@@ -193,6 +151,8 @@ impl Bulk {
         for node in arrived.iter() {
             self.catch_up(cx, node);
         }
+        self.digests.greet(arrived);
+        self.plan_digests(cx);
         self.inquiries.arrived(cx.now);
         self.retell_queries(cx, arrived);
         for no in cx.bulk_runs() {

@@ -4,21 +4,19 @@
 //! been acknowledged. A node that knows that its disk is behind refuses reads of a type until then.
 //!
 //! Invariant: a type is level only when this node has each of a neighbour's values, or what supersedes it. A void does not
-//! name its successor. If that may lie in another run, or is slow to come, only [matching](super::matching) shows that.
+//! name its successor, so on a node that has any, only [matching](super::matching) shows that.
 
 use std::time::Duration;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 
-use super::matching::Matching;
-use crate::bulk::{Bulk, Context};
+use super::latest_types;
+use crate::bulk::Context;
 use crate::store::Store;
 use crate::wire::{Draft, Item};
 
 const ASK_GAP: Duration = Duration::from_secs(1);
-/// How long after an answer the successors of skipped values are waited for, before values are matched instead.
-const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(4);
 
 pub struct Level {
     /// The types that have not been level with a peer.
@@ -29,7 +27,6 @@ pub struct Level {
     round: u8,
     /// For each type, who has answered.
     answers: Vec<Answers>,
-    pub(in crate::bulk) matching: Matching,
     asked_at: Vec<Time>,
     /// For each node, its open question.
     questions: Vec<Option<LevelQuestion>>,
@@ -44,8 +41,6 @@ struct Answers {
     sound: NodeSet,
     /// Those whose values it is known to have.
     matched: NodeSet,
-    /// When the first answered.
-    since: Option<Time>,
 }
 
 impl Answers {
@@ -79,7 +74,6 @@ impl Level {
             behind: store.is_behind(),
             round: store.is_behind().into(),
             answers: vec![Answers::default(); store.schema.types.len()],
-            matching: Matching::default(),
             asked_at: vec![Time::ZERO; size],
             questions: (0..size).map(|_| None).collect(),
             seeks_urgent: false,
@@ -88,10 +82,6 @@ impl Level {
 
     pub fn is_level(&self, kind: TypeId) -> bool {
         !self.open.contains(&kind)
-    }
-
-    pub fn is_all_level(&self) -> bool {
-        self.open.is_empty()
     }
 
     /// The types whose reads must wait.
@@ -116,7 +106,6 @@ impl Level {
             tracing::info!("this node's disk is behind its own past; catching up");
             (self.open, self.behind, self.round) = (latest_types(store), true, self.round % u8::MAX + 1);
             self.answers.fill(Answers::default());
-            self.matching = Matching::default();
             store.set_behind(true);
         }
     }
@@ -134,7 +123,6 @@ impl Level {
             answers.nodes.remove(node);
             answers.sound.remove(node);
         }
-        self.matching.retain(Time::NEVER, |_, peer| peer != node);
     }
 
     pub(in crate::bulk) fn asked(&mut self, cx: &Context, from: NodeId, round: u8) {
@@ -145,7 +133,6 @@ impl Level {
                 let runs = cx.store.runs().filter(|(_, run)| cx.store.schema.is_bulk_latest(run.name.kind));
                 let owed = runs.map(|(no, run)| (no, run.durable())).filter(|(_, held)| *held > 0).collect();
                 *question = Some(LevelQuestion { round, owed, urgent: Vec::new(), due: true });
-                self.matching.renew();
             }
         }
     }
@@ -158,16 +145,8 @@ impl Level {
         }
     }
 
-    /// Describes values to a node, as they were at its question or later.
-    pub(in crate::bulk) fn describe(&mut self, cx: &Context, node: NodeId, kind: TypeId, bucket: u64) {
-        if self.questions[node.index()].is_none() {
-            self.matching.renew();
-        }
-        self.matching.describe(cx, node, kind, bucket);
-    }
-
     /// Crosses off what the askers have acknowledged. `has` says how much of a run a node's present boot has fsynced.
-    pub(in crate::bulk) fn cross_off(&mut self, has: impl Fn(RunNo, NodeId) -> u64) {
+    pub(super) fn cross_off(&mut self, has: impl Fn(RunNo, NodeId) -> u64) {
         for (node, question) in (0..).map(NodeId).zip(&mut self.questions) {
             if let Some(question) = question.as_mut().filter(|question| question.due) {
                 question.owed.retain(|&(no, held)| has(no, node) < held);
@@ -188,14 +167,13 @@ impl Level {
         for kind in kinds.filter(|_| round == self.round) {
             let answers = &mut self.answers[kind.index()];
             answers.nodes.insert(from);
-            answers.since.get_or_insert(cx.now);
             if !behind {
                 answers.sound.insert(from);
             }
         }
     }
 
-    pub(in crate::bulk) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+    pub(super) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         let overdue = listeners.iter().any(|node| self.asked_at[node.index()] + ASK_GAP <= cx.now);
         let is_unanswered = self.open.iter().any(|kind| {
             let answers = &self.answers[kind.index()];
@@ -219,47 +197,34 @@ impl Level {
             question.due = !kinds.is_empty()
                 && !draft.push(&Item::Level { node, round: question.round, behind, kinds: &kinds });
         }
-        self.matching.fill(cx, listeners, draft);
     }
-}
 
-impl Bulk {
-    /// Matches the values of the types that have been answered, and closes those in which none is lacking.
-    pub(in crate::bulk) fn conclude_level(&mut self, cx: &mut Context) {
-        let level = &mut self.level;
-        let is_wanted = |kind: TypeId, peer| {
-            level.open.contains(&kind) && level.answers[kind.index()].unmatched(cx, kind).contains(peer)
-        };
-        level.matching.retain(cx.now, is_wanted);
-        // During a hold, this node's own past is not in the table yet.
-        if level.open.is_empty() && !level.behind || cx.store.hold_stage().is_some() {
-            return;
+    pub(super) fn round(&self) -> u8 {
+        self.round
+    }
+
+    /// The neighbours whose values of a type are to be matched, the most useful first.
+    pub(super) fn unmatched(&self, cx: &Context, kind: TypeId) -> Vec<NodeId> {
+        let answers = &self.answers[kind.index()];
+        let mut nodes = Vec::from_iter(answers.unmatched(cx, kind).iter().filter(|_| !self.is_level(kind)));
+        nodes.sort_by_key(|node| !(answers.sound & cx.store.teammates()).contains(*node));
+        nodes
+    }
+
+    /// Notes that this node has the values of those of `nodes` that have answered.
+    pub(super) fn note_matched(&mut self, store: &Store, kind: TypeId, nodes: NodeSet) {
+        let answers = &mut self.answers[kind.index()];
+        answers.matched |= answers.nodes & nodes;
+        if answers.suffice(answers.matched, store) {
+            self.open.retain(|open| *open != kind);
         }
-        for &kind in &level.open {
-            let answers = &mut level.answers[kind.index()];
-            let unmatched = answers.unmatched(cx, kind);
-            let awaited =
-                cx.store.runs_of(kind).map(|(no, run)| (cx.store.successors_end(no), run.durable()));
-            let awaited = awaited.filter(|(end, durable)| end > durable).map(|(end, _)| end).max();
-            let is_overdue = answers.since.is_some_and(|since| since + SUCCESSOR_PATIENCE <= cx.now);
-            if awaited.is_none() {
-                answers.matched = answers.nodes;
-            } else if let Some(peer) =
-                (unmatched & answers.sound & cx.store.teammates()).iter().chain(unmatched.iter()).next()
-                && (is_overdue || awaited == Some(u64::MAX))
-            {
-                answers.matched |= level.matching.advance(cx, kind, peer).into_iter().collect();
-            }
-        }
-        self.teller.hasten(cx.now, level.matching.addressees());
-        let answers = |kind: &TypeId| &level.answers[kind.index()];
-        level.open.retain(|kind| !answers(kind).suffice(answers(kind).matched, cx.store));
-        if level.open.is_empty() && level.stop_catching_up(cx.store) {
+    }
+
+    /// Ends catching up once every type is level.
+    pub(super) fn conclude(&mut self, store: &mut Store) {
+        if self.behind && self.open.is_empty() && store.hold_stage().is_none() {
+            self.stop_catching_up(store);
             tracing::info!("caught up");
         }
     }
-}
-
-fn latest_types(store: &Store) -> Vec<TypeId> {
-    store.schema.ids().filter(|kind| store.schema.is_bulk_latest(*kind)).collect()
 }

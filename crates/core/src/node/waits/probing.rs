@@ -105,7 +105,7 @@ impl Node {
         }
     }
 
-    /// Sends a copy of a value that `nodes` lack although they are past it. Repair would wait for the stream to rest.
+    /// Sends a copy of a value that `nodes` lack although they are past it. A comparison would wait for any backlog.
     fn resend_skipped(&mut self, now: Time, calls: &[CallId], nodes: NodeSet) {
         let Some(Receipt { id, key, .. }) = calls.first().and_then(|call| self.waits.receipt(*call)) else {
             return;
@@ -116,7 +116,7 @@ impl Node {
         };
         if let Some(value) = self.store.current(id.kind, key, id.origin).filter(is_skipped) {
             let (bulk, mut cx) = self.bulk(now);
-            if bulk.send_copy(&mut cx, value, nodes) {
+            if bulk.send_copy(&mut cx, value, nodes).is_some() {
                 self.change_questions(calls, |question| question.copied = Some(value));
             }
         }

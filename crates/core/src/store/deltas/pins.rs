@@ -188,7 +188,6 @@ impl Store {
     /// Voids a delta whose base is gone. If it was a current value, that is lost here as damage would lose it.
     pub(super) fn void_orphan(&mut self, Place { run, start, end }: Place) {
         self.note_skipped(run, end);
-        self.note_successors(run, None);
         self.log.void(run, start..end);
         self.put_void(run, &(start..end));
         self.note_damaged_values(run);

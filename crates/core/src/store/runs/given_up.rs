@@ -52,23 +52,8 @@ impl Store {
     /// Notes that the team has given up `bytes`. `is_forfeit`: without asking their origin.
     pub fn note_lost(&mut self, no: RunNo, bytes: Range<u64>, is_forfeit: bool) {
         let forfeit = is_forfeit.then_some(bytes.start);
-        self.note_successors(no, None);
         self.note_skipped(no, bytes.end);
         self.learn_given_up(no, &GivenUp { holes: vec![bytes], vague: 0..0, forfeit });
-    }
-
-    /// Notes that this node is taking a void for values that it never had. Their successors lie before `end` in that run,
-    /// or anywhere if it is `None`.
-    pub fn note_successors(&mut self, no: RunNo, end: Option<u64>) {
-        let end = end.unwrap_or(u64::MAX);
-        if self.schema.is_bulk_latest(self[no].name.kind) && end > self.successors_end(no) {
-            table::save(&mut self.log, &successors_key(no), &end);
-        }
-    }
-
-    /// How much of a run this node must have, to be sure of the successor of each value that it has skipped there.
-    pub fn successors_end(&self, no: RunNo) -> u64 {
-        table::load(&self.log, &successors_key(no)).unwrap_or(0)
     }
 
     /// How long a run was when this was first asked, which is when its neighbours turn out to have pruned what it lacks.
@@ -166,8 +151,4 @@ impl Store {
 
 fn key(no: RunNo) -> Vec<u8> {
     table::key(table::GIVEN_UP, &no.to_be_bytes())
-}
-
-fn successors_key(no: RunNo) -> Vec<u8> {
-    [key(no), vec![0]].concat()
 }

@@ -46,14 +46,7 @@ impl Store {
     ) {
         let (entry, is_bulk) = (self.current_key(kind, key, origin), self.schema.is_bulk(kind));
         if is_bulk {
-            let old = self.log.get(&entry).map(table::decode_extended::<Current, _>);
-            new.into_iter().for_each(|(new, _)| self.digests.note_place(key, new));
-            self.digests.replace(
-                kind,
-                origin,
-                key,
-                [old.filter(|(old, _)| self.get(old.run).is_some()), new],
-            );
+            self.digests.set(kind, key, origin, new);
         }
         match new {
             Some(new) if is_bulk => table::save(&mut self.log, &entry, &new),

@@ -44,8 +44,7 @@ impl Store {
                     dead.push(self.current_key(kind, key, origin));
                     continue;
                 }
-                self.digests.note_place(key, value);
-                self.digests.replace(kind, origin, key, [None, Some((value, checksum))]);
+                self.digests.set(kind, key, origin, Some((value, checksum)));
                 if !self.is_intact(value) {
                     damaged.push((key.to_owned(), value));
                 }

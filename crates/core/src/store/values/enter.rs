@@ -11,7 +11,6 @@ use rille_types::BootId;
 use super::tombstone::{deleted_key, plain_key};
 use crate::intervals::Class;
 use crate::store::Store;
-use crate::store::deltas::join::Place;
 use crate::store::record::{Content, is_obsolete};
 use crate::store::runs::reader::{Reader, Step};
 use crate::store::table::Current;
@@ -173,10 +172,10 @@ impl Store {
         runs.map(|no| (no, self[no].end)).any(|end| !self.precedes(end, place) && !self.precedes(place, end))
     }
 
-    /// Appends a copy of a value to a run of its origin that only this boot writes. Returns that run.
+    /// Appends a copy of a value to a run of its origin that only this boot writes. Returns the copy.
     ///
     /// Without room it needs a [loan](crate::store::room::loans), if it `may_borrow`.
-    pub fn copy_to_proxy(&mut self, value: Current, may_borrow: bool) -> Option<RunNo> {
+    pub fn copy_to_proxy(&mut self, value: Current, may_borrow: bool) -> Option<Current> {
         let has_room = self.has_room(Class::of(&self.schema, self[value.run].name.kind));
         let fits = |store: &Self, bytes| has_room || may_borrow && store.may_lend(bytes);
         let content = fits(self, value.end - value.start).then(|| self.fetch(value))??;
@@ -188,9 +187,10 @@ impl Store {
         let no = self.meet(RunName { boot, ..self[value.run].name }, Ancestry::Proxy);
         let start = self[no].end;
         self.append(no, &content);
+        let copy = Current { version: value.version, run: no, start, end: self[no].end };
         if !has_room {
-            self.lend(Place { run: no, start, end: self[no].end });
+            self.lend(copy.place());
         }
-        Some(no)
+        Some(copy)
     }
 }

@@ -10,4 +10,5 @@ pub(super) mod enter;
 pub(super) mod hold;
 pub(super) mod stale;
 pub mod tombstone;
+pub mod tree;
 pub(super) mod versions;

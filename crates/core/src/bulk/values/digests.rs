@@ -1,0 +1,154 @@
+//! Tells neighbours a digest of each type's values, so that they find out if theirs differ.
+//!
+//! Invariant: a node goes on telling the digest of a table that is not empty until each neighbour has told the same.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Time, TypeId};
+
+use super::{has_voids, latest_types};
+use crate::bucket::Bucket;
+use crate::bulk::{Bulk, Context};
+use crate::rate::Rate;
+use crate::store::Store;
+use crate::wire::{Draft, Item, TypeDigest, ValueItem};
+
+/// The time between two digests of a type. It doubles up to the second figure while nothing changes, since some
+/// differences last: a neighbour may be full, or no recipient.
+const LEAST_GAP: Duration = Duration::from_secs(4);
+const MOST_GAP: Duration = Duration::from_secs(64);
+/// The share of the air for a whole team's digests. It limits only teams with many busy types.
+const AIR_SHARE: f64 = 0.005;
+/// How many digests a node can save up for, and about how many bytes one takes.
+const BURST: f64 = 64.0;
+const DIGEST_BYTES: f64 = 8.0;
+
+pub struct DigestTeller {
+    types: BTreeMap<TypeId, Told>,
+    /// In digests.
+    air: Bucket,
+}
+
+#[derive(Default)]
+struct Told {
+    digest: TypeDigest,
+    has_backlog: bool,
+    /// How many bytes of the type were settled here. A void adds to that, and leaves the digest as it is.
+    settled: u64,
+    /// The nodes whose present boot has told the same digest, and those that wait for this node's.
+    agreed: NodeSet,
+    askers: NodeSet,
+    /// When it was last told, and how long after that it is to be told again unasked.
+    at: Option<Time>,
+    gap: Duration,
+    /// The nodes whose next frame is to carry it, and whether it asks for theirs.
+    untold: NodeSet,
+    asks: bool,
+}
+
+impl DigestTeller {
+    pub fn new(store: &Store, rate: Rate) -> Self {
+        let team = &store.schema.team;
+        let per_second =
+            AIR_SHARE * f64::from(rate.bytes_a_second()) / DIGEST_BYTES / team.nodes.len() as f64;
+        Self { types: BTreeMap::new(), air: Bucket::new(per_second, BURST, Time::ZERO) }
+    }
+
+    pub(in crate::bulk) fn forget(&mut self, node: NodeId) {
+        self.types.values_mut().for_each(|told| told.agreed.remove(node));
+    }
+
+    /// Has the nodes that have just come into range be told without the usual gap.
+    pub(in crate::bulk) fn greet(&mut self, nodes: NodeSet) {
+        self.types.values_mut().filter(|told| !told.agreed.covers(nodes)).for_each(|told| told.at = None);
+    }
+
+    fn told(&mut self, store: &Store, kind: TypeId) -> &mut Told {
+        let (told, digest) = (self.types.entry(kind).or_default(), store.tree(kind).digest());
+        if told.digest != digest {
+            (told.digest, told.agreed, told.gap) = (digest, NodeSet::EMPTY, Duration::ZERO);
+        }
+        told
+    }
+
+    pub(super) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+        for (&kind, told) in self.types.iter_mut().filter(|(_, told)| !(told.untold & listeners).is_empty()) {
+            let (digest, asks, has_backlog) = (cx.store.tree(kind).digest(), told.asks, told.has_backlog);
+            if draft.push(&Item::Value(ValueItem::Digest { kind, digest, asks, has_backlog })) {
+                told.untold -= listeners;
+                self.air.spend(cx.now, 1.0);
+            }
+        }
+    }
+}
+
+impl Bulk {
+    /// Has the digests that are due ride in the next frames, the longest untold first.
+    pub(in crate::bulk) fn plan_digests(&mut self, cx: &Context) {
+        // A hold keeps some records out of the table.
+        if cx.links.neighbours.is_empty() || cx.store.hold_stage().is_some() {
+            return;
+        }
+        let mut due = Vec::new();
+        for kind in latest_types(cx.store) {
+            let news =
+                (self.has_backlog(cx, kind), cx.store.runs_of(kind).map(|(_, run)| run.durable()).sum());
+            let (told, listeners) =
+                (self.digests.told(cx.store, kind), cx.links.sharing(kind) & cx.store.teammates());
+            if (told.has_backlog, told.settled) != news {
+                ((told.has_backlog, told.settled), told.gap) = (news, Duration::ZERO);
+            }
+            let has_waited = |gap: Duration| told.at.is_none_or(|at| at + gap.max(LEAST_GAP) <= cx.now);
+            let differing =
+                if told.digest == TypeDigest::default() { NodeSet::EMPTY } else { listeners - told.agreed };
+            if !differing.is_empty() && has_waited(told.gap) {
+                due.push((told.at, kind, differing, true));
+            } else if !(told.askers & listeners).is_empty() && has_waited(LEAST_GAP) {
+                due.push((told.at, kind, NodeSet::EMPTY, false));
+            }
+        }
+        due.sort_unstable();
+        let mut air = self.digests.air;
+        for (_, kind, differing, asks) in due.into_iter().take_while(|_| air.spend(cx.now, 1.0)) {
+            let told = self.digests.told(cx.store, kind);
+            (told.untold, told.asks) = (differing | std::mem::take(&mut told.askers), asks);
+            if told.at.replace(cx.now).is_none() {
+                self.teller.hasten(cx.now, told.untold & cx.links.neighbours);
+            }
+            if asks {
+                told.gap = (told.gap * 2).clamp(LEAST_GAP, MOST_GAP);
+            }
+        }
+    }
+
+    pub(super) fn take_digest(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        kind: TypeId,
+        theirs: TypeDigest,
+        asks: bool,
+        has_backlog: bool,
+    ) {
+        // A retired node may hold what the team has given up.
+        if !cx.store.teammates().contains(from) {
+            return;
+        }
+        let told = self.digests.told(cx.store, kind);
+        if asks {
+            told.askers.insert(from);
+        }
+        if told.digest == theirs {
+            told.agreed.insert(from);
+            return self.matching.note_agreed(kind, from);
+        }
+        told.agreed.remove(from);
+        let is_deleter = told.digest.tombstones != theirs.tombstones && theirs.tombstones != 0;
+        // Behind a backlog only deletions are sought. They take little air, and must not wait for it to drain.
+        if is_deleter || !has_backlog && !told.has_backlog && has_voids(cx.store, kind) {
+            self.matching.note_differing(kind, from, is_deleter);
+            self.compare(cx, kind);
+        }
+    }
+}

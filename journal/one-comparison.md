@@ -1,0 +1,50 @@
+# One comparison for bulk `latest` values
+
+## The problem
+
+A node is told to skip a superseded value before it has the successor. Two searches dealt with that. *Repair* pushed: for each origin
+apart, one stream at a time, and only between nodes that had the same bytes, unless one *insisted*. *Matching* pulled, for a whole
+type, but only until a boot was level. Which of them ran rested on a note, sent with each void, of where its successors might lie.
+
+Repair could not see another origin's tombstone. In a trace of swarm seed 54005023, n2 sent a deleted value four times, and n4 deleted
+each copy. That search held the only place, so the tombstone's stream was first searched 109 s after they met. All that time n2 gave
+the deleted value, with `in_step` true. [Insisting](bugs/values/deletions-starve-repair.md) and
+[searches side by side](bugs/values/insisted-searches-starve-each-other.md) were two earlier patches of the same cause.
+
+Both searches also built their tree from the whole table in one step, and a waiting node read the table once a second.
+
+## The design
+
+Matching stays, and serves both purposes. A node tells one digest for each type. One that differs walks the neighbour's tree, and asks
+for copies of what it has passed. The second search, insisting, and the note of successors are gone.
+
+- **The tree is kept with the table,** since walks are now routine. It costs about 40 bytes a key. A `BTreeMap` of the table's entries
+  would take about 70, by arithmetic, so it is 4,096 sorted vectors.
+- **A key's entries are neighbours in the tree.** With a live tree and scattered hashes, a key that is deleted between two questions
+  could show neither its value nor its tombstone. A key with more origins than fit in a list is listed in pages.
+- **`in_step` is false while a walk knows of a lacking deletion or skipped value.** It cannot be false before the neighbour's digest and
+  listings have come. Making it false from each differing digest would keep it false on any team that deletes all the time.
+- **Behind a backlog only deletions are sought.** A skipped value's successor is then probably in the backlog, and a copy would be sent
+  to the whole team for nothing. So while a type is overloaded for good, a value whose successor is lost is not repaired, as before.
+- **Equal versions with other payloads** are copied and not waited for, since the asker's may be the winner.
+
+## The share of the air
+
+Means of seeds 9101 to 9112, as `delivered_share` / `control_share`:
+
+| | `kestrel-short` | `tube-short` |
+| --- | --- | --- |
+| 0.5.0 | 0.702 / 0.049 | 0.435 / 0.060 |
+| Every differing digest starts a walk, within 1% of the air | 0.697 / 0.060 | 0.432 / 0.067 |
+| **Free at rest, 1% if tombstones differ, and else an eighth of that** | 0.701 / 0.052 | 0.433 / 0.064 |
+
+I had guessed that the rule for backlogs would stop Kestrel's walks. It does not: the coarse map is light, so it never has a backlog, and
+it always differs. One seed had 690 walks of it with 4,900 questions, and none found anything. A walk is *at rest* if both nodes have the
+same bytes of the type. Only then is a difference sure to be real. One that has found a skipped value is free too.
+
+The price is that amid writes without pause, on a slow radio, a skipped value can take minutes to be found. A deletion takes an eighth of that.
+
+## Tests
+
+`a_node_soon_gets_a_deletion_that_it_has_skipped_for_a_second_one` and `a_deletion_does_not_wait_for_a_backlog_of_its_type` in
+`crates/core/tests/calls/level.rs`, and `crates/sim/tests/regressions/contacts-54005023.toml`.
