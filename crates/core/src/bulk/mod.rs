@@ -167,7 +167,7 @@ impl Bulk {
             transit: TransitNews::default(),
             mix_cache: MixCache::default(),
             reports: Vec::new(),
-            standings: Standings::new(size),
+            standings: Standings::default(),
             level: Level::new(store),
             digests: DigestTeller::new(store, intervals.base_rate),
             matching: Matching::new(store, intervals.base_rate),

@@ -17,72 +17,59 @@
 //! A complete inquiry is kept on disk and told on until everybody is past the hole, even by a restored backup that has
 //! the bytes. A node that has not heard by the time that it meets the backup would take records that are a gap to the rest.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use rille_log::RunNo;
 use rille_types::{NodeSet, Time};
 
+use super::gossip::{Gossip, Merge, Rumour};
 use super::holes::PATIENCE;
 use crate::bulk::{Bulk, Context};
 use crate::store::Store;
 use crate::wire::{Draft, Item, Terms};
 
-/// How long a node carries an open inquiry for others.
-const LIFETIME: Duration = Duration::from_secs(6 * 3600);
-const RETELLINGS: u8 = 2;
-
 /// A run, the start of a hole in it, and the terms of an inquiry.
 type InquiryKey = (RunNo, u64, Terms);
 
-pub struct Inquiries(BTreeMap<InquiryKey, Inquiry>);
+pub struct Inquiries(Gossip<InquiryKey, Inquiry>);
 
 struct Inquiry {
     end: u64,
     signed: NodeSet,
     is_complete: bool,
-    started: Time,
     /// When the last new signature came.
     grown: Time,
-    /// For how many more frames it is news.
-    tellings: u8,
-    untold: NodeSet,
 }
 
-impl Inquiry {
-    fn new(now: Time, end: u64, signed: NodeSet) -> Self {
-        Self {
-            end,
-            signed,
-            is_complete: false,
-            started: now,
-            grown: now,
-            tellings: 0,
-            untold: NodeSet::EMPTY,
-        }
-    }
+impl Merge for Inquiry {
+    const REPEATS: u8 = 1;
 
-    fn retell(&mut self) {
-        (self.tellings, self.untold) = (RETELLINGS, NodeSet::ANYBODY);
+    /// Signatures hold for the bytes that all signers lack, so the hole only shrinks.
+    fn merge(&mut self, heard: Self) -> bool {
+        let is_news = self.signed != heard.signed || heard.end < self.end;
+        self.end = self.end.min(heard.end);
+        if !self.signed.covers(heard.signed) {
+            (self.signed, self.grown) = (self.signed | heard.signed, heard.grown);
+        }
+        is_news
     }
 }
 
 impl Inquiries {
     pub fn load(store: &Store) -> Self {
         let complete = |(no, lost, excused): (RunNo, Range<u64>, NodeSet)| {
-            let inquiry = Inquiry::new(Time::ZERO, lost.end, store.schema.team.everyone());
+            let signed = store.schema.team.everyone();
             (
                 (no, lost.start, Terms { boot: None, excused, is_second: true }),
-                Inquiry { is_complete: true, ..inquiry },
+                Inquiry { end: lost.end, signed, is_complete: true, grown: Time::ZERO },
             )
         };
         Self(store.outcomes().map(complete).collect())
     }
 
     pub fn arrived(&mut self, now: Time) {
-        self.0.retain(|_, inquiry| inquiry.is_complete || now < inquiry.started + LIFETIME);
-        self.0.values_mut().for_each(Inquiry::retell);
+        self.0.retain(|_, inquiry| inquiry.fact.is_complete || !inquiry.is_old(now));
+        self.0.range(..).for_each(|(_, inquiry)| inquiry.retell());
     }
 }
 
@@ -109,13 +96,15 @@ impl Bulk {
         let boot = (!excused.contains(cx.store[no].name.origin)).then(|| cx.store.begin_inquiring());
         let (start, terms) = (hole.start, Terms { boot, excused, is_second: false });
         self.take_lack(cx, no, hole, terms, NodeSet::EMPTY);
-        self.inquiries.0.entry((no, start, terms)).and_modify(Inquiry::retell);
+        self.inquiries.0.get_mut(&(no, start, terms)).into_iter().for_each(Rumour::retell);
     }
 
     /// Drops the inquiries that have had their day, and signs those that had to wait.
     pub(super) fn tend_inquiries(&mut self, cx: &mut Context) {
-        self.inquiries.0.retain(|&(no, start, terms), inquiry| match inquiry.is_complete {
-            true if cx.store.acked_by_all(no) < inquiry.end || inquiry.tellings > 0 => true,
+        self.inquiries.0.retain(|&(no, start, terms), inquiry| match inquiry.fact.is_complete {
+            true if cx.store.acked_by_all(no) < inquiry.fact.end || inquiry.is_news(cx.links.neighbours) => {
+                true
+            }
             true => {
                 cx.store.forget_outcome(no, start);
                 false
@@ -123,7 +112,7 @@ impl Bulk {
             false => is_valid(cx, no, terms) && !cx.store[no].done.contains(&start),
         });
         let is_unsigned = |inquiry: &Inquiry| !inquiry.is_complete && !inquiry.signed.contains(cx.store.me);
-        let unsigned = self.inquiries.0.iter().filter(|(_, inquiry)| is_unsigned(inquiry));
+        let unsigned = self.inquiries.0.range(..).filter(|(_, inquiry)| is_unsigned(&inquiry.fact));
         for key in unsigned.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.sign(cx, key);
         }
@@ -138,13 +127,13 @@ impl Bulk {
         signed: NodeSet,
     ) {
         let (key, is_final) = ((no, range.start, terms), is_complete(cx, terms, signed));
-        let mut of_hole = self
+        let of_hole = (no, range.start, Terms::default())..(no, range.start + 1, Terms::default());
+        let is_next_round = |other: Terms| !terms.is_second && other == Terms { is_second: true, ..terms };
+        if let Some((_, further)) = self
             .inquiries
             .0
-            .range_mut((no, range.start, Terms::default())..(no, range.start + 1, Terms::default()));
-        let is_next_round = |other: Terms| !terms.is_second && other == Terms { is_second: true, ..terms };
-        if let Some((_, further)) =
-            of_hole.find(|(other, inquiry)| inquiry.is_complete || is_next_round(other.2))
+            .range(of_hole)
+            .find(|(other, inquiry)| inquiry.fact.is_complete || is_next_round(other.2))
         {
             if !is_final {
                 further.retell();
@@ -158,13 +147,10 @@ impl Bulk {
         if terms.is_second {
             self.inquiries.0.remove(&(no, range.start, Terms { is_second: false, ..terms }));
         }
-        let inquiry = self.inquiries.0.entry(key).or_insert(Inquiry::new(cx.now, range.end, signed));
-        if inquiry.signed != signed || range.end < inquiry.end || inquiry.started == cx.now {
-            inquiry.retell();
-        }
-        inquiry.end = if is_final { range.end } else { inquiry.end.min(range.end) };
-        if !inquiry.signed.covers(signed) {
-            (inquiry.signed, inquiry.grown) = (inquiry.signed | signed, cx.now);
+        let heard = Inquiry { end: range.end, signed, is_complete: false, grown: cx.now };
+        let inquiry = self.inquiries.0.hear(cx.now, key, heard);
+        if is_final {
+            inquiry.fact.end = range.end;
         }
         let is_needed =
             cx.store[no].done.gaps(&range).next().is_some() || cx.store.acked_by_all(no) < range.end;
@@ -177,7 +163,8 @@ impl Bulk {
     /// Signs an inquiry if it is this node's turn, and gives up the hole once everybody has.
     fn sign(&mut self, cx: &mut Context, key @ (no, start, terms): InquiryKey) {
         let (origin, me) = (cx.store[no].name.origin, cx.store.me);
-        let Some(inquiry) = self.inquiries.0.get_mut(&key) else { return };
+        let Some(rumour) = self.inquiries.0.get_mut(&key) else { return };
+        let inquiry = &mut rumour.fact;
         let before = (inquiry.end, inquiry.signed);
         if let Some(done) = cx.store[no].done.overlapping(start..inquiry.end).next() {
             inquiry.end = done.start;
@@ -198,22 +185,22 @@ impl Bulk {
         if is_turn && cx.store.pledge(no, inquiry.end, terms.excused) {
             inquiry.signed.insert(me);
         }
-        if (inquiry.end, inquiry.signed) != before {
-            inquiry.retell();
+        let (end, signed) = (inquiry.end, inquiry.signed);
+        if (end, signed) != before {
+            rumour.retell();
         }
-        if is_complete(cx, terms, inquiry.signed) {
+        if is_complete(cx, terms, signed) {
             self.conclude(cx, key);
-        } else if !terms.is_second && have_all_signed(cx, terms, inquiry.signed | NodeSet::of(origin)) {
-            let hole = start..inquiry.end;
-            self.take_lack(cx, no, hole, Terms { is_second: true, ..terms }, NodeSet::EMPTY);
+        } else if !terms.is_second && have_all_signed(cx, terms, signed | NodeSet::of(origin)) {
+            self.take_lack(cx, no, start..end, Terms { is_second: true, ..terms }, NodeSet::EMPTY);
         }
     }
 
     fn conclude(&mut self, cx: &mut Context, key @ (no, start, terms): InquiryKey) {
         let inquiry = self.inquiries.0.get_mut(&key).expect("an open inquiry");
-        inquiry.is_complete = true;
+        inquiry.fact.is_complete = true;
         inquiry.retell();
-        let lost = start..inquiry.end;
+        let lost = start..inquiry.fact.end;
         self.inquiries.0.retain(|other, _| (other.0, other.1) != (no, start) || *other == key);
         // Whoever knew what precedes the run would have said so by now.
         cx.store.lose_link(no);
@@ -223,19 +210,9 @@ impl Bulk {
     }
 
     pub(in crate::bulk) fn fill_inquiries(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
-        for (&(no, start, terms), inquiry) in &mut self.inquiries.0 {
-            let (range, signed) = (start..inquiry.end, inquiry.signed);
-            if inquiry.tellings == 0 || (inquiry.untold & listeners).is_empty() {
-                continue;
-            }
-            let lack = |run| Item::Lack { run, range, terms, signed };
-            if !self.names.push(cx.store, no, listeners, draft, lack) {
-                return;
-            }
-            inquiry.untold -= listeners;
-            if (inquiry.untold & cx.links.neighbours).is_empty() {
-                (inquiry.tellings, inquiry.untold) = (inquiry.tellings - 1, NodeSet::ANYBODY);
-            }
-        }
+        self.inquiries.0.tell(cx.now, listeners, cx.links.neighbours, |&(no, start, terms), inquiry| {
+            let lack = |run| Item::Lack { run, range: start..inquiry.end, terms, signed: inquiry.signed };
+            self.names.push(cx.store, no, listeners, draft, lack)
+        });
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::gossip::LIFETIME;
 use crate::RecordId;
 use crate::bulk::{Bulk, Context};
 use crate::store::{Section, Store};
@@ -17,8 +18,6 @@ use crate::wire::{Draft, Item, Probe, Subject};
 
 /// The most probes that a node keeps. The oldest give way.
 const MOST_PROBES: usize = 128;
-/// How long a probe for a node out of range is carried, not counting sleeps.
-const LIFETIME: Duration = Duration::from_secs(6 * 3600);
 /// How long a node tries to send one for a neighbour.
 const DIRECT_LIFETIME: Duration = Duration::from_secs(5);
 /// Probes whose lifetimes differ by no more than this were sent at one time.

@@ -4,36 +4,38 @@
 //! carries it on. A query changes nothing in any stream: its only effect is that the asker stops waiting.
 //! As in an inquiry, newcomers sign first.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
 use rille_types::{BootId, NodeSet, Time};
 
+use super::gossip::{Gossip, Merge};
 use super::holes::PATIENCE;
 use crate::RecordId;
 use crate::bulk::{Bulk, Context};
 use crate::store::Store;
 use crate::wire::{Boots, Draft, Item};
 
-/// How long a node carries a query for others: the longest that teammates are meant to be apart.
-const LIFETIME: Duration = Duration::from_secs(6 * 3600);
 /// How many of its own queries a node has open at once. A token has about two marks for each stream.
 const MOST_OWN: usize = 64;
 
 #[derive(Default)]
 pub struct Queries {
     /// By place, and by the boot in which the asker began to ask.
-    known: BTreeMap<(RecordId, BootId), Query>,
+    known: Gossip<(RecordId, BootId), Query>,
     /// When open queries were last repeated, in case a telling was lost.
     repeated_at: Time,
 }
 
 struct Query {
     signed: NodeSet,
-    heard_at: Time,
-    told_at: Time,
-    /// The nodes that have yet to be told.
-    untold: NodeSet,
+}
+
+impl Merge for Query {
+    const REPEATS: u8 = 0;
+
+    fn merge(&mut self, heard: Self) -> bool {
+        let differs = self.signed != heard.signed;
+        self.signed |= heard.signed;
+        differs
+    }
 }
 
 impl Bulk {
@@ -48,20 +50,15 @@ impl Bulk {
             self.queries.known.remove(&key);
             return self.introduce(cx, no);
         }
-        let team = cx.store.schema.team.everyone();
-        if self.queries.known.len() < MOST_OWN * team.len() || self.queries.known.contains_key(&key) {
-            let fresh =
-                Query { signed: NodeSet::EMPTY, heard_at: cx.now, told_at: cx.now, untold: NodeSet::EMPTY };
-            let query = self.queries.known.entry(key).or_insert(fresh);
-            let mut all = query.signed | signed;
+        let known = &mut self.queries.known;
+        if known.len() < MOST_OWN * cx.store.schema.team.nodes.len() || known.get(&key).is_some() {
+            let query = known.hear(cx.now, key, Query { signed });
             // A query without a signature is this node's own.
-            if signed.is_empty() || cx.store.may_sign_after(all | cx.store.retired) {
-                all.insert(cx.store.me);
+            let is_turn = signed.is_empty() || cx.store.may_sign_after(query.fact.signed | cx.store.retired);
+            if is_turn && !query.fact.signed.contains(cx.store.me) {
+                query.fact.signed.insert(cx.store.me);
+                query.retell();
             }
-            if all != query.signed || all != signed {
-                query.untold = team;
-            }
-            query.signed = all;
         }
     }
 
@@ -69,31 +66,33 @@ impl Bulk {
     pub(in crate::bulk) fn tend_queries(&mut self, cx: &mut Context) {
         let teammates = cx.store.teammates();
         let is_found = |(place, _): &(RecordId, BootId)| cx.store.locate(*place).is_some();
-        for key in self.queries.known.keys().copied().filter(is_found).collect::<Vec<_>>() {
+        for key in self.queries.known.range(..).map(|(key, _)| *key).filter(is_found).collect::<Vec<_>>() {
             self.take_query(cx, key, NodeSet::EMPTY);
         }
         let (found, open): (Vec<_>, Vec<_>) = cx.store.queries().partition(is_found);
         found.into_iter().for_each(|(place, _)| cx.store.end_query(place));
         for key in open.into_iter().take(MOST_OWN) {
             match self.queries.known.get(&key) {
-                Some(query) if query.signed.covers(teammates) => cx.store.end_query(key.0),
-                Some(query) => cx.store.note_denials(key.0, query.signed),
+                Some(query) if query.fact.signed.covers(teammates) => cx.store.end_query(key.0),
+                Some(query) => cx.store.note_denials(key.0, query.fact.signed),
                 None => self.take_query(cx, key, NodeSet::EMPTY),
             }
         }
         let Queries { known, repeated_at } = &mut self.queries;
-        known.retain(|_, query| cx.now < query.heard_at + LIFETIME);
+        known.retain(|_, query| !query.is_old(cx.now));
         if known.len() >= MOST_OWN * teammates.len() {
-            known.retain(|_, query| !query.signed.covers(teammates));
+            known.retain(|_, query| !query.fact.signed.covers(teammates));
         }
         if *repeated_at + PATIENCE <= cx.now {
             *repeated_at = cx.now;
-            known
-                .values_mut()
-                .for_each(|query| query.untold |= (teammates & cx.links.neighbours) - query.signed);
+            for (_, query) in known.range(..) {
+                query.untold.add((teammates & cx.links.neighbours) - query.fact.signed);
+            }
             // A neighbour that has signed may have more signatures by now.
-            let open = known.values_mut().filter(|query| !query.signed.covers(teammates));
-            open.min_by_key(|query| query.told_at).into_iter().for_each(|query| query.untold = teammates);
+            let open = known.range(..).filter(|(_, query)| !query.fact.signed.covers(teammates));
+            if let Some((_, query)) = open.min_by_key(|(_, query)| query.told_at) {
+                query.untold.add(teammates);
+            }
         }
     }
 
@@ -101,21 +100,29 @@ impl Bulk {
     pub fn awaited_by_queries(&self, store: &Store, now: Time) -> NodeSet {
         let own = store.queries().filter_map(|key| self.queries.known.get(&key));
         let overdue = own.filter(|query| query.heard_at + PATIENCE * 2 < now);
-        overdue.fold(NodeSet::EMPTY, |nodes, query| nodes | (store.teammates() - query.signed))
+        overdue.fold(NodeSet::EMPTY, |nodes, query| nodes | (store.teammates() - query.fact.signed))
     }
 
     /// Has the open queries told to nodes that have come into range.
     pub(in crate::bulk) fn retell_queries(&mut self, cx: &Context, nodes: NodeSet) {
-        let open = self.queries.known.values_mut().filter(|query| !query.signed.covers(cx.store.teammates()));
-        open.for_each(|query| query.untold |= nodes);
+        let open =
+            self.queries.known.range(..).filter(|(_, query)| !query.fact.signed.covers(cx.store.teammates()));
+        open.for_each(|(_, query)| query.untold.add(nodes));
     }
 
     pub(in crate::bulk) fn fill_queries(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
-        for (&(place, asked_in), query) in &mut self.queries.known {
-            let item = Boots::Query { name: place.into(), seq: place.seq, asked_in, signed: query.signed };
-            if !(query.untold & listeners).is_empty() && draft.push(&Item::Boots(item)) {
-                (query.untold, query.told_at) = (query.untold - listeners, cx.now);
-            }
-        }
+        self.queries.known.tell(
+            cx.now,
+            listeners,
+            cx.links.neighbours,
+            |&(place, asked_in), &Query { signed }| {
+                draft.push(&Item::Boots(Boots::Query {
+                    name: place.into(),
+                    seq: place.seq,
+                    asked_in,
+                    signed,
+                }))
+            },
+        );
     }
 }

@@ -5,23 +5,27 @@
 
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, NodeSet, Time};
+use rille_types::{BootId, NodeId, NodeSet, PerNode, Time};
 
+use super::gossip::Untold;
 use crate::bulk::Context;
 use crate::wire::{Draft, Item, Standing, ValueItem};
 
 /// How long a neighbour gets to reply. It takes two fast beacons, if nothing is lost.
 const REPLY_TIME: Duration = Duration::from_millis(400);
 
-/// What this node knows of each peer's present boot.
-pub struct Standings(Vec<PeerStanding>);
+#[derive(Default)]
+pub struct Standings {
+    /// What this node knows of each peer's present boot.
+    peers: PerNode<PeerStanding>,
+    /// The peers that have asked for this node's standing.
+    askers: Untold,
+}
 
 #[derive(Clone, Copy, Default)]
 struct PeerStanding {
     /// The last that it told.
     standing: Option<Standing>,
-    /// Whether it has asked for this node's.
-    has_asked: bool,
     /// The question of its hold, until that is answered.
     question: Option<Option<BootId>>,
     /// When it may be asked again.
@@ -29,39 +33,40 @@ struct PeerStanding {
 }
 
 impl Standings {
-    pub fn new(team_size: usize) -> Self {
-        Self(vec![PeerStanding::default(); team_size])
-    }
-
     pub fn forget(&mut self, node: NodeId) {
-        self.0[node.index()] = PeerStanding::default();
+        self.peers[node] = PeerStanding::default();
+        self.askers.remove(NodeSet::of(node));
     }
 
     pub fn take_standing(&mut self, cx: &mut Context, from: NodeId, standing: Standing, asks: bool) {
-        let peer = &mut self.0[from.index()];
-        (peer.standing, peer.has_asked) = (Some(standing), peer.has_asked || asks);
+        self.peers[from].standing = Some(standing);
+        if asks {
+            self.askers.add(NodeSet::of(from));
+        }
         cx.store.versions.learn(standing);
     }
 
     pub fn take_question(&mut self, from: NodeId, boot: Option<BootId>) {
-        self.0[from.index()].question = Some(boot);
+        self.peers[from].question = Some(boot);
     }
 
     pub fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         let (standing, question) = (cx.store.versions.standing(), cx.store.hold_question());
-        let any =
-            |test: &dyn Fn(&PeerStanding) -> bool| listeners.iter().any(|node| test(&self.0[node.index()]));
+        let any = |test: &dyn Fn(&PeerStanding) -> bool| listeners.iter().any(|node| test(&self.peers[node]));
         let lags = |peer: &PeerStanding| peer.standing.is_none_or(|theirs| theirs.join(standing) != theirs);
         let asks = any(&|peer| peer.ask_at <= cx.now && lags(peer));
         let question = question.filter(|_| any(&|peer| peer.ask_at <= cx.now));
-        let is_wanted = asks || question.is_some() || any(&|peer| peer.has_asked || peer.question.is_some());
+        let is_wanted = asks
+            || question.is_some()
+            || self.askers.is_due(listeners)
+            || any(&|peer| peer.question.is_some());
         if !is_wanted || !draft.push(&Item::Value(ValueItem::Standing { standing, asks })) {
             return;
         }
+        self.askers.remove(listeners);
         let has_asked = question.map_or(asks, |boot| draft.push(&Item::Value(ValueItem::Question(boot))));
         for node in listeners.iter() {
-            let peer = &mut self.0[node.index()];
-            peer.has_asked = false;
+            let peer = &mut self.peers[node];
             if has_asked {
                 peer.ask_at = cx.now + REPLY_TIME;
             }

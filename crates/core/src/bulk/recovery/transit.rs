@@ -14,6 +14,7 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::gossip::Untold;
 use crate::bulk::send::duty::scramble;
 use crate::bulk::{Bulk, Context};
 use crate::intervals::Class;
@@ -28,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct TransitNews {
     /// The nodes that may not know what this one does.
-    untold: NodeSet,
+    untold: Untold,
     repeat_at: Time,
     /// When to tell full neighbours again how long their runs are.
     extents_at: Time,
@@ -52,7 +53,7 @@ impl Bulk {
         self.transit.blocked_since = is_blocked.then(|| self.transit.blocked_since.unwrap_or(cx.now));
         if let Some(last) = last.filter(|last| !store.is_over(last)) {
             if self.transit.repeat_at <= cx.now {
-                self.transit.untold = store.teammates();
+                self.transit.untold.add(store.teammates());
                 self.transit.repeat_at = cx.now + self.intervals.idle_beacon;
             }
             if !can_spread(cx, last.run) {
@@ -149,8 +150,8 @@ impl Bulk {
         }
         self.sign_transit(cx, merged);
         match cx.store.transit() == Some(heard) {
-            true => self.transit.untold.remove(from),
-            false => self.transit.untold.insert(from),
+            true => self.transit.untold.remove(NodeSet::of(from)),
+            false => self.transit.untold.add(NodeSet::of(from)),
         }
     }
 
@@ -158,22 +159,16 @@ impl Bulk {
         let before = cx.store.transit();
         cx.store.sign_transit(transit);
         if cx.store.transit() != before {
-            self.transit.untold = cx.store.teammates();
+            self.transit.untold.add(cx.store.teammates());
         }
     }
 
     pub(in crate::bulk) fn fill_transit(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
-        let is_news = |transit: &Transit| {
-            !(self.transit.untold & listeners).is_empty() && cx.store.is_pledged(transit.run)
-        };
-        let Some(Transit { round, proposer, run: no, end, signed }) = cx.store.transit().filter(is_news)
-        else {
-            return;
-        };
+        let Some(Transit { round, proposer, run: no, end, signed }) = cx.store.transit() else { return };
         let item = |run| Item::Transit { round, proposer, run, end, signed };
-        if self.names.push(cx.store, no, listeners, draft, item) {
-            self.transit.untold -= listeners;
-        }
+        self.transit.untold.tell(listeners, cx.links.neighbours, || {
+            cx.store.is_pledged(no) && self.names.push(cx.store, no, listeners, draft, item)
+        });
     }
 }
 
