@@ -43,3 +43,19 @@ air that was freed. The whole ratio gives the landers more, but then fine tiles 
 It is the wait for replication with one node's acknowledgement in place of any. For a `latest` value an acknowledgement
 may pass over a place that a relay has voided, so the wait moves on to the key's newest value. A key that is rewritten
 faster than acknowledgements return therefore keeps it open.
+
+## An upgrade that cannot tell
+
+Version 0.4.0 did not note a type's `to`. A node that holds records which a cursor has not read, and which its file now leaves out, was either their recipient or their carrier. The two leave the same log.
+0.5.0 guessed from the change time of the team file, and was wrong both ways: [a cursor missed records](bugs/upgrades/upgrade-after-reopen-discards-unread.md), and
+[a carrier delivered](bugs/upgrades/upgraded-carrier-delivers.md).
+
+Such records are now *disputed*. They are kept as a former recipient's are, and shown to nobody, until the operator says which. Status names both commands. The team file's time is no longer read.
+
+| option | why not |
+| --- | --- |
+| Refuse to start until the operator has answered | Poses and claims would stop for a question about one type. |
+| A command on the stopped node | It would write the log as whoever runs it, and `rille restored` has had bugs from that. A call also wakes the open subscriptions. |
+| Dispute without a cursor too | Every upgraded carrier would be asked, and only a named cursor is promised that its records stay. |
+
+**Cost.** A true carrier with a cursor on the type is asked too, and keeps what it carried at the upgrade until it is answered or the cursor is deleted.

@@ -13,8 +13,14 @@ use super::client::{Output, Printable, Target};
 #[derive(clap::Args)]
 pub struct Args {
     /// End the wait of the claims instead, where status asks for that. A task may then be granted twice
-    #[arg(long)]
+    #[arg(long, group = "wait")]
     claims: bool,
+    /// Give subscribers the records of this type that an upgrade has held back, where status asks: the node was a recipient
+    #[arg(long, value_name = "TYPE", group = "wait")]
+    was_recipient: Option<String>,
+    /// Let those records go instead: the node only carried them
+    #[arg(long, value_name = "TYPE", group = "wait")]
+    was_carrier: Option<String>,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -23,7 +29,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.target.run(async |client| {
-        let was_waiting = if args.claims { client.resume_claims().await } else { client.resume().await };
+        let was_waiting = match args.was_recipient.as_ref().or(args.was_carrier.as_ref()) {
+            Some(kind) => client.settle_recipient(kind, args.was_recipient.is_some()).await,
+            None if args.claims => client.resume_claims().await,
+            None => client.resume().await,
+        };
         args.output.answer(&Resumed(was_waiting?));
         Ok(ExitCode::SUCCESS)
     })
@@ -34,7 +44,7 @@ struct Resumed(bool);
 
 impl Printable for Resumed {
     fn text(&self) -> String {
-        if self.0 { "resumed" } else { "the node was not waiting for a teammate" }.into()
+        if self.0 { "resumed" } else { "the node was not waiting for that" }.into()
     }
 
     fn json(&self) -> Value {

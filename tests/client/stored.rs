@@ -76,6 +76,25 @@ fn every_released_directory_opens_whole() {
     }
 }
 
+#[test]
+fn an_upgrade_from_0_4_0_asks_whether_the_node_was_a_recipient_of_what_its_cursor_has_not_read() {
+    for (word, records) in [("--was-recipient", 2), ("--was-carrier", 0)] {
+        let (_team, [mut lander, ..]) = team::stopped();
+        fs::remove_dir_all(lander.path.join("log")).unwrap();
+        tar("-xzf", &fixtures().join("0.4.0/log.tar.gz"), &lander, &[]);
+        let (file, finding) = (lander.path.join("team.toml"), "name = \"finding\"\n");
+        let addressed = format!("{finding}to = [\"rover-2\"]\n");
+        fs::write(&file, fs::read_to_string(&file).unwrap().replace(finding, &addressed)).unwrap();
+        lander.start();
+        let unread =
+            || text(&lander, &["sub", "finding", "--cursor", "planner", "--no-follow"], 0).lines().count();
+        let status = || text(&lander, &["status", "--json"], 0);
+        assert!(unread() == 0 && status().contains(&format!("rille resume {word} finding")));
+        assert_eq!(text(&lander, &["resume", word, "finding"], 0).trim(), "resumed");
+        assert!(unread() == records && !status().contains(word));
+    }
+}
+
 /// Starts a boot on a simulated disk, and makes its first commits as far as the disk lets it. Returns every value.
 fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Option<Vec<Record>> {
     let Identity { team, me, key, .. } = identity;
@@ -85,7 +104,6 @@ fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Opt
         me: *me,
         boot: BootId::from_u64(boot),
         clock: None,
-        team_changed: None,
         fingerprint: Default::default(),
     };
     let (mut node, later) =

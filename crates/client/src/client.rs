@@ -63,6 +63,16 @@ impl Client {
         Ok(resume.await?.was_waiting)
     }
 
+    /// Says whether the node was a recipient of a type under version 0.4.0, where status asks. Returns whether records
+    /// were waiting for that.
+    pub async fn settle_recipient(&self, kind: &str, was_recipient: bool) -> Result<bool> {
+        let request = &crate::proto::SettleRecipientRequest { r#type: kind.into(), was_recipient };
+        let settle = self
+            .connection
+            .call(Repeat::Safe, |mut node| async move { node.settle_recipient(request.clone()).await });
+        Ok(settle.await?.was_waiting)
+    }
+
     /// The versions of `latest` values that this client has written or handed over, for the application to store.
     pub fn save_floors(&self) -> Vec<u8> {
         self.floors().to_bytes()

@@ -114,7 +114,6 @@ fn report_start(script: &mut Script, boots: u32) {
             me: NodeId(0),
             boot,
             clock: None,
-            team_changed: None,
             fingerprint: Default::default(),
         },
         script.disks[0].snapshot(),

@@ -12,7 +12,6 @@ use crate::schema::Schema;
 use crate::store::record::{is_obsolete, unnumbered_key};
 use crate::store::runs::reader::{Reader, Step};
 use crate::store::{Store, StoreEvent};
-use crate::subscription::cursors;
 use crate::wire::RunName;
 use crate::{Deletion, OpenError, Record, RecordId};
 
@@ -112,14 +111,7 @@ impl Archive {
         let log = Log::open_read_only(disk)?;
         // Even a new log has a table.
         let damaged = log.opened_damaged() || log.entries_from(&[]).next().is_none();
-        let store = Store::open(
-            log,
-            Arc::new(Schema::new(team)),
-            me,
-            BootId::from_u64(0),
-            None,
-            cursors::may_be_owed,
-        )?;
+        let store = Store::open(log, Arc::new(Schema::new(team)), me, BootId::from_u64(0))?;
         let firsts = store.runs().filter(|(_, run)| run.parent.is_none() && kinds.contains(&run.name.kind));
         let firsts = firsts.map(|(no, _)| no).collect();
         let mut archive = Self { store, heads: BTreeMap::new(), damaged, copies: BTreeSet::new() };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rille_core::Node;
-use rille_log::{FileTimes, FsDisk};
+use rille_log::FsDisk;
 use rille_types::{
     Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKey, Transport, parse_toml, read_text_file,
 };
@@ -40,8 +40,6 @@ pub struct Identity {
 pub(crate) struct TeamFiles {
     path: PathBuf,
     text: String,
-    /// The team file's change time. That of a link's target says nothing, since the link may have been turned to it.
-    pub changed: Option<u64>,
     pub newcomers: NewcomerFile,
 }
 
@@ -49,8 +47,7 @@ impl TeamFiles {
     fn read(dir: &NodeDir) -> Result<Self> {
         let path = dir.team_file();
         let text = read_text(&path)?;
-        let changed = FileTimes::of(&path).ok().filter(|_| !path.is_symlink()).map(|times| times.changed);
-        Ok(Self { path, text, changed, newcomers: read_newcomers(dir)? })
+        Ok(Self { path, text, newcomers: read_newcomers(dir)? })
     }
 
     pub fn check(&self) -> Result<Deployment> {
@@ -187,8 +184,7 @@ pub(crate) fn write_newcomers(dir: &NodeDir, newcomers: &NewcomerFile) -> Result
 
 /// The text of a team file, and what it says for a team that has grown by `newcomers`.
 pub fn read_team_file(path: &Path, newcomers: &NewcomerFile) -> Result<(String, Deployment)> {
-    let files =
-        TeamFiles { path: path.into(), text: read_text(path)?, changed: None, newcomers: newcomers.clone() };
+    let files = TeamFiles { path: path.into(), text: read_text(path)?, newcomers: newcomers.clone() };
     files.check().map(|deployment| (files.text, deployment))
 }
 

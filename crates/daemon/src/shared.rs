@@ -95,7 +95,7 @@ impl Shared {
 
     fn open(&self) -> anyhow::Result<Boot> {
         let bits = getrandom::u64().map_err(|error| anyhow!("the system gave no random bytes: {error}"))?;
-        let Identity { team, me, key, files, .. } = &self.identity;
+        let Identity { team, me, key, .. } = &self.identity;
         let boot = BootId::from_u64(bits);
         let node = with_reserve(&self.dir, || {
             let disk = open_disk(&self.dir)?
@@ -108,7 +108,6 @@ impl Shared {
                 me: *me,
                 boot,
                 clock: self.clock.name(),
-                team_changed: files.changed,
                 fingerprint: fingerprint::read(&self.dir.log()).with_context(cannot_open)?,
             };
             Node::open(config, Arc::new(disk), self.clock.now()).with_context(cannot_open)

@@ -36,7 +36,7 @@ const ONE_MOMENT: u64 = 1_000_000_000;
 pub struct Witness {
     file: String,
     /// Its change time.
-    pub changed: u64,
+    changed: u64,
 }
 
 /// Where a commit ends: its segment, and the position in that.

@@ -282,7 +282,6 @@ impl Machine {
             me: self.me,
             boot,
             clock: Some(self.clock.name),
-            team_changed: None,
             fingerprint: Default::default(),
         };
         match Node::open(config, self.storage.disk(), self.clock.monotonic(now)) {

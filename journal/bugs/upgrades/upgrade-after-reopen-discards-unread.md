@@ -1,5 +1,7 @@
 # An upgrade that added a `to` discarded unread records, if 0.4.0 had reopened its log since the edit
 
+Since 0.6.0 the upgrade [asks the operator](../../recipients.md#an-upgrade-that-cannot-tell), which replaces the use of the team file's age below.
+
 Narrowed. It came with [the use of the team file's age](upgrade-changes-recipients.md).
 
 **Found by** a model tester of that day's changes.

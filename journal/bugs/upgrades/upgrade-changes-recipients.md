@@ -1,5 +1,7 @@
 # A change of `to` in the start that upgrades a node went unnoticed
 
+Since 0.6.0 the upgrade [asks the operator](../../recipients.md#an-upgrade-that-cannot-tell), which replaces the use of the team file's age below.
+
 ## Who found it
 A model tester of upkeep, as `upgrade-adding-to-discards-unread` and `upgrade-dropping-to-trusts-carrier`.
 

@@ -1,5 +1,7 @@
 # An upgraded carrier delivers records that are addressed to another robot
 
+Since 0.6.0 the upgrade [asks the operator](../../recipients.md#an-upgrade-that-cannot-tell), which replaces the use of the team file's age below.
+
 Fixed for an upgrade that leaves the team file alone. It is the price of [keeping a former recipient's unread records](upgrade-changes-recipients.md), and came with that fix.
 
 ## Who found it

@@ -64,8 +64,6 @@ pub struct Config {
     /// Names the clock that the node is given. Boots with the same name can compare their times, and so deliver each other's
     /// time-sensitive records.
     pub clock: Option<u64>,
-    /// The team file's [change time](rille_log::FileTimes), if that is known.
-    pub team_changed: Option<u64>,
     /// Where it runs. A copy of its directory that runs elsewhere is granted no task.
     pub fingerprint: Fingerprint,
 }
@@ -132,16 +130,10 @@ impl Node {
 
     /// Starts a boot.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
-        let Config { team, key, me, boot, clock, team_changed, fingerprint } = config;
+        let Config { team, key, me, boot, clock, fingerprint } = config;
         let (schema, intervals) = (Arc::new(Schema::new(team.clone())), Intervals::new(&team));
-        let mut store = Store::open(
-            Log::open(disk, team.disk_budget)?,
-            schema.clone(),
-            me,
-            boot,
-            team_changed,
-            cursors::may_be_owed,
-        )?;
+        let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
+        cursors::drop_unwanted_disputes(&mut store);
         store.load_births(now, clock);
         let scheduler = Scheduler::new(&team, &intervals, Tuning::DEFAULT, me, now);
         let audiences: Vec<_> = scheduler.audiences().collect();

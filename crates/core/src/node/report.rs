@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, Radio, Time};
+use rille_types::{NodeId, Radio, Time, TypeId};
 
 use super::Node;
 use crate::intervals::Class;
@@ -80,7 +80,13 @@ impl Node {
         let of_peers = self.links(now).flat_map(|(node, link)| {
             [self.radio_problem(node), self.peer_problem(now, node, link), self.loss_problem(now, node)]
         });
-        of_peers.flatten().chain(self.own_problems(now)).chain(self.urgent.problems(now)).collect()
+        let disputes = self.schema.team.type_ids().filter_map(|kind| self.dispute_problem(kind));
+        of_peers
+            .flatten()
+            .chain(self.own_problems(now))
+            .chain(disputes)
+            .chain(self.urgent.problems(now))
+            .collect()
     }
 
     /// In words, what takes the disk's room and what would free it.
@@ -168,6 +174,17 @@ impl Node {
         }
         (link == Link::OneWay && now - self.links.born > SILENCE).then(|| {
             format!("This node hears {name:?}, which does not hear it. Check for blocked broadcast or a firewall on the way there.")
+        })
+    }
+
+    fn dispute_problem(&self, kind: TypeId) -> Option<String> {
+        let name = &self.schema[kind].name;
+        self.store.disputed(kind).next().map(|_| {
+            format!(
+                "A cursor has unread records of {name:?}, whose `to` leaves this node out, and version 0.4.0 did not note \
+                 whether it did so when they came. They are kept, and given to no subscriber. If this node was a recipient \
+                 then, run `rille resume --was-recipient {name}`. If not, run `rille resume --was-carrier {name}`."
+            )
         })
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_log::{Disk, Log, RunNo};
-use rille_types::{NodeId, NodeSet, Team, Time};
+use rille_types::{NodeId, NodeSet, Team, Time, TypeId};
 
 use super::Node;
 use crate::store::record::Content;
@@ -55,6 +55,16 @@ impl Node {
         self.follow_store(now);
         self.step_claims(now);
         was_waiting
+    }
+
+    /// Takes an operator's word on whether this node was a recipient of a type before an upgrade, which could not tell.
+    /// Returns whether records were waiting for that.
+    pub fn settle_recipient(&mut self, now: Time, kind: TypeId, was_recipient: bool) -> bool {
+        let runs: Vec<_> = self.store.disputed(kind).collect();
+        runs.iter().for_each(|no| self.store.settle_dispute(*no, was_recipient));
+        self.wake_subscriptions(&runs);
+        self.commits.within(now, Duration::ZERO);
+        !runs.is_empty()
     }
 
     /// Enters the runs' new records in the table of current values.

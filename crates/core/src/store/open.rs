@@ -21,7 +21,6 @@ use super::values::versions::Versions;
 use super::{Run, Stage, Store, restore};
 use crate::OpenError;
 use crate::schema::Schema;
-use crate::store::runs::carry::MayOweCursor;
 use crate::wire::{Ancestry, RunName};
 
 /// Stages the mark that says whose log this is.
@@ -34,14 +33,7 @@ pub fn format(log: &mut Log, team: &Team, me: NodeId) {
 }
 
 impl Store {
-    pub fn open(
-        mut log: Log,
-        schema: Arc<Schema>,
-        me: NodeId,
-        boot: BootId,
-        team_changed: Option<u64>,
-        may_owe_cursor: MayOweCursor,
-    ) -> Result<Self, OpenError> {
+    pub fn open(mut log: Log, schema: Arc<Schema>, me: NodeId, boot: BootId) -> Result<Self, OpenError> {
         let stored_format = check_identity(&log, &schema.team, me)?;
         log.describe_runs_by(table::RUN);
         log.wait_for_reads(true);
@@ -104,8 +96,7 @@ impl Store {
             store.note_all_missed(damaged);
         }
         store.load_runs(|kind| damaged || missed_damage.contains(&kind));
-        let file_since = team_changed.filter(|changed| restore::precedes_last_boot(&store.log, *changed));
-        store.load_recipients(stored_format.unwrap_or(table::FORMAT), file_since, may_owe_cursor);
+        store.load_recipients(stored_format.unwrap_or(table::FORMAT));
         // Format 1 has no holds, and may have left the writes of a node that was catching up below its lost past.
         let is_behind = blank || damaged || restored || stored_format == Some(1) && was_behind;
         store.first_stage = Some(match () {

@@ -28,11 +28,6 @@ pub(super) fn is_restored(log: &Log) -> bool {
     }
 }
 
-/// Whether a file with this change time has not been touched since the last boot began.
-pub(super) fn precedes_last_boot(log: &Log, changed: u64) -> bool {
-    matches!(table::load(log, &[table::WITNESS]), Some(RestoreNote::Witness(witness)) if changed < witness.changed && log.has_witness(&witness))
-}
-
 impl Store {
     /// Stages this boot's witness. That forgets a restore, so the same commit must begin the boot's hold.
     pub fn renew_witness(&mut self) -> io::Result<()> {

@@ -178,22 +178,18 @@ pub fn names(store: &Store) -> Vec<String> {
     store.section(Section::Cursors).map(|(name, _)| String::from_utf8_lossy(name).into()).collect()
 }
 
-/// Whether a named cursor may be owed records that came under another team file.
-pub fn may_be_owed(store: &mut Store, kind: TypeId, file_since: Option<u64>) -> bool {
-    let Some(since) = file_since else {
-        return names(store).iter().any(|name| load(store, name).0.contains(&kind));
-    };
-    let cursors = places(store);
-    let first_unread = |no: RunNo| {
-        let passed = cursors.iter().map(|cursor| cursor.passed(store, no)).min()?;
-        let held = store.held(no).iter().find(|held| held.end > passed)?;
-        Some((no, held.start.max(passed)))
-    };
-    let carried = store.runs_of(kind).map(|(no, _)| no).filter(|no| store.is_carried(*no));
-    carried.filter_map(first_unread).collect::<Vec<_>>().into_iter().any(|(no, start)| {
-        let times = store.commit_times(no, start..start + 1).unwrap_or_default();
-        times.first().is_none_or(|(_, saved_ms)| saved_ms.saturating_mul(1_000_000) < since)
-    })
+/// Lets go of the disputed records of each type in which no named cursor has any to read. Nobody need be asked about those.
+pub fn drop_unwanted_disputes(store: &mut Store) {
+    for kind in store.schema.ids() {
+        let runs: Vec<_> = store.disputed(kind).collect();
+        let is_unread = |no: &RunNo| {
+            let end = store.held(*no).last().map_or(0, |held| held.end);
+            places(store).iter().any(|cursor| cursor.passed(store, *no) < end)
+        };
+        if !runs.iter().any(is_unread) {
+            runs.into_iter().for_each(|no| store.settle_dispute(no, false));
+        }
+    }
 }
 
 /// Every cursor's place in the runs.

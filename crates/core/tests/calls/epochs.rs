@@ -294,7 +294,6 @@ fn a_power_cut_during_a_start_neither_hides_a_restore_nor_passes_for_one() {
             me: NodeId(0),
             boot,
             clock: None,
-            team_changed: None,
             fingerprint: Default::default(),
         };
         if let Ok(mut node) = Node::open(config, Arc::new(disk.clone()), team.now) {

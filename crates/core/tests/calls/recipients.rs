@@ -6,6 +6,7 @@ use rille_core::{Notice, Refusal, Start};
 use rille_log::SimDisk;
 use rille_types::{NodeId, NodeSet, Policy};
 
+use crate::claims::problems;
 use crate::team::*;
 use crate::upgrades::restart_from_format;
 
@@ -299,85 +300,79 @@ fn a_wrong_list_of_recipients_at_an_upgrade_discards_nothing_that_a_node_has_kep
     }
 }
 
-/// Node 1's cursor has yet to read a record that the sleeping node 2 lacks, when an upgrade addresses the type to that one.
-/// The record arrives at the Unix time 0, the file is edited at `team_changed`, and the last boot begins at 2.
-fn assert_cursor_keeps_unread_record(has_read: bool, team_changed: u64) {
-    let mut team = Script::new(3, None);
-    team.replace_disk(1, team.disks[1].copy_files().copy_files());
-    team.wall_ms = 0;
-    let cursor = || Start::Cursor("reader".into());
+fn reader() -> Start {
+    Start::Cursor("reader".into())
+}
+
+/// Node 1's cursor has yet to read a record that the sleeping node 2 lacks. An upgrade finds the type addressed to that one.
+fn upgrade_with_unread_record(has_read: bool, was_recipient: bool) -> Script {
+    let mut team = Script::new(3, BUDGET);
+    team.run(3);
     team.in_range[2] = false;
-    let (subscription, mut token) = team.subscribe(1, ALL, cursor());
+    let (subscription, mut token) = team.subscribe(1, ALL, reader());
     if has_read {
         team.write(0, ALL, "", b"read");
         team.run(5);
         team.drain(1, subscription).iter().for_each(|event| token.advance(event));
     }
     team.nodes[1].set_cursor(team.now, "reader", Some(&token)).unwrap();
+    team.run(1);
+    if !was_recipient {
+        readdress(&mut team, &[2]);
+    }
     team.write(0, ALL, "", b"unread");
     team.run(40);
-    team.team_changed = Some(team_changed);
     upgrade(&mut team, 2, Some(&[2]));
+    team
+}
+
+#[test]
+fn an_upgrade_keeps_a_cursors_records_and_gives_none_until_the_operator_says_whose_they_are() {
+    for (has_read, was_recipient) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut team = upgrade_with_unread_record(has_read, was_recipient);
+        assert_eq!(team.events(1, ALL, reader()), [], "the carrier delivers");
+        // Neither the recipient's acknowledgement, nor pruning, nor a sleep takes them.
+        team.in_range[2] = true;
+        team.write(0, ALL, "", b"carried");
+        team.run(20);
+        team.prune(1);
+        team.restart(1);
+        team.run(5);
+        let (subscription, _) = team.subscribe(1, ALL, reader());
+        assert!(team.drain(1, subscription).is_empty() && problems(&team, 1).contains("--was-recipient all"));
+
+        assert_eq!(
+            [(); 2].map(|()| team.nodes[1].settle_recipient(team.now, ALL, was_recipient)),
+            [true, false]
+        );
+        assert_eq!(team.drain(1, subscription).len(), usize::from(was_recipient));
+        team.run(5);
+        team.restart(1);
+        assert_eq!(team.events(1, ALL, reader()), records(["unread"])[..usize::from(was_recipient)]);
+        assert_eq!(team.export(1, ALL).contains(&Some(b"unread".into())), was_recipient);
+        assert_eq!(problems(&team, 1), "");
+    }
+}
+
+#[test]
+fn disputed_records_go_to_the_cursor_once_the_node_is_a_recipient_again() {
+    let mut team = upgrade_with_unread_record(false, true);
+    team.run(1);
+    for to in [&[1, 2][..], &[2]] {
+        readdress(&mut team, to);
+        team.run(1);
+        assert_eq!((team.events(1, ALL, reader()), problems(&team, 1)), (records(["unread"]), String::new()));
+    }
+}
+
+#[test]
+fn disputed_records_are_pruned_once_their_cursor_is_deleted() {
+    let mut team = upgrade_with_unread_record(false, false);
+    team.nodes[1].set_cursor(team.now, "reader", None).unwrap();
     team.in_range[2] = true;
     team.run(20);
-    assert_eq!(team.events(1, ALL, cursor()), records(["unread"]), "the record is gone");
-}
-
-#[test]
-fn a_cursor_that_has_read_teammates_records_shows_at_an_upgrade_that_its_node_was_a_recipient() {
-    assert_cursor_keeps_unread_record(true, 3);
-}
-
-#[test]
-fn a_cursor_that_has_read_nothing_keeps_its_records_if_an_upgrade_adds_recipients() {
-    assert_cursor_keeps_unread_record(false, 3);
-}
-
-/// After a failed commit, 0.4.0 began a boot with the file that it had read at its start.
-#[test]
-fn a_cursor_keeps_what_came_before_the_edit_that_adds_recipients_though_a_boot_has_followed() {
-    assert_cursor_keeps_unread_record(false, 1);
-}
-
-/// Known issue: a carrier that was restarted after the edit has the same directory.
-#[test]
-#[should_panic(expected = "the record is gone")]
-fn a_cursor_keeps_what_came_after_the_edit_that_adds_recipients_though_a_boot_has_followed() {
-    assert_cursor_keeps_unread_record(false, 0);
-}
-
-#[test]
-fn an_upgraded_carrier_shows_nothing_that_came_after_it_was_a_recipient() {
-    assert_upgraded_carrier_shows_nothing(0);
-}
-
-/// Known issue: a node that was a recipient until that edit has the same directory.
-#[test]
-#[should_panic(expected = "the carrier delivers")]
-fn an_upgraded_carrier_whose_team_file_has_been_touched_shows_its_cursor_nothing() {
-    assert_upgraded_carrier_shows_nothing(u64::MAX);
-}
-
-fn assert_upgraded_carrier_shows_nothing(team_changed: u64) {
-    let mut team = Script::new(3, None);
-    // The files of a copy have the change time 1.
-    team.replace_disk(1, team.disks[1].copy_files());
-    team.run(3);
-    let cursor = || Start::Cursor("reader".into());
-    team.in_range[2] = false;
-    let (subscription, mut token) = team.subscribe(1, ALL, cursor());
-    team.write(0, ALL, "", b"read");
-    team.run(5);
-    team.drain(1, subscription).iter().for_each(|event| token.advance(event));
-    team.nodes[1].set_cursor(team.now, "reader", Some(&token)).unwrap();
-    team.run(1);
-    readdress(&mut team, &[2]);
-    team.write(0, ALL, "", b"carried");
-    team.run(40);
-    assert_eq!(team.events(1, ALL, cursor()), []);
-    team.team_changed = Some(team_changed);
-    upgrade(&mut team, 2, Some(&[2]));
-    assert_eq!(team.events(1, ALL, cursor()), [], "the carrier delivers");
+    team.prune(1);
+    assert!(team.export(1, ALL).iter().all(Option::is_none) && !problems(&team, 1).contains("cursor"));
 }
 
 #[test]

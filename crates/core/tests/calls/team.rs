@@ -35,8 +35,6 @@ pub struct Script {
     pub slow_commits: bool,
     /// What the wall clocks show. They stand still unless a test moves them.
     pub wall_ms: u64,
-    /// The change time of the team file.
-    pub team_changed: Option<u64>,
     commits: Vec<Option<Commit>>,
     boots: u64,
     /// The names of the clocks that have started again.
@@ -75,7 +73,6 @@ impl Script {
             notices,
             slow_commits: false,
             wall_ms: 1,
-            team_changed: None,
             commits: (0..size).map(|_| None).collect(),
             boots: 0,
             clocks: BTreeMap::new(),
@@ -138,7 +135,6 @@ impl Script {
             me: NodeId(node as u8),
             boot,
             clock,
-            team_changed: self.team_changed,
             fingerprint: Default::default(),
         };
         Node::open(config, Arc::new(self.disks[node].clone()), self.now)

@@ -54,7 +54,6 @@ impl Pair {
                 me,
                 boot,
                 clock: None,
-                team_changed: None,
                 fingerprint: Default::default(),
             };
             let disk = Arc::new(SimDisk::new(1));

@@ -306,6 +306,17 @@ impl node_server::Node for Calls {
         Ok(proto::Resumption { was_waiting }.into())
     }
 
+    async fn settle_recipient(
+        &self,
+        request: Request<proto::SettleRecipientRequest>,
+    ) -> Reply<proto::Resumption> {
+        let proto::SettleRecipientRequest { r#type, was_recipient } = request.into_inner();
+        let kind = requests::kind(self.team(), &r#type)?;
+        let was_waiting =
+            self.shared.give_input(|boot, now| boot.node.settle_recipient(now, kind, was_recipient))?;
+        Ok(proto::Resumption { was_waiting }.into())
+    }
+
     async fn get_status(&self, _: Request<Empty>) -> Reply<proto::Status> {
         let roster = Some(self.shared.with_boot(|boot, _| status::roster(self.team(), &boot.node))?);
         Ok(proto::Status { roster, ..status::status(&self.shared.identity, self.shared.status()?) }.into())

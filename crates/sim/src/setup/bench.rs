@@ -50,7 +50,6 @@ impl Bench {
                 me,
                 boot,
                 clock: Some(clock.name),
-                team_changed: None,
                 fingerprint: Default::default(),
             },
             storage.disk(),

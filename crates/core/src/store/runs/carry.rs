@@ -10,6 +10,7 @@
 //!   the type's `to` has changed, so a change voids all that was acknowledged.
 //! - What a node held as a keeper stays when it becomes a carrier, and is given to its subscribers, until pruning
 //!   would take it. The file may be wrong.
+//! - What it may have held as either is *disputed*. That stays too, and is given to nobody until an operator has said which.
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Policy, TypeId};
@@ -18,10 +19,6 @@ use crate::store::{Store, table};
 
 /// The note of a type whose `to` at the last start is not known. No team file can name these.
 pub(in crate::store) const UNKNOWN_RECIPIENTS: NodeSet = NodeSet::EMPTY;
-
-/// Tells whether a named cursor may be owed records of a type that came before a time. Only subscriptions can read
-/// cursors, so whoever opens the store brings this.
-pub type MayOweCursor = fn(&mut Store, TypeId, Option<u64>) -> bool;
 
 impl Store {
     /// The unretired nodes that are owed a run, with its origin.
@@ -51,14 +48,8 @@ impl Store {
     }
 
     /// Follows the changes that the team file has made to the types' recipients. Format 1 had none. Format 2 did not note
-    /// them, so any `to` may have changed. A node whose cursor would then lose records counts as a former recipient,
-    /// unless the team file was there before those records and the last boot: `file_since`, in Unix nanoseconds.
-    pub(in crate::store) fn load_recipients(
-        &mut self,
-        stored_format: u32,
-        file_since: Option<u64>,
-        may_owe_cursor: MayOweCursor,
-    ) {
+    /// them, so any `to` may have changed, and what a carrier holds is disputed.
+    pub(in crate::store) fn load_recipients(&mut self, stored_format: u32) {
         let kinds =
             self.schema.ids().filter(|kind| self.schema.is_bulk(*kind) && *kind != self.schema.claims);
         for kind in kinds.collect::<Vec<_>>() {
@@ -75,17 +66,20 @@ impl Store {
             }
             let runs = self.by_kind[kind.index()].clone();
             let was_keeper = match before {
-                None if is_unknown => {
-                    runs.iter().any(|no| self.holds_delivered(*no)) || may_owe_cursor(self, kind, file_since)
-                }
+                None if is_unknown => runs.iter().any(|no| self.holds_delivered(*no)),
                 _ => before.is_none_or(|to| to.contains(self.me)),
             };
+            let is_disputed = is_unknown && !was_keeper;
             for no in runs {
                 self.presume_delivered(no, is_unknown);
                 self.forget_acks(no);
-                if was_keeper && self.is_carried(no) && self[no].rooted {
+                if (was_keeper || is_disputed) && self.is_carried(no) && self[no].rooted {
                     let readable = self.last_boundary(no);
                     table::save(&mut self.log, &kept_key(no), &readable);
+                    match is_disputed && readable > 0 {
+                        true => self.log.put(&disputed_key(no), &[]),
+                        false => self.log.delete(&disputed_key(no)),
+                    }
                 }
             }
         }
@@ -129,6 +123,20 @@ impl Store {
             .then(|| self.keepers(no).iter().map(has).min())?
     }
 
+    fn is_disputed(&self, no: RunNo) -> bool {
+        self.is_carried(no) && self.log.get(&disputed_key(no)).is_some()
+    }
+
+    /// The runs of a type that have disputed records.
+    pub fn disputed(&self, kind: TypeId) -> impl Iterator<Item = RunNo> {
+        self.runs_of(kind).map(|(no, _)| no).filter(|no| self.is_disputed(*no))
+    }
+
+    /// Shows a run's disputed records, or lets them go.
+    pub fn settle_dispute(&mut self, no: RunNo, was_recipient: bool) {
+        if was_recipient { self.log.delete(&disputed_key(no)) } else { self.drop_kept(no) }
+    }
+
     /// How much of a carried run this node held as a keeper, and still keeps.
     fn kept(&self, no: RunNo) -> u64 {
         table::load(&self.log, &kept_key(no)).unwrap_or(0)
@@ -136,17 +144,26 @@ impl Store {
 
     /// How much of a run is for this node's applications.
     pub fn shown_end(&self, no: RunNo) -> u64 {
-        if self.is_carried(no) { self.kept(no) } else { u64::MAX }
+        match () {
+            () if !self.is_carried(no) => u64::MAX,
+            () if self.is_disputed(no) => 0,
+            () => self.kept(no),
+        }
     }
 
     /// Lets go of what is kept, if its readers have `passed` it. Returns whether there was any.
     pub(in crate::store) fn prune_kept(&mut self, no: RunNo, passed: u64) -> bool {
         let may_go = (1..=passed).contains(&self.kept(no));
         if may_go {
-            self.log.delete(&kept_key(no));
-            self.log.discard(no, 0..self[no].delivered);
+            self.drop_kept(no);
         }
         may_go
+    }
+
+    fn drop_kept(&mut self, no: RunNo) {
+        self.log.delete(&kept_key(no));
+        self.log.delete(&disputed_key(no));
+        self.log.discard(no, 0..self[no].delivered);
     }
 
     /// Counts what a carrier has let go as missing again.
@@ -177,4 +194,8 @@ fn kept_key(no: RunNo) -> Vec<u8> {
 
 fn presumed_key(no: RunNo) -> Vec<u8> {
     [kept_key(no), vec![0]].concat()
+}
+
+fn disputed_key(no: RunNo) -> Vec<u8> {
+    [kept_key(no), vec![1]].concat()
 }

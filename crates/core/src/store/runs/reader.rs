@@ -229,7 +229,7 @@ mod tests {
         let (schema, boot) = (Arc::new(Schema::new(Arc::new(team))), BootId::from_u64(1));
         let name = RunName { kind: schema.claims, origin: NodeId(1), boot };
         let log = Log::open(Arc::new(SimDisk::new(1)), None).unwrap();
-        let mut store = Store::open(log, schema, NodeId(0), boot, None, |_, _, _| false).unwrap();
+        let mut store = Store::open(log, schema, NodeId(0), boot).unwrap();
         let no = store.meet(name, Ancestry::First);
         let content = |payload: &'static [u8]| Content {
             key: String::new(),
