@@ -6,6 +6,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use crate::barrier::Barriers;
 use crate::calls::Calls;
+use crate::capacity::Capacities;
 use crate::copies::Generations;
 use crate::intents::Intents;
 use crate::job::{Goal, Job};
@@ -39,6 +40,9 @@ pub struct Claims {
     /// This boot has started on an emptied disk, and has not recovered.
     pub(crate) is_blank: bool,
     pub(crate) generations: Generations,
+    pub(crate) capacities: Capacities,
+    /// The newcomers whose addition this node has confirmed while nobody could say that they have never run.
+    pub(crate) unwitnessed: NodeSet,
     /// The boots that have yet to be told of an operator's word about lost disks.
     pub(crate) excused: Vec<(NodeId, BootId)>,
     pub(crate) has_ruled_out_copy: bool,
@@ -89,6 +93,8 @@ impl Claims {
             past: Past::default(),
             is_blank: false,
             generations: Generations::default(),
+            capacities: Capacities::default(),
+            unwitnessed: NodeSet::EMPTY,
             excused: Vec::new(),
             has_ruled_out_copy: false,
             hears_copy: false,

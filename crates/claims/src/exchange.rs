@@ -7,7 +7,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time};
 use crate::register::{Owner, Value};
 use crate::saved::Key;
 use crate::wire::{Fact, Item, Link, Message, Position, Recovery, encode};
-use crate::{Claims, Output};
+use crate::{Capacity, Claims, Output};
 
 /// Snapshots are large and one serves every listener, so requests that come close together share one.
 const SNAPSHOT_GAP: Duration = Duration::from_secs(2);
@@ -25,6 +25,9 @@ impl Claims {
         }
         if linked && !was_current {
             self.calls.stir_all(); // Votes that were in doubt may count again.
+        }
+        if linked && matches!(message.link, Link::Snapshot(_)) {
+            self.capacities.learn(from, Capacity::default());
         }
         let votes = linked && message.recovery.is_done;
         let me = self.config.me;
@@ -56,7 +59,13 @@ impl Claims {
                 Item::Excused(node, boot) if (node, boot) == (me, self.config.boot) => {
                     self.excuse_lost_disk()
                 }
-                Item::Ack(..) | Item::Excused(..) | Item::Boot(..) | Item::Boots(..) | Item::Roster(_) => {}
+                Item::Capacity(capacity) if linked => drop(self.capacities.learn(from, capacity)),
+                Item::Ack(..)
+                | Item::Capacity(_)
+                | Item::Excused(..)
+                | Item::Boot(..)
+                | Item::Boots(..)
+                | Item::Roster(_) => {}
             }
         }
     }
@@ -91,6 +100,7 @@ impl Claims {
             self.tasks.say_all(&mut items);
         }
         self.peers.say(snapshot, &mut items);
+        self.capacities.say(self.config.me, snapshot, &mut items);
         self.generations.say(snapshot, &mut items);
         items.extend(self.excused.drain(..).map(|(node, boot)| Item::Excused(node, boot)));
         self.retirements.say(snapshot, &mut items);
@@ -117,6 +127,7 @@ impl Claims {
         }
         self.tasks.save(&mut self.outputs);
         self.retirements.save(&mut self.outputs);
+        self.capacities.save(&mut self.outputs);
         self.generations.save(&mut self.outputs);
         // A disk that has a roster also has what the rosters before it decided.
         self.save_roster();

@@ -16,6 +16,7 @@ mod api;
 mod barrier;
 mod boots;
 mod calls;
+mod capacity;
 mod claims;
 mod copies;
 mod exchange;
@@ -37,6 +38,7 @@ mod wire;
 pub use api::{
     Config, DiskState, Obstacle, Outcome, Output, Pending, Request, Revocation, TaskState, TaskView,
 };
+pub use capacity::Capacity;
 pub use claims::Claims;
 pub use copies::Fingerprint;
 pub use roster::{Change, Newcomer, Roster};

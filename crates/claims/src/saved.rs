@@ -30,6 +30,10 @@ pub enum Key {
     Past,
     /// Where a node has last run.
     Generation(NodeId),
+    /// What a node can store.
+    Capacity(NodeId),
+    /// The newcomers that may have run, though this node has not heard of that.
+    Unwitnessed,
 }
 
 impl Key {
@@ -43,9 +47,9 @@ impl Key {
 }
 
 impl Claims {
-    /// Whether the host must keep an entry through damage to its disk. It shows a copy, and stands by itself.
+    /// Whether the host must keep an entry through damage to its disk. It records a doubt, and stands by itself.
     pub fn outlasts_damage(key: &[u8]) -> bool {
-        matches!(decode(key), Some(Key::Past | Key::Generation(_)))
+        matches!(decode(key), Some(Key::Past | Key::Generation(_) | Key::Unwitnessed))
     }
 
     /// The node whose retirement an entry is about, if it is.
@@ -68,6 +72,7 @@ impl Claims {
             | Key::Head(node)
             | Key::Retirement(node)
             | Key::Generation(node)
+            | Key::Capacity(node)
                 if !node.is_valid() =>
             {
                 return None;
@@ -80,6 +85,8 @@ impl Claims {
             }
             Key::Retirement(node) => self.retirements.restore(node, decode(value)?),
             Key::Generation(node) => self.generations.restore(node, decode(value)?),
+            Key::Capacity(node) => self.capacities.restore(node, decode(value)?),
+            Key::Unwitnessed => self.unwitnessed = decode(value)?,
             Key::Past => self.past = decode(value)?,
             Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,
         }

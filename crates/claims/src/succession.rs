@@ -12,7 +12,7 @@
 use rille_types::{NodeId, NodeSet};
 
 use crate::job::{Goal, Job};
-use crate::roster::{Change, Roster};
+use crate::roster::{Change, Newcomer, Roster};
 use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
@@ -83,7 +83,7 @@ impl Claims {
         let mut asked = None;
         for mut call in std::mem::take(&mut self.calls.changes) {
             match self.roster.changed(&self.config, self.retired, &call.change) {
-                Ok(next) if !self.roster.differs_from(&next) && self.may_confirm_adding(&call) => {
+                Ok(next) if !self.roster.differs_from(&next) && self.confirm_adding(&call) => {
                     self.calls.answer(call.call, Outcome::Done)
                 }
                 _ if !self.barriers.has_passed(call.barrier) => self.calls.changes.push(call),
@@ -104,22 +104,37 @@ impl Claims {
 
     /// Whether a majority has heard a call that adds nodes. They need not have recovered, since that can take the
     /// newcomers, which start only after the answer. A node of a pair is in every majority, so it is enough unless it has lost its disk.
-    fn may_confirm_adding(&self, ChangeCall { change, barrier, .. }: &ChangeCall) -> bool {
+    fn confirm_adding(&mut self, ChangeCall { change, barrier, .. }: &ChangeCall) -> bool {
         let listeners = self.barriers.listeners(*barrier, &self.peers);
-        let knows_all = self.roster.voters.len() == 2 && !self.past.is_lost();
+        let (voters, majority) = (self.roster.voters, self.roster.majority());
+        let knows_all = voters.len() == 2 && !self.past.is_lost();
+        if change.add.is_empty() || !knows_all && listeners.len() + 1 < majority {
+            return false;
+        }
         // Only a voter that has kept its disk can say whether a newcomer has run. One of those must be in every majority.
-        let (voters, heard) = (self.roster.voters.len(), listeners.len() + 1);
         let intact = (listeners - self.peers.lost_repliers()).len() + usize::from(!self.past.is_lost());
         // Or nobody else is left to ask. Of two silent newcomers, each may be the only witness of the other.
-        let silent = self.roster.voters - listeners - NodeSet::of(self.config.me);
-        let is_added = |node: NodeId| {
-            let newcomer =
-                node.index().checked_sub(self.config.founders).map(|at| &self.roster.newcomers[at]);
-            newcomer.is_some_and(|newcomer| change.add.iter().any(|added| added.name == newcomer.name))
-        };
-        let has_witness =
-            intact + self.roster.majority() > voters || silent.len() <= 1 && silent.iter().all(is_added);
-        !change.add.is_empty() && (knows_all || heard >= self.roster.majority() && has_witness)
+        let silent = voters - listeners - NodeSet::of(self.config.me);
+        let newcomers = self.roster.everyone() - NodeSet::all(self.config.founders);
+        let is_named =
+            |(_, newcomer): &(_, &Newcomer)| change.add.iter().any(|added| added.name == newcomer.name);
+        let added: NodeSet =
+            newcomers.iter().zip(&self.roster.newcomers).filter(is_named).map(|(node, _)| node).collect();
+        if intact + majority > voters.len() || silent.len() <= 1 && added.covers(silent) {
+            return true;
+        }
+        // Newcomers may be silent for want of the directories that this answer leads to. The doubt is saved before it.
+        let is_stuck = newcomers.covers(silent);
+        if is_stuck {
+            self.unwitnessed |= added;
+            self.outputs.push_back(Key::Unwitnessed.save(&self.unwitnessed));
+        }
+        is_stuck
+    }
+
+    /// The newcomers that may have run although no voter at hand knows of that. None may be given a first log.
+    pub fn unwitnessed(&self) -> NodeSet {
+        self.unwitnessed
     }
 
     /// The voters that have been heard since `barrier` went up, this node included.

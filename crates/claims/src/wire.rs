@@ -4,11 +4,11 @@ use rille_types::{BootId, MAX_NODES, NodeId, NodeSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
 use crate::copies::Generation;
 use crate::register::{Ballot, Owner, Proposal};
 use crate::retirements::Agreed;
 use crate::roster::Roster;
+use crate::{Capacity, Config};
 
 /// The first byte of every message and of every saved value. Enums may gain variants at their ends without a new one.
 const VERSION: u8 = 1;
@@ -116,6 +116,8 @@ pub enum Item {
     Generation(NodeId, Generation),
     /// An operator has told the sender to go on after lost disks, and that holds for this boot too.
     Excused(NodeId, BootId),
+    /// What the sender can store. A snapshot leaves it out if there is no limit.
+    Capacity(Capacity),
 }
 
 /// What a node can say about a task. A ballot's owner asks for votes by casting its own.
@@ -183,7 +185,7 @@ impl Message {
             | Item::Retire(node, _)
             | Item::Generation(node, _)
             | Item::Excused(node, _) => node.is_valid(),
-            Item::Resend(_) => true,
+            Item::Resend(_) | Item::Capacity(_) => true,
             Item::Roster(roster) => roster.fits(config),
         };
         (roster.size >= known.size && message.items.iter().all(fits)).then_some(message)

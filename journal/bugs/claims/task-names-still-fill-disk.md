@@ -1,4 +1,8 @@
-# Task names fill the disk of a node whose teammates have larger ones (open)
+# Task names fill the disk of a node whose teammates have larger ones
+
+**Fixed in 0.6.0** by the third option below. Each node says its budget, and what its log can take of a disk of under 4 GiB. That figure is seven eighths of the truth, and is said again only when the truth is below it or
+half as much again. A caller refuses a new name once names would pass any teammate's limit, and names that teammate. The price is as feared: a teammate whose disk is nearly all names stops new ones, until it has
+room or is retired. Other calls go on. The test is `new_tasks_are_refused_before_they_fill_a_teammates_smaller_disk`. What follows is the state in 0.5.0.
 
 **Found by** a model tester of fixes.
 

@@ -1,5 +1,8 @@
 # Teammates' windows kept a node with a smaller budget full for good
 
+**Since 0.6.0** the team is told the least budget, in the claims' messages, and writers size their windows by it. Only windows that were opened before a writer heard of it are left to the fix below.
+Small windows until every teammate has been heard were not built: a team with a spare that never starts would have no deltas. The test is `teammates_without_a_budget_fit_their_windows_to_that_of_a_node_that_has_one`. What follows is the state in 0.5.0.
+
 The stall is fixed. The node passes its budget instead, by a bounded amount, and that is listed as a known issue.
 
 **Found by** a model tester of room.

@@ -1,4 +1,9 @@
-# After one founder's lost disk, an addition of two cannot be repeated (open)
+# After one founder's lost disk, an addition of two cannot be repeated
+
+**Fixed in 0.6.0,** without a change of the API. If only newcomers are silent, the node saves that those of the call may have run, and then answers. Status leaves them out of `unstarted` from
+then on, across restarts too, so the command makes directories without `first-start`. A field in the answer was the other way, but a client that ignores it would make a first log.
+With the lost founder those two are a majority without disks, so the team then [asks for the operator's word](../../fingerprints.md#blank-founders) once.
+The tests are `an_addition_of_two_is_repeated_after_a_founders_lost_disk`, and the script of this name. What follows is the state in 0.5.0.
 
 **Found by** a model tester of claims. It came with [the fix of a double grant](repeated-addition-of-two-skips-witness.md).
 

@@ -252,9 +252,11 @@ fn the_last_teammate_of_a_newcomer_can_repeat_its_addition() {
 }
 
 #[test]
-fn after_lost_disks_an_addition_of_two_is_repeated_only_if_no_witness_is_silent() {
+fn after_lost_disks_an_addition_of_two_vouches_for_nobody_while_a_witness_is_silent() {
     const F: NodeId = NodeId(5);
-    for (silent, is_done) in [(group([D, E]), false), (group([E, F]), false), (group([E]), true)] {
+    for (silent, doubted) in
+        [(group([D, E]), None), (group([E, F]), Some(group([E, F]))), (group([E]), Some(group([])))]
+    {
         let world = &mut World::settled(4, 2, None);
         assert_eq!(call(world, C, add(&["e", "f"])), Outcome::Done);
         world.settle_all(false);
@@ -265,18 +267,22 @@ fn after_lost_disks_an_addition_of_two_is_repeated_only_if_no_witness_is_silent(
         }
         [A, B].into_iter().for_each(|node| world.lose_past(node, present));
         world.settle(present);
-        assert_eq!(call_within(world, present, C, add(&["e", "f"])).is_some(), is_done, "{silent:?}");
+        let answer = call_within(world, present, C, add(&["e", "f"]));
+        world.boot(C);
+        assert_eq!(answer.map(|_| world.claims(C).unwitnessed()), doubted, "{silent:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the addition is pending")]
-fn a_founders_lost_disk_still_blocks_repeating_an_addition_of_two() {
+fn an_addition_of_two_is_repeated_after_a_founders_lost_disk() {
     let (world, founders) = (&mut World::settled(3, 1, None), group([A, B, C]));
     assert_eq!(call_within(world, founders, A, add(&["d", "e"])), Some(Outcome::Done));
     world.swap_disk(A, Disk::default().showing(DiskState::Behind));
     world.boot(A);
     world.lose_past(A, founders);
     world.settle(founders);
-    assert!(call_within(world, founders, B, add(&["d", "e"])).is_some(), "the addition is pending");
+    for (node, names) in [(B, &["d", "e"][..]), (A, &["d"]), (A, &["e"])] {
+        assert_eq!(call_within(world, founders, node, add(names)), Some(Outcome::Done));
+    }
+    assert_eq!([A, B].map(|node| world.claims(node).unwitnessed()), [group([D, E]); 2]);
 }

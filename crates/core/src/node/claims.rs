@@ -18,7 +18,7 @@ use super::Node;
 use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
 use crate::intervals::Class;
-use crate::store::{Section, Stage, Store};
+use crate::store::{Section, Stage, Store, most_room_of_tasks};
 use crate::subscription::{Floors, RunCursor, cursors};
 use crate::{CallId, Deferred, Notice, Refusal, Token};
 
@@ -63,10 +63,11 @@ impl ClaimsHost {
             // Some of the state may be missing, though the cursor has passed the messages that made it.
             let keys = store.section(Section::Claims).map(|(key, _)| key.to_vec());
             let keys: Vec<_> = keys.filter(|key| !Claims::outlasts_damage(key)).collect();
-            keys.iter().for_each(|key| store.delete(Section::Claims, key));
+            keys.iter().for_each(|key| store.save_claims(key, None));
             cursors::delete(store, cursors::CLAIMS);
         }
-        let machine = Claims::new(config, store.section(Section::Claims), now);
+        let mut machine = Claims::new(config, store.section(Section::Claims), now);
+        machine.set_capacity(store.capacity(machine.capacity()));
         let (kind, (_, token)) = (store.schema.claims, cursors::load(store, cursors::CLAIMS));
         cursors::save(store, cursors::CLAIMS, &[kind], &token);
         let inbox = RunCursor::new(store, vec![kind], &token).with_local_token();
@@ -92,11 +93,9 @@ impl Node {
     pub fn claim(&mut self, now: Time, request: Request) -> Result<CallId, Refusal> {
         match (&request, request.task()) {
             (_, Some(task)) if task.is_empty() => return Err(Refusal::Invalid("a task needs a name".into())),
-            (Request::Claim(task), _)
-                if !self.claims.machine.has_task(task) && self.store.are_tasks_too_many() =>
-            {
-                let why = self.why_full();
-                return Err(Refusal::DiskFull(format!("there is no room for one more task name. {why}")));
+            (Request::Claim(task), _) if !self.claims.machine.has_task(task) => {
+                check_name("a task's name", task)?;
+                self.check_room_for_task()?
             }
             (_, Some(task)) => check_name("a task's name", task)?,
             (&Request::Retire(node), _) if !self.knows(Some(node)) => {
@@ -109,6 +108,22 @@ impl Node {
         self.claims.machine.request(now, call.0, request);
         self.step_claims(now);
         Ok(call)
+    }
+
+    /// Every node keeps a task's name for good, so each must have room for it.
+    fn check_room_for_task(&self) -> Result<(), Refusal> {
+        let is_spent = |(_, capacity): &(_, _)| self.store.room_of_tasks() > most_room_of_tasks(*capacity);
+        let spent: NodeSet =
+            self.claims.machine.capacities().filter(is_spent).map(|(node, _)| node).collect();
+        let why = match () {
+            () if self.store.are_tasks_too_many() => self.why_full(),
+            () if spent.is_empty() => return Ok(()),
+            () => format!(
+                "Names fill the disk or the `disk_budget` of {}: make more room there.",
+                self.schema.names(spent)
+            ),
+        };
+        Err(Refusal::DiskFull(format!("there is no room for one more task name. {why}")))
     }
 
     /// Every task that this node has heard of.
@@ -182,6 +197,8 @@ impl Node {
         }
         self.doubt_own_tasks(now);
         self.store.retired = self.retired();
+        self.store.least_budget_of_others =
+            self.claims.machine.capacities().filter_map(|(_, it)| it.budget).min();
         self.store.set_outgrown(self.knows_of_growth());
         self.store.set_team_known(!self.may_lack_nodes());
     }

@@ -36,9 +36,9 @@ impl Node {
         store::has_place(&Log::open_read_only(disk)?, team, me)
     }
 
-    /// The nodes that are known to have met a teammate. An empty disk of any other has lost nothing.
+    /// The nodes that have met a teammate, or may have. An empty disk of any other has lost nothing.
     pub fn have_met(&self) -> NodeSet {
-        self.store.versions.standing().met
+        self.store.versions.standing().met | self.claims.machine.unwitnessed()
     }
 
     /// Marks a stopped node's disk as a backup, so that its next start knows that it is behind. Blocks on the disk.

@@ -37,6 +37,7 @@ pub use deltas::join::Place;
 pub use event::StoreEvent;
 pub use open::{check_identity, format, has_place};
 pub use room::absent::AbsentReaders;
+pub use room::claims::most_room_of_tasks;
 pub use room::transit::Transit;
 pub use runs::run::Run;
 pub use runs::seek::Presence;
@@ -89,6 +90,10 @@ pub struct Store {
     pledges: Pledges,
     transit: Option<Transit>,
     obstacles: room::shares::Obstacles,
+    /// What the entries of the claims take, with their copies in the checkpoints.
+    room_of_tasks: u64,
+    /// The least `disk_budget` that a teammate has said it has.
+    pub least_budget_of_others: Option<u64>,
     /// Runs whose values cannot be entered until the table has room.
     waiting_for_room: BTreeSet<RunNo>,
     /// How far an earlier boot may have entered each run that the start could not enter whole.

@@ -53,6 +53,8 @@ impl Store {
             pledges: Pledges::load(&log),
             transit: table::load(&log, &[table::TRANSIT]),
             obstacles: Default::default(),
+            room_of_tasks: 0,
+            least_budget_of_others: None,
             waiting_for_room: BTreeSet::new(),
             unentered_at_start: BTreeMap::new(),
             contested: Default::default(),
@@ -112,6 +114,7 @@ impl Store {
         store.load_pins();
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));
         store.take_shelved_writes();
+        store.room_of_tasks = store.count_room_of_tasks();
         store.load_overdraft();
         store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();
         Ok(store)

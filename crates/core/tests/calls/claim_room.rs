@@ -177,19 +177,32 @@ fn without_a_budget_new_tasks_are_refused_before_they_fill_the_disk() {
     assert_eq!(ask(&mut team, [Request::Release(task(0))]), Some(vec![Outcome::Done]));
 }
 
-/// Known issue: only the node that takes a call asks whether there are too many names, and it knows only its own disk.
 #[test]
-#[should_panic(expected = "StorageFull")]
-fn the_task_names_of_teammates_with_larger_disks_still_make_a_commit_fail() {
+fn new_tasks_are_refused_before_they_fill_a_teammates_smaller_disk() {
     let mut team = Script::new(3, None);
     team.disks[2].set_capacity(Some(12 << 20));
     team.run(3);
-    for first in (0..30_000).step_by(100) {
-        let calls: Result<Vec<_>, _> = (first..first + 100)
-            .map(|number| team.nodes[0].claim(team.now, Request::Claim(task(number))))
-            .collect();
-        let Ok(calls) = calls else { break };
+    let claim = |team: &mut Script, number| team.nodes[0].claim(team.now, Request::Claim(task(number)));
+    let mut count = 0;
+    while let Ok(calls) =
+        (count..count + 100).map(|number| claim(&mut team, number)).collect::<Result<Vec<_>, _>>()
+    {
         answers(&mut team, calls.len()).unwrap();
         (0..100).for_each(|_| team.step());
+        count += 100;
     }
+    assert!(count > 5000, "{count} tasks");
+    team.run(5);
+    // The limit outlasts restarts, and holds while the node is away.
+    [0, 2].into_iter().for_each(|node| team.restart(node));
+    team.run(5);
+    team.in_range[2] = false;
+    assert!(claim(&mut team, 50_000).unwrap_err().to_string().contains(r#"of "n2""#));
+    team.notices[0].clear();
+    assert_eq!(ask(&mut team, [Request::Release(task(0))]), Some(vec![Outcome::Done]));
+
+    team.disks[2].set_capacity(None);
+    team.in_range[2] = true;
+    team.run(15);
+    assert!(claim(&mut team, 50_000).is_ok());
 }

@@ -452,12 +452,13 @@ fn a_node_that_lacks_a_delta_is_not_in_step_after_a_restart_until_a_full_origin_
     assert!(values.in_step && values.records[0].payload == tile);
 }
 
-/// Only node 0 has a budget. It has read almost a window of each teammate.
-fn small_node_beside_open_windows() -> (Script, SubscriptionId) {
+/// Only node 0 has a budget. Its teammates write 1 MB each, and begin so many `seconds` after its start.
+fn small_node_beside_open_windows(seconds: u64) -> (Script, SubscriptionId) {
     let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
     let mut team = coding_team(6, None);
     team.team.disk_budget = BUDGET;
     team.restart(0);
+    team.run(seconds);
     let (reader, mut read) = (team.subscribe(0, ALL, Start::Now).0, 0);
     for round in 0..60 {
         for node in (1..6).filter(|_| round < 30) {
@@ -471,16 +472,15 @@ fn small_node_beside_open_windows() -> (Script, SubscriptionId) {
     (team, reader)
 }
 
-/// An expected failure, listed in the known issues.
 #[test]
-fn the_windows_of_teammates_without_a_budget_still_make_a_node_pass_its_own() {
-    let (team, _) = small_node_beside_open_windows();
-    assert!(Some(team.disks[0].used()) > BUDGET, "the fault no longer shows");
+fn teammates_without_a_budget_fit_their_windows_to_that_of_a_node_that_has_one() {
+    let (team, _) = small_node_beside_open_windows(2);
+    assert!(Some(team.disks[0].used()) < BUDGET, "{} bytes", team.disks[0].used());
 }
 
 #[test]
 fn the_windows_of_teammates_without_a_budget_do_not_stop_a_node_that_has_one() {
-    let (mut team, reader) = small_node_beside_open_windows();
+    let (mut team, reader) = small_node_beside_open_windows(0);
     team.write(0, ALL, "", &noise(900_000));
 
     // A restart ends a window, and the node is back within its budget when it next needs room.

@@ -25,6 +25,7 @@ impl Watch {
 impl Node {
     pub(in crate::node) fn watch_claims(&mut self, now: Time) {
         self.store.set_in_range(self.links.neighbours);
+        self.claims.machine.set_capacity(self.store.capacity(self.claims.machine.capacity()));
         let missing = match self.claims.machine.obstacle() {
             Some(Obstacle::Silence(nodes) | Obstacle::Recovering(_, nodes)) => Some(nodes),
             _ => self.group().and_then(|group| self.claims.machine.lacked_by(group)),

@@ -20,7 +20,7 @@ use crate::store::{Current, Store};
 const MOST_KEYS: usize = 8192;
 /// On less, a delta saves few bytes and makes each read several times slower.
 const LEAST_BYTES: usize = 256;
-/// Unpruned windows take at most this part of a disk budget, and each at most 1 MiB.
+/// Unpruned windows take at most this part of the least disk budget, and each at most 1 MiB.
 const BUDGET_PARTS: u64 = 32;
 pub(super) const MOST_WINDOW_BITS: u32 = 20;
 
@@ -151,7 +151,8 @@ impl Store {
     fn window_bits(&self) -> u8 {
         let team = &self.schema.team;
         let types = team.types.iter().filter(|def| def.policy == Policy::All && def.limits.is_none()).count();
-        let share = team.disk_budget.unwrap_or(u64::MAX) / BUDGET_PARTS / (types * team.nodes.len()) as u64;
+        let budget = team.disk_budget.into_iter().chain(self.least_budget_of_others).min();
+        let share = budget.unwrap_or(u64::MAX) / BUDGET_PARTS / (types * team.nodes.len()) as u64;
         share.max(1).ilog2().min(MOST_WINDOW_BITS) as u8
     }
 }

@@ -3,13 +3,39 @@
 //! A snapshot makes up for any of them, so a node that is short of room keeps only the newest for absent teammates. And
 //! one without room takes them in step with its neighbours, so that each stretch can be pruned before the next comes.
 
+use rille_claims::Capacity;
 use rille_log::{Log, RunNo};
 use rille_types::NodeSet;
 
 use crate::intervals::Class;
 use crate::store::{Run, Section, Store, table};
 
+/// Teammates are told of a disk with less than this many bytes. More hold millions of names, which fill the memory first.
+const SMALL_DISK: u64 = 4 << 30;
+
+/// The room of task names at which a node with this capacity can take no more.
+pub fn most_room_of_tasks(Capacity { budget, disk }: Capacity) -> u64 {
+    // Most of an entry's room is used only while the checkpoints are rewritten, so claims stop at about twice the budget. A disk
+    // cannot be passed as a budget can, so there names stop while the checkpoints can still be rewritten.
+    let in_budget = budget.map_or(u64::MAX, |budget| budget.saturating_add(budget / 2));
+    in_budget.min(disk.map_or(u64::MAX, |disk| disk / 4 * 3))
+}
+
 impl Store {
+    /// What to tell teammates, who were last told `said`. A disk's figure has a margin, so that it seldom changes.
+    pub fn capacity(&self, said: Capacity) -> Capacity {
+        let bytes = self.disk_bytes();
+        let is_close = |said: &u64| (*said..=said + said / 2).contains(&bytes);
+        let fresh = || Some(bytes / 8 * 7).filter(|_| bytes < SMALL_DISK);
+        let disk = said.disk.filter(is_close).or_else(fresh).filter(|_| self.log.is_disk_the_limit());
+        Capacity { budget: self.schema.team.disk_budget, disk }
+    }
+
+    /// What the log has, and may still take.
+    pub(super) fn disk_bytes(&self) -> u64 {
+        self.log.room().saturating_add(self.log.used())
+    }
+
     /// How much of a run nobody needs any more, once it has been read here.
     pub(super) fn unowed_end(&self, no: RunNo) -> u64 {
         let must_yield = self[no].name.kind == self.schema.claims && !self.has_room(Class::MissionCritical);
@@ -36,33 +62,40 @@ impl Store {
 
     /// Sets or removes an entry of the claims.
     pub fn save_claims(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let size = |value: Option<&[u8]>| value.map_or(0, |value| key.len() + value.len());
-        let before = size(self.log.get(&table::key(table::CLAIMS, key)));
+        let room =
+            |value: Option<&[u8]>| value.map_or(0, |value| Log::room_for_entry(key.len() + value.len()));
+        let before = room(self.log.get(&table::key(table::CLAIMS, key)));
         match value {
             Some(value) => self.save_bytes(Section::Claims, key, value),
             None => self.delete(Section::Claims, key),
         }
-        self.charge_claims(before, size(value));
+        self.room_of_tasks = self.room_of_tasks + room(value) - before;
+        self.charge_claims(before, room(value));
     }
 
     /// Whether a task with a new name must be refused. Its entry would stay for good, and take the room in which the
     /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
     pub fn are_tasks_too_many(&self) -> bool {
-        // A disk cannot be passed as a budget can, so names stop while the checkpoints can still be rewritten.
-        let fill_disk = || self.room_of_tasks() > self.log.room().saturating_add(self.log.used()) / 4 * 3;
-        if self.log.is_disk_the_limit() && self.is_full(Class::MissionCritical) && fill_disk() {
+        let table = self.room_of_tasks;
+        let fill_disk = table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_bytes()) });
+        if self.log.is_disk_the_limit() && self.is_full(Class::MissionCritical) && fill_disk {
             return true;
         }
         let is_spent = self.is_overdrawn() || self.is_full(Class::Claims);
         let Some(budget) = self.schema.team.disk_budget.filter(|_| is_spent) else {
             return false;
         };
-        let table = self.room_of_tasks();
-        // Most of an entry's room is used only while the checkpoints are rewritten. Claims stop at about twice the budget.
-        table > budget / 4 && table + self.lasting_bytes() > budget.saturating_add(budget / 2)
+        table > budget / 4
+            && table + self.lasting_bytes()
+                > most_room_of_tasks(Capacity { budget: Some(budget), disk: None })
     }
 
-    fn room_of_tasks(&self) -> u64 {
+    /// The room that the entries of the claims take, which is mostly that of task names.
+    pub fn room_of_tasks(&self) -> u64 {
+        self.room_of_tasks
+    }
+
+    pub(in crate::store) fn count_room_of_tasks(&self) -> u64 {
         self.section(Section::Claims).map(|(key, value)| Log::room_for_entry(key.len() + value.len())).sum()
     }
 

@@ -5,10 +5,8 @@
 //!
 //! Invariant: nothing else makes an overdraft, and a restart does not. So records never make one grow.
 //!
-//! Teammates size their [windows](Store::is_window_passed) by their own budgets, and only they can end them. What those keep
-//! here beyond a share does not count against the budget at all.
-
-use rille_log::Log;
+//! Teammates size their [windows](Store::is_window_passed) by the least budget that they have heard of, and only they can end
+//! them. What larger ones keep here beyond a share does not count against the budget at all.
 
 use crate::intervals::Class;
 use crate::store::{Store, table};
@@ -30,12 +28,11 @@ impl Store {
         self.set_budget(self.log.budget().min(self.needed_budget()));
     }
 
-    /// Follows an entry of the claims that has changed its size in bytes. Names are refused before twice the budget, but a
-    /// teammate with more room may go on.
-    pub(super) fn charge_claims(&mut self, before: usize, after: usize) {
+    /// Follows an entry of the claims that has changed the room that it takes. Names are refused before twice the budget, but
+    /// a teammate that has yet to hear of that may go on.
+    pub(super) fn charge_claims(&mut self, before: u64, after: u64) {
         let budget = self.log.budget();
-        let charged =
-            budget.saturating_add(Log::room_for_entry(after)).saturating_sub(Log::room_for_entry(before));
+        let charged = budget.saturating_add(after).saturating_sub(before);
         if let Some(most) = self.schema.team.disk_budget.map(|budget| budget.saturating_mul(2)) {
             self.set_budget(charged.min(budget.max(self.needed_budget().min(most))));
         }

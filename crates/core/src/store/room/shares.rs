@@ -68,7 +68,7 @@ impl Store {
     ///
     /// Without a budget nobody has agreed to set much room aside, so a small disk keeps half as much.
     pub fn largest_record(&self) -> u64 {
-        let of_disk = || self.log.room().saturating_add(self.log.used()) / 8;
+        let of_disk = || self.disk_bytes() / 8;
         self.schema.team.disk_budget.map_or_else(of_disk, |budget| budget / 4).min(MAX_RECORD_BYTES as u64)
     }
 
