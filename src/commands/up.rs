@@ -34,7 +34,7 @@ impl Setting {
     pub fn load(&self) -> Result<Scenario> {
         let mut scenario = Scenario::load(self.scenario.as_deref().unwrap_or(Path::new("demo")))?;
         if self.scenario.is_none() {
-            scenario = rille_run::always_connected(&scenario, scenario.radio.loss);
+            scenario = rille_run::always_connected(&scenario);
         }
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         Ok(scenario)

@@ -108,6 +108,14 @@ fn a_team_keeps_its_promises_through_every_fault() {
 }
 
 #[test]
+fn records_cross_two_radios_and_each_has_its_figures() {
+    let cable = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/run/cable.toml");
+    let report = rille_check::Report::from_json(&Sandbox::new().succeed(&["run", cable, "--json"])).unwrap();
+    assert_eq!(report.violations, []);
+    assert!(report.air.bytes > 0 && report.radios["cable"].bytes > 0, "{report}");
+}
+
+#[test]
 fn teams_of_mixed_sizes_from_two_hosts_make_one_report() {
     let sandbox = Sandbox::new();
     for (first, teams, file) in [("0", "2", "a.json"), ("2", "1", "b.json")] {

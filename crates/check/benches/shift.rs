@@ -80,6 +80,7 @@ fn setup() -> Setup {
         is_calm: true,
         is_quiet: false,
         clocks_are_right: true,
+        further_radios: Vec::new(),
         may_prune: false,
         named_cursors: rille_types::NodeSet::EMPTY,
         applications_may_lag: false,

@@ -19,6 +19,7 @@ use crate::promises::starvation::Starvation;
 use crate::promises::{p1_batches, p1_saved, p2_replicated, p5_expiry};
 use crate::report::Timeline;
 use crate::violation::Violations;
+use crate::world::Moment;
 use crate::{
     LatestFigures, NodeChange, Observation, Phase, Promise, Record, RecordId, Report, Request, Setup,
     TypeBytes,
@@ -42,7 +43,8 @@ pub struct Checker {
     refusals: Refusals,
     rates: Rates,
     shares: Shares,
-    air: Air,
+    /// For each radio.
+    air: Vec<Air>,
     usage: Usage,
     bytes: BTreeMap<String, TypeBytes>,
 }
@@ -65,7 +67,7 @@ impl Checker {
             refusals: Refusals::default(),
             rates: Rates::default(),
             shares: Shares::new(&facts),
-            air: Air::default(),
+            air: (0..=facts.setup.further_radios.len()).map(|_| Air::default()).collect(),
             usage: Usage::default(),
             bytes: BTreeMap::new(),
             facts,
@@ -181,10 +183,10 @@ impl Checker {
             Observation::Node(node, change) => self.node_changed(at, node, change),
             Observation::TeamGrew(node, size) => self.facts.world.growths.push((at, node, size)),
             Observation::Links(links) => self.facts.world.set_links(at, links),
-            Observation::Frame(frame) => self.air.frame(&self.facts, at, &frame),
-            Observation::QueueDrop => self.air.queue_drop(),
+            Observation::Frame(frame) => self.air[frame.radio].frame(&self.facts, at, &frame),
+            Observation::QueueDrop(radio) => self.air[radio].queue_drop(),
             Observation::Counters(node, counters) => {
-                self.air.counters(&self.facts, at, &counters);
+                self.air.iter_mut().for_each(|air| air.counters(&self.facts, at, &counters));
                 self.usage.add_device_bytes(self.facts.name(node), counters.device_bytes);
             }
             Observation::Coded(kind, bytes) => {
@@ -446,13 +448,17 @@ impl Checker {
         violations.listed.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let (team, types) = shares.finish(&facts, end, violations.counts.values().sum());
         let claims = figures::count_claims(&facts, &claims.calls, end);
+        let mut air = air.into_iter().enumerate().map(|(radio, air)| air.finish(&facts, radio, end));
+        let further = &facts.setup.further_radios;
         let tally = Tally {
             teams: vec![team],
             types,
             urgent,
             latest,
             claims,
-            air: air.finish(&facts, end),
+            air: air.next().expect("a team has a radio"),
+            radios: further.iter().cloned().zip(air).collect(),
+            usable_s: (!further.is_empty()).then(|| figures::usable_s(&facts, end, Moment::has_usable_link)),
             usage,
             bytes,
         };

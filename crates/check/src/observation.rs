@@ -22,6 +22,8 @@ pub struct Setup {
     pub seed: u64,
     /// The nodes and types.
     pub team: Team,
+    /// The names of the radios after the first.
+    pub further_radios: Vec<String>,
     /// Whether a disk or its budget can run short. Gaps for pruned records are allowed only then.
     pub may_prune: bool,
     /// Traffic and faults happen from [`Time::ZERO`] until this much later, when the shares are taken.
@@ -53,6 +55,7 @@ impl Setup {
             name: scenario.name.clone(),
             seed: scenario.seed,
             team: (*scenario.team).clone(),
+            further_radios: scenario.radios.iter().filter_map(|radio| radio.name.clone()).collect(),
             may_prune: scenario.team.disk_budget.is_some() || fills_a_disk(scenario),
             duration: scenario.duration,
             settle: scenario.settle,
@@ -77,15 +80,16 @@ fn clocks_are_right(scenario: &Scenario) -> bool {
 }
 
 fn loses_little(scenario: &Scenario) -> bool {
-    let (radio, loss) = (&scenario.radio, scenario.worst_loss());
+    let (radio, loss) = (scenario.radio(), scenario.worst_loss());
     let in_burst = if loss > 0.0 { loss.max(1.0 - 1.0 / radio.loss_burst) } else { 0.0 };
     in_burst + radio.mischief.delay + scenario.frame_damage <= CALM_LOSS
 }
 
 fn is_calm(scenario: &Scenario) -> bool {
-    let radio = &scenario.radio;
+    let radio = scenario.radio();
     scenario.check_deadline
-        && radio.access == Access::Queue
+        && scenario.radios.len() == 1
+        && radio.access != Access::CarrierSense
         && (radio.latency + radio.jitter + radio.send_jitter).is_zero()
         && loses_little(scenario)
         && !fills_a_disk(scenario)
@@ -102,7 +106,7 @@ fn is_quiet(scenario: &Scenario) -> bool {
     };
     is_calm(scenario)
         && scenario.failure(scenario.worst_loss()) == 0.0
-        && (scenario.outages, scenario.topology.len(), scenario.faults.len()) == (None, 1, 0)
+        && (scenario.radios[0].outages, scenario.topology().count(), scenario.faults.len()) == (None, 1, 0)
         && scenario.nodes.iter().all(|node| node.sleep.is_none())
         && scenario.loads.iter().all(|load| load.backlog == 0)
         && scenario.loads.iter().map(air).sum::<f64>() <= QUIET_AIR
@@ -279,13 +283,13 @@ pub enum Observation {
     /// A node has heard of newcomers, and lists this many nodes from now on. At first it lists the founders, itself, and
     /// those who join before it.
     TeamGrew(NodeId, usize),
-    /// The links changed. Entry `n` holds the nodes that node `n`'s frames can reach, whether or not they
+    /// The links changed. For each radio, entry `n` holds the nodes that node `n`'s frames can reach, whether or not they
     /// have power. A node whose radio is cut reaches nobody, and nobody reaches it.
-    Links(Vec<NodeSet>),
+    Links(Vec<Vec<NodeSet>>),
     /// A frame starts to hold the channel. Each try of a unicast frame is one.
     Frame(Frame),
-    /// A radio's full queue dropped a frame.
-    QueueDrop,
+    /// A full queue of this radio dropped a frame.
+    QueueDrop(usize),
     /// A node's counters, which are added to those given before: give each boot's once, or differences.
     Counters(NodeId, Counters),
     /// What a node has counted of a type, which is added up in the same way.
@@ -384,8 +388,12 @@ pub enum NodeChange {
 /// One use of the channel.
 #[derive(Clone, Copy, Debug)]
 pub struct Frame {
-    /// The IP packet's size, with its 28 bytes of headers.
-    pub ip_bytes: u32,
+    /// Its radio's place among the scenario's.
+    pub radio: usize,
+    /// The bytes that the node gave.
+    pub payload_bytes: u32,
+    /// Those that the radio adds.
+    pub header_bytes: u32,
     /// How long it holds the channel, `overhead` included.
     pub airtime: Duration,
     /// The radio's fixed cost for each frame.

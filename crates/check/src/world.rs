@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rille_scenario::MAX_RADIOS;
 use rille_types::{NodeId, NodeSet, Team, Time};
 
 use crate::NodeChange;
@@ -13,12 +14,16 @@ const WAKING: Duration = Duration::from_secs(1);
 pub struct Moment {
     pub since: Time,
     pub awake: NodeSet,
-    /// Whether a frame could pass from one running node to another.
-    pub usable: bool,
+    /// For each radio, whether a frame could pass from one running node to another.
+    pub usable: [bool; MAX_RADIOS],
     pub places: Vec<Place>,
 }
 
 impl Moment {
+    pub fn has_usable_link(&self) -> bool {
+        self.usable.contains(&true)
+    }
+
     /// The nodes that news can get to from `informed`, over any number of hops.
     fn spread(&self, informed: NodeSet) -> NodeSet {
         closure(informed, |node| self.places[node.index()].reaches)
@@ -51,6 +56,9 @@ struct Motion {
 
 /// Every change so far.
 pub struct World {
+    /// For each radio and node, the nodes in its range.
+    radios: Vec<Vec<NodeSet>>,
+    /// The same on any radio.
     links: Vec<NodeSet>,
     powered: NodeSet,
     paused: NodeSet,
@@ -77,6 +85,7 @@ impl World {
     pub fn new(size: usize) -> Self {
         let everyone = NodeSet::all(size);
         let mut world = Self {
+            radios: vec![vec![everyone; size]],
             links: vec![everyone; size],
             powered: everyone,
             paused: NodeSet::EMPTY,
@@ -103,10 +112,11 @@ impl World {
         }
     }
 
-    pub fn set_links(&mut self, at: Time, links: Vec<NodeSet>) {
-        assert_eq!(links.len(), self.links.len(), "the links need one entry for each node");
-        if links != self.links {
-            self.links = links;
+    pub fn set_links(&mut self, at: Time, radios: Vec<Vec<NodeSet>>) {
+        if radios != self.radios {
+            let on_any = |node: usize| radios.iter().fold(NodeSet::EMPTY, |reach, links| reach | links[node]);
+            self.links = (0..self.links.len()).map(on_any).collect();
+            self.radios = radios;
             self.begin_moment(at);
         }
     }
@@ -182,7 +192,10 @@ impl World {
         for node in awake.iter() {
             places[node.index()].group = closure(NodeSet::of(node), |node| places[node.index()].neighbours);
         }
-        let usable = running.iter().any(|node| !(places[node.index()].reaches & running).is_empty());
+        let is_usable = |links: &Vec<NodeSet>| {
+            running.iter().any(|node| !((links[node.index()] & running) - NodeSet::of(node)).is_empty())
+        };
+        let usable = std::array::from_fn(|radio| self.radios.get(radio).is_some_and(is_usable));
         self.moments.push(Moment { since, awake, usable, places });
         self.spread_motions(since);
     }

@@ -11,7 +11,7 @@ use rille_types::{NodeId, NodeSet, Time};
 use crate::access::{Arbiter, Medium, NEVER_NS, arbiter};
 use crate::links::Links;
 use crate::queues::Queues;
-use crate::{IP_UDP_HEADER_BYTES, Mischief, Settings};
+use crate::{Mischief, Settings, Speed};
 
 /// What a node gives to its radio.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,11 +27,6 @@ pub struct Frame<Tag> {
 }
 
 impl<Tag> Frame<Tag> {
-    /// Its size as an IP packet.
-    pub fn ip_bytes(&self) -> usize {
-        self.payload.len() + IP_UDP_HEADER_BYTES
-    }
-
     /// Those of `nodes` that it is meant for.
     pub(crate) fn addressed_among(&self, nodes: NodeSet) -> NodeSet {
         self.to.map_or(nodes, |addressee| nodes & NodeSet::of(addressee))
@@ -116,6 +111,7 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
             settings,
             links: Links::new(nodes, settings.loss, settings.loss_burst),
             queues: Queues::new(nodes),
+            speeds: BTreeMap::new(),
             rng: Pcg64Mcg::seed_from_u64(seed),
         };
         Self {
@@ -146,6 +142,15 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
         self.medium.settings.rate_bps = rate_bps;
     }
 
+    /// Gives the unicast frames between these pairs a speed of their own, from the next frame on. All other links have
+    /// the channel's again.
+    pub fn set_speeds(&mut self, now: Time, links: &[([NodeId; 2], Speed)]) {
+        self.advance(now);
+        let directions =
+            |&([one, other], speed): &([NodeId; 2], Speed)| [((one, other), speed), ((other, one), speed)];
+        self.medium.speeds = links.iter().flat_map(directions).collect();
+    }
+
     /// Switches a node's radio on or off. Off empties its queue.
     pub fn set_power(&mut self, now: Time, node: NodeId, on: bool) {
         self.advance(now);
@@ -164,7 +169,7 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
         let (from, settings) = (frame.from, self.medium.settings);
         if !self.medium.links.powered.contains(from) {
             return Err(Dropped::NoPower);
-        } else if frame.ip_bytes() > settings.mtu {
+        } else if settings.packet_bytes(&frame.payload) > settings.mtu {
             return Err(Dropped::Oversized);
         } else if frame.to.is_none() && !settings.broadcast {
             return Err(Dropped::NoBroadcast);
@@ -189,7 +194,7 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
         self.sent.front().map_or_else(on_air, |sent| sent.end).min(straggler)
     }
 
-    /// Nobody hears anything before this, whatever is sent from `now` on, unless the reach or the rate changes.
+    /// Nobody hears anything before this, whatever is sent from `now` on, unless the reach or a speed changes.
     pub fn unheard_until(&self, now: Time) -> Time {
         if self.holds_nothing() && self.medium.links.reach.iter().all(|to| to.is_empty()) {
             return Time::NEVER;

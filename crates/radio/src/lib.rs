@@ -3,7 +3,7 @@
 //! The simulator runs a [`Channel`] in virtual time. The emulated radio runs the same code in real time, and
 //! exchanges frames with node processes in the [`datagram`] format.
 //!
-//! [`Access`] says how the nodes share the air. Broadcast is always sent at the full rate.
+//! [`Access`] says how the nodes share the air. Unicast frames go at their link's [`Speed`], if it has one.
 
 mod access;
 mod channel;
@@ -13,4 +13,4 @@ mod queues;
 mod settings;
 
 pub use channel::{Channel, Dropped, Event, Frame, Transmission};
-pub use settings::{Access, IP_UDP_HEADER_BYTES, Mischief, Settings};
+pub use settings::{Access, IP_UDP_HEADER_BYTES, Mischief, Settings, Speed};

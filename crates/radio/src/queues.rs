@@ -34,6 +34,10 @@ impl<Tag> Queues<Tag> {
         self.queues[node.index()].front()
     }
 
+    pub fn of(&self, node: NodeId) -> impl Iterator<Item = &Queued<Tag>> {
+        self.queues[node.index()].iter()
+    }
+
     /// The first frame of every queue, in the order of the nodes.
     pub fn heads(&self) -> impl Iterator<Item = &Queued<Tag>> + Clone {
         self.waiting.iter().filter_map(|node| self.head(node))
@@ -44,16 +48,16 @@ impl<Tag> Queues<Tag> {
         self.queues[frame.from.index()].push_back(Queued { frame: Arc::new(frame), ready_ns, retry: 0 });
     }
 
-    /// Ends a try of the first frame of `node`. A unicast frame stays for another, unless it is acknowledged or
+    /// Ends a try of the frame at `place` in the queue of `node`. A unicast frame stays for another, unless it is acknowledged or
     /// has had its `retries`. Returns whether it stays.
-    pub fn end_try(&mut self, node: NodeId, acknowledged: bool, retries: u32) -> bool {
+    pub fn end_try(&mut self, node: NodeId, place: usize, acknowledged: bool, retries: u32) -> bool {
         let queue = &mut self.queues[node.index()];
-        let head = queue.front_mut().expect("a frame is queued while it is sent");
-        if head.frame.to.is_some() && !acknowledged && head.retry < retries {
-            head.retry += 1;
+        let tried = &mut queue[place];
+        if tried.frame.to.is_some() && !acknowledged && tried.retry < retries {
+            tried.retry += 1;
             return true;
         }
-        queue.pop_front();
+        queue.remove(place);
         if queue.is_empty() {
             self.waiting.remove(node);
         }

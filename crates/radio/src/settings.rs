@@ -10,8 +10,10 @@ pub const IP_UDP_HEADER_BYTES: usize = 28;
 pub struct Settings {
     /// The rate until [`Channel::set_rate`](crate::Channel::set_rate) changes it. Above zero.
     pub rate_bps: u64,
-    /// The largest IP packet.
+    /// The largest packet, with its headers.
     pub mtu: usize,
+    /// What each frame pays beside its payload.
+    pub header_bytes: usize,
     /// Airtime that every frame costs besides its bytes.
     pub frame_overhead: Duration,
     /// The length of each node's queue, counting a frame that is on the air.
@@ -37,14 +39,35 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The time that the bytes of an IP packet take.
-    pub(crate) fn bytes_ns(&self, ip_bytes: usize) -> u64 {
-        ip_bytes as u64 * 8_000_000_000 / self.rate_bps
+    /// The size on the air of a frame with this payload.
+    pub fn packet_bytes(&self, payload: &[u8]) -> usize {
+        payload.len() + self.header_bytes
+    }
+
+    /// That of broadcast frames, and of links that have none of their own.
+    pub(crate) fn speed(&self) -> Speed {
+        Speed { rate_bps: self.rate_bps, frame_overhead: self.frame_overhead }
+    }
+}
+
+/// What a frame's airtime follows from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Speed {
+    /// Above zero.
+    pub rate_bps: u64,
+    /// Airtime that every frame costs besides its bytes.
+    pub frame_overhead: Duration,
+}
+
+impl Speed {
+    /// The time that the bytes of a packet take.
+    pub(crate) fn bytes_ns(self, bytes: usize) -> u64 {
+        bytes as u64 * 8_000_000_000 / self.rate_bps
     }
 
     /// The same with the overhead.
-    pub(crate) fn airtime_ns(&self, ip_bytes: usize) -> u64 {
-        self.frame_overhead.as_nanos() as u64 + self.bytes_ns(ip_bytes)
+    pub(crate) fn airtime_ns(self, bytes: usize) -> u64 {
+        self.frame_overhead.as_nanos() as u64 + self.bytes_ns(bytes)
     }
 }
 
@@ -58,6 +81,8 @@ pub enum Access {
     Queue,
     /// Like ad hoc 802.11: a node defers only to those that reach it, and frames that overlap at a listener collide.
     CarrierSense,
+    /// Like a cable: each direction of each link has air of its own.
+    Duplex,
 }
 
 impl Default for Settings {
@@ -65,6 +90,7 @@ impl Default for Settings {
         Self {
             rate_bps: 1_000_000,
             mtu: 1500,
+            header_bytes: IP_UDP_HEADER_BYTES,
             frame_overhead: Duration::from_micros(800),
             queue_frames: 64,
             loss: 0.10,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_radio::{Channel, Dropped, Event, Frame, Mischief, Settings, Transmission};
+use rille_radio::{Access, Channel, Dropped, Event, Frame, Mischief, Settings, Speed, Transmission};
 use rille_types::{NodeId, NodeSet, Time};
 
 const A: NodeId = NodeId(0);
@@ -168,4 +168,72 @@ fn mischief_repeats_and_delays_but_loses_nothing() {
 fn a_seed_replays() {
     let play = || drain(&mut loaded(Settings::default(), &[A, B, C], None, 200));
     assert_eq!(play(), play());
+}
+
+/// When each frame left the air, in microseconds, by its tag.
+fn ends(channel: &mut Channel<u32>) -> Vec<u64> {
+    let mut sent = drain(channel);
+    sent.sort_by_key(|sent| sent.frame.tag);
+    sent.iter().map(|sent| sent.end.0).collect()
+}
+
+#[test]
+fn on_a_duplex_radio_only_frames_of_one_direction_wait_for_each_other() {
+    let mut channel = Channel::new(3, Settings { access: Access::Duplex, ..lossless() }, 1);
+    let frames = [(A, Some(B)), (B, Some(A)), (A, Some(B)), (A, Some(C)), (A, None), (A, Some(C)), (C, None)];
+    for ((from, to), tag) in frames.into_iter().zip(0..) {
+        channel.send(Time::ZERO, full(from, to, tag)).unwrap();
+    }
+    assert_eq!(ends(&mut channel), [1, 1, 2, 1, 3, 4, 1].map(|frames| frames * FULL_FRAME_US));
+}
+
+#[test]
+fn a_duplex_radio_repeats_a_lost_frame_before_the_next_and_forgets_both_with_its_power() {
+    let settings = Settings { access: Access::Duplex, loss: 1.0, ..lossless() };
+    let tries: Vec<_> =
+        drain(&mut loaded(settings, &[A], Some(B), 2)).iter().map(|sent| sent.frame.tag).collect();
+    assert_eq!(tries, [0, 0, 0, 0, 1, 1, 1, 1]);
+
+    let mut channel = loaded(Settings { loss: 0.0, ..settings }, &[A], Some(B), 2);
+    [false, true].into_iter().for_each(|on| channel.set_power(Time(10), A, on));
+    channel.send(Time(10), full(A, Some(B), 7)).unwrap();
+    let heard: Vec<_> =
+        drain(&mut channel).iter().map(|sent| (sent.frame.tag, sent.end.0, sent.heard.len())).collect();
+    assert_eq!(heard, [(0, FULL_FRAME_US, 0), (7, 2 * FULL_FRAME_US, 1)]);
+}
+
+#[test]
+fn headers_take_airtime_and_count_towards_the_mtu() {
+    let mut channel = loaded(Settings { header_bytes: 3, ..lossless() }, &[A], None, 1);
+    assert_eq!(ends(&mut channel), [FULL_FRAME_US - 25 * 8]);
+    let mut channel = Channel::new(3, Settings { header_bytes: 29, ..lossless() }, 1);
+    assert_eq!(channel.send(Time::ZERO, full(A, None, 0)), Err(Dropped::Oversized));
+}
+
+/// 150 µs, and 1,500 bytes in 240 µs.
+const FAST: Speed = Speed { rate_bps: 50_000_000, frame_overhead: Duration::from_micros(150) };
+
+#[test]
+fn only_unicast_frames_on_a_fast_link_are_fast_and_they_share_the_channel() {
+    let mut channel = Channel::new(3, lossless(), 1);
+    channel.set_speeds(Time::ZERO, &[([B, A], FAST)]);
+    assert_eq!(channel.unheard_until(Time::ZERO), Time(155));
+    for (to, tag) in [Some(B), None, Some(C), Some(B)].into_iter().zip(0..) {
+        channel.send(Time::ZERO, full(A, to, tag)).unwrap();
+    }
+    channel.set_speeds(Time(1000), &[]);
+    assert_eq!(ends(&mut channel), [0, 1, 2, 3].map(|slow| 390 + slow * FULL_FRAME_US));
+}
+
+#[test]
+fn a_fast_link_contends_in_its_own_slots_and_starves_no_broadcast() {
+    let settings = Settings { access: Access::CarrierSense, queue_frames: 2000, ..lossless() };
+    let mut channel = Channel::new(3, settings, 1);
+    channel.set_speeds(Time::ZERO, &[([A, B], FAST)]);
+    (0..2000).for_each(|tag| channel.send(Time::ZERO, full(A, Some(B), tag)).unwrap());
+    channel.send(Time::ZERO, full(C, None, 2000)).unwrap();
+    let ends = ends(&mut channel);
+    // As on any link, the acknowledgement takes two fifths of the overhead more.
+    assert_near(ends[1999] as f64, 2000.0 * (390.0 + 60.0) + FULL_FRAME_US as f64);
+    assert!(ends[ends.len() - 1] < 3 * FULL_FRAME_US);
 }

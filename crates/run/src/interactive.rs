@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rille_program::interruption;
-use rille_scenario::{Change, Scenario};
-use rille_types::{NodeDir, NodeId, NodeSet, Time};
+use rille_scenario::{Change, Reach, Scenario};
+use rille_types::{NodeDir, NodeId, Time};
 
 use crate::clock::Clock;
 use crate::recorder::Recorder;
-use crate::shim::{Shim, set_link};
+use crate::shim::Shim;
 use crate::team::Team;
 use crate::workspace::Workspace;
 use crate::{disk, limits, runtime};
@@ -78,18 +78,24 @@ fn healing(scenario: &Scenario) -> Result<Scenario> {
 /// Logs what the timeline does, so that a person knows why a node has gone quiet.
 async fn narrate(scenario: &Scenario, clock: &Clock, shim: &Shim) -> Infallible {
     let name = |node: NodeId| &scenario.team.nodes[node.index()];
-    let size = scenario.nodes.len();
+    let all: usize =
+        scenario.radios.iter().map(|radio| radio.nodes.len() * radio.nodes.len().saturating_sub(1) / 2).sum();
     let mut timeline = scenario.timeline().peekable();
-    let mut reach = vec![NodeSet::EMPTY; size];
+    let mut reach = Reach::new(scenario);
     let mut told_links = None;
     loop {
         let next_change = timeline.peek().map_or(Time::NEVER, |&(at, _)| at);
         clock.sleep_until(next_change.min(clock.now() + Duration::from_secs(1))).await;
         shim.observations().for_each(drop);
         while let Some((_, change)) = timeline.next_if(|&(at, _)| at <= clock.now()) {
+            reach.apply(change);
             match change {
-                Change::Link { from, to, loss } => set_link(&mut reach, from, to, loss.is_some()),
-                Change::Rate(rate_bps) => tracing::info!("the channel now carries {rate_bps} bits a second"),
+                Change::Topology { radio, entry }
+                    if let Some(rate_bps) = scenario.radios[radio].topology[entry].rate_bps =>
+                {
+                    let channel = scenario.radios[radio].name.as_deref().unwrap_or("the channel");
+                    tracing::info!("{channel} now carries {rate_bps} bits a second");
+                }
                 Change::PowerOff(node) => tracing::info!("{} loses power", name(node)),
                 Change::PowerOn(node) => tracing::info!("{} has power again", name(node)),
                 Change::Pause(node) => tracing::info!("{} is paused", name(node)),
@@ -100,9 +106,9 @@ async fn narrate(scenario: &Scenario, clock: &Clock, shim: &Shim) -> Infallible 
                 _ => {}
             }
         }
-        let links = reach.iter().map(|listeners| listeners.len()).sum::<usize>().div_ceil(2);
+        let links = reach.0.iter().flatten().map(|listeners| listeners.len()).sum::<usize>().div_ceil(2);
         if told_links.replace(links) != Some(links) {
-            tracing::info!("{links} of {} links are up", size * (size - 1) / 2);
+            tracing::info!("{links} of {all} links are up");
         }
     }
 }

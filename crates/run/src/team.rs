@@ -8,15 +8,15 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rille_check::{Observation, Report};
-use rille_scenario::{Change, Scenario, WAKE_UP};
-use rille_types::{NodeDir, NodeSet, Time};
+use rille_scenario::{Reach, Scenario, WAKE_UP};
+use rille_types::{NodeDir, Time};
 use tokio::sync::watch;
 
 use crate::application::Application;
 use crate::member::Member;
 use crate::progress::Progress;
 use crate::recorder::Recorder;
-use crate::shim::{ANY_PORT, Shim, set_link};
+use crate::shim::{ANY_PORT, Shim};
 use crate::{disk, stock};
 
 /// How often the radio's frames are counted, and the checker is asked whether all has arrived.
@@ -113,8 +113,8 @@ async fn direct(
 ) -> Time {
     let deadline = scenario.end() + scenario.settle;
     let mut timeline = scenario.timeline().peekable();
-    let mut reach = vec![NodeSet::EMPTY; scenario.nodes.len()];
-    recorder.observe(Observation::Links(reach.clone()));
+    let mut reach = Reach::new(scenario);
+    recorder.observe(Observation::Links(reach.0.clone()));
     let mut now = Time::ZERO;
     loop {
         let next_change = timeline.peek().map_or(Time::NEVER, |&(at, _)| at);
@@ -126,12 +126,10 @@ async fn direct(
         shim.observations().for_each(|(at, observation)| checker.observe(at, observation));
         let before = reach.clone();
         while let Some((_, change)) = timeline.next_if(|&(due, _)| due <= at) {
-            if let Change::Link { from, to, loss } = change {
-                set_link(&mut reach, from, to, loss.is_some());
-            }
+            reach.apply(change);
         }
         if reach != before {
-            checker.observe(at, Observation::Links(reach.clone()));
+            checker.observe(at, Observation::Links(reach.0.clone()));
         }
         progress.send_replace(Progress {
             now: Some(now),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use rille_radio::Settings;
-use rille_scenario::{Scenario, Topology};
-use rille_types::{NodeId, NodeSet, Time};
+use rille_scenario::{RadioSpec, Scenario, Topology};
+use rille_types::{NodeId, NodeSet};
 
 /// The most that Rille is designed for.
 const PERFECT_RATE_BPS: u64 = 20_000_000;
@@ -26,8 +26,13 @@ pub(crate) fn keep_last(scenario: &Scenario, size: usize) -> Result<Scenario> {
     smaller.team_file.nodes.drain(..dropped);
     smaller.team_file.disk_faults = smaller.team_file.disk_faults.map(|faults| faults.min(size / 2));
     smaller.team = Arc::new(smaller.team_file.check().map_err(|mistake| anyhow!("{mistake:?}"))?.team);
-    for topology in &mut smaller.topology {
-        topology.loss = topology.loss[dropped..].iter().map(|row| row[dropped..].to_vec()).collect();
+    for radio in &mut smaller.radios {
+        renumber(&mut radio.nodes);
+        for topology in &mut radio.topology {
+            topology.loss = topology.loss[dropped..].iter().map(|row| row[dropped..].to_vec()).collect();
+            topology.speeds.retain(|(ends, _)| ends.iter().all(|node| node.index() >= dropped));
+            topology.speeds.iter_mut().flat_map(|(ends, _)| ends).for_each(|node| node.0 -= dropped as u8);
+        }
     }
     smaller.loads.retain_mut(|load| renumber(&mut load.nodes));
     smaller.claim_loads.retain_mut(|load| renumber(&mut load.nodes));
@@ -38,10 +43,9 @@ pub(crate) fn keep_last(scenario: &Scenario, size: usize) -> Result<Scenario> {
 
 /// The same team, always awake and in range on a fast radio without loss.
 pub(crate) fn with_perfect_radio(scenario: &Scenario) -> Scenario {
-    let mut perfect = always_connected(scenario, 0.0);
     let (rate_bps, mtu) = (PERFECT_RATE_BPS, 1500);
-    let queue_frames = perfect.radio.queue_frames;
-    perfect.radio = Settings {
+    let queue_frames = scenario.radio().queue_frames;
+    let settings = Settings {
         rate_bps,
         mtu,
         frame_overhead: Duration::ZERO,
@@ -49,24 +53,26 @@ pub(crate) fn with_perfect_radio(scenario: &Scenario) -> Scenario {
         loss: 0.0,
         ..Settings::default()
     };
+    let mut perfect = scenario.clone();
+    perfect.radios = vec![RadioSpec {
+        name: None,
+        nodes: scenario.team.everyone(),
+        settings,
+        outages: None,
+        topology: Vec::new(),
+    }];
     perfect.team_file.radio = rille_types::Radio { rate_bps, mtu, broadcast: true }.into();
-    perfect
+    always_connected(&perfect)
 }
 
-/// The same team without outages, sleeps or faults, in which everybody hears everybody.
-pub fn always_connected(scenario: &Scenario, loss: f64) -> Scenario {
-    let size = scenario.nodes.len();
-    let everybody = Topology {
-        at: Time::ZERO,
-        loss: vec![vec![Some(loss); size]; size],
-        rate_bps: None,
-        mtu: None,
-        block_broadcast: false,
-    };
-    let mut steady =
-        Scenario { outages: None, topology: vec![everybody], faults: Vec::new(), ..scenario.clone() };
+/// The same team without outages, sleeps or faults, in which all that share a radio hear each other.
+pub fn always_connected(scenario: &Scenario) -> Scenario {
+    let mut steady = Scenario { faults: Vec::new(), ..scenario.clone() };
     steady.nodes.iter_mut().for_each(|node| node.sleep = None);
-    steady.radio.loss = loss;
+    for radio in &mut steady.radios {
+        radio.outages = None;
+        radio.topology = vec![Topology::of_groups(scenario.nodes.len(), &[radio.nodes], radio.settings.loss)];
+    }
     steady
 }
 
@@ -82,7 +88,7 @@ mod tests {
         assert_eq!(small.nodes, havoc.nodes[5..]);
         assert!(small.loads.iter().all(|load| load.nodes == NodeSet::all(3)));
         assert_eq!(small.faults.iter().map(|fault| fault.node).collect::<Vec<_>>(), [NodeId(0)]);
-        assert_eq!(small.topology[0].loss.iter().map(Vec::len).collect::<Vec<_>>(), [3; 3]);
+        assert_eq!(small.radios[0].topology[0].loss.iter().map(Vec::len).collect::<Vec<_>>(), [3; 3]);
         assert!(keep_last(&havoc, 9).is_err() && keep_last(&havoc, 1).is_err());
     }
 }

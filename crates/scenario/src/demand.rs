@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use rille_radio::IP_UDP_HEADER_BYTES;
 use rille_types::{Policy, Time, TypeId};
 
 use crate::{Load, Scenario};
@@ -24,26 +25,30 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 impl Scenario {
     /// The seconds that `bytes` of records hold the channel at its slowest, in one try.
     pub fn airtime(&self, bytes: f64) -> f64 {
-        let rates = self.topology.iter().filter_map(|entry| entry.rate_bps);
-        let rate_bps = rates.fold(self.radio.rate_bps, u64::min) as f64;
-        let frames = (bytes / (self.radio.mtu as f64 - HEADER_BYTES)).ceil().max(1.0);
-        frames * self.radio.frame_overhead.as_secs_f64() + (bytes + frames * HEADER_BYTES) * 8.0 / rate_bps
+        let speeds = || self.topology().flat_map(|entry| &entry.speeds).map(|(_, speed)| speed);
+        let rates =
+            self.topology().filter_map(|entry| entry.rate_bps).chain(speeds().map(|speed| speed.rate_bps));
+        let rate_bps = rates.fold(self.radio().rate_bps, u64::min) as f64;
+        let overhead = speeds().map(|speed| speed.frame_overhead).fold(self.radio().frame_overhead, Ord::max);
+        let headers = HEADER_BYTES + self.radio().header_bytes as f64 - IP_UDP_HEADER_BYTES as f64;
+        let frames = (bytes / (self.team.radio.mtu as f64 - HEADER_BYTES)).ceil().max(1.0);
+        frames * overhead.as_secs_f64() + (bytes + frames * headers) * 8.0 / rate_bps
     }
 
     /// How many frames it takes to address every teammate once.
     pub fn copies(&self) -> f64 {
-        if self.radio.broadcast { 1.0 } else { self.nodes.len() as f64 - 1.0 }
+        if self.radio().broadcast { 1.0 } else { self.nodes.len() as f64 - 1.0 }
     }
 
     /// The loss of the worst link.
     pub fn worst_loss(&self) -> f64 {
-        let links = self.topology.iter().flat_map(|entry| entry.loss.iter().flatten().flatten());
-        links.copied().fold(self.radio.loss, f64::max)
+        let links = self.topology().flat_map(|entry| entry.loss.iter().flatten().flatten());
+        links.copied().chain(self.radios.iter().map(|radio| radio.settings.loss)).fold(0.0, f64::max)
     }
 
     /// The chance that a frame is of no use at this `loss`. One that is held for long or damaged is as good as lost.
     pub fn failure(&self, loss: f64) -> f64 {
-        1.0 - (1.0 - loss) * (1.0 - self.radio.mischief.delay) * (1.0 - self.frame_damage)
+        1.0 - (1.0 - loss) * (1.0 - self.radio().mischief.delay) * (1.0 - self.frame_damage)
     }
 
     /// The mean number of tries until the last teammate has a frame.

@@ -1,5 +1,6 @@
 //! A scenario file, as written. `checks` makes a [`Scenario`](crate::Scenario) of it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -7,6 +8,7 @@ use rille_content::Content;
 use rille_radio::Access;
 use rille_types::{DurationText, OffsetText, TypeTable, any_case};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +25,8 @@ pub struct ScenarioFile {
     #[serde(default)]
     pub radio: RadioTable,
     #[serde(default)]
+    pub radios: BTreeMap<String, RadioTable>,
+    #[serde(default)]
     pub disk: DiskTable,
     pub outages: Option<OutagesTable>,
     #[serde(default, rename = "node")]
@@ -37,13 +41,19 @@ pub struct ScenarioFile {
     pub claims: Vec<ClaimsTable>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<FaultTable>,
+    pub want: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RadioTable {
+    pub nodes: Option<Vec<String>>,
+    pub types: Option<Vec<String>>,
+    pub declared: bool,
+    pub outages: Option<OutagesTable>,
     pub rate_bps: u64,
     pub mtu: usize,
+    pub header_bytes: usize,
     pub frame_overhead_us: u32,
     pub queue_frames: usize,
     pub loss: f64,
@@ -66,6 +76,11 @@ impl Default for RadioTable {
     fn default() -> Self {
         let plain = rille_radio::Settings::default();
         Self {
+            nodes: None,
+            types: None,
+            declared: true,
+            outages: None,
+            header_bytes: plain.header_bytes,
             rate_bps: plain.rate_bps,
             mtu: plain.mtu,
             frame_overhead_us: plain.frame_overhead.as_micros() as u32,
@@ -116,10 +131,12 @@ pub enum Scope {
     Link,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeTable {
     pub name: String,
+    pub count: Option<usize>,
+    pub role: Option<String>,
     pub sleep: Option<SleepTable>,
     #[serde(default)]
     pub clock: ClockTable,
@@ -128,7 +145,7 @@ pub struct NodeTable {
     pub batch_every: Option<DurationText>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SleepTable {
     pub every: DurationText,
@@ -137,7 +154,7 @@ pub struct SleepTable {
     pub first: Option<DurationText>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClockTable {
     pub offset: OffsetText,
@@ -149,8 +166,13 @@ pub struct ClockTable {
 pub struct TopologyTable {
     #[serde(default)]
     pub at: DurationText,
-    /// Left out, everybody hears everybody.
+    pub radio: Option<String>,
+    /// Without these three, everybody hears everybody.
     pub groups: Option<Vec<Vec<String>>>,
+    pub lines: Option<Vec<Vec<String>>>,
+    pub grid: Option<GridTable>,
+    #[serde(default)]
+    pub rates: Vec<LinkRateTable>,
     #[serde(default)]
     pub loss: Vec<LinkLossTable>,
     pub rate_bps: Option<u64>,
@@ -159,6 +181,21 @@ pub struct TopologyTable {
     pub mtu: Option<usize>,
     #[serde(default)]
     pub block_broadcast: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GridTable {
+    pub nodes: Vec<String>,
+    pub columns: usize,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkRateTable {
+    pub between: [String; 2],
+    pub rate_bps: u64,
+    pub frame_overhead_us: Option<u32>,
 }
 
 #[derive(Deserialize)]

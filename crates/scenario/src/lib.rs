@@ -1,7 +1,7 @@
 //! Scenario files, and the plan that each stands for.
 //!
 //! A [`Scenario`] and its seed fix everything that happens *to* a team, whatever its nodes do:
-//! - [`Scenario::timeline`]: links, rates, power and faults;
+//! - [`Scenario::timeline`]: links, rates, power and faults, which [`Radios`] follow;
 //! - [`Scenario::history`], [`Scenario::backlog`], [`Scenario::writes`] and [`Scenario::claims`]: the traffic.
 //!
 //! `rille sim` and `rille run` play that same plan, with the same application: see [`TaskKeeper`].
@@ -11,6 +11,7 @@ mod builtin;
 mod checks;
 mod demand;
 mod file;
+mod radios;
 mod random;
 mod scenario;
 mod tasks;
@@ -19,6 +20,7 @@ mod traffic;
 
 pub use builtin::{LoadError, builtin_names};
 pub use demand::HEADER_BYTES;
+pub use radios::{Radios, Reach};
 pub use rille_radio::Access;
 pub use scenario::*;
 pub use tasks::TaskKeeper;

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use rand::Rng;
 use rille_content::Content;
-use rille_radio::{Mischief, Settings};
+use rille_radio::{Mischief, Settings, Speed};
 use rille_types::{NodeId, NodeSet, Team, TeamFile, TeamKey, Time, TypeId};
 
-/// A team, its radio, its traffic and its faults.
+/// The most radios of a team.
+pub const MAX_RADIOS: usize = 8;
+
+/// A team, its radios, its traffic and its faults.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// For the report.
@@ -26,18 +29,14 @@ pub struct Scenario {
     pub team: Arc<Team>,
     /// The same as a team file, which lacks only its transport.
     pub team_file: TeamFile,
-    /// The real radio.
-    pub radio: Settings,
+    /// The real radios. The first is `[radio]`, of which the nodes are told.
+    pub radios: Vec<RadioSpec>,
     /// The share of heard frames that arrive cut short or with a flipped bit.
     pub frame_damage: f64,
     /// How long an fsync takes in the simulator.
     pub sync: Duration,
-    /// When links are down.
-    pub outages: Option<Outages>,
     /// One entry for each of the team's nodes.
     pub nodes: Vec<NodeSpec>,
-    /// Who hears whom, in order of time. The first entry is at time 0.
-    pub topology: Vec<Topology>,
     /// What is written.
     pub loads: Vec<Load>,
     /// What is claimed.
@@ -50,6 +49,16 @@ impl Scenario {
     /// The end of `duration`.
     pub fn end(&self) -> Time {
         Time::ZERO + self.duration
+    }
+
+    /// The figures of the first radio.
+    pub fn radio(&self) -> &Settings {
+        &self.radios[0].settings
+    }
+
+    /// The `[[topology]]` entries of all radios.
+    pub fn topology(&self) -> impl Iterator<Item = &Topology> {
+        self.radios.iter().flat_map(|radio| &radio.topology)
     }
 
     /// Every node.
@@ -85,9 +94,11 @@ impl Scenario {
 
     /// The first thing that this scenario asks for and that only the simulator can play, if any.
     pub fn simulator_only(&self) -> Option<&'static str> {
-        if self.radio.mischief != Mischief::default() || self.frame_damage > 0.0 {
+        if self.radios.iter().any(|radio| radio.settings.mischief != Mischief::default())
+            || self.frame_damage > 0.0
+        {
             Some("duplicated, delayed or damaged frames")
-        } else if self.topology.iter().any(|entry| entry.mtu.is_some() || entry.block_broadcast) {
+        } else if self.topology().any(|entry| entry.mtu.is_some() || entry.block_broadcast) {
             Some("a radio whose MTU or broadcast differs from what the nodes are told")
         } else if self.nodes.iter().any(|node| node.cursor || node.batch_every.is_some()) {
             Some("an application with a named cursor or batches")
@@ -97,6 +108,21 @@ impl Scenario {
             None
         }
     }
+}
+
+/// One channel. Channels do not interfere.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RadioSpec {
+    /// The first has none.
+    pub name: Option<String>,
+    /// Who has it.
+    pub nodes: NodeSet,
+    /// Its figures.
+    pub settings: Settings,
+    /// When its links are down.
+    pub outages: Option<Outages>,
+    /// Who hears whom, in order of time. The first entry is at time 0.
+    pub topology: Vec<Topology>,
 }
 
 /// The `[outages]` table.
@@ -145,10 +171,30 @@ pub struct Topology {
     pub loss: Vec<Vec<Option<f64>>>,
     /// The channel's real rate from here on, if it changes.
     pub rate_bps: Option<u64>,
+    /// The links whose unicast frames have a speed of their own.
+    pub speeds: Vec<([NodeId; 2], Speed)>,
     /// Larger packets silently vanish.
     pub mtu: Option<usize>,
     /// Broadcast frames silently vanish.
     pub block_broadcast: bool,
+}
+
+impl Topology {
+    /// An entry at time 0 for a team of `size`, in which the nodes of each group hear each other.
+    pub fn of_groups(size: usize, groups: &[NodeSet], loss: f64) -> Self {
+        let mut links = vec![vec![None; size]; size];
+        for (group, from) in groups.iter().flat_map(|group| group.iter().map(move |from| (*group, from))) {
+            (group - NodeSet::of(from)).iter().for_each(|to| links[from.index()][to.index()] = Some(loss));
+        }
+        Self {
+            at: Time::ZERO,
+            loss: links,
+            rate_bps: None,
+            speeds: Vec::new(),
+            mtu: None,
+            block_broadcast: false,
+        }
+    }
 }
 
 /// A `[[load]]` entry.

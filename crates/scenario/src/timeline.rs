@@ -18,6 +18,8 @@ pub const WAKE_UP: Duration = Duration::from_secs(1);
 pub enum Change {
     /// One direction of a link changes. Links take no account of power: see the other changes for that.
     Link {
+        /// Its radio's place in [`Scenario::radios`].
+        radio: usize,
         /// The sender.
         from: NodeId,
         /// The listener.
@@ -25,10 +27,13 @@ pub enum Change {
         /// The share of frames lost, or `None` if the link is down.
         loss: Option<f64>,
     },
-    /// The channel's real rate changes.
-    Rate(u64),
-    /// This entry of [`Scenario::topology`] takes over. Its links and rate come as changes of their own.
-    Topology(usize),
+    /// An entry of a radio's topology takes over. Its links come as changes of their own.
+    Topology {
+        /// The radio's place in [`Scenario::radios`].
+        radio: usize,
+        /// The entry's place in [`RadioSpec::topology`](crate::RadioSpec::topology).
+        entry: usize,
+    },
     /// A running or paused node loses power.
     PowerOff(NodeId),
     /// It gets power again.
@@ -61,8 +66,8 @@ pub enum Change {
 enum Cause {
     End,
     Snapshot(usize),
-    Topology(usize),
-    Flip(usize),
+    Topology { radio: usize, entry: usize },
+    Flip { radio: usize, flapper: usize },
     SleepStart(NodeId),
     FaultStart(usize),
     SleepEnd(NodeId),
@@ -102,6 +107,14 @@ impl Flapper {
     }
 }
 
+/// Where one radio stands.
+struct RadioState {
+    flappers: Vec<Flapper>,
+    entry: usize,
+    /// What was last told of each direction of each link.
+    links: Vec<Option<f64>>,
+}
+
 /// The changes of a scenario and their times, worked out as they are asked for.
 pub struct Timeline {
     scenario: Scenario,
@@ -109,9 +122,7 @@ pub struct Timeline {
     agenda: BTreeMap<(Time, Cause), u32>,
     ready: VecDeque<(Time, Change)>,
     nodes: Vec<NodeState>,
-    flappers: Vec<Flapper>,
-    topology: usize,
-    links: Vec<Option<f64>>,
+    radios: Vec<RadioState>,
     healed: bool,
 }
 
@@ -119,19 +130,23 @@ impl Scenario {
     /// Every change, from time 0 until everything has healed.
     pub fn timeline(&self) -> Timeline {
         let mut timeline = Timeline::of_nodes(self);
-        for (index, entry) in self.topology.iter().enumerate() {
-            timeline.plan(entry.at, Cause::Topology(index));
-        }
-        if let Some(outages) = self.outages.filter(|outages| outages.up < 1.0) {
-            let size = self.nodes.len();
-            for index in 0..if outages.each_link { size * (size - 1) / 2 } else { 1 } {
-                let mut rng = self.rng("outages", index as u64);
-                let mut flapper = Flapper { up: rng.random_bool(outages.up), rng };
-                // Time 0 falls inside a period.
-                let rest = flapper.period(&outages).mul_f64(flapper.rng.random());
-                timeline.plan(Time::ZERO + rest, Cause::Flip(index));
-                timeline.flappers.push(flapper);
+        let size = self.nodes.len();
+        for (radio, spec) in self.radios.iter().enumerate() {
+            for (entry, topology) in spec.topology.iter().enumerate() {
+                timeline.plan(topology.at, Cause::Topology { radio, entry });
             }
+            let mut flappers = Vec::new();
+            if let Some(outages) = spec.outages.filter(|outages| outages.up < 1.0) {
+                for index in 0..if outages.each_link { size * (size - 1) / 2 } else { 1 } {
+                    let mut rng = self.rng("outages", (radio as u64) << 32 | index as u64);
+                    let mut flapper = Flapper { up: rng.random_bool(outages.up), rng };
+                    // Time 0 falls inside a period.
+                    let rest = flapper.period(&outages).mul_f64(flapper.rng.random());
+                    timeline.plan(Time::ZERO + rest, Cause::Flip { radio, flapper: index });
+                    flappers.push(flapper);
+                }
+            }
+            timeline.radios.push(RadioState { flappers, entry: 0, links: vec![None; size * size] });
         }
         timeline
     }
@@ -170,9 +185,7 @@ impl Timeline {
             agenda: BTreeMap::new(),
             ready: VecDeque::new(),
             nodes: vec![NodeState::default(); size],
-            flappers: Vec::new(),
-            topology: 0,
-            links: vec![None; size * size],
+            radios: Vec::new(),
             healed: false,
         };
         timeline.plan(scenario.end(), Cause::End);
@@ -200,16 +213,14 @@ impl Timeline {
             Cause::Snapshot(index) => {
                 self.ready.push_back((now, Change::Snapshot(self.scenario.faults[index].node, index)));
             }
-            Cause::Topology(index) => {
-                self.topology = index;
-                self.ready.push_back((now, Change::Topology(index)));
-                self.ready
-                    .extend(self.scenario.topology[index].rate_bps.map(|rate| (now, Change::Rate(rate))));
+            Cause::Topology { radio, entry } => {
+                self.radios[radio].entry = entry;
+                self.ready.push_back((now, Change::Topology { radio, entry }));
                 self.tell_links(now);
             }
-            Cause::Flip(index) => {
-                let outages = self.scenario.outages.expect("only outages flip links");
-                let flapper = &mut self.flappers[index];
+            Cause::Flip { radio, flapper } => {
+                let outages = self.scenario.radios[radio].outages.expect("only outages flip links");
+                let flapper = &mut self.radios[radio].flappers[flapper];
                 flapper.up = !flapper.up;
                 let period = flapper.period(&outages).max(Duration::from_micros(1));
                 self.plan(now + period, cause);
@@ -320,25 +331,29 @@ impl Timeline {
 
     /// Tells the links that differ from what was told before.
     fn tell_links(&mut self, now: Time) {
-        for from in self.scenario.node_ids() {
-            for to in self.scenario.node_ids().filter(|&to| to != from) {
-                let loss = self.loss(from.index(), to.index());
-                let told = &mut self.links[from.index() * self.nodes.len() + to.index()];
+        for radio in 0..self.radios.len() {
+            let nodes = self.scenario.radios[radio].nodes;
+            for (from, to) in
+                nodes.iter().flat_map(|from| (nodes - NodeSet::of(from)).iter().map(move |to| (from, to)))
+            {
+                let loss = self.loss(radio, from.index(), to.index());
+                let told = &mut self.radios[radio].links[from.index() * self.nodes.len() + to.index()];
                 if std::mem::replace(told, loss) != loss {
-                    self.ready.push_back((now, Change::Link { from, to, loss }));
+                    self.ready.push_back((now, Change::Link { radio, from, to, loss }));
                 }
             }
         }
     }
 
-    fn loss(&self, from: usize, to: usize) -> Option<f64> {
-        let loss = self.scenario.topology[self.topology].loss[from][to];
+    fn loss(&self, radio: usize, from: usize, to: usize) -> Option<f64> {
+        let (spec, RadioState { flappers, entry, .. }) = (&self.scenario.radios[radio], &self.radios[radio]);
+        let loss = spec.topology[*entry].loss[from][to];
         if self.healed {
-            return loss.or(Some(self.scenario.radio.loss));
+            return loss.or(Some(spec.settings.loss));
         }
         let (low, high) = (from.min(to), from.max(to));
-        let flapper = if self.flappers.len() > 1 { high * (high - 1) / 2 + low } else { 0 };
-        let up = self.flappers.get(flapper).is_none_or(|flapper| flapper.up);
+        let flapper = if flappers.len() > 1 { high * (high - 1) / 2 + low } else { 0 };
+        let up = flappers.get(flapper).is_none_or(|flapper| flapper.up);
         loss.filter(|_| up && self.nodes[from].radio_cuts == 0 && self.nodes[to].radio_cuts == 0)
     }
 }

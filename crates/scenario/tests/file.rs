@@ -45,6 +45,26 @@ fn each_mistake_is_named_at_its_line() {
         (format!("{fault}kind = \"melt\""), "unknown variant `melt`"),
         (format!("{fault}kind = \"kill\"\nfor = \"1s\"\nto = \"1s\""), "has no `to`"),
         (format!("{fault}kind = \"rollback\"\nfor = \"1s\"\nto = \"6s\""), "to the future"),
+        ("[radio]\nheader_bytes = 900".into(), "`header_bytes` cannot be 900"),
+        ("[radio]\nnodes = [\"a\", \"b\"]".into(), "\"c\" has no radio"),
+        ("[radio]\nnodes = [\"a-*\"]".into(), "no node is named \"a-*\""),
+        ("[radio]\ndeclared = false".into(), "cannot yet measure"),
+        ("[radio]\noutages = { up = 0.5, mean_up = \"1s\" }".into(), "a table of their own"),
+        ("[radios.modem]\ntypes = []".into(), "cannot yet keep a type off"),
+        ("[radios.modem]\ntypes = [\"tyle\"]".into(), "no type is named \"tyle\""),
+        ("[radios.modem]\nrate_bps = 57600".into(), "cannot yet be slower"),
+        ("[radios.modem]\nmtu = 250".into(), "cannot yet carry smaller frames"),
+        ("[radios.modem]\nlatency = \"1s\"".into(), "cannot yet have a latency"),
+        ("[radios.modem.outages]\nmean_up = \"1s\"\nup = 2".into(), "`up` cannot be 2"),
+        ("[[topology]]\nradio = \"cable\"".into(), "no radio is named \"cable\""),
+        (
+            "[radios.cable]\nnodes = [\"a\", \"b\"]\n[[topology]]\nradio = \"cable\"\nlines = [[\"b\", \"c\"]]".into(),
+            "\"c\" does not have this radio",
+        ),
+        ("[[topology]]\ngrid = { nodes = [\"a\", \"b\"], columns = 0 }".into(), "`grid.columns` cannot be 0"),
+        ("[[topology]]\nrates = [{ between = [\"a\", \"b\"], rate_bps = 0 }]".into(), "`rate_bps` cannot be 0"),
+        ("[[topology]]\ngroups = []\nrates = [{ between = [\"a\", \"b\"], rate_bps = 900 }]".into(), "no link between"),
+        ("[[want]]".into(), "cannot yet say what it wants"),
     ];
     for (tail, cause) in mistakes {
         let text = format!("{HEAD}{tail}");
@@ -61,4 +81,42 @@ fn line_ends_a_byte_order_mark_and_letter_case_change_nothing() {
     let saved = format!("\u{feff}{}", saved.replace("\"wipe", "\"WIPE").replace('\n', "\r\n"));
     let [clean, saved] = [clean, &saved].map(|text| format!("{:?}", Scenario::parse(text).unwrap()));
     assert_eq!(clean, saved);
+}
+
+#[test]
+fn a_mistake_after_a_counted_node_is_named_at_its_own_line() {
+    let head = "name = \"test\"\nduration = \"1m\"\n[[node]]\nname = \"rover\"\ncount = 3\n[[node]]\n";
+    for (tail, cause) in [
+        ("name = \"base\"\nrole = \"relay\"", "the role \"relay\""),
+        ("name = \"base\"\ncount = 0", "`count` cannot be 0"),
+        ("name = \"rover-2\"", "rover-2"),
+    ] {
+        let text = format!("{head}{tail}");
+        let error = Scenario::parse(&text).unwrap_err();
+        assert!(error.cause.contains(cause), "{error}");
+        assert_eq!(error.line.as_ref().unwrap().0, text.lines().count(), "{error}");
+    }
+}
+
+#[test]
+fn counted_nodes_stand_in_groups_lines_and_a_grid_that_add_up() {
+    let text = r#"name = "test"
+        duration = "1m"
+        node = [{ name = "base" }, { name = "hop", count = 2 }, { name = "drone", count = 8 }]
+        type = [{ name = "tile", policy = "all", urgency = "key", to = ["hop-*"] }]
+        [[topology]]
+        groups = [["base", "drone-8"]]
+        lines = [["base", "hop-*", "drone-1"]]
+        grid = { nodes = ["drone-*"], columns = 3 }"#;
+    let scenario = Scenario::parse(text).unwrap();
+    let (team, loss) = (&scenario.team, &scenario.radios[0].topology[0].loss);
+    let heard_by = |name: &str| {
+        let links = team.nodes.iter().zip(&loss[team.node_id(name).unwrap().index()]);
+        links.filter(|(_, loss)| loss.is_some()).map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(" ")
+    };
+    assert_eq!(heard_by("base"), "hop-1 drone-8");
+    assert_eq!(heard_by("drone-1"), "hop-2 drone-2 drone-4 drone-5");
+    assert_eq!(heard_by("drone-3"), "drone-2 drone-5 drone-6");
+    assert_eq!(heard_by("drone-5"), "drone-1 drone-2 drone-3 drone-4 drone-6 drone-7 drone-8");
+    assert_eq!(team.types[0].to.unwrap().len(), 2);
 }

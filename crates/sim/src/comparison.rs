@@ -102,7 +102,7 @@ impl Comparisons {
         let gains = self.counted.0.iter().zip(before).map(|(after, before)| after.saturating_sub(before));
         // With broadcast, one frame serves every listener.
         let crossed = if scenario.team.radio.broadcast { gains.max().unwrap_or(0) } else { gains.sum() };
-        let least = BUSY_SHARE * scenario.radio.rate_bps as f64 / 8.0 * (now - then).as_secs_f64();
+        let least = BUSY_SHARE * scenario.radio().rate_bps as f64 / 8.0 * (now - then).as_secs_f64();
         let may_wait = crossed as f64 > least && now < self.since + LONGEST_WAIT;
         for node in std::mem::take(&mut self.open).iter() {
             match with_neighbours(crew, scenario, node, (self.since, now)) {
@@ -122,8 +122,10 @@ fn with_neighbours(
     node: NodeId,
     (since, now): (Time, Time),
 ) -> Option<String> {
-    let links = scenario.topology.iter().rfind(|entry| entry.at <= since)?;
-    let hears = |from: NodeId, to: NodeId| links.loss[from.index()][to.index()].is_some();
+    let links =
+        || scenario.radios.iter().filter_map(|radio| radio.topology.iter().rfind(|entry| entry.at <= since));
+    let hears =
+        |from: NodeId, to: NodeId| links().any(|links| links.loss[from.index()][to.index()].is_some());
     let mut neighbours =
         scenario.node_ids().filter(|&other| other > node && hears(node, other) && hears(other, node));
     neighbours.find_map(|other| {

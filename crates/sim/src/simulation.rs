@@ -145,7 +145,7 @@ impl Simulation {
             let next = self.timeline.peek().filter(|_| !self.comparisons.are_open());
             let next = next.map_or(Time::NEVER, |(at, _)| self.now.max(*at));
             let change_due = next.min(self.comparisons.due().max(self.now));
-            let frame_due = self.air.channel.poll_at();
+            let frame_due = self.air.radios.poll_at();
             let now = change_due.min(frame_due).min(self.crew.next_due());
             if now >= end {
                 self.now = self.now.max(end);
@@ -180,7 +180,7 @@ impl Simulation {
         }
         // One thread gains nothing by running ahead, and its trace stays in order of time.
         let length = if self.crew.has_workers() { LONGEST_STINT } else { INSTANT };
-        let end = limit.min(start + length).min(self.air.channel.unheard_until(start));
+        let end = limit.min(start + length).min(self.air.radios.unheard_until(start));
         // Those that are done early can take the next frame while the others are still at work.
         let coming = (self.crew.has_workers() && end < limit).then(|| self.air.foresee(end)).flatten();
         self.foreseen = coming.as_ref().map(|(_, listeners)| *listeners);
@@ -198,8 +198,8 @@ impl Simulation {
         let mut trusted = Vec::new();
         for entry in self.crew.take_effects() {
             // While no link is up, a stint runs past the ends of frames.
-            while entry.at > self.now && self.air.channel.poll_at() <= entry.at {
-                let arrival = self.air.poll(self.air.channel.poll_at(), &mut self.judge);
+            while entry.at > self.now && self.air.radios.poll_at() <= entry.at {
+                let arrival = self.air.poll(self.air.radios.poll_at(), &mut self.judge);
                 assert!(listeners_of(&arrival).is_empty(), "a machine ran past a frame");
             }
             if let Effect::Trust(holder, receipt) = &entry.effect {
@@ -320,10 +320,7 @@ impl Simulation {
             crew.with(node, |machine| machine.application.awake = change == Change::Awake(node));
         }
         match change {
-            Change::Link { from, to, loss } => air.set_link(now, from, to, loss),
-            Change::Rate(rate_bps) => air.channel.set_rate(now, rate_bps),
-            Change::Topology(index) => air.set_blocks(Some(&self.scenario.topology[index])),
-            Change::End => air.set_blocks(None),
+            Change::Link { .. } | Change::Topology { .. } | Change::End => air.radios.apply(now, change),
             Change::PowerOff(node) => crew.with(node, |machine| machine.power_off(now)),
             Change::PowerOn(node) => crew.with(node, |machine| machine.power_on(now)),
             Change::Pause(node) => crew.with(node, |machine| machine.pause(now)),

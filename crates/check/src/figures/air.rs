@@ -10,10 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::ratio;
 use crate::facts::Facts;
+use crate::world::Moment;
 use crate::{Airtime, Counters, Frame, FrameBytes};
 
-/// The IP and UDP headers.
-const PACKET_HEADERS: u32 = 28;
 /// Counters that are given this close to the end of the duration are taken to describe it.
 const SNAPSHOT: Duration = Duration::from_secs(1);
 
@@ -57,7 +56,7 @@ struct Payload {
     collided: f64,
 }
 
-/// Counts frames.
+/// Counts the frames of one radio.
 #[derive(Default)]
 pub struct Air {
     /// Until the end, `seconds.useful` holds all bulk time that was heard.
@@ -72,18 +71,18 @@ pub struct Air {
 
 impl Air {
     pub fn frame(&mut self, facts: &Facts, at: Time, frame: &Frame) {
-        let payload_bytes = frame.ip_bytes.saturating_sub(PACKET_HEADERS);
+        let (payload_bytes, packet_bytes) = (frame.payload_bytes, frame.payload_bytes + frame.header_bytes);
         self.tally.frames += 1;
-        self.tally.bytes += u64::from(frame.ip_bytes);
+        self.tally.bytes += u64::from(packet_bytes);
         match frame.parts {
             Some(parts) => self.tally.control_bytes += parts.control as f64,
             None => self.unlabelled_bytes += u64::from(payload_bytes),
         }
-        if at >= facts.end_of_traffic() || !facts.world.now().usable {
+        if at >= facts.end_of_traffic() || !facts.world.now().usable[frame.radio] {
             return;
         }
         let sending = frame.airtime.saturating_sub(frame.overhead).as_secs_f64();
-        let all = sending * ratio(payload_bytes.into(), frame.ip_bytes.into(), 0.0);
+        let all = sending * ratio(payload_bytes.into(), packet_bytes.into(), 0.0);
         let part = |listeners: u8| all * ratio(listeners.into(), frame.listeners.into(), 0.0);
         let payload = Payload { all, missed: all - part(frame.heard), collided: part(frame.collided) };
         self.tally.receptions += u64::from(frame.listeners);
@@ -125,16 +124,14 @@ impl Air {
         }
     }
 
-    pub fn finish(mut self, facts: &Facts, end: Time) -> AirTally {
+    pub fn finish(mut self, facts: &Facts, radio: usize, end: Time) -> AirTally {
         let sent = self.in_run.sent;
         self.tally.control_bytes +=
             self.unlabelled_bytes as f64 * ratio(sent.control as f64, sent.total() as f64, 0.0);
         let counters = if self.has_snapshot { self.in_duration } else { self.in_run };
         self.split(self.unlabelled, counters.sent);
 
-        let usable = facts.world.spans(end.min(facts.end_of_traffic()), |moment| moment.usable);
-        self.tally.usable_s =
-            usable.iter().map(|&(from, until)| until - from).sum::<Duration>().as_secs_f64();
+        self.tally.usable_s = usable_s(facts, end, |moment| moment.usable[radio]);
         let received = (counters.bulk_useful + counters.bulk_duplicate + counters.bulk_undecodable) as f64;
         let seconds = &mut self.tally.seconds;
         seconds.duplicate = seconds.useful * ratio(counters.bulk_duplicate as f64, received, 0.0);
@@ -143,6 +140,12 @@ impl Air {
         seconds.idle = (self.tally.usable_s - seconds.busy()).max(0.0);
         self.tally
     }
+}
+
+/// The seconds of the duration in which `is_usable` holds.
+pub fn usable_s(facts: &Facts, end: Time, is_usable: impl Fn(&Moment) -> bool) -> f64 {
+    let usable = facts.world.spans(end.min(facts.end_of_traffic()), is_usable);
+    usable.iter().map(|&(from, until)| until - from).sum::<Duration>().as_secs_f64()
 }
 
 impl FrameBytes {

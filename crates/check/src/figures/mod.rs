@@ -10,7 +10,7 @@ mod shares;
 
 use std::collections::BTreeMap;
 
-pub use air::{Air, AirTally};
+pub use air::{Air, AirTally, usable_s};
 pub use claims::{ClaimTally, count_claims};
 pub use delays::Delays;
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,14 @@ pub struct Tally {
     #[serde(default)]
     pub latest: LatestFigures,
     pub claims: ClaimTally,
+    /// Of the first radio.
     pub air: AirTally,
+    /// Of the others, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub radios: BTreeMap<String, AirTally>,
+    /// With several radios, the seconds in which any was usable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub usable_s: Option<f64>,
     pub usage: Usage,
     #[serde(default)]
     pub bytes: BTreeMap<String, TypeBytes>,
@@ -43,6 +50,10 @@ impl Tally {
         self.latest.merge(other.latest);
         self.claims.merge(&other.claims);
         self.air.merge(&other.air);
+        for (name, air) in other.radios {
+            self.radios.entry(name).or_default().merge(&air);
+        }
+        self.usable_s = self.usable_s.zip(other.usable_s).map(|(mine, theirs)| mine + theirs);
         self.usage.merge(other.usage);
         for (name, bytes) in other.bytes {
             self.bytes.entry(name).or_default().add(bytes);

@@ -62,8 +62,11 @@ pub struct Report {
     pub latest: LatestFigures,
     /// Claims.
     pub claims: ClaimFigures,
-    /// The channel.
+    /// The first radio.
     pub air: AirFigures,
+    /// The others, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub radios: BTreeMap<String, AirFigures>,
     /// The seconds that the slowest team needed to settle.
     pub settle_s: f64,
     /// Memory, processor and disk.
@@ -104,6 +107,7 @@ impl Report {
         let totals = tally.types.values().map(|tally| tally.totals());
         let (given, owed) = totals.fold((0, 0), |sums, (given, owed)| (sums.0 + given, sums.1 + owed));
         let ages = tally.types.values().map(|tally| tally.ages).reduce(|sum, ages| sum.plus(ages));
+        let written = tally.teams.iter().map(|team| team.written_bytes).sum();
         Self {
             format: FORMAT,
             scenario,
@@ -118,13 +122,18 @@ impl Report {
             delivered_share: share(given, owed),
             worst_node_share: of_teams(|team| team.worst_node_share).fold(1.0, f64::min),
             worst_pair_share: of_teams(|team| team.worst_pair_share).fold(1.0, f64::min),
-            goodput_bps: ratio(given as f64 * 8.0, tally.air.usable_s, 0.0).round(),
+            goodput_bps: ratio(given as f64 * 8.0, tally.usable_s.unwrap_or(tally.air.usable_s), 0.0).round(),
             types: tally.types.iter().map(|(name, tally)| (name.clone(), TypeFigures::of(tally))).collect(),
             bytes: tally.bytes.clone(),
             urgent: UrgentFigures::of(&tally.urgent),
             latest: tally.latest,
             claims: ClaimFigures::of(&tally.claims),
-            air: AirFigures::of(&tally.air, tally.teams.iter().map(|team| team.written_bytes).sum()),
+            air: AirFigures::of(&tally.air, written),
+            radios: tally
+                .radios
+                .iter()
+                .map(|(name, air)| (name.clone(), AirFigures::of(air, written)))
+                .collect(),
             settle_s: of_teams(|team| team.settle_s).fold(0.0, f64::max),
             nodes: NodeFigures::of(&tally.usage),
             driver: BTreeMap::new(),

@@ -104,7 +104,7 @@ impl Report {
                 format!(
                     "{:.3} Mbit/s over {} with a usable link",
                     self.goodput_bps / 1e6,
-                    time(air.usable_s)
+                    time(self.tally.usable_s.unwrap_or(air.usable_s))
                 ),
             ),
         ];
@@ -140,6 +140,10 @@ impl Report {
         }
         if air.queue_drops > 0 {
             rows.push(("  queue drops", air.queue_drops.to_string()));
+        }
+        for (name, super::AirFigures { busy_share, bytes: sent, queue_drops, .. }) in &self.radios {
+            let (busy, sent) = (percent(*busy_share), bytes(*sent));
+            rows.push(("  also", format!("{name}: {busy} busy; {sent} sent, {queue_drops} queue drops")));
         }
         rows.push(("settling", time(self.settle_s)));
         if let (Some(memory), Some(cpu), Some(start)) =

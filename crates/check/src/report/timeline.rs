@@ -47,7 +47,7 @@ impl Timeline {
                 faults: changes.filter_map(|&(at, _, change)| Some((seconds(at), fault(change)?))).collect(),
             }
         });
-        Self { nodes: nodes.collect(), usable: spans(&|moment| moment.usable) }
+        Self { nodes: nodes.collect(), usable: spans(&|moment| moment.has_usable_link()) }
     }
 }
 

@@ -95,7 +95,9 @@ fn the_account_of_the_air_adds_up_whoever_tells_the_parts() {
         // 1000 bytes at 1 Mbit/s take 8 ms.
         let (airtime, overhead) = (Duration::from_millis(10), Duration::from_millis(2));
         let frame = Frame {
-            ip_bytes: 1000,
+            radio: 0,
+            payload_bytes: 972,
+            header_bytes: 28,
             airtime,
             overhead,
             listeners: 2,

@@ -55,6 +55,7 @@ pub fn setup() -> Setup {
         is_calm: true,
         is_quiet: false,
         clocks_are_right: false,
+        further_radios: Vec::new(),
         may_prune: false,
         named_cursors: NodeSet::EMPTY,
         applications_may_lag: false,
@@ -171,7 +172,7 @@ impl Story {
             links[one.index()].insert(other);
             links[other.index()].insert(one);
         }
-        self.observe(Observation::Links(links));
+        self.observe(Observation::Links(vec![links]));
     }
 
     pub fn ask(&mut self, node: NodeId, request: Request) -> u64 {

@@ -6,7 +6,8 @@
 //!   sense the frame leave room for the acknowledgement. Random loss spares acknowledgements, collisions do not.
 //!
 //! All waits are in slots, and a slot is a fixed part of the frame overhead. So the default overhead gives
-//! 802.11b's times, and a lone broadcaster sends as much as on the other kind of access.
+//! 802.11b's times, and a lone broadcaster sends as much as on the other kind of access. A frame on a link with a
+//! speed of its own contends, and is acknowledged, in that link's slots.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use rand::Rng;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::{Arbiter, Medium, NEVER_NS};
-use crate::{Frame, IP_UDP_HEADER_BYTES, Transmission};
+use crate::{Frame, Speed, Transmission};
 
 /// 802.11b has slots of 20 µs, and about 800 µs of overhead.
 const SLOTS_IN_OVERHEAD: u64 = 40;
@@ -32,8 +33,24 @@ const SIGNAL_SPREAD_DB: f64 = 12.0;
 /// while another is on the air, it must itself be this much stronger. Fitted to ns-3: `journal/carrier-sense-radio.md`.
 const CAPTURE_DB: f64 = 4.5;
 
+fn slot_ns(speed: Speed) -> u64 {
+    (speed.frame_overhead.as_nanos() as u64 / SLOTS_IN_OVERHEAD).max(2)
+}
+
+fn difs_ns(slot_ns: u64) -> u64 {
+    slot_ns * 5 / 2
+}
+
+/// How long a packet is on the air.
+fn length_ns(speed: Speed, bytes: usize) -> u64 {
+    PREAMBLE_SLOTS * slot_ns(speed) + speed.bytes_ns(bytes)
+}
+
+fn frame_ns<Tag>(frame: &Frame<Tag>, medium: &Medium<Tag>) -> u64 {
+    length_ns(medium.speed_of(frame), medium.settings.packet_bytes(&frame.payload))
+}
+
 pub(super) struct CarrierSense<Tag> {
-    slot_ns: u64,
     stations: Vec<Station>,
     on_air: Vec<Signal<Tag>>,
     /// By the lower node of a link, then the higher.
@@ -56,6 +73,7 @@ struct Backoff {
     /// When the countdown begins or resumes.
     from_ns: u64,
     slots: u64,
+    slot_ns: u64,
 }
 
 /// A frame or an acknowledgement on the air.
@@ -74,7 +92,7 @@ struct Signal<Tag> {
 }
 
 enum Content<Tag> {
-    Data(Arc<Frame<Tag>>),
+    Data { frame: Arc<Frame<Tag>>, slot_ns: u64 },
     Acknowledgement { to: NodeId },
 }
 
@@ -91,38 +109,30 @@ impl<Tag> Signal<Tag> {
 impl<Tag> CarrierSense<Tag> {
     pub fn new(nodes: usize, medium: &mut Medium<Tag>) -> Self {
         Self {
-            slot_ns: (medium.settings.frame_overhead.as_nanos() as u64 / SLOTS_IN_OVERHEAD).max(2),
             stations: vec![Station::default(); nodes],
             on_air: Vec::new(),
             signals_db: (0..nodes * nodes).map(|_| medium.rng.random_range(0.0..SIGNAL_SPREAD_DB)).collect(),
         }
     }
 
-    fn difs_ns(&self) -> u64 {
-        self.slot_ns * 5 / 2
-    }
-
-    fn length_ns(&self, ip_bytes: usize, medium: &Medium<Tag>) -> u64 {
-        PREAMBLE_SLOTS * self.slot_ns + medium.settings.bytes_ns(ip_bytes)
-    }
-
     /// When each station that has a frame will send it, if it senses nothing more.
     fn starts(&self) -> impl Iterator<Item = (u64, NodeId)> {
         self.stations.iter().zip(0..).filter_map(|(station, place)| {
-            station.backoff.map(|backoff| (backoff.from_ns + backoff.slots * self.slot_ns, NodeId(place)))
+            station.backoff.map(|backoff| (backoff.from_ns + backoff.slots * backoff.slot_ns, NodeId(place)))
         })
     }
 
     /// Draws a backoff for the first frame of `node`, unless it has one or is sending.
     fn contend(&mut self, now_ns: u64, node: NodeId, medium: &mut Medium<Tag>) {
-        let difs_ns = self.difs_ns();
         let station = &mut self.stations[node.index()];
         if let Some(head) = medium.queues.head(node)
             && station.backoff.is_none()
             && !station.is_trying
         {
+            let slot_ns = slot_ns(medium.speed_of(&head.frame));
             station.backoff = Some(Backoff {
-                from_ns: now_ns.max(head.ready_ns).max(station.busy_until_ns) + difs_ns,
+                slot_ns,
+                from_ns: now_ns.max(head.ready_ns).max(station.busy_until_ns) + difs_ns(slot_ns),
                 slots: medium.rng.random_range(0..WINDOW << head.retry.min(MAX_DOUBLINGS)),
             });
         }
@@ -130,16 +140,15 @@ impl<Tag> CarrierSense<Tag> {
 
     /// Makes `nodes` hold their countdowns from `now_ns` until `until_ns`.
     fn defer(&mut self, nodes: NodeSet, now_ns: u64, until_ns: u64) {
-        let (slot_ns, difs_ns) = (self.slot_ns, self.difs_ns());
         for node in nodes.iter() {
             let station = &mut self.stations[node.index()];
             station.busy_until_ns = station.busy_until_ns.max(until_ns);
             // One that starts in the same slot has not sensed the other yet.
             if let Some(backoff) = &mut station.backoff
-                && backoff.from_ns + backoff.slots * slot_ns >= now_ns + slot_ns / 2
+                && backoff.from_ns + backoff.slots * backoff.slot_ns >= now_ns + backoff.slot_ns / 2
             {
-                backoff.slots -= now_ns.saturating_sub(backoff.from_ns) / slot_ns;
-                backoff.from_ns = backoff.from_ns.max(station.busy_until_ns + difs_ns);
+                backoff.slots -= now_ns.saturating_sub(backoff.from_ns) / backoff.slot_ns;
+                backoff.from_ns = backoff.from_ns.max(station.busy_until_ns + difs_ns(backoff.slot_ns));
             }
         }
     }
@@ -160,7 +169,7 @@ impl<Tag> CarrierSense<Tag> {
         for other in &mut self.on_air {
             locked.remove(other.from);
             other.locked.remove(from);
-            let began_together = start_ns < other.start_ns + self.slot_ns / 2;
+            let began_together = start_ns < other.start_ns + slot_ns(medium.settings.speed()) / 2;
             for listener in (reached & other.reached).iter() {
                 let lead_db = level(from, listener) - level(other.from, listener);
                 if began_together && lead_db > -CAPTURE_DB {
@@ -181,16 +190,16 @@ impl<Tag> CarrierSense<Tag> {
 
     fn start_try(&mut self, now_ns: u64, node: NodeId, medium: &Medium<Tag>) {
         let frame = medium.queues.head(node).expect("a station contends for a frame").frame.clone();
-        let end_ns = now_ns + self.length_ns(frame.ip_bytes(), medium);
-        let reserved_ns = if frame.to.is_some() { ACKNOWLEDGEMENT_SLOTS * self.slot_ns } else { 0 };
+        let (end_ns, slot_ns) = (now_ns + frame_ns(&frame, medium), slot_ns(medium.speed_of(&frame)));
+        let reserved_ns = if frame.to.is_some() { ACKNOWLEDGEMENT_SLOTS * slot_ns } else { 0 };
         let station = &mut self.stations[node.index()];
         (station.backoff, station.is_trying) = (None, true);
         self.defer(medium.links.listeners(node) | NodeSet::of(node), now_ns, end_ns + reserved_ns);
-        self.emit(node, now_ns, end_ns, Content::Data(frame), medium);
+        self.emit(node, now_ns, end_ns, Content::Data { frame, slot_ns }, medium);
     }
 
     fn end_try(&mut self, now_ns: u64, node: NodeId, acknowledged: bool, medium: &mut Medium<Tag>) {
-        let stays = medium.queues.end_try(node, acknowledged, medium.settings.unicast_retries);
+        let stays = medium.queues.end_try(node, 0, acknowledged, medium.settings.unicast_retries);
         let station = &mut self.stations[node.index()];
         station.is_trying = false;
         station.was_heard &= stays;
@@ -200,8 +209,8 @@ impl<Tag> CarrierSense<Tag> {
     fn finish(&mut self, signal: Signal<Tag>, medium: &mut Medium<Tag>) -> Option<Transmission<Tag>> {
         let Signal { from, start_ns, end_ns, intact, .. } = signal;
         let in_range = signal.reached & medium.links.listeners(from);
-        let frame = match signal.content? {
-            Content::Data(frame) => frame,
+        let (frame, slot_ns) = match signal.content? {
+            Content::Data { frame, slot_ns } => (frame, slot_ns),
             Content::Acknowledgement { to } => {
                 self.end_try(end_ns, to, (in_range & intact).contains(to), medium);
                 return None;
@@ -214,7 +223,7 @@ impl<Tag> CarrierSense<Tag> {
         let mut acknowledgement_ns = 0;
         if let Some(addressee) = frame.to.filter(|&to| heard.contains(to)) {
             self.stations[from.index()].was_heard = true;
-            acknowledgement_ns = ACKNOWLEDGEMENT_SLOTS * self.slot_ns;
+            acknowledgement_ns = ACKNOWLEDGEMENT_SLOTS * slot_ns;
             let until_ns = end_ns + acknowledgement_ns;
             self.defer(medium.links.listeners(addressee) | NodeSet::of(addressee), end_ns, until_ns);
             self.emit(addressee, end_ns, until_ns, Content::Acknowledgement { to: from }, medium);
@@ -225,7 +234,7 @@ impl<Tag> CarrierSense<Tag> {
             frame,
             end: Time(end_ns.div_ceil(1000)),
             airtime: Duration::from_nanos(end_ns - start_ns + acknowledgement_ns),
-            overhead: Duration::from_nanos(PREAMBLE_SLOTS * self.slot_ns + acknowledgement_ns),
+            overhead: Duration::from_nanos(PREAMBLE_SLOTS * slot_ns + acknowledgement_ns),
             listeners,
             collided: listeners - intact,
             heard,
@@ -272,12 +281,14 @@ impl<Tag: Send + Sync> Arbiter<Tag> for CarrierSense<Tag> {
 
     fn earliest_end_ns(&self, medium: &Medium<Tag>) -> u64 {
         let coming = self.starts().filter_map(|(start_ns, node)| {
-            Some(start_ns + self.length_ns(medium.queues.head(node)?.frame.ip_bytes(), medium))
+            Some(start_ns + frame_ns(&medium.queues.head(node)?.frame, medium))
         });
         self.on_air.iter().map(|signal| signal.end_ns).chain(coming).min().unwrap_or(NEVER_NS)
     }
 
     fn earliest_new_end_ns(&self, now_ns: u64, medium: &Medium<Tag>) -> u64 {
-        now_ns + self.difs_ns() + self.length_ns(IP_UDP_HEADER_BYTES, medium)
+        now_ns
+            + medium
+                .least_ns(|speed| difs_ns(slot_ns(speed)) + length_ns(speed, medium.settings.header_bytes))
     }
 }

@@ -1,32 +1,54 @@
-//! The two ways in which radios share the air. Time is in nanoseconds here, so that rounding does not cost a fast
+//! The ways in which radios share the air. Time is in nanoseconds here, so that rounding does not cost a fast
 //! channel capacity.
 
 mod carrier_sense;
+mod duplex;
+mod on_air;
 mod one_at_a_time;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand_pcg::Pcg64Mcg;
 use rille_types::{NodeId, NodeSet};
 
 use self::carrier_sense::CarrierSense;
+use self::duplex::Duplex;
 use self::one_at_a_time::OneAtATime;
 use crate::links::Links;
 use crate::queues::Queues;
-use crate::{Access, Frame, Settings, Transmission};
+use crate::{Access, Frame, Settings, Speed, Transmission};
 
 /// A time that never comes.
 pub(crate) const NEVER_NS: u64 = u64::MAX;
 
-/// What either way of sharing works on.
+/// What each way of sharing works on.
 pub(crate) struct Medium<Tag> {
     pub settings: Settings,
     pub links: Links,
     pub queues: Queues<Tag>,
+    /// By sender and addressee, where it is not the channel's.
+    pub speeds: BTreeMap<(NodeId, NodeId), Speed>,
     pub rng: Pcg64Mcg,
 }
 
-/// Decides who sends when, and who hears it. A frame stays at the head of its queue until its last try is over.
+impl<Tag> Medium<Tag> {
+    pub fn speed_of(&self, frame: &Frame<Tag>) -> Speed {
+        frame.to.and_then(|to| self.speeds.get(&(frame.from, to))).copied().unwrap_or(self.settings.speed())
+    }
+
+    /// The least that `time_ns` gives for any speed that a frame can have.
+    pub fn least_ns(&self, time_ns: impl Fn(Speed) -> u64) -> u64 {
+        self.speeds.values().map(|speed| time_ns(*speed)).fold(time_ns(self.settings.speed()), u64::min)
+    }
+
+    /// The airtime of the shortest frame that there can be, where nothing contends.
+    pub fn least_airtime_ns(&self) -> u64 {
+        self.least_ns(|speed| speed.airtime_ns(self.settings.header_bytes))
+    }
+}
+
+/// Decides who sends when, and who hears it. A frame stays in its queue until its last try is over.
 pub(crate) trait Arbiter<Tag>: Send {
     /// A frame has been put in the queue of `node`.
     fn queued(&mut self, now_ns: u64, node: NodeId, medium: &mut Medium<Tag>);
@@ -55,6 +77,7 @@ pub(crate) fn arbiter<Tag: Send + Sync + 'static>(
 ) -> Box<dyn Arbiter<Tag>> {
     match medium.settings.access {
         Access::Queue => Box::new(OneAtATime::new()),
+        Access::Duplex => Box::new(Duplex::new()),
         Access::CarrierSense => Box::new(CarrierSense::new(nodes, medium)),
     }
 }

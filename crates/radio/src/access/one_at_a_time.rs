@@ -1,51 +1,16 @@
 //! One frame at a time for the whole team, from a waiting node that is drawn at random. Nothing collides.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::Rng;
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet};
 
+use super::on_air::OnAir;
 use super::{Arbiter, Medium, NEVER_NS};
-use crate::{Frame, IP_UDP_HEADER_BYTES, Transmission};
+use crate::{Frame, Transmission};
 
 pub(super) struct OneAtATime<Tag> {
     on_air: Option<OnAir<Tag>>,
-}
-
-struct OnAir<Tag> {
-    frame: Arc<Frame<Tag>>,
-    retry: u32,
-    end_ns: u64,
-    airtime_ns: u64,
-    aborted: bool,
-}
-
-impl<Tag> OnAir<Tag> {
-    /// The nodes that would hear it if it ended now, but for loss.
-    fn listeners(&self, medium: &Medium<Tag>) -> NodeSet {
-        let in_range = if self.aborted { NodeSet::EMPTY } else { medium.links.listeners(self.frame.from) };
-        self.frame.addressed_among(in_range)
-    }
-
-    fn finish(self, medium: &mut Medium<Tag>) -> Transmission<Tag> {
-        let listeners = self.listeners(medium);
-        let heard = medium.links.survivors(self.frame.from, listeners, &mut medium.rng);
-        if !self.aborted {
-            medium.queues.end_try(self.frame.from, !heard.is_empty(), medium.settings.unicast_retries);
-        }
-        Transmission {
-            frame: self.frame,
-            end: Time(self.end_ns.div_ceil(1000)),
-            airtime: Duration::from_nanos(self.airtime_ns),
-            overhead: medium.settings.frame_overhead,
-            listeners,
-            collided: NodeSet::EMPTY,
-            heard,
-            delivered: heard,
-            retry: self.retry,
-        }
-    }
 }
 
 impl<Tag> OneAtATime<Tag> {
@@ -61,9 +26,7 @@ impl<Tag> OneAtATime<Tag> {
             return;
         }
         let head = ready.nth(medium.rng.random_range(0..count)).expect("the draw is below the count");
-        let airtime_ns = medium.settings.airtime_ns(head.frame.ip_bytes());
-        let (frame, retry) = (head.frame.clone(), head.retry);
-        self.on_air = Some(OnAir { frame, retry, end_ns: start_ns + airtime_ns, airtime_ns, aborted: false });
+        self.on_air = Some(OnAir::start(head, start_ns, medium));
     }
 }
 
@@ -102,7 +65,7 @@ impl<Tag: Send + Sync> Arbiter<Tag> for OneAtATime<Tag> {
     fn earliest_new_end_ns(&self, now_ns: u64, medium: &Medium<Tag>) -> u64 {
         match &self.on_air {
             Some(on_air) => on_air.end_ns,
-            None => now_ns.saturating_add(medium.settings.airtime_ns(IP_UDP_HEADER_BYTES)),
+            None => now_ns.saturating_add(medium.least_airtime_ns()),
         }
     }
 

@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use rille_check::{FrameBytes, Observation};
 use rille_radio::datagram::{self, Usage};
-use rille_radio::{Channel, Dropped, Event, Frame, Transmission};
-use rille_scenario::{Change, Scenario, Timeline};
+use rille_radio::{Event, Frame, Transmission};
+use rille_scenario::{Change, Radios, Scenario, Timeline};
 use rille_types::{NodeId, NodeSet, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::{Shared, set_link};
+use super::Shared;
 use crate::clock::Clock;
 
 /// How soon an idle radio notices that time 0 has been fixed, or that it is to stop.
@@ -23,9 +23,8 @@ const IDLE_CHECK: Duration = Duration::from_millis(100);
 pub(super) struct Air {
     socket: UdpSocket,
     clock: Clock,
-    model: Channel<Usage>,
+    model: Radios<Usage>,
     timeline: Peekable<Timeline>,
-    reach: Vec<NodeSet>,
     /// Their radios still hear, and frames wait in their sockets.
     paused: NodeSet,
     addresses: Vec<Option<SocketAddr>>,
@@ -43,14 +42,11 @@ impl Air {
         shared: Arc<Shared>,
     ) -> Self {
         let size = scenario.nodes.len();
-        let mut model = Channel::new(size, scenario.radio, scenario.seed);
-        scenario.node_ids().for_each(|node| model.set_reach(Time::ZERO, node, NodeSet::EMPTY));
         Self {
             socket,
             clock,
-            model,
+            model: Radios::new(scenario, scenario.seed),
             timeline: scenario.timeline().peekable(),
-            reach: vec![NodeSet::EMPTY; size],
             paused: NodeSet::EMPTY,
             addresses: vec![None; size],
             complained: false,
@@ -87,12 +83,12 @@ impl Air {
         while let Some((at, change)) = self.timeline.next_if(|&(at, _)| at <= now) {
             self.apply(at, change);
         }
-        while let Some(event) = self.model.poll(now) {
+        while let Some((radio, event)) = self.model.poll(now) {
             match event {
                 Event::Sent(sent) => {
                     sent.delivered.iter().for_each(|to| self.deliver(to, &sent.frame));
                     self.shared.max_lag_us.fetch_max(now.0 - sent.end.0, Ordering::Relaxed);
-                    self.observe(sent.end - sent.airtime, self.account(&sent));
+                    self.observe(sent.end - sent.airtime, self.account(radio, &sent));
                 }
                 Event::Straggler { to, frame } => self.deliver(to, &frame),
             }
@@ -100,13 +96,8 @@ impl Air {
     }
 
     fn apply(&mut self, at: Time, change: Change) {
+        self.model.apply(at, change);
         match change {
-            Change::Link { from, to, loss } => {
-                set_link(&mut self.reach, from, to, loss.is_some());
-                self.model.set_reach(at, from, self.reach[from.index()]);
-                self.model.set_loss(at, from, to, loss.unwrap_or(1.0));
-            }
-            Change::Rate(rate_bps) => self.model.set_rate(at, rate_bps),
             Change::PowerOff(node) => self.model.set_power(at, node, false),
             Change::PowerOn(node) => {
                 self.model.set_power(at, node, true);
@@ -133,9 +124,11 @@ impl Air {
         self.addresses[frame.from.index()] = Some(source);
         if let Some(now) = now
             && !frame.payload.is_empty()
-            && self.model.send(now, frame) == Err(Dropped::QueueFull)
         {
-            self.observe(now, Observation::QueueDrop);
+            self.model
+                .send(now, frame)
+                .into_iter()
+                .for_each(|radio| self.observe(now, Observation::QueueDrop(radio)));
         }
     }
 
@@ -146,11 +139,13 @@ impl Air {
         }
     }
 
-    fn account(&self, sent: &Transmission<Usage>) -> Observation {
+    fn account(&self, radio: usize, sent: &Transmission<Usage>) -> Observation {
         let Usage { header, control, urgent, bulk } = sent.frame.tag;
         let [header, control, urgent, bulk] = [header, control, urgent, bulk].map(u64::from);
         Observation::Frame(rille_check::Frame {
-            ip_bytes: sent.frame.ip_bytes() as u32,
+            radio,
+            payload_bytes: sent.frame.payload.len() as u32,
+            header_bytes: self.model.header_bytes(radio) as u32,
             airtime: sent.airtime,
             overhead: sent.overhead,
             listeners: (sent.listeners - self.paused).len() as u8,

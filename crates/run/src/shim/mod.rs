@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rille_check::Observation;
 use rille_scenario::Scenario;
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::Time;
 
 use self::air::Air;
 use crate::clock::Clock;
@@ -75,9 +75,4 @@ impl Drop for Shim {
     fn drop(&mut self) {
         self.switch_off();
     }
-}
-
-/// Applies a change of one link to the set of nodes that each node reaches.
-pub(crate) fn set_link(reach: &mut [NodeSet], from: NodeId, to: NodeId, up: bool) {
-    if up { reach[from.index()].insert(to) } else { reach[from.index()].remove(to) }
 }

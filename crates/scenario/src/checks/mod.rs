@@ -1,5 +1,8 @@
 //! Checks every value of a scenario file, and looks its names up.
 
+mod counts;
+mod radios;
+mod topology;
 mod values;
 
 use std::ops::RangeInclusive;
@@ -7,12 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use rille_radio::{Mischief, Settings};
-use rille_types::{
-    FileError, MAX_RECORD_BYTES, Mistake, NewcomerFile, NodeSet, Radio, Team, TeamFile, Time, parse_toml,
-};
+use rille_types::{FileError, MAX_RECORD_BYTES, Mistake, NewcomerFile, Team, TeamFile, Time, parse_toml};
 
-use self::values::{each, instant, length, node, nodes, period, within};
+use self::values::{each, instant, length, node, nodes, period, type_id, within};
 use crate::file::*;
 use crate::*;
 
@@ -24,8 +24,6 @@ const CHOICES: RangeInclusive<usize> = 1..=10_000_000;
 const STOCK: RangeInclusive<u64> = 0..=1_000_000_000;
 /// A hundred times the backlog that Rille is designed for.
 const MOST_STOCK_BYTES: u64 = 100_000_000_000;
-/// A reordered frame is held for at most this long: a few full frames at 1 Mbps.
-const REORDER_BY: Duration = Duration::from_millis(50);
 
 impl Scenario {
     /// Reads and checks a scenario file.
@@ -35,22 +33,31 @@ impl Scenario {
 }
 
 impl ScenarioFile {
-    fn check(self) -> Result<Scenario, Mistake> {
+    fn check(mut self) -> Result<Scenario, Mistake> {
         within("format", self.format.unwrap_or(FORMAT), FORMAT..=FORMAT)?;
-        let RadioTable { rate_bps, mtu, broadcast, .. } = self.radio;
+        if self.want.is_some() {
+            return Err(Mistake::new(
+                "want",
+                "an application cannot yet say what it wants",
+                "remove these tables",
+            ));
+        }
+        let entries = self.expand_counts()?;
+        self.check_expanded().map_err(|mistake| counts::locate(mistake, &entries))
+    }
+
+    fn check_expanded(self) -> Result<Scenario, Mistake> {
         let team_file = TeamFile {
             name: self.name.clone(),
             disk_faults: self.disk_faults,
             disk_budget: self.disk_budget,
-            radio: Radio { rate_bps, mtu, broadcast }.into(),
+            radio: self.radio.told().map_err(|mistake| mistake.within("radio"))?.into(),
             nodes: self.nodes.iter().map(|node| rille_types::NodeTable::named(&node.name)).collect(),
             types: self.types.clone(),
             ..TeamFile::default()
         };
         let team = team_file.check_with(&self.newcomers()?)?.team;
         let duration = period("duration", self.duration)?;
-        let radio = self.radio.check().map_err(|mistake| mistake.within("radio"))?;
-        let outages = self.outages.as_ref().map(OutagesTable::check).transpose();
         Ok(Scenario {
             seed: self.seed.unwrap_or(1),
             duration,
@@ -59,16 +66,14 @@ impl ScenarioFile {
             sync: length("disk.sync", self.disk.sync)?,
             frame_damage: within("damage", self.radio.damage, SHARE)
                 .map_err(|mistake| mistake.within("radio"))?,
-            outages: outages.map_err(|mistake| mistake.within("outages"))?,
             nodes: each("node", &self.nodes, NodeTable::check)?,
-            topology: self.topology(&team, radio.loss)?,
+            radios: self.radios(&team)?,
             loads: each("load", &self.loads, |load| load.check(&team, duration))?,
             claim_loads: each("claims", &self.claims, |claims| claims.check(&team))?,
             faults: self.faults(&team)?,
             name: self.name,
             team: Arc::new(team),
             team_file,
-            radio,
         })
     }
 
@@ -114,67 +119,14 @@ impl ScenarioFile {
         faults.extend(joins.map(absence).collect::<Vec<_>>());
         Ok(faults)
     }
-
-    fn topology(&self, team: &Team, loss: f64) -> Result<Vec<Topology>, Mistake> {
-        let mut entries = each("topology", &self.topology, |entry| entry.check(team, loss))?;
-        if let Some(index) = entries.windows(2).position(|pair| pair[1].at <= pair[0].at) {
-            let cause = "this entry is no later than the one before";
-            return Err(Mistake::new(
-                format!("topology.{}.at", index + 1),
-                cause,
-                "list them in order of time",
-            ));
-        }
-        if entries.first().is_none_or(|entry| entry.at > Time::ZERO) {
-            let loss = links(team, &[team.everyone()], loss);
-            entries.insert(
-                0,
-                Topology { at: Time::ZERO, loss, rate_bps: None, mtu: None, block_broadcast: false },
-            );
-        }
-        Ok(entries)
-    }
-}
-
-impl RadioTable {
-    fn check(&self) -> Result<Settings, Mistake> {
-        let max_delay = length("max_delay", self.max_delay)?;
-        Ok(Settings {
-            rate_bps: self.rate_bps,
-            mtu: self.mtu,
-            frame_overhead: Duration::from_micros(self.frame_overhead_us.into()),
-            queue_frames: within("queue_frames", self.queue_frames, 1..=1_000_000)?,
-            loss: within("loss", self.loss, SHARE)?,
-            loss_burst: within("loss_burst", self.loss_burst, 1.0..=1e6)?,
-            broadcast: self.broadcast,
-            unicast_retries: within("unicast_retries", self.unicast_retries, 0..=100)?,
-            access: self.access,
-            latency: length("latency", self.latency)?,
-            jitter: length("jitter", self.jitter)?,
-            send_jitter: length("send_jitter", self.send_jitter)?,
-            mischief: Mischief {
-                duplicate: within("duplicate", self.duplicate, SHARE)?,
-                reorder: within("reorder", self.reorder, SHARE)?,
-                reorder_by: if self.reorder > 0.0 { REORDER_BY } else { Duration::ZERO },
-                delay: within("delay", self.delay, SHARE)?,
-                delay_by: if self.duplicate + self.delay > 0.0 { max_delay } else { Duration::ZERO },
-            },
-        })
-    }
-}
-
-impl OutagesTable {
-    fn check(&self) -> Result<Outages, Mistake> {
-        Ok(Outages {
-            each_link: self.scope == Scope::Link,
-            up: within("up", self.up, 0.001..=1.0)?,
-            mean_up: period("mean_up", self.mean_up)?,
-        })
-    }
 }
 
 impl NodeTable {
     fn check(&self) -> Result<NodeSpec, Mistake> {
+        if let Some(role) = self.role.as_ref().filter(|role| !role.eq_ignore_ascii_case("voter")) {
+            let cause = format!("a node cannot have the role {role:?}: so far, all are voters");
+            return Err(Mistake::new("role", cause, "remove the key"));
+        }
         let sleep = self.sleep.as_ref().map(SleepTable::check).transpose();
         Ok(NodeSpec {
             sleep: sleep.map_err(|mistake| mistake.within("sleep"))?,
@@ -199,54 +151,9 @@ impl SleepTable {
     }
 }
 
-impl TopologyTable {
-    fn check(&self, team: &Team, default_loss: f64) -> Result<Topology, Mistake> {
-        let groups = match &self.groups {
-            Some(groups) => {
-                groups.iter().map(|group| nodes(team, "groups", group)).collect::<Result<_, _>>()?
-            }
-            None => vec![team.everyone()],
-        };
-        let mut loss = links(team, &groups, default_loss);
-        let link = |key: &str, from: &str, to: &str| {
-            let ends = (node(team, key, from)?.index(), node(team, key, to)?.index());
-            loss[ends.0][ends.1].map(|_| ends).ok_or_else(|| {
-                let cause = format!("there is no link between {from:?} and {to:?}");
-                Mistake::new(key, cause, "name two nodes that share a group")
-            })
-        };
-        let lossy = each("loss", &self.loss, |LinkLossTable { between: [a, b], loss }| {
-            Ok((link("between", a, b)?, within("loss", *loss, SHARE)?))
-        })?;
-        let blocked = each("block", &self.block, |DirectionTable { from, to }| link("from", from, to))?;
-        for ((a, b), share) in lossy {
-            (loss[a][b], loss[b][a]) = (Some(share), Some(share));
-        }
-        for (from, to) in blocked {
-            loss[from][to] = None;
-        }
-        Ok(Topology {
-            at: instant("at", self.at)?,
-            loss,
-            rate_bps: self.rate_bps.map(|rate| within("rate_bps", rate, 100..=10_000_000_000)).transpose()?,
-            mtu: self.mtu,
-            block_broadcast: self.block_broadcast,
-        })
-    }
-}
-
-fn links(team: &Team, groups: &[NodeSet], loss: f64) -> Vec<Vec<Option<f64>>> {
-    let linked = |a, b| a != b && groups.iter().any(|group| group.contains(a) && group.contains(b));
-    let row = |from| team.everyone().iter().map(|to| linked(from, to).then_some(loss)).collect();
-    team.everyone().iter().map(row).collect()
-}
-
 impl LoadTable {
     fn check(&self, team: &Team, duration: Duration) -> Result<Load, Mistake> {
-        let kind = team.type_id(&self.kind).ok_or_else(|| {
-            let cause = format!("no type is named {:?}", self.kind);
-            Mistake::new("type", cause, "name one of the [[type]] tables, or add one")
-        })?;
+        let kind = type_id(team, "type", &self.kind)?;
         if self.every.is_none() && self.backlog == 0 && self.history == 0 {
             return Err(Mistake::new(
                 "type",

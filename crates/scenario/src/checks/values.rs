@@ -4,9 +4,11 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rille_types::{DurationText, Mistake, NodeId, NodeSet, Team, Time};
+use rille_types::{DurationText, Mistake, NodeId, NodeSet, Team, Time, TypeId};
 
 const LONGEST: Duration = Duration::from_secs(366 * 86_400);
+/// The real rates that a radio or a link may have.
+pub const RATES: RangeInclusive<u64> = 100..=10_000_000_000;
 
 /// Checks each entry of the array at `key`.
 pub fn each<Table, Value>(
@@ -53,6 +55,12 @@ pub fn node(team: &Team, key: &str, name: &str) -> Result<NodeId, Mistake> {
             format!("no node is named {name:?}"),
             format!("name one of {}", team.nodes.join(", ")),
         )
+    })
+}
+
+pub fn type_id(team: &Team, key: &str, name: &str) -> Result<TypeId, Mistake> {
+    team.type_id(name).ok_or_else(|| {
+        Mistake::new(key, format!("no type is named {name:?}"), "name one of the [[type]] tables, or add one")
     })
 }
 

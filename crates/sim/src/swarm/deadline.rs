@@ -14,7 +14,7 @@ const BAD_LUCK: f64 = 1e-9;
 /// Adds up the worst case of one record: its fsync, the frames ahead of it, and as many tries as the losses
 /// need, on what the other urgent records leave of the channel. No node's behaviour enters into it.
 pub fn deadline_is_possible(scenario: &Scenario) -> bool {
-    let radio = &scenario.radio;
+    let radio = scenario.radio();
     let room = radio.mtu as f64 - HEADER_BYTES;
     let airtime = |bytes| scenario.airtime(bytes);
     let neighbours = scenario.nodes.len() as f64 - 1.0;
@@ -83,7 +83,7 @@ fn returns(scenario: &Scenario, origins: NodeSet) -> BTreeMap<Time, Absences> {
         match change {
             Change::PowerOff(node) | Change::Pause(node) => _ = awake_since.remove(&node),
             Change::Awake(node) => _ = awake_since.insert(node, at),
-            Change::Link { from, to, loss } if origins.contains(from) => {
+            Change::Link { from, to, loss, .. } if origins.contains(from) => {
                 // Every link is down until it is first told of.
                 let down = down_since.insert((from, to), loss.is_none().then_some(at));
                 if let (Some(down), Some(&woke)) = (down.unwrap_or(Some(Time::ZERO)), awake_since.get(&from))
@@ -112,9 +112,9 @@ mod tests {
             deadline_is_possible(&scenario)
         };
         assert!(possible_with(|_| {}));
-        assert!(!possible_with(|scenario| scenario.radio.rate_bps = 50_000));
-        assert!(!possible_with(|scenario| scenario.radio.loss = 0.8));
-        assert!(!possible_with(|scenario| scenario.radio.loss_burst = 20.0));
+        assert!(!possible_with(|scenario| scenario.radios[0].settings.rate_bps = 50_000));
+        assert!(!possible_with(|scenario| scenario.radios[0].settings.loss = 0.8));
+        assert!(!possible_with(|scenario| scenario.radios[0].settings.loss_burst = 20.0));
         assert!(!possible_with(|scenario| scenario.sync = std::time::Duration::from_millis(300)));
     }
 

@@ -60,3 +60,55 @@ fn slots_grow_on_a_channel_that_is_slower_than_declared() {
     let report = saturate(r#"access = "carrier-sense""#, &format!("{{ rate_bps = 500_000, {CHAIN} }}"));
     assert!(report.air.collided_share < 0.1 && report.air.account.useful > 0.35, "{report}");
 }
+
+/// `c` has only a cable to `b`, which relays.
+const CABLE: &str = r#"
+    duration = "60s"
+    settle = "5m"
+    check_deadline = false
+    radio = { nodes = ["a", "b"] }
+    topology = [{ radio = "cable", at = "40s", groups = [] }]
+    load = [
+      { type = "pose", nodes = ["a", "c"], every = "200ms", bytes = 56 },
+      { type = "finding", nodes = ["a", "c"], every = "1s", bytes = 2000 },
+    ]
+    [radios.cable]
+    nodes = ["b", "c"]
+    access = "duplex"
+    rate_bps = 100_000_000
+    header_bytes = 14
+    outages = { up = 0.5, mean_up = "2s" }"#;
+
+#[test]
+fn records_cross_between_radios_whose_links_and_figures_are_their_own() {
+    let scenario = scenario("abc", CABLE);
+    let report = play(&scenario);
+    let cable = &report.radios["cable"];
+    assert_eq!(report.air.usable_s, 60.0);
+    assert!((10.0..30.0).contains(&cable.usable_s), "{}", cable.usable_s);
+    assert!(cable.bytes > 2 * 40 * 2000 && cable.busy_share < report.air.busy_share, "{report}");
+    assert_eq!(start(&scenario).finish_on(3.try_into().unwrap()).report.to_json(), report.to_json());
+    let twice = Report::merge(vec![report.clone(), Report::from_json(&report.to_json()).unwrap()]).unwrap();
+    assert_eq!((twice.radios["cable"].bytes, twice.goodput_bps), (2 * cable.bytes, report.goodput_bps));
+}
+
+#[test]
+fn a_slow_link_slows_unicast_though_the_nodes_are_not_told() {
+    let goodput = |rates| {
+        let body = format!(
+            r#"duration = "20s"
+            radio = {{ broadcast = false }}
+            topology = [{{ rates = [{rates}] }}]
+            load = [{{ type = "tile", nodes = ["a"], backlog = 400, bytes = 10000 }}]"#
+        );
+        play(&scenario("ab", &body)).goodput_bps
+    };
+    assert!(goodput("") > 500e3);
+    assert!((50e3..200e3).contains(&goodput(r#"{ between = ["a", "b"], rate_bps = 200_000 }"#)));
+}
+
+#[test]
+fn nodes_fill_the_frames_that_long_headers_leave() {
+    let report = saturate("header_bytes = 100", "");
+    assert!(report.goodput_bps > saturate("", "").goodput_bps * 0.8, "{report}");
+}

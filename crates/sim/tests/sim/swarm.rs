@@ -14,9 +14,11 @@ fn the_cases_are_valid_and_span_what_rille_is_designed_for() {
     let sizes: BTreeSet<_> = cases.iter().map(|case| case.nodes.len()).collect();
     assert_eq!((sizes.first(), sizes.last()), (Some(&2), Some(&32)));
     assert!(cases.iter().flat_map(|case| &case.loads).any(|load| *load.bytes.end() == MAX_RECORD_BYTES));
-    assert!(cases.iter().any(|case| case.radio.mtu == 250 && !case.radio.broadcast));
+    assert!(cases.iter().any(|case| case.radio().mtu == 250 && !case.radio().broadcast));
     assert!(
-        cases.iter().any(|case| case.radio.access == Access::CarrierSense && !case.radio.jitter.is_zero())
+        cases
+            .iter()
+            .any(|case| case.radio().access == Access::CarrierSense && !case.radio().jitter.is_zero())
     );
     assert!(cases.iter().any(|case| case.team.types.iter().any(|kind| kind.name == "overload")));
     assert!(cases.iter().flat_map(|case| &case.nodes).any(|node| node.batch_every.is_some()));
