@@ -1,5 +1,7 @@
 # Holds and epochs for `latest` values
 
+[lineage.md](lineage.md) has replaced what this says of raising time-sensitive versions, and of values that are never held.
+
 This replaces the raises and hidden records of `values.md`.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Time-sensitive records within 500 ms
 
+[lineage.md](lineage.md) has replaced what this says of raising time-sensitive versions, and of values that are never held.
+
 The tables of ages, the danger and rescue rules and the price of guesses that this entry describes were replaced when home slots came:
 see [urgent-tries.md](urgent-tries.md).
 

@@ -62,6 +62,7 @@ VARIANTS = [
     "rsync-whole-directory-unnoticed --delete",
     "sleeper-ignores-fresh-newcomer --edited",
     "wiped-founders-grant-again --two",
+    "write-during-restart-misses-far-node --more",
 ]
 # Further ways to play a fixed script, which still show a bug.
 OPEN_VARIANTS = [

@@ -37,6 +37,13 @@ pub struct RecordId {
     pub seq: u64,
 }
 
+impl RecordId {
+    /// The key of its boot's mark in a [`Token`].
+    pub(crate) fn boot_key(self) -> (TypeId, NodeId, BootId) {
+        (self.kind, self.origin, self.boot)
+    }
+}
+
 /// Proof of a saved write.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
@@ -172,6 +179,17 @@ impl Token {
     /// Where its marks are.
     pub fn places(&self) -> impl Iterator<Item = RecordId> {
         self.0.iter().map(|(&(kind, origin, boot), mark)| RecordId { kind, origin, boot, seq: mark.seq })
+    }
+
+    /// The marks of the other boots of a stream.
+    pub(crate) fn others(
+        &self,
+        (kind, origin, boot): (TypeId, NodeId, BootId),
+    ) -> impl Iterator<Item = (BootId, &Mark)> {
+        // Boot 0 is a stamp's.
+        let first = std::ops::Bound::Excluded((kind, origin, BootId([0; 6])));
+        let stream = self.0.range((first, std::ops::Bound::Included((kind, origin, BootId([0xff; 6])))));
+        stream.map(|(&(.., other), mark)| (other, mark)).filter(move |(other, _)| *other != boot)
     }
 
     /// Moves past `event`.

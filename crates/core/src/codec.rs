@@ -55,8 +55,17 @@ impl<'a> Take<'a> {
 
     /// At most 56 bits, so that sums of a frame's values cannot overflow.
     pub fn varint(&mut self) -> Option<u64> {
+        self.varint_of(56)
+    }
+
+    /// All 64 bits, for a version.
+    pub fn wide_varint(&mut self) -> Option<u64> {
+        self.varint_of(u64::BITS)
+    }
+
+    fn varint_of(&mut self, bits: u32) -> Option<u64> {
         let mut value = 0;
-        for shift in (0..56).step_by(7) {
+        for shift in (0..bits).step_by(7) {
             let byte = self.byte()?;
             value |= u64::from(byte & 0x7f) << shift;
             if byte < 0x80 {

@@ -62,6 +62,16 @@ impl Schema {
         !self.is_urgent(kind) && self[kind].policy == Policy::Latest
     }
 
+    /// Whether the type is `latest` and time-sensitive.
+    pub fn is_urgent_latest(&self, kind: TypeId) -> bool {
+        self.is_urgent(kind) && self[kind].policy == Policy::Latest
+    }
+
+    /// All such types.
+    pub fn urgent_latest(&self) -> impl Iterator<Item = TypeId> {
+        self.ids().filter(|kind| self.is_urgent_latest(*kind))
+    }
+
     /// Whether the store keeps a current value for each of the type's keys.
     pub fn is_tabled(&self, kind: TypeId) -> bool {
         !self.is_urgent(kind) && self[kind].policy != Policy::All

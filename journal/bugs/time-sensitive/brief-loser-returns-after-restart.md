@@ -1,5 +1,7 @@
 # After a restart, a node read a short-lived value that it had seen replaced
 
+[lineage.md](../../lineage.md) has replaced the traces.
+
 **Found by** reading: [the fix for long-lived values](../values/replaced-value-returns-after-restart.md) left it open.
 
 **How it showed.** The type's expiry was 8 s. a wrote "go", and b replaced it with "stop". b rebooted, a sent "go" again, and b's `get` gave that.

@@ -8,7 +8,7 @@ use super::Links;
 use super::Session;
 use crate::intervals::ms;
 use crate::schema::{Schema, fingerprint};
-use crate::wire::{Draft, Echo, Envelope, Item};
+use crate::wire::{Draft, Echo, Envelope, Greeting, Item};
 
 /// Greetings come this many times, and then only in frames that leave anyway.
 pub(super) const GREETINGS: u8 = 8;
@@ -23,7 +23,7 @@ const BURST_RISK: f64 = 0.5;
 const LONGEST_BURST: Duration = ms(3000);
 
 impl Links {
-    /// Has a frame leave soon with an echo for `node`, and so with the highest version known of its past.
+    /// Has a frame leave soon with an echo for `node`.
     pub fn greet(&mut self, now: Time, node: NodeId) {
         self.unanswered.insert(node);
         self.hurry(now, node);
@@ -134,7 +134,7 @@ impl Links {
 
     /// Adds the echoes that `audience` is owed, to each node once in `gap` at most.
     /// `is_racing`: whether this node has time-sensitive records that wait for them.
-    /// `past_version` gives the highest version of a node's other boots.
+    /// `greeting` gives what a node is told. Once it hears this one, it has had that.
     pub fn fill(
         &mut self,
         now: Time,
@@ -142,7 +142,7 @@ impl Links {
         gap: Duration,
         is_racing: bool,
         draft: &mut Draft,
-        past_version: impl Fn(NodeId, BootId) -> u64,
+        greeting: impl Fn(NodeId, BootId) -> Greeting,
     ) {
         let (pressed, is_thronged) = (self.pressed(now, audience), self.is_thronged(now));
         for node in audience.iter() {
@@ -162,14 +162,19 @@ impl Links {
             }
             let Some((newest, at)) = peer.newest.filter(|_| self.unanswered.contains(node)) else { continue };
             let session = peer.session.as_ref().filter(|session| session.boot == newest.boot);
+            let has_heard = session.is_some() && self.neighbours.contains(node);
             let echo = Echo {
                 ask: session.is_none_or(|session| session.needs_echo(now, self.echo_round)),
                 ask_types: session.is_some_and(|session| !session.kinds.is_known()),
-                version: past_version(node, newest.boot),
+                greeting: if has_heard {
+                    Greeting { top: 0, has_met: false, ..greeting(node, newest.boot) }
+                } else {
+                    greeting(node, newest.boot)
+                },
                 ..echo_of(&self.schema, newest, now - at)
             };
             if draft.push(&Item::Echo(echo)) {
-                peer.echo_sent = now;
+                (peer.echo_sent, self.has_echoed) = (now, true);
                 // On a poor link its next question may be long in getting through, so it is answered until it hears.
                 // A large team has air for that only where a record waits, and not for everybody's.
                 let persists = self.echo_round <= LONG_ROUND
@@ -214,6 +219,6 @@ pub(super) fn echo_of(schema: &Schema, frame: Envelope, held: Duration) -> Echo 
         ask_types: false,
         roster_digest: schema.roster_digest,
         types_digest: schema.types_digest,
-        version: 0,
+        greeting: Greeting::default(),
     }
 }

@@ -52,6 +52,8 @@ pub struct Links {
     pub layout: Layout,
     /// When a node last came into range.
     pub met_at: Time,
+    /// Whether this boot has sent an echo, without which no teammate takes its frames.
+    pub has_echoed: bool,
     pub losses: Losses,
     duplicate_node: Option<DuplicateNode>,
     /// The nodes that are owed an echo.
@@ -119,6 +121,7 @@ impl Links {
             neighbours: NodeSet::EMPTY,
             layout: Layout::default(),
             met_at: Time::ZERO,
+            has_echoed: false,
             duplicate_node: None,
             unanswered: NodeSet::EMPTY,
         }

@@ -165,7 +165,7 @@ mod tests {
             ask_types: false,
             roster_digest: 0,
             types_digest: 0,
-            version: 0,
+            greeting: Default::default(),
         };
         let mut session = Session::open(at(4000), envelope, preamble, &echo, Kinds::Same, Time::ZERO);
         (0..20).for_each(|_| session.take_echo(at(4000), envelope, &echo, Time::ZERO));

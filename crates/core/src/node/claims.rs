@@ -49,12 +49,12 @@ impl ClaimsHost {
                 Some(Stage::Behind) => DiskState::Behind,
                 Some(Stage::NewLog) => DiskState::New,
                 // The claims of an earlier version have not noted what its store has noticed.
-                _ if store.is_upgraded
+                _ if store.stored_format < 3
                     && (store.is_behind() || store.hold_stage() == Some(Stage::Behind)) =>
                 {
                     DiskState::Behind
                 }
-                _ if store.is_upgraded => DiskState::Upgraded,
+                _ if store.stored_format < 3 => DiskState::Upgraded,
                 _ => DiskState::Used,
             },
             fingerprint,

@@ -66,6 +66,11 @@ impl Commits {
         self.within(now, delay(class).max(rest));
     }
 
+    /// The writes in the running commit.
+    pub fn writes(&self) -> impl Iterator<Item = &Accepted> {
+        self.running.iter().flat_map(|running| &running.writes)
+    }
+
     pub fn tell_after(&mut self, now: Time, notice: Notice) {
         self.notices.push(notice);
         self.within(now, Duration::ZERO);
@@ -80,14 +85,12 @@ impl Node {
         }
         self.note_subscribed();
         let writes = self.writer.stage(&mut self.store, self.urgent.is_active(now));
-        for record in writes.iter().flat_map(Accepted::urgent_records) {
-            self.urgent.note_written(now, &mut self.store, record);
-        }
+        writes.iter().for_each(|write| write.note_urgent(now, &mut self.store, &mut self.urgent));
         self.commits.due = self.writer.has_backlog().then_some(now);
         self.commits.running = Some(Running {
             started: now,
             ranges: self.store.take_staged(),
-            urgent: self.urgent.take_staged(),
+            urgent: self.urgent.begin_commit(now, &mut self.store),
             writes,
             notices: std::mem::take(&mut self.commits.notices),
         });
@@ -98,14 +101,14 @@ impl Node {
     /// Has the next commit start at once, and save what would otherwise wait. The driver calls this before it stops.
     pub fn flush(&mut self, now: Time) {
         self.store.save_acks();
-        if self.store.has_uncommitted() {
+        if self.urgent.prepare_to_stop() || self.store.has_uncommitted() {
             self.commits.within(now, Duration::ZERO);
         }
     }
 
     /// The coding that the running commit's time-sensitive records need. What is left when it ends is done on this thread.
     pub fn coders(&self) -> Coders {
-        self.commits.running.iter().flat_map(|running| &running.writes).flat_map(Accepted::coders).collect()
+        self.commits.writes().flat_map(Accepted::coders).collect()
     }
 
     /// After an error, fail every open call, drop the node and open it again as a new boot.

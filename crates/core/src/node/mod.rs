@@ -35,12 +35,12 @@ use self::schedule::Outbox;
 use self::waits::Waits;
 use self::write::Writer;
 use crate::bulk::{Bulk, Context};
-use crate::intervals::{Class, Intervals};
+use crate::intervals::Intervals;
 use crate::link::Links;
 use crate::scheduler::{Scheduler, Tuning};
 use crate::schema::Schema;
 use crate::store::{self, AbsentReaders, Store, StoreEvent};
-use crate::subscription::{Subscription, cursors};
+use crate::subscription::{DeadMarks, Subscription, cursors};
 use crate::urgent::Urgent;
 use crate::wire::Sealer;
 use crate::{CallId, Counters, FrameBytes, Notice, OpenError, SubscriptionId};
@@ -106,6 +106,7 @@ pub struct Node {
     waits: Waits,
     outbox: Outbox,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
+    dead_marks: DeadMarks,
     absent_readers: Option<AbsentReaders>,
     notices: VecDeque<Notice>,
     /// The last number given to a call or a subscription.
@@ -141,7 +142,7 @@ impl Node {
             sealer: Sealer::new(&key),
             links: Links::new(schema.clone(), &intervals, me, boot, now),
             scheduler,
-            urgent: Urgent::new(&store, intervals.clone(), now),
+            urgent: Urgent::new(&mut store, intervals.clone(), now, clock),
             bulk: Bulk::new(&store, intervals.clone(), &audiences),
             claims: ClaimsHost::new(&mut store, fingerprint, now),
             introductions: Default::default(),
@@ -153,6 +154,7 @@ impl Node {
             waits: Waits::default(),
             outbox: Outbox::new(&audiences),
             subscriptions: BTreeMap::new(),
+            dead_marks: DeadMarks::new(schema.clone()),
             absent_readers: AbsentReaders::new(&store, now),
             notices: VecDeque::new(),
             last_id: 0,
@@ -177,7 +179,7 @@ impl Node {
         node.store.renew_witness()?;
         node.store.start_hold();
         node.store.note_local_ends();
-        node.apply_deferred_marks();
+        node.apply_deferred_marks(now);
         node.follow_store(now);
         node.step_claims(now);
         Ok(node)
@@ -248,8 +250,6 @@ impl Node {
         }
         if self.urgent.has_staged() || self.store.ceiling.is_low() || self.store.contested.wants_commit() {
             self.commits.within(now, Duration::ZERO);
-        } else if self.urgent.has_unsaved_trace() {
-            self.commits.in_time_for(now, Class::Key);
         }
     }
 
@@ -286,7 +286,7 @@ impl Node {
         }
         self.watch_claims(now);
         self.pace.sweep(&mut self.store, now);
-        self.store.clock.sweep();
+        self.store.sweep_leads();
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
         if self.ticks % REPORT_TICKS == 1 {

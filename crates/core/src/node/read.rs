@@ -254,8 +254,8 @@ impl Node {
         self.follow_store(now);
         stamps::renew(&self.store, &mut token, &kinds);
         stamps::note_doubt(&self.store, &mut token, is_vouched);
-        let mut subscription =
-            Subscription::new(now, &self.store, &self.urgent.board, &kinds, &token, floors);
+        let posts = (&self.urgent.board, &mut self.dead_marks);
+        let mut subscription = Subscription::new(now, &self.store, posts, &kinds, &token, floors);
         if starts_now {
             subscription.skip_posts();
         }
@@ -288,7 +288,8 @@ impl Node {
         subscription: SubscriptionId,
         deferred: &mut Deferred,
     ) -> Option<Event> {
-        self.subscriptions.get_mut(&subscription)?.next(now, &mut self.store, &self.urgent.board, deferred)
+        let posts = (&self.urgent.board, &mut self.dead_marks);
+        self.subscriptions.get_mut(&subscription)?.next(now, &mut self.store, posts, deferred)
     }
 
     /// Whether a subscription that has no next event still owes records that damage or a failing disk withholds.
@@ -305,7 +306,7 @@ impl Node {
     pub fn set_cursor(&mut self, now: Time, name: &str, token: Option<&Token>) -> Result<CallId, Refusal> {
         check_cursor_name(name)?;
         match token {
-            Some(token) => self.move_cursor(name, token)?,
+            Some(token) => self.move_cursor(now, name, token)?,
             None => cursors::delete(&mut self.store, name),
         }
         let call = self.next_call();
@@ -319,22 +320,21 @@ impl Node {
         cursors::defer(&mut self.store, name, type_name, marks);
     }
 
-    pub(super) fn apply_deferred_marks(&mut self) {
+    pub(super) fn apply_deferred_marks(&mut self, now: Time) {
         for name in cursors::names(&self.store) {
             for token in cursors::take_deferred(&mut self.store, &name) {
-                if let Err(refusal) = self.move_cursor(&name, &token) {
+                if let Err(refusal) = self.move_cursor(now, &name, &token) {
                     tracing::warn!(name, %refusal, "an acknowledgement from a start without its type is dropped");
                 }
             }
         }
     }
 
-    fn move_cursor(&mut self, name: &str, token: &Token) -> Result<(), Refusal> {
+    fn move_cursor(&mut self, now: Time, name: &str, token: &Token) -> Result<(), Refusal> {
         self.check_token(token)?;
-        let newest = self.urgent.board.newest.values().map(|(id, _)| *id);
-        cursors::drop_outlived(&mut self.store, name, token, newest);
         let token = stamps::with_doubts_of(&self.store, token, &cursors::load(&self.store, name).1);
         cursors::save(&mut self.store, name, &[], &token);
+        cursors::drop_dead(now, &mut self.store, name, (&self.urgent.board, &mut self.dead_marks));
         Ok(())
     }
 }

@@ -71,6 +71,8 @@ impl Node {
             Item::Echo(echo) if echo.node == me => Some(echo),
             _ => None,
         });
+        // A new log in place of a used one gets its session once it has been told so, and holds its values back.
+        let echo = echo.filter(|echo| !(echo.greeting.is_new && self.have_met().contains(from)));
         let rate = self.links.rate(NodeSet::of(from));
         let heard = Heard { from, arrived, rate, bytes: size, preamble, items };
         let arrival = self.links.receive(now, arrived, envelope, preamble, echo, rate.packet_time(size));
@@ -105,11 +107,14 @@ impl Node {
             bulk.new_session(&cx, from);
         }
         bulk.follow_links(&cx);
+        if let Some(echo) = echo.filter(|echo| echo.boot == self.store.boot) {
+            self.take_greeting(now, from, echo.greeting);
+        }
         let mut full = None;
         for item in items {
             match item {
                 Item::Feedback(Feedback::More) => self.make_way(now),
-                Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) => {}
+                Item::Echo(_) | Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) => {}
                 Item::Full { mission_critical: true } => full = Some(Class::MissionCritical),
                 Item::Full { .. } => full = Some(Class::Key),
                 _ => self.take_item(now, envelope, item),
@@ -158,9 +163,6 @@ impl Node {
     fn take_item(&mut self, now: Time, envelope: Envelope, item: &Item) {
         let (me, from) = (self.store.me, envelope.sender);
         match *item {
-            Item::Echo(echo) if (echo.node, echo.boot) == (me, self.store.boot) && echo.version > 0 => {
-                self.urgent.outrank(now, &mut self.store, echo.version);
-            }
             Item::Type { kind, count, fingerprint, name, radio } => {
                 self.links.learn_radio(from, radio);
                 self.links.learn_type(from, kind, count, fingerprint, name);

@@ -93,7 +93,7 @@ impl Node {
         // A frame with one addressee holds one echo at most, which is cheap enough to send each time.
         let echo_gap = if grant.to.is_some() { Duration::ZERO } else { self.greeting_gap(now) };
         self.links.fill(now, grant.audience, echo_gap, self.urgent.is_racing(now), draft, |node, boot| {
-            self.urgent.past_version(node, boot)
+            self.urgent.hold.greeting(&self.store, node, boot)
         });
         // No part is of use to a listener that lacks the table, so parts must not keep it out.
         self.links.fill_types(grant.audience, REPORT_BYTES, draft);

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rille_log::RunNo;
-use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Time, TypeDef, TypeId};
+use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, NodeId, Policy, Time, TypeDef, TypeId};
 
 use super::Node;
 use crate::intervals::Class;
+use crate::store::Store;
 use crate::store::deltas::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
+use crate::store::values::clock::Stamp;
 use crate::store::values::tombstone::{deleted_key, tombstone_key};
-use crate::store::{Section, Store};
-use crate::urgent::{self, Coder};
+use crate::urgent::{Coder, Urgent, ValueHold, old_numbers};
+use crate::wire::Greeting;
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
 
 /// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.
@@ -40,12 +42,13 @@ pub struct Writer {
 /// A write on its way to the disk.
 pub struct Accepted {
     call: Option<CallId>,
-    at: Time,
+    /// Whether it ends the hold of time-sensitive values. Its records are their copies.
+    ends_hold: bool,
     /// From when it may be [answered](super::pace).
     answer_at: Time,
     receipts: Vec<Receipt>,
-    /// Its time-sensitive records, by their place in `receipts`.
-    urgent: Vec<(usize, Record, Option<Coder>)>,
+    /// Its time-sensitive records, each with its birth.
+    urgent: Vec<(Record, Option<Coder>, Time)>,
     /// All its records as they lie in their runs, one after another.
     encoded: Vec<u8>,
     /// How many of those bytes have been staged.
@@ -61,11 +64,11 @@ pub struct Accepted {
 }
 
 impl Accepted {
-    fn new(call: Option<CallId>, at: Time) -> Self {
+    fn new(call: Option<CallId>) -> Self {
         let (receipts, urgent, encoded, places, unfinished) = Default::default();
         Self {
             call,
-            at,
+            ends_hold: false,
             answer_at: Time::ZERO,
             receipts,
             urgent,
@@ -92,12 +95,16 @@ impl Accepted {
         id
     }
 
-    pub fn urgent_records(&self) -> impl Iterator<Item = &Record> {
-        self.urgent.iter().map(|(_, record, _)| record)
+    /// Stages what the next boot must know of its time-sensitive records, in the commit that completes it.
+    pub fn note_urgent(&self, now: Time, store: &mut Store, urgent: &mut Urgent) {
+        self.urgent.iter().for_each(|(record, ..)| urgent.note_written(now, store, record));
+        if self.ends_hold {
+            ValueHold::stage_end(store);
+        }
     }
 
     pub fn coders(&self) -> impl Iterator<Item = Coder> {
-        self.urgent.iter().filter_map(|(.., coder)| coder.clone())
+        self.urgent.iter().filter_map(|(_, coder, _)| coder.clone())
     }
 
     fn unstaged(&self) -> usize {
@@ -130,13 +137,9 @@ impl Accepted {
 
 impl Writer {
     pub fn new(store: &Store) -> Self {
-        let count = |kind| {
-            let version = store.load(Section::UrgentLast, &store.type_prefix(kind)).unwrap_or(0);
-            urgent::seq_after(store.last_writer(kind).unwrap_or(store.boot), version)
-        };
         Self {
             queue: VecDeque::new(),
-            counts: store.schema.ids().map(count).collect(),
+            counts: store.schema.ids().map(|kind| old_numbers::first_count(store, kind)).collect(),
             type_bytes: vec![TypeBytes::default(); store.schema.types.len()],
             refused_bytes: 0,
             table_bytes: 0,
@@ -326,7 +329,7 @@ impl Node {
 
     pub(super) fn accept(&mut self, now: Time, wall_ms: u64, call: CallId, batch: Batch) {
         let born = now - batch.age;
-        let mut write = Accepted::new(Some(call), born);
+        let mut write = Accepted::new(Some(call));
         write.receipts.reserve_exact(batch.records().len());
         write.encoded.reserve_exact(most_bytes(batch.records()));
         write.table_bytes = self.table_bytes(batch.records());
@@ -354,22 +357,13 @@ impl Node {
             let content =
                 Content { key, version, payload: stored.unwrap_or_else(|| Payload::plain(payload)) };
             let mut id = write.add(store, kind, &content, coded);
+            let size = (write.encoded.len() - before) as u64;
             if self.schema.is_bulk(kind) {
-                bytes.sent += (write.encoded.len() - before) as u64;
+                bytes.sent += size;
             }
             if let Some(payload) = urgent_payload {
-                if def.policy != Policy::Latest {
-                    self.writer.counts[kind.index()] += 1;
-                    id.seq = self.writer.counts[kind.index()];
-                } else if def.is_numbered_by_version() {
-                    id.seq = version;
-                }
-                let (no, place) = write.places.back().expect("the record's place");
-                store.note_birth(now, id, (*no, place.end - (write.encoded.len() - before) as u64), born);
-                let expires = Some(self.urgent.expires(kind, born.0 as i64));
-                let record = Record { id, key: content.key.clone(), version, payload, expires };
-                let coder = stamp.map(|stamp| Coder::new(def, &record, stamp.is_ahead));
-                write.urgent.push((write.receipts.len(), record, coder));
+                let record = Record { id, key: content.key.clone(), version, payload, expires: None };
+                id = self.add_urgent(now, &mut write, (record, size), stamp, born);
             }
             let key = deleted_key(&content.key).map(str::to_owned).unwrap_or(content.key);
             write.receipts.push(Receipt { id, key, version });
@@ -379,21 +373,75 @@ impl Node {
         self.commits.within(now, Duration::ZERO);
     }
 
+    /// Gives the record that was last added to a write, where it takes `size` bytes, its time-sensitive identity and its birth.
+    fn add_urgent(
+        &mut self,
+        now: Time,
+        write: &mut Accepted,
+        (mut record, size): (Record, u64),
+        stamp: Option<Stamp>,
+        born: Time,
+    ) -> RecordId {
+        let (def, id) = (&self.schema[record.id.kind], &mut record.id);
+        if def.policy != Policy::Latest {
+            self.writer.counts[id.kind.index()] += 1;
+            id.seq = self.writer.counts[id.kind.index()];
+        } else if def.is_numbered_by_version() {
+            id.seq = record.version;
+        }
+        let (id, (no, place)) = (*id, write.places.back().expect("the record's place"));
+        self.store.note_birth(now, id, (*no, place.end - size), born);
+        record.expires = Some(self.urgent.expires(id.kind, born.0 as i64));
+        let earlier = self.urgent.boots.before(now, id);
+        let coder = stamp.map(|stamp| Coder::new(def, &record, earlier.as_ref(), stamp.is_ahead));
+        write.urgent.push((record, coder, born));
+        id
+    }
+
+    /// Takes a teammate's greeting. If that ends the hold of time-sensitive values, writes them again where it must.
+    pub(super) fn take_greeting(&mut self, now: Time, from: NodeId, greeting: Greeting) {
+        let unposted = self.commits.writes().chain(&self.writer.queue).flat_map(|write| &write.urgent);
+        let unposted = unposted.map(|(record, ..)| record);
+        let Some(mut values) = self.urgent.take_greeting(now, &mut self.store, (from, greeting), unposted)
+        else {
+            return;
+        };
+        let bytes: usize =
+            values.iter().map(|it| it.key.len() + it.payload.len() + MOST_OVERHEAD_BYTES).sum();
+        if bytes as u64 > self.room_above(self.store.room_kept_from_urgent()) {
+            tracing::warn!(
+                bytes,
+                "no room to write time-sensitive values again, so this node's older ones may win"
+            );
+            values.clear();
+        }
+        let mut write = Accepted { ends_hold: true, ..Accepted::new(None) };
+        for value in values {
+            let (kind, born, before) = (value.id.kind, self.urgent.born_at(now, &value), write.encoded.len());
+            let stamp @ Stamp { version, .. } = self.store.restamp_urgent(now, kind, &value.key);
+            let content =
+                Content { key: value.key.clone(), version, payload: Payload::plain(value.payload.clone()) };
+            let id = write.add(&mut self.store, kind, &content, None);
+            let copy = (Record { id, version, ..value }, (write.encoded.len() - before) as u64);
+            let id = self.add_urgent(now, &mut write, copy, Some(stamp), born);
+            write.receipts.push(Receipt { id, key: content.key, version });
+        }
+        self.writer.queue.push_back(write);
+        self.commits.within(now, Duration::ZERO);
+    }
+
     pub(super) fn finish_write(
         &mut self,
         now: Time,
-        Accepted { call, at, answer_at, mut receipts, urgent, table_bytes, .. }: Accepted,
+        Accepted { call, ends_hold, answer_at, receipts, urgent, table_bytes, .. }: Accepted,
     ) {
         self.writer.table_bytes -= table_bytes;
-        for (index, record, coder) in urgent {
-            let receipt = &mut receipts[index];
-            let (id, version) = self.urgent.publish(now, &mut self.store, (record, coder), at);
-            receipt.id = id;
-            // It may have been put above a lost past, as may earlier writes. As a floor, the receipt must hide those.
-            if self.schema[id.kind].policy == Policy::Latest {
-                receipt.version = version;
-            }
+        if ends_hold {
+            let mut kinds: Vec<_> = receipts.iter().map(|receipt| receipt.id.kind).collect();
+            kinds.dedup();
+            self.urgent.end_hold(now, &kinds);
         }
+        urgent.into_iter().for_each(|(record, coder, born)| self.urgent.publish(now, record, coder, born));
         if let Some(call) = call {
             self.pace.answer_at(answer_at, call, receipts);
             self.notices
@@ -403,7 +451,7 @@ impl Node {
 
     /// Writes a batch of records that have their versions already.
     pub(super) fn write_copies(&mut self, now: Time, kind: TypeId, records: &[Content]) {
-        let mut write = Accepted::new(None, now);
+        let mut write = Accepted::new(None);
         for content in records {
             self.store.begin_write(kind, &content.key, content.version);
             let id = write.add(&mut self.store, kind, content, None);

@@ -24,12 +24,14 @@ pub enum Section {
     Probes = b'x',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,
-    /// `urgent/versions`.
+    /// `urgent/floors`.
+    UrgentIncomplete = table::INCOMPLETE,
+    /// `urgent/old_numbers`.
     UrgentLast = table::LAST,
-    /// `urgent/raised`.
-    UrgentRaised = table::RAISED,
-    /// `urgent/traces`.
-    UrgentTraces = table::TRACE,
+    /// `urgent/lineage`.
+    UrgentBoots = table::WRITERS,
+    /// `urgent/hold`.
+    UrgentHold = table::VALUE_HOLD,
 }
 
 impl Store {
@@ -56,6 +58,11 @@ impl Store {
 
     pub fn delete(&mut self, section: Section, key: &[u8]) {
         self.log.delete(&table::key(section as u8, key));
+    }
+
+    /// Deletes all entries of a section.
+    pub fn clear(&mut self, section: Section) {
+        table::delete_tagged(&mut self.log, section as u8);
     }
 
     /// Has an entry, or its absence, outlive damage to one commit.
@@ -107,9 +114,9 @@ impl Store {
         self.log.refresh_room();
     }
 
-    /// Whether the log needs a commit soon to seal or compact, or to save the team's epoch or a raised version.
+    /// Whether the log needs a commit soon to seal or compact, or to save the team's epoch.
     pub fn wants_upkeep(&self) -> bool {
-        self.log.wants_upkeep() || self.versions.is_unsaved() || self.has_unsaved_raise
+        self.log.wants_upkeep() || self.versions.is_unsaved()
     }
 
     /// Whether anything waits for a commit.
@@ -118,8 +125,8 @@ impl Store {
     }
 
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
-        (self.wall_ms, self.has_unsaved_raise) = (wall_ms, false);
-        table::save(&mut self.log, &[table::CLOCK], &self.clock.top());
+        self.wall_ms = wall_ms;
+        table::save(&mut self.log, &[table::CLOCK], &self.clock.saved());
         self.versions.save(&mut self.log, self.me);
         self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
         self.begin_hold_commit();

@@ -102,16 +102,14 @@ pub struct Store {
     given_up: GivenUpByRun,
     living: BTreeMap<RunNo, Living>,
     births: births::Births,
-    /// Whether a version has been raised since the last commit began. Clients and teammates are told of that at once.
-    pub has_unsaved_raise: bool,
     sweeps: BTreeMap<RunNo, room::prune::Sweep>,
     pub versions: Versions,
     pub digests: Digests,
     hold: Option<Hold>,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,
-    /// Whether this boot has found a format before 3.
-    pub is_upgraded: bool,
+    /// The format that this boot has found.
+    pub stored_format: u32,
     spare_witness: runs::seek::SpareWitness,
     last_records: runs::missing::LastRecords,
     damage: Damage,

@@ -45,8 +45,9 @@ impl Store {
         let ceiling = Ceiling::load(&log, &schema);
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
-            clock: VersionClock::above(
-                table::load(&log, &[table::CLOCK]).unwrap_or(0).max(ceiling.durable()),
+            clock: VersionClock::start(
+                log.get(&[table::CLOCK]).map(table::decode_extended).unwrap_or_default(),
+                ceiling.durable(),
             ),
             ceiling,
             wall_ms: 0,
@@ -61,14 +62,13 @@ impl Store {
             given_up: GivenUpByRun::default(),
             living: BTreeMap::new(),
             births: Default::default(),
-            has_unsaved_raise: false,
             sweeps: BTreeMap::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
             versions: Versions::load(&log, me, size, schema.types.len()),
             digests: Digests::new(schema.types.len()),
             hold: Hold::load(&log),
             first_stage: None,
-            is_upgraded: stored_format.is_some_and(|format| format < 3),
+            stored_format: stored_format.unwrap_or(table::FORMAT),
             spare_witness: Default::default(),
             last_records: Default::default(),
             damage: Damage::default(),
@@ -110,6 +110,7 @@ impl Store {
         if blank || damaged || restored {
             store.begin_fresh_writes();
         }
+        store.load_key_ceilings();
         store.load_values();
         store.load_pins();
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));

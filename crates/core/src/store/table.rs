@@ -26,19 +26,22 @@ pub const SHELVED: u8 = b's';
 pub const MISSED: u8 = b'l';
 /// The last boot's [witness](super::restore), or that the log is a backup.
 pub const WITNESS: u8 = b'b';
-/// The highest version that this node has given out, of shared time-sensitive types.
+/// Of shared time-sensitive types: the highest version given out or seen, and the one above which the next boot's clock starts.
 pub const CLOCK: u8 = b'V';
 /// The [ceiling](super::values::ceiling) of the time-sensitive versions that have been shown.
 pub const CEILING: u8 = b'c';
+/// Type number and a key's hash: the ceiling of a time-sensitive key that is far ahead of the clock.
+pub const KEY_CEILING: u8 = b'>';
 /// Type name: [`StoredType`].
 pub const TYPE: u8 = b'T';
 /// Type number: the [`RunNo`] that this disk last wrote to.
 pub const HEAD: u8 = b'H';
-/// Type number: the version of the last record that the node wrote of this time-sensitive type.
+/// Type number: the version of the last record of a time-sensitive stream, if format 3 or an older one wrote that.
 pub const LAST: u8 = b'N';
-/// Type number, and a boot or a `latest` key: the last own time-sensitive record whose version has been raised.
-/// Alone: the highest such version.
-pub const RAISED: u8 = b'^';
+/// Type number: the last boots that have written a time-sensitive stream. Alone: the sum of this disk's uptimes.
+pub const WRITERS: u8 = b'<';
+/// The hold of time-sensitive values, if it must last through a restart.
+pub const VALUE_HOLD: u8 = b'=';
 /// Type number, run number and start: when own time-sensitive records were [born](super::births).
 pub const BIRTHS: u8 = b'g';
 /// Run number: [`StoredRun`], and then how many boots it has after the first.
@@ -93,8 +96,8 @@ pub const RELEASED: u8 = b'z';
 pub const DELETED: u8 = b'k';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';
-/// Type number, origin: a Bloom filter of the keys of time-sensitive values that have been shown without a floor.
-pub const TRACE: u8 = b'~';
+/// Type number: present if a time-sensitive value may have been shown without a floor. Until when.
+pub const INCOMPLETE: u8 = b'?';
 /// The disk's [incarnation](super::Store::incarnation), if it has had a fault. With a type number and an earlier
 /// incarnation: where that `none` stream ended in the backup.
 pub const INCARNATION: u8 = b'i';

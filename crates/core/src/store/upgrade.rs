@@ -1,4 +1,4 @@
-//! Brings an older table to the present format. Versions 0.1.0 to 0.3.0 wrote format 1, and 0.4.0 wrote format 2.
+//! Brings an older table to the present format. Versions 0.1.0 to 0.3.0 wrote format 1, 0.4.0 format 2, and 0.5.0 format 3.
 //!
 //! Every change is staged while the store opens, so the first commit makes all of them or none. Each step can be
 //! repeated, in case damage takes the part of that commit which has the new format.
@@ -20,6 +20,10 @@ const FIRST_LOSS: u8 = b'D';
 const MOST_SPARES: usize = 8;
 /// The entries by which format 1 guessed the order of a node's boots. No later format may use their tags.
 const RETIRED_TAGS: [u8; 9] = [FIRST_LOSS, b'd', b'J', b'K', b'O', b'Q', b'W', b'w', SPARE];
+/// Type number, and a boot or a key: in format 3, the last own time-sensitive record that was sent under a higher version.
+const RAISED: u8 = b'^';
+/// Type number and origin: in format 3, the keys of time-sensitive values that were shown without a floor.
+const TRACE: u8 = b'~';
 
 impl Store {
     /// Runs once the runs are loaded, and before the values are.
@@ -34,6 +38,25 @@ impl Store {
             // There has been a boot, and it did not note whether it had subscriptions.
             self.log.put(&[table::SUBSCRIBED], &[]);
         }
+        if stored_format < 4 {
+            self.drop_raises_and_traces();
+        }
+    }
+
+    /// Teammates know a raised record under a version that the log does not have, so it is not sent again.
+    fn drop_raises_and_traces(&mut self) {
+        let types = |tag| -> Vec<[u8; 2]> {
+            table::tagged(&self.log, tag).filter_map(|(key, _)| key.first_chunk().copied()).collect()
+        };
+        let (raised, traced) = (types(RAISED), types(TRACE));
+        let births = table::tagged(&self.log, table::BIRTHS).map(|(key, _)| key);
+        let births = births.filter(|key| raised.iter().any(|prefix| key.starts_with(prefix)));
+        let births: Vec<_> = births.map(|key| table::key(table::BIRTHS, key)).collect();
+        births.iter().for_each(|key| self.log.delete(key));
+        // The flag's first variant says that the floors were incomplete to the boot's end.
+        traced.iter().for_each(|prefix| self.log.put(&table::key(table::INCOMPLETE, prefix), &[0]));
+        [RAISED, TRACE].into_iter().for_each(|tag| table::delete_tagged(&mut self.log, tag));
+        self.log.delete(&[table::LAST]);
     }
 
     /// Format 3 kept one span of what any node may have skipped, behind what was given up. An origin also noted how much a

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rille_log::RunNo;
-use rille_types::{BootId, NodeId, TypeId};
+use rille_types::{BootId, NodeId, Time, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::{RunCursor, keys, repeats, stamps};
+use super::{DeadMarks, RunCursor, keys, repeats, stamps};
 use crate::store::{Section, Store};
+use crate::urgent::Board;
 use crate::{Mark, RecordId, Token};
 
 /// The cursor of the claims state machine. Applications cannot use this name.
@@ -125,14 +126,17 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
     for (place, (key, mark)) in old.places().zip(&old.0) {
         let stays = match (streams.get(&(place.kind, place.origin)), new.0.get(key)) {
             _ if stamps::is_stamp(place.boot) => {
-                stamps::keeps_all(store, place.kind) && !new.0.contains_key(key)
-                    || !new.places().any(|new| new.kind == place.kind && stamps::is_stamp(new.boot))
+                !new.places().any(|new| new.kind == place.kind && stamps::is_stamp(new.boot))
             }
             (None, _) => true,
             (Some(others), same) if store.schema.is_urgent(place.kind) => match same {
                 Some(new) => (new.seq, new.version) < (mark.seq, mark.version),
-                None if keys::is_mark(&store.schema, key, mark) => true,
-                // Versions order the boots of a stream.
+                None if keys::is_mark(&store.schema, key, mark)
+                    || !store.schema.is_urgent_latest(place.kind) =>
+                {
+                    true
+                }
+                // Version 0.4.0 marked the boots of `latest` types.
                 None => others.iter().all(|(_, version)| *version < mark.version),
             },
             (Some(others), _) => !others.iter().any(|(other, _)| implies(store, *other, place)),
@@ -154,15 +158,16 @@ fn implies(store: &Store, place: RecordId, other: RecordId) -> bool {
     store.locate(other).zip(store.locate(place)).is_some_and(|(other, place)| store.precedes(other, place))
 }
 
-/// Takes out of a cursor the marks of earlier boots of a time-sensitive stream, if `token` has one of the `newest` record's
-/// boot. Their versions do not show that they are earlier if the origin has lost its disk.
-pub fn drop_outlived(store: &mut Store, name: &str, token: &Token, newest: impl Iterator<Item = RecordId>) {
-    let mut stored = StoredCursor::load(store, name);
+/// Takes the dead marks of each time-sensitive stream out of a cursor, if it has one of the stream's last boot. That one stays,
+/// whatever order the acknowledgements have come in, or the boot's next record would follow a gap.
+pub fn drop_dead(now: Time, store: &mut Store, name: &str, (board, dead): (&Board, &mut DeadMarks)) {
+    let (mut stored, (_, token)) = (StoredCursor::load(store, name), load(store, name));
     let count = stored.marks.len();
-    for id in newest.filter(|id| token.0.contains_key(&(id.kind, id.origin, id.boot))) {
-        let stream = (store.type_numbers[id.kind.index()], id.origin);
-        let stays = |boot| boot == id.boot || stamps::is_stamp(boot);
-        stored.marks.retain(|&(number, origin, boot, ..)| (number, origin) != stream || stays(boot));
+    for head @ (kind, origin, _) in board.streams.heads().filter(|head| token.0.contains_key(head)) {
+        let (stream, boots) = ((store.type_numbers[kind.index()], origin), dead.others(now, &token, head));
+        stored
+            .marks
+            .retain(|(number, origin, boot, ..)| (*number, *origin) != stream || !boots.contains(boot));
     }
     if stored.marks.len() < count {
         stored.save(store, name);

@@ -7,21 +7,30 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+use rille_types::{BootId, NodeId, Time, TypeId};
 
 use super::stamps;
 use crate::schema::Schema;
 use crate::store::values::digest::key_hash;
-use crate::urgent::Board;
+use crate::urgent::{Board, Post};
 use crate::{Mark, Record, RecordId, Token};
 
 /// The most keys of one type and origin that a token has marks for. The values of others may come again.
 const MOST_KEYS: usize = 1024;
 
 pub struct KeyMarks {
-    /// For each stream, the keys that the token has marks for, until when each is needed, and its version.
-    kept: BTreeMap<(TypeId, NodeId), BTreeMap<BootId, (Time, u64)>>,
+    /// For each stream, the keys that the token has marks for.
+    kept: BTreeMap<(TypeId, NodeId), BTreeMap<BootId, KeyMark>>,
     presented: Token,
+    /// For each stream, the highest reading of its origin's clock in a mark that has gone. A living value below that is of a
+    /// disk which has lost its past and has yet to pass it, so its key may have had a higher one.
+    passed: BTreeMap<(TypeId, NodeId), u64>,
+}
+
+struct KeyMark {
+    version: u64,
+    is_on_clock: bool,
+    needed_until: Time,
 }
 
 fn place(Record { id, key, .. }: &Record) -> RecordId {
@@ -35,10 +44,7 @@ fn lifetime(schema: &Schema, kind: TypeId) -> Duration {
 
 /// Whether a token's mark is one of these.
 pub fn is_mark(schema: &Schema, &(kind, _, boot): &(TypeId, NodeId, BootId), mark: &Mark) -> bool {
-    schema.is_urgent(kind)
-        && schema[kind].policy == Policy::Latest
-        && mark.seq == 0
-        && !stamps::is_stamp(boot)
+    schema.is_urgent_latest(kind) && mark.seq == 0 && !stamps::is_stamp(boot)
 }
 
 /// Drops the oldest of these marks from a token that has too many, unless `kept` has them.
@@ -62,17 +68,18 @@ impl KeyMarks {
         let mut kept: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
         // A value that is not here has expired, or has yet to come back after a restart.
         for (&(kind, origin, boot), mark) in &presented.0 {
-            let need = (board.born + lifetime(schema, kind), mark.version);
+            let needed_until = board.born + lifetime(schema, kind);
+            let need = KeyMark { version: mark.version, is_on_clock: false, needed_until };
             kept.entry((kind, origin)).or_default().insert(boot, need);
         }
         let kinds: BTreeSet<_> = kept.keys().map(|(kind, _)| *kind).collect();
         for value in kinds.into_iter().flat_map(|kind| board.values(now, kind, "")) {
             let RecordId { kind, origin, boot, .. } = place(value);
-            if let Some((until, _)) = kept.get_mut(&(kind, origin)).and_then(|keys| keys.get_mut(&boot)) {
-                *until = now + lifetime(schema, kind);
+            if let Some(mark) = kept.get_mut(&(kind, origin)).and_then(|keys| keys.get_mut(&boot)) {
+                mark.needed_until = now + lifetime(schema, kind);
             }
         }
-        Self { kept, presented }
+        Self { kept, presented, passed: BTreeMap::new() }
     }
 
     /// Adds to a token the marks of one that has passed these values.
@@ -84,22 +91,36 @@ impl KeyMarks {
         trim(schema, token, &Token::default());
     }
 
-    /// Whether the token had passed this value, or a later one of its key and origin.
-    pub fn had_passed(&self, value: &Record) -> bool {
+    /// Whether the subscriber has passed this value, or a later one of its key and origin.
+    pub fn has_passed(&self, value: &Record) -> bool {
         let RecordId { kind, origin, boot, .. } = place(value);
-        self.presented.0.get(&(kind, origin, boot)).is_some_and(|mark| mark.version >= value.version)
+        let presented = self.presented.0.get(&(kind, origin, boot)).map(|mark| mark.version);
+        let given = self.kept.get(&(kind, origin)).and_then(|keys| keys.get(&boot)).map(|mark| mark.version);
+        presented.max(given).max(self.passed.get(&(kind, origin)).copied()) >= Some(value.version)
     }
 
     /// The place of the event that gives a value, and the marks that it replaces.
-    pub fn give(&mut self, now: Time, schema: &Schema, value: &Record) -> (RecordId, Vec<BootId>) {
-        let place = place(value);
+    pub fn give(&mut self, now: Time, schema: &Schema, value: &Post) -> (RecordId, Vec<BootId>) {
+        let place = place(&value.record);
         let keys = self.kept.entry((place.kind, place.origin)).or_default();
         keys.remove(&place.boot);
-        let oldest = keys.iter().min_by_key(|(_, (_, version))| *version).map(|(boot, _)| *boot);
+        let oldest = keys.iter().min_by_key(|(_, mark)| mark.version).map(|(boot, _)| *boot);
         let crowded_out = oldest.filter(|_| keys.len() >= MOST_KEYS);
-        let gone = keys.extract_if(.., |boot, (until, _)| *until <= now || crowded_out == Some(*boot));
-        let replaces = gone.map(|(boot, _)| boot).collect();
-        keys.insert(place.boot, (now + lifetime(schema, place.kind), value.version));
+        let mut replaces = Vec::new();
+        for (boot, mark) in
+            keys.extract_if(.., |boot, it| it.needed_until <= now || crowded_out == Some(*boot))
+        {
+            replaces.push(boot);
+            if mark.is_on_clock && mark.needed_until <= now {
+                let passed = self.passed.entry((place.kind, place.origin)).or_default();
+                *passed = mark.version.max(*passed);
+            }
+        }
+        let needed_until = now + lifetime(schema, place.kind);
+        keys.insert(
+            place.boot,
+            KeyMark { version: value.record.version, is_on_clock: value.is_on_clock, needed_until },
+        );
         (place, replaces)
     }
 }

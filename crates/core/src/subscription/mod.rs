@@ -1,6 +1,7 @@
 //! Subscriptions. Each is a place to read from, not a queue, so one that stops reading costs nothing.
 
 pub mod cursors;
+mod dead_marks;
 mod floors;
 mod keys;
 mod marks;
@@ -8,10 +9,12 @@ mod posts;
 pub mod repeats;
 mod runs;
 pub mod stamps;
+mod streams;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, Policy, Time, TypeId};
 
+pub use self::dead_marks::DeadMarks;
 pub use self::floors::Floors;
 use self::keys::KeyMarks;
 use self::posts::PostCursor;
@@ -19,7 +22,7 @@ pub use self::runs::RunCursor;
 use crate::store::Current;
 use crate::store::Store;
 use crate::urgent::Board;
-use crate::{Deferred, Event, Floor, Mark, RecordId, Token};
+use crate::{Deferred, Event, Floor, RecordId, Token};
 
 pub struct Subscription {
     runs: RunCursor,
@@ -37,7 +40,7 @@ impl Subscription {
     pub fn new(
         now: Time,
         store: &Store,
-        board: &Board,
+        posts: (&Board, &mut DeadMarks),
         kinds: &[TypeId],
         token: &Token,
         floors: Vec<Floor>,
@@ -46,7 +49,7 @@ impl Subscription {
             kinds.iter().partition(|kind| store.schema.is_urgent(**kind));
         let mut subscription = Self {
             runs: RunCursor::new(store, run_kinds, token),
-            posts: PostCursor::new(now, store, board, urgent_kinds, token),
+            posts: PostCursor::new(now, &store.schema, posts, urgent_kinds, token),
             floors: Floors::default(),
             first_tops: store.versions.tops().to_vec(),
             dry: false,
@@ -78,9 +81,7 @@ impl Subscription {
     pub fn token_of_all(now: Time, store: &mut Store, board: &Board, kinds: &[TypeId]) -> Token {
         let run_kinds: Vec<_> = kinds.iter().copied().filter(|kind| !store.schema.is_urgent(*kind)).collect();
         let mut token = RunCursor::token_of_all(store, &run_kinds);
-        for &(id, version) in board.newest.values().filter(|(id, _)| kinds.contains(&id.kind)) {
-            token.0.insert((id.kind, id.origin, id.boot), Mark { seq: id.seq, version });
-        }
+        board.streams.pass(&mut token, kinds);
         for &kind in kinds.iter().filter(|kind| store.schema[**kind].policy == Policy::Latest) {
             KeyMarks::pass(&store.schema, &mut token, board.values(now, kind, ""));
         }
@@ -113,10 +114,10 @@ impl Subscription {
         &mut self,
         now: Time,
         store: &mut Store,
-        board: &Board,
+        posts: (&Board, &mut DeadMarks),
         deferred: &mut Deferred,
     ) -> Option<Event> {
-        let post = self.posts.next(now, store, board, &self.floors);
+        let post = self.posts.next(now, &store.schema, posts, &self.floors);
         let event = post.or_else(|| self.runs.next(store, deferred, &mut self.floors));
         self.dry = event.is_none();
         self.was_dry |= self.dry;

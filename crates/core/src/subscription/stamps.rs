@@ -7,8 +7,6 @@
 //! deletion. A disk fault can take that successor, and another node may never have had it. So such places count only
 //! on their own node, in their own incarnation.
 //!
-//! A time-sensitive `all` type keeps the stamp of every node that the token has been to.
-//!
 //! A stamp's version is 1 while the token has marks that may be of another team.
 
 use rille_types::{BootId, NodeId, Policy, TypeId};
@@ -29,16 +27,6 @@ pub fn disk_of(store: &Store, token: &Token, kind: TypeId) -> (NodeId, u64) {
     marks
         .find(|((.., boot), _)| is_stamp(*boot))
         .map_or((store.me, 0), |((_, node, _), stamp)| (*node, stamp.seq))
-}
-
-/// Whether a token may have read a time-sensitive `all` type on another node.
-pub fn has_travelled(store: &Store, token: &Token, kind: TypeId) -> bool {
-    token.0.keys().any(|&(of, node, boot)| of == kind && is_stamp(boot) && node != store.me)
-}
-
-/// Whether a type keeps the stamps of other nodes.
-pub fn keeps_all(store: &Store, kind: TypeId) -> bool {
-    store.schema.is_urgent(kind) && store.schema[kind].policy == Policy::All
 }
 
 /// Whether a token is known to be of this team: it names a boot that this disk knows, and had done so before it got its others.
@@ -92,9 +80,7 @@ pub fn renew(store: &Store, token: &mut Token, kinds: &[TypeId]) {
         }
         let is_unsafe =
             store.schema.is_bulk_latest(kind) && disk_of(store, token, kind) != (store.me, incarnation);
-        if !keeps_all(store, kind) {
-            token.0.retain(|&(of, _, boot), _| of != kind || !is_unsafe && !is_stamp(boot));
-        }
+        token.0.retain(|&(of, _, boot), _| of != kind || !is_unsafe && !is_stamp(boot));
         token.0.insert((kind, store.me, STAMP), Mark { seq: incarnation, version: 0 });
     }
 }

@@ -1,16 +1,19 @@
 //! The time-sensitive records that applications may be given, in the order of their arrival.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+use rille_types::{NodeId, Policy, Time, TypeId};
 
+use super::EarlierBoots;
+use super::streams::StreamIndex;
 use crate::{Record, RecordId};
 
 /// How long a superseded value stays, for subscribers that have not been given it yet.
 const LINGER: Duration = Duration::from_millis(500);
 /// About what a post takes of the memory beside its key and payload.
-const POST_BYTES: usize = 270;
+const POST_BYTES: usize = 340;
 
 #[derive(Default)]
 pub struct Board {
@@ -21,21 +24,31 @@ pub struct Board {
     slots: BTreeMap<(TypeId, String, NodeId), KeySlot>,
     /// The memory that the posts of each type and origin take, but for the superseded ones.
     bytes: BTreeMap<(TypeId, NodeId), usize>,
-    /// The newest record of each numbered stream, and its version.
-    pub newest: BTreeMap<(TypeId, NodeId), (RecordId, u64)>,
-    /// The last post of each boot of a numbered stream, while that or an earlier post is here.
-    lasts: BTreeMap<(TypeId, NodeId, BootId), u64>,
+    pub streams: StreamIndex,
 }
 
 pub struct Post {
     pub record: Record,
     pub superseded: bool,
-    /// Whether the record's boot is known to have run since this node started.
-    pub has_run: bool,
+    /// The boots that a record of a stream names.
+    pub earlier: Option<EarlierBoots>,
+    /// Whether living records before it are on their way. It is posted again once they have come.
+    pub is_early: bool,
+    /// Whether a value's version is known to have been its origin's clock, and not ahead of that.
+    pub is_on_clock: bool,
     keep_until: Time,
 }
 
 impl Post {
+    pub fn new(record: Record, earlier: Option<EarlierBoots>) -> Self {
+        let keep_until = record.expires.unwrap_or(Time::ZERO);
+        Self { record, superseded: false, earlier, is_early: false, is_on_clock: false, keep_until }
+    }
+
+    pub fn lives(&self, now: Time) -> bool {
+        self.record.expires > Some(now)
+    }
+
     /// Its entry of [`Board::bytes`], and what it adds to that.
     fn charge(&self) -> ((TypeId, NodeId), usize) {
         let Record { id, key, payload, .. } = &self.record;
@@ -76,9 +89,9 @@ impl Board {
         self.posts.range(first..).map(|(number, post)| (*number, post))
     }
 
-    /// The number of a boot's last post in a numbered stream, unless that came before all that are here.
-    pub fn last_of(&self, kind: TypeId, origin: NodeId, boot: BootId) -> Option<u64> {
-        self.lasts.get(&(kind, origin, boot)).copied()
+    /// The posts of some records of a stream, in order.
+    pub fn posts_of(&self, ids: RangeInclusive<RecordId>) -> impl Iterator<Item = &Post> {
+        self.streams.numbers(ids).map(|number| &self.posts[&number])
     }
 
     /// Refuses versions below `version` of a key until `keep_until`.
@@ -94,9 +107,10 @@ impl Board {
         post.is_some_and(|number| self.posts.contains_key(&number))
     }
 
-    /// Whether this boot has lately had a value of a key, even if that has expired.
-    pub fn has_shown(&self, kind: TypeId, key: &str, origin: NodeId) -> bool {
-        self.slots.get(&(kind, key.to_owned(), origin)).is_some_and(|slot| slot.post.is_some())
+    /// The highest version of each type, key and origin, and whether it was this boot that has shown it.
+    pub fn floors(&self) -> impl Iterator<Item = ((TypeId, &str, NodeId), u64, bool)> {
+        let slots = self.slots.iter();
+        slots.map(|((kind, key, origin), slot)| ((*kind, &**key, *origin), slot.version, slot.post.is_some()))
     }
 
     pub fn floor(&self, record: &Record) -> u64 {
@@ -113,7 +127,7 @@ impl Board {
     }
 
     /// Notes a value that is not shown for its floor's sake, unless this boot has had a better one.
-    pub fn refuse(&mut self, Record { id, key, expires, .. }: &Record) {
+    fn refuse(&mut self, Record { id, key, expires, .. }: &Record) {
         let slot = self.slots.get_mut(&(id.kind, key.clone(), id.origin));
         if let Some(slot) = slot.filter(|slot| slot.post.is_none()) {
             slot.refused_until = expires.unwrap_or(Time::ZERO).max(slot.refused_until);
@@ -128,44 +142,48 @@ impl Board {
             .map(move |((_, key, _), slot)| (key.as_str(), now < slot.refused_until))
     }
 
-    /// Adds a record, unless a newer version is known.
-    pub fn post(&mut self, now: Time, record: Record, has_run: bool, policy: Policy, expiry: Duration) {
-        let id = record.id;
+    /// Adds a record, unless it is here already or a newer version is known.
+    pub fn post(&mut self, now: Time, mut post: Post, policy: Policy, expiry: Duration) {
         if policy != Policy::Latest {
-            // A relay may still offer what has come as a survivor.
-            let is_repeat = |&(last, version): &(RecordId, u64)| {
-                last.boot == id.boot && last.seq >= id.seq && version >= record.version
-            };
-            if self.newest.get(&(id.kind, id.origin)).is_some_and(is_repeat) {
+            let copy = self.streams.number(post.record.id);
+            let stays = |copy: &Post| post.is_early || !copy.is_early && copy.lives(now);
+            if let Some(copy) = copy.and_then(|number| self.posts.get_mut(&number)).filter(|copy| stays(copy))
+            {
+                // Each copy has its own bound on the age.
+                copy.record.expires = copy.record.expires.max(post.record.expires);
+                copy.keep_until = copy.keep_until.max(post.keep_until);
                 return;
             }
-            self.newest.insert((id.kind, id.origin), (id, record.version));
-            self.lasts.insert((id.kind, id.origin, id.boot), self.next);
+            copy.and_then(|number| self.posts.remove(&number)).inspect(|copy| refund(&mut self.bytes, copy));
+            self.streams.insert(now, self.next, &mut post);
         }
-        if policy != Policy::All {
-            let fresh = KeySlot {
-                version: record.version,
-                post: Some(self.next),
-                refused_until: Time::ZERO,
-                keep_until: now + expiry * 2 + LINGER,
-            };
-            let vacant = KeySlot { version: 0, post: None, refused_until: Time::ZERO, keep_until: now };
-            let slot = self.slots.entry((id.kind, record.key.clone(), id.origin)).or_insert(vacant);
-            if slot.version > record.version || slot.version == record.version && slot.post.is_some() {
-                return self.refuse(&record);
-            }
-            let old = std::mem::replace(slot, fresh).post.and_then(|number| self.posts.get_mut(&number));
-            if let Some(old) = old.filter(|_| policy == Policy::Latest) {
-                refund(&mut self.bytes, old);
-                (old.superseded, old.keep_until) = (true, old.keep_until.min(now + LINGER));
-            }
+        if policy != Policy::All
+            && !self.take_slot(now, &post.record, policy, expiry)
+            && policy == Policy::Latest
+        {
+            return self.refuse(&post.record);
         }
-        let keep_until = record.expires.unwrap_or(now);
-        let post = Post { record, superseded: false, has_run, keep_until };
         let (stream, size) = post.charge();
         *self.bytes.entry(stream).or_default() += size;
         self.posts.insert(self.next, post);
         self.next += 1;
+    }
+
+    /// Makes the next post its key's value, unless a newer version is known.
+    fn take_slot(&mut self, now: Time, record: &Record, policy: Policy, expiry: Duration) -> bool {
+        let vacant = KeySlot { version: 0, post: None, refused_until: Time::ZERO, keep_until: now };
+        let keep_until = now + expiry * 2 + LINGER;
+        let fresh = KeySlot { version: record.version, post: Some(self.next), keep_until, ..vacant };
+        let slot = self.slots.entry((record.id.kind, record.key.clone(), record.id.origin)).or_insert(vacant);
+        if slot.version > record.version || slot.version == record.version && slot.post.is_some() {
+            return false;
+        }
+        let old = std::mem::replace(slot, fresh).post.and_then(|number| self.posts.get_mut(&number));
+        if let Some(old) = old.filter(|_| policy == Policy::Latest) {
+            refund(&mut self.bytes, old);
+            (old.superseded, old.keep_until) = (true, old.keep_until.min(now + LINGER));
+        }
+        true
     }
 
     /// The unexpired current values of a type, from key `first` on.
@@ -179,10 +197,11 @@ impl Board {
 
     /// Drops what has expired, and tells `forgotten` each key whose floor goes too.
     pub fn sweep(&mut self, now: Time, mut forgotten: impl FnMut(TypeId, &str, NodeId)) {
-        let expired = self.posts.extract_if(.., |_, post| post.keep_until <= now);
-        expired.for_each(|(_, post)| refund(&mut self.bytes, &post));
-        let first = self.posts.keys().next().unwrap_or(&self.next);
-        self.lasts.retain(|_, last| *last >= *first);
+        for (_, post) in self.posts.extract_if(.., |_, post| post.keep_until <= now) {
+            refund(&mut self.bytes, &post);
+            self.streams.remove(post.record.id);
+        }
+        self.streams.sweep();
         self.slots.retain(|(kind, key, origin), slot| {
             let keep = slot.keep_until > now;
             if !keep {

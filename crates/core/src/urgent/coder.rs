@@ -6,23 +6,33 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_types::{Policy, TypeDef};
+use rille_types::{Policy, Time, TypeDef};
 
-use super::coding;
-use crate::Record;
-use crate::codec::Put;
+use super::{EarlierBoots, MOST_BOOTS, coding};
+use crate::codec::{Put, Take};
 use crate::wire::Coding;
+use crate::{Record, RecordId};
 
-/// Added to twice the length of a `latest` record's key, if a sequence follows because its version is not that.
-pub const HAS_SEQ: u64 = 512;
+/// Added to twice the length of a record's key if more follows: a `latest` record's sequence, where its version is not that,
+/// or the boots that an `all` record names.
+const HAS_MORE: u64 = 512;
 
 /// One record, on its way from its plain bytes to the form in which it stands alone.
 #[derive(Clone)]
 pub struct Coder {
-    /// The version that those bytes have.
-    pub version: u64,
     pub plain: Bytes,
     coded: Arc<OnceLock<(Coding, Bytes)>>,
+}
+
+/// A record with what its plain bytes say about it.
+pub(super) struct Whole {
+    pub record: Record,
+    /// The boots that an `all` record names.
+    pub earlier: Option<EarlierBoots>,
+    /// The age that a survivor had when the feed's boot began.
+    pub age_millis: u64,
+    /// Whether its version may be ahead of its origin's clock.
+    pub is_ahead: bool,
 }
 
 /// The coding that the records of a commit need before they are sent. A driver may do it on other threads.
@@ -30,18 +40,29 @@ pub struct Coder {
 pub struct Coders(Vec<Coder>);
 
 impl Coder {
-    pub fn new(def: &TypeDef, record: &Record, is_ahead: bool) -> Self {
-        Self::behind(Vec::new(), def, record, is_ahead)
+    pub fn new(def: &TypeDef, record: &Record, earlier: Option<&EarlierBoots>, is_ahead: bool) -> Self {
+        Self::behind(Vec::new(), def, record, earlier, is_ahead)
     }
 
     /// For a record of an earlier boot, which was `age` old when this boot began.
-    pub fn of_survivor(def: &TypeDef, record: &Record, age: Duration) -> Self {
+    pub fn of_survivor(
+        def: &TypeDef,
+        record: &Record,
+        earlier: Option<&EarlierBoots>,
+        age: Duration,
+    ) -> Self {
         let mut head = [&[0][..], &record.id.boot.0].concat();
         head.put_varint(age.as_millis() as u64);
-        Self::behind(head, def, record, true)
+        Self::behind(head, def, record, earlier, true)
     }
 
-    fn behind(mut plain: Vec<u8>, def: &TypeDef, record: &Record, is_ahead: bool) -> Self {
+    fn behind(
+        mut plain: Vec<u8>,
+        def: &TypeDef,
+        record: &Record,
+        earlier: Option<&EarlierBoots>,
+        is_ahead: bool,
+    ) -> Self {
         plain.reserve(record.key.len() + record.payload.len() + 16);
         if def.policy == Policy::All {
             plain.put_varint(record.id.seq);
@@ -50,8 +71,17 @@ impl Coder {
         // A byte of its own would shift the payload against the base of its delta.
         let length = record.key.len() as u64 * 2 + u64::from(is_ahead);
         if def.policy == Policy::Latest && def.is_fast() {
-            plain.put_varint(length + HAS_SEQ);
+            plain.put_varint(length + HAS_MORE);
             plain.put_varint(record.id.seq);
+        } else if def.policy == Policy::All && earlier.is_none_or(|earlier| !earlier.is_empty()) {
+            // A count of 0 so stands for a record whose boots are not known.
+            let earlier = earlier.map_or(&[][..], |earlier| earlier);
+            plain.put_varint(length + HAS_MORE);
+            plain.push(earlier.len() as u8);
+            for (boot, last) in earlier {
+                plain.extend(boot.0);
+                plain.put_varint(*last);
+            }
         } else {
             plain.put_varint(length);
         }
@@ -60,11 +90,35 @@ impl Coder {
         let plain = Bytes::from(plain);
         let coded =
             if def.compress { OnceLock::new() } else { OnceLock::from((Coding::Plain, plain.clone())) };
-        Self { version: record.version, plain, coded: Arc::new(coded) }
+        Self { plain, coded: Arc::new(coded) }
     }
 
     pub fn coded(&self) -> (Coding, Bytes) {
         self.coded.get_or_init(|| coding::alone(&self.plain)).clone()
+    }
+}
+
+impl Whole {
+    /// Reads the plain bytes of a record in the feed of `id`'s stream and boot.
+    pub fn decode(bytes: &Bytes, id: RecordId, is_latest: bool, expires: Option<Time>) -> Option<Self> {
+        let mut input = Take(bytes.strip_prefix(&[0]).unwrap_or(bytes));
+        let is_survivor = input.0.len() < bytes.len();
+        let (boot, age_millis) = if is_survivor { (input.boot()?, input.varint()?) } else { (id.boot, 0) };
+        let mut seq = input.varint()?;
+        let (version, word) = (if is_latest { seq } else { input.varint()? }, input.varint()?);
+        let length = word.checked_sub(HAS_MORE).unwrap_or(word);
+        let mut earlier = (!is_latest).then(EarlierBoots::default);
+        if word >= HAS_MORE && is_latest {
+            seq = input.varint()?;
+        } else if word >= HAS_MORE {
+            let count = input.byte().filter(|count| usize::from(*count) <= MOST_BOOTS)?;
+            let boots = (0..count).map(|_| input.boot().zip(input.varint())).collect::<Option<_>>()?;
+            earlier = (count > 0).then_some(boots);
+        }
+        let key = str::from_utf8(input.bytes((length / 2).try_into().ok()?)?).ok()?.to_owned();
+        let id = RecordId { boot, seq, ..id };
+        let record = Record { id, key, version, payload: bytes.slice_ref(input.0), expires };
+        (seq > 0).then_some(Self { record, earlier, age_millis, is_ahead: length % 2 == 1 })
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::feed::{Feed, Held};
-use super::{BRIEF, Urgent, assemble};
+use super::{BRIEF, Urgent, Whole, assemble};
 use crate::intervals::ms;
 use crate::link::Links;
 use crate::store::Store;
@@ -114,7 +114,7 @@ impl Urgent {
             false if id.boot != self.boot => {
                 own.parts.iter().position(|part| !part.superseded && is_its(part))?
             }
-            // Records are in order, after the survivors and those that were sent again with higher versions.
+            // Records are in order, after the survivors and the old copies of those that were sent again.
             false => own.parts.partition_point(|part| {
                 part.superseded || part.record_boot != id.boot || part.record_seq < id.seq
             }),
@@ -201,16 +201,20 @@ impl Urgent {
         let Some(kind) = links.session(origin).kinds.ours(&self.schema, kind) else { return };
         let Ok(index) = self.find_feed(kind, origin, boot) else { return };
         let feed = &self.feeds[index];
-        let Some(asked) = assemble(feed, seq) else { return };
+        let Some(Whole { record: asked, earlier, .. }) = assemble(feed, seq) else { return };
+        let boots =
+            earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)).chain([asked.id.boot]);
+        let place = |record: &Record| (boots.clone().position(|boot| boot == record.id.boot), record.id.seq);
         let mut records = Vec::new();
         if !feed.is_latest && feed.frontier() <= seq {
-            if feed.waiting.contains_key(&seq) || !self.has_posted(index, &asked) {
+            if feed.waiting.contains_key(&seq) || !self.board.streams.has_reached(asked.id) {
                 return;
             }
             // It has not waited for the survivors, which are in the feeds of earlier boots.
-            for earlier in self.feeds.iter_mut().filter(|feed| (feed.kind, feed.origin) == (kind, origin)) {
-                if earlier.boot != boot {
-                    records.extend(take_unsaved(earlier, 0..u64::MAX, |record| rank(record) < rank(&asked)));
+            let precedes = |record: &Record| place(record).0.is_some() && place(record) < place(&asked);
+            for other in self.feeds.iter_mut().filter(|feed| (feed.kind, feed.origin) == (kind, origin)) {
+                if other.boot != boot {
+                    records.extend(take_unsaved(other, 0..u64::MAX, precedes));
                 }
             }
         }
@@ -218,7 +222,7 @@ impl Urgent {
         let (start, has_earlier) = (if feed.is_latest { seq } else { 0 }, !records.is_empty());
         records.extend(take_unsaved(feed, start..seq + 1, |_| true));
         if has_earlier {
-            records.sort_by_key(rank);
+            records.sort_by_key(place);
         }
         records.into_iter().for_each(|record| self.log_once(store, boot, record));
         // Questions are repeated faster than many can be answered.
@@ -226,15 +230,6 @@ impl Urgent {
         if !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save) {
             self.confirmations.staged.push(save);
         }
-    }
-
-    /// Whether an `all` record of a feed has been posted, and so all living ones before it.
-    fn has_posted(&self, feed: usize, Record { id, version, .. }: &Record) -> bool {
-        self.board.newest.get(&(id.kind, id.origin)).is_some_and(|(last, last_version)| {
-            let is_later =
-                if last.boot == id.boot { last.seq >= id.seq } else { id.boot != self.feeds[feed].boot };
-            is_later && last_version >= version
-        })
     }
 
     /// Logs a record, unless it is a survivor that was logged from another boot's feed.
@@ -271,7 +266,7 @@ impl Urgent {
     }
 }
 
-/// Orders the records of a stream.
+/// Orders the records of a boot.
 fn rank(record: &Record) -> (u64, u64) {
     (record.version, record.id.seq)
 }
@@ -280,7 +275,7 @@ fn rank(record: &Record) -> (u64, u64) {
 fn take_unsaved(feed: &mut Feed, parts: Range<u64>, is_wanted: impl Fn(&Record) -> bool) -> Vec<Record> {
     let take = |position: usize| {
         let first = Some(&feed.parts[position]).filter(|part| !part.saved)?.seq;
-        let record = assemble(feed, first).filter(&is_wanted)?;
+        let record = assemble(feed, first).map(|whole| whole.record).filter(&is_wanted)?;
         Some((position, record))
     };
     let taken: Vec<_> = (feed.position(parts.start)..feed.position(parts.end)).filter_map(take).collect();

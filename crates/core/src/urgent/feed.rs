@@ -13,7 +13,7 @@ use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::bases::Bases;
 use super::feedback::NEAR_TIME;
-use super::{BRIEF, DEADLINE, LAST_CALL, coding};
+use super::{BRIEF, DEADLINE, EarlierBoots, LAST_CALL, coding};
 use crate::link::Links;
 use crate::schema::Schema;
 use crate::wire::Coding;
@@ -42,7 +42,7 @@ pub struct Feed {
     /// Whether its records live long enough to outlast a power cut, and whether a later boot sends them as survivors.
     pub is_lasting: bool,
     pub has_survived: bool,
-    /// The earlier boots whose survivors have come in it.
+    /// The earlier boots whose survivors have come in it, or that its records name.
     pub follows: BTreeSet<BootId>,
     expiry_margin: Duration,
     /// In order. Superseded parts stay a moment, because they show how long a neighbour has gone without.
@@ -69,12 +69,10 @@ pub struct Feed {
     pub sent: Vec<Time>,
     /// For each [line](Held::line) and node, the version that was last relayed within its hearing.
     relayed: BTreeMap<(u64, NodeId), Relay>,
-    /// The first parts of whole `all` records that have not been posted, with their identities and versions.
-    pub waiting: BTreeMap<u64, (RecordId, u64)>,
+    /// The first parts of whole `all` records that have not been posted, with their identities and the boots that they name.
+    pub waiting: BTreeMap<u64, (RecordId, Option<EarlierBoots>)>,
     /// The first parts of relayed values that may be shown only on their origin's word.
     pub unshown: Vec<u64>,
-    /// Records whose turn has come, but which are expected again with higher versions.
-    pub deferred: Vec<Record>,
 }
 
 /// A version, by its first part, and when the first and the last of its parts were relayed.
@@ -173,7 +171,6 @@ impl Feed {
             relayed: BTreeMap::new(),
             waiting: BTreeMap::new(),
             unshown: Vec::new(),
-            deferred: Vec::new(),
         }
     }
 
@@ -267,7 +264,7 @@ impl Feed {
         if dead.is_empty() {
             return;
         }
-        // `all` records die early when they are sent again with higher versions. The old copies have holes between
+        // `all` records die early when they are sent again behind survivors. The old copies have holes between
         // them that look filled, so they are neither posted nor relayed.
         if !self.is_latest {
             let held = self.position(dead.start)..self.position(dead.end);
@@ -371,9 +368,13 @@ impl Feed {
     /// Takes the next whole `all` record that nothing living precedes, or that `is_next`, and gives its first part.
     ///
     /// One that may only seem to have expired while it waited is forgotten, so that it is sent again.
-    pub fn next_in_order(&mut self, now: Time, is_next: impl Fn(RecordId, u64) -> bool) -> Option<u64> {
-        let (&first, &(id, version)) = self.waiting.first_key_value()?;
-        if first >= self.frontier() && !is_next(id, version) {
+    pub fn next_in_order(
+        &mut self,
+        now: Time,
+        is_next: impl Fn(RecordId, Option<&EarlierBoots>) -> bool,
+    ) -> Option<u64> {
+        let (&first, (id, earlier)) = self.waiting.first_key_value()?;
+        if first >= self.frontier() && !is_next(*id, earlier.as_ref()) {
             return None;
         }
         self.waiting.pop_first();
@@ -413,7 +414,6 @@ impl Feed {
             now < part.expires + part.doubt
                 && (!part.superseded || now < part.arrived + DEADLINE || is_begun(&self.relayed, part))
         });
-        self.deferred.retain(|record| record.expires > Some(now));
         let oldest = self.parts.front().map_or(u64::MAX, |part| part.seq);
         self.waiting = self.waiting.split_off(&oldest);
         self.unshown.retain(|first| *first >= oldest);

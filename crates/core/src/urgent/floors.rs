@@ -1,63 +1,103 @@
-//! Keeps long-lived `latest` values from regressing across a crash (P4), by storing the highest version shown. Other
-//! values, and those whose floor finds no room, leave only a [trace](super::traces).
+//! Keeps `latest` values from regressing across a restart (P4), by storing the highest version shown of each key and origin.
+//!
+//! A long-lived value is shown only once its *floor* is durable. For a brief one that would be a commit for each pose, so only a
+//! clean stop writes those. A flag on the disk says that a type's floors are *incomplete*, also if one has found no room.
+//!
+//! Invariant: no value is shown unless its floor or its type's flag is durable.
 
-use rille_types::{NodeId, Policy, Time, TypeId};
+use std::collections::BTreeMap;
 
-use super::{BRIEF, Urgent, raised};
+use rille_types::{NodeId, Time, TypeId};
+use serde::{Deserialize, Serialize};
+
+use super::{BRIEF, Urgent};
 use crate::intervals::Class;
-use crate::store::{Section, Store};
+use crate::store::{Section, Stage, Store};
 use crate::{Record, RecordId};
+
+/// A type's flag: until when values may have been shown without floors.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Incomplete {
+    /// Until its boot ended. An upgrade writes this too.
+    ToTheEnd,
+    /// Until a time on the clock of this name.
+    Until { clock: u64, micros: u64 },
+}
+
+#[derive(Default)]
+pub struct FloorFlags {
+    /// The name of this boot's clock.
+    clock: Option<u64>,
+    /// For each type, until when earlier boots may have shown values that have left no floor.
+    inherited: BTreeMap<TypeId, Time>,
+    /// The same with the floors that have found no room in this boot, until those values have expired.
+    incomplete: BTreeMap<TypeId, Time>,
+    /// Whether a flag that this boot has begun with waits for the first commit.
+    pub is_unsaved: bool,
+    /// Whether the node is about to stop, and whether it has yet to write the floors of brief values for that.
+    is_stopping: bool,
+    owes_floors: bool,
+}
+
+/// Stages a type's flag, or its absence. Returns whether that is a change.
+fn set_flag(store: &mut Store, kind: TypeId, flag: Option<Incomplete>) -> bool {
+    let key = store.type_prefix(kind);
+    let is_change = store.load(Section::UrgentIncomplete, &key) != flag;
+    match flag {
+        _ if !is_change => {}
+        Some(flag) => store.save(Section::UrgentIncomplete, &key, &flag),
+        None => store.delete(Section::UrgentIncomplete, &key),
+    }
+    is_change
+}
 
 fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {
     [&store.type_prefix(kind), &[origin.0][..], key.as_bytes()].concat()
 }
 
 impl Urgent {
-    /// Whether the versions of a type's values are stored.
+    /// Whether each of a type's values leaves a floor.
     pub(super) fn has_floors(&self, kind: TypeId) -> bool {
-        let def = &self.schema[kind];
-        def.policy == Policy::Latest && def.limits.is_some_and(|limits| limits.expiry > BRIEF)
+        self.schema.is_urgent_latest(kind) && self.limits(kind).expiry > BRIEF
     }
 
     /// Whether the best value here of its key may have lost to another origin's before the restart.
     pub fn may_have_lost(&self, now: Time, record: &Record) -> bool {
         let RecordId { kind, boot, .. } = record.id;
-        let is_untold = || self.untold_origins(kind, &record.key).next().is_some();
         self.board.was_beaten(now, record, self.limits(kind).expiry)
-            || boot != self.boot && !self.is_written_since_start(record) && is_untold()
+            || boot != self.boot && !self.is_guarded(record)
     }
 
-    /// The origins whose value of a key an earlier boot may have shown, in a version that this one does not know.
-    fn untold_origins(&self, kind: TypeId, key: &str) -> impl Iterator<Item = NodeId> {
-        self.traces.origins(kind, key).filter(move |origin| !self.board.has_shown(kind, key, *origin))
+    /// Whether a floor would tell of any better value that an earlier boot has shown since this one was written.
+    pub(super) fn is_guarded(&self, Record { id, expires, .. }: &Record) -> bool {
+        let until = self.flags.inherited.get(&id.kind);
+        until.is_none_or(|until| *expires >= Some(self.expires(id.kind, until.0 as i64)))
     }
 
-    /// Whether a floor would tell of any newer value of this key and origin that an earlier boot has shown.
-    pub(super) fn is_guarded(&self, Record { id, key, .. }: &Record) -> bool {
-        self.has_floors(id.kind) && self.untold_origins(id.kind, key).all(|origin| origin != id.origin)
-    }
-
-    pub(super) fn is_written_since_start(&self, record: &Record) -> bool {
-        record.expires >= Some(self.expires(record.id.kind, self.born.0 as i64))
-    }
-
-    /// Stages a value's floor or its trace.
-    pub(super) fn note_shown(&mut self, now: Time, store: &mut Store, record: &Record) {
-        if !self.has_floors(record.id.kind) {
-            return self.traces.add(now, store, record);
+    /// Stages what the next boot must know of a value that is to be shown. Returns whether that must wait for a commit.
+    pub(super) fn note_shown(&mut self, now: Time, store: &mut Store, record: &Record) -> bool {
+        let has_floor = self.has_floors(record.id.kind) || self.flags.is_stopping;
+        if has_floor {
+            let version = self.board.floor(record).max(record.version);
+            self.save_floor(now, store, (record.id.kind, &record.key, record.id.origin), version);
         }
-        let key = floor_key(store, record.id.kind, &record.key, record.id.origin);
+        has_floor || self.flags.is_unsaved
+    }
+
+    fn save_floor(&mut self, now: Time, store: &mut Store, slot: (TypeId, &str, NodeId), version: u64) {
+        let key = floor_key(store, slot.0, slot.1, slot.2);
         let saved = store.load(Section::UrgentFloors, &key);
         // No pruning frees a floor, so a new one stays out of the room that poses and the transit rely on.
         if saved.is_some() || store.has_room(Class::MissionCritical) {
-            let floor = saved.unwrap_or(0).max(self.board.floor(record)).max(record.version);
-            store.save(Section::UrgentFloors, &key, &floor);
+            store.save(Section::UrgentFloors, &key, &version.max(saved.unwrap_or(0)));
         } else {
-            self.traces.add(now, store, record);
+            self.flags.incomplete.insert(slot.0, now);
+            set_flag(store, slot.0, Some(Incomplete::ToTheEnd));
         }
     }
 
-    pub(super) fn load_floors(&mut self, store: &Store, now: Time) {
+    pub(super) fn load_floors(&mut self, now: Time, clock: Option<u64>, store: &mut Store) {
+        self.flags.clock = clock;
         for (entry, _) in store.section(Section::UrgentFloors) {
             if let [high, low, origin, key @ ..] = entry
                 && let Some(floor) = store.load(Section::UrgentFloors, entry)
@@ -66,20 +106,84 @@ impl Urgent {
                 let (key, keep_until) =
                     (String::from_utf8_lossy(key).into(), now + self.limits(kind).expiry * 2);
                 self.board.set_floor(kind, key, NodeId(*origin), floor, keep_until);
+                self.hold.hear(NodeId(*origin), None, floor);
             }
+        }
+        // Teammates give a node its long-lived values back after a fault, and not its brief ones.
+        let may_lack_flags = store.first_stage() == Some(Stage::Behind) || store.stored_format < 4;
+        for kind in self.schema.clone().urgent_latest() {
+            let is_brief = !self.has_floors(kind);
+            let until = match store.load(Section::UrgentIncomplete, &store.type_prefix(kind)) {
+                _ if may_lack_flags && is_brief => Some(now),
+                Some(Incomplete::Until { clock: name, micros }) if clock == Some(name) => Some(Time(micros)),
+                flag => flag.map(|_| now),
+            };
+            self.flags.inherited.extend(until.map(|until| (kind, until.min(now))));
+            self.flags.is_unsaved |= is_brief && set_flag(store, kind, Some(Incomplete::ToTheEnd));
+        }
+        self.flags.incomplete = self.flags.inherited.clone();
+    }
+
+    /// Puts the own floors from `first_version` on above all that is known, where a power cut has taken their values.
+    /// Otherwise a value of the lost past would come back in the place of one that has replaced it.
+    pub(super) fn raise_lone_floors(&mut self, now: Time, store: &mut Store, first_version: u64) {
+        let slots = self.board.floors().filter(|(slot, version, was_shown)| {
+            slot.2 == self.me && *version >= first_version && !was_shown
+        });
+        for (kind, key) in slots.map(|((kind, key, _), ..)| (kind, key.to_owned())).collect::<Vec<_>>() {
+            let version = store.restamp_urgent(now, kind, &key).version;
+            self.save_floor(now, store, (kind, &key, self.me), version);
+            self.board.set_floor(kind, key, self.me, version, self.born + self.limits(kind).expiry * 2);
+        }
+    }
+
+    /// Has brief values leave floors too, from the next commit on. Returns whether there are any such types.
+    pub fn prepare_to_stop(&mut self) -> bool {
+        self.flags.is_stopping = true;
+        self.flags.owes_floors = self.schema.urgent_latest().any(|kind| !self.has_floors(kind));
+        self.flags.owes_floors
+    }
+
+    /// Stages the floors of the brief values, if the node is about to stop. No other commit is running.
+    pub(super) fn save_brief_floors(&mut self, now: Time, store: &mut Store) {
+        if !std::mem::take(&mut self.flags.owes_floors) {
+            return;
+        }
+        let shown = self.board.floors().map(|(slot, version, _)| (slot, version));
+        let staged = self
+            .staged
+            .iter()
+            .map(|post| &post.record)
+            .map(|it| ((it.id.kind, &*it.key, it.id.origin), it.version));
+        let is_brief = |kind| self.schema.is_urgent_latest(kind) && !self.has_floors(kind);
+        let floors = shown.chain(staged).filter(|((kind, ..), _)| is_brief(*kind));
+        let floors = floors.map(|((kind, key, origin), version)| (kind, key.to_owned(), origin, version));
+        for (kind, key, origin, version) in floors.collect::<Vec<_>>() {
+            self.save_floor(now, store, (kind, &key, origin), version);
+        }
+        for kind in self.schema.urgent_latest().filter(|kind| !self.has_floors(*kind)) {
+            let flag = self.flags.incomplete.get(&kind).map(|&Time(micros)| {
+                self.flags.clock.map_or(Incomplete::ToTheEnd, |clock| Incomplete::Until { clock, micros })
+            });
+            set_flag(store, kind, flag);
         }
     }
 
     /// Drops the expired records, and the floors that have outlived their use.
     pub(super) fn sweep_board(&mut self, now: Time, store: &mut Store) {
         self.board.sweep(now, |kind, key, origin| {
-            if origin == self.me {
-                raised::forget_value(store, kind, key);
-            }
             let key = floor_key(store, kind, key, origin);
             if store.load::<u64>(Section::UrgentFloors, &key).is_some() {
                 store.delete(Section::UrgentFloors, &key);
             }
         });
+        for (kind, until) in self.flags.incomplete.clone() {
+            if now >= until + self.limits(kind).expiry * 2 {
+                self.flags.incomplete.remove(&kind);
+                if self.has_floors(kind) {
+                    set_flag(store, kind, None);
+                }
+            }
+        }
     }
 }

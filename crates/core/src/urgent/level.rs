@@ -58,7 +58,7 @@ impl Urgent {
 
     /// Whether there is a type that no neighbour has named.
     pub fn seeks_level(&self) -> bool {
-        self.latest_types().any(|kind| !self.level.answered.contains_key(&kind))
+        self.schema.urgent_latest().any(|kind| !self.level.answered.contains_key(&kind))
     }
 
     pub fn take_level(&mut self, kind: TypeId) {
@@ -80,8 +80,10 @@ impl Urgent {
             expires: *expires,
             part: None,
         };
-        let owed =
-            self.latest_types().map(|kind| (kind, self.board.values(now, kind, "").map(note).collect()));
+        let owed = self
+            .schema
+            .urgent_latest()
+            .map(|kind| (kind, self.board.values(now, kind, "").map(note).collect()));
         let question = UrgentQuestion { boot: session.boot, at: now, owed: owed.collect() };
         self.level.questions.insert(from, question);
     }
@@ -132,11 +134,6 @@ impl Urgent {
         // An older acknowledgement may be of the node's last boot.
         let ack = &feed.acks[node.index()];
         ack.covers >= session.opened_at && passes(now, feed, ack.frontier, oldest, newest)
-    }
-
-    fn latest_types(&self) -> impl Iterator<Item = TypeId> {
-        let is_latest = |kind: &TypeId| self.schema[*kind].policy == Policy::Latest;
-        self.schema.ids().filter(|kind| self.schema.is_urgent(*kind)).filter(is_latest)
     }
 }
 

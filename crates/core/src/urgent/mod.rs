@@ -20,25 +20,26 @@ mod feedback;
 mod fill;
 mod floors;
 mod flow;
+mod hold;
 mod lateness;
 mod level;
+mod lineage;
 mod load;
+pub mod old_numbers;
 mod parts;
 mod past;
 mod pick;
 mod problems;
 mod publish;
-mod raised;
 mod receive;
 mod relay;
 mod repeat;
 mod reports;
 mod send;
 mod sizes;
+mod streams;
 mod survivors;
 mod thinning;
-mod traces;
-mod versions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -50,21 +51,22 @@ pub use self::announcements::{LONGEST_WAIT, Ticket};
 pub use self::board::{Board, Post};
 use self::budget::Budget;
 pub use self::budget::Channel;
+use self::coder::Whole;
 pub use self::coder::{Coder, Coders};
 use self::confirm::Confirmations;
 use self::feed::Feed;
 use self::feedback::Questions;
 pub use self::fill::Filled;
+use self::floors::FloorFlags;
+pub use self::hold::ValueHold;
 use self::lateness::Lateness;
 use self::level::UrgentLevel;
+use self::lineage::OwnBoots;
+pub use self::lineage::{EarlierBoots, MOST_BOOTS};
 use self::load::Load;
 use self::reports::TeamReports;
 pub use self::sizes::{Measured, Sizes};
 use self::thinning::Thinning;
-use self::traces::Traces;
-use self::versions::UrgentVersions;
-pub use self::versions::{is_next, seq_after};
-use crate::codec::Take;
 use crate::intervals::{Intervals, ms};
 use crate::link::Links;
 use crate::link::clock::DRIFT_DIVISOR;
@@ -89,8 +91,9 @@ pub struct Urgent {
     /// In order of type, origin and boot.
     feeds: Vec<Feed>,
     pub board: Board,
-    traces: Traces,
-    versions: UrgentVersions,
+    flags: FloorFlags,
+    pub hold: ValueHold,
+    pub boots: OwnBoots,
     confirmations: Confirmations,
     questions: Questions,
     budget: Budget,
@@ -106,18 +109,18 @@ pub struct Urgent {
     /// For each type, the bytes of the first copy of each own part.
     pub first_bytes: Vec<u64>,
     /// Records that are posted once the commit that is being staged is durable.
-    staged: Vec<Record>,
+    staged: Vec<Post>,
 }
 
 /// What the end of a commit sets off here.
 #[derive(Default)]
 pub struct AfterCommit {
-    posts: Vec<Record>,
+    posts: Vec<Post>,
     saves: Vec<confirm::Save>,
 }
 
 impl Urgent {
-    pub fn new(store: &Store, intervals: Intervals, now: Time) -> Self {
+    pub fn new(store: &mut Store, intervals: Intervals, now: Time, clock: Option<u64>) -> Self {
         let (schema, size) = (store.schema.clone(), store.schema.team.nodes.len());
         let mut urgent = Self {
             me: store.me,
@@ -125,8 +128,9 @@ impl Urgent {
             born: now,
             feeds: Vec::new(),
             board: Board::new(now),
-            traces: Traces::load(store, now),
-            versions: UrgentVersions::new(size, store.boot),
+            flags: FloorFlags::default(),
+            hold: ValueHold::begin(store),
+            boots: OwnBoots::load(now, store),
             confirmations: Confirmations::default(),
             questions: Questions::default(),
             budget: Budget::new(&schema.team, &intervals, now),
@@ -142,7 +146,7 @@ impl Urgent {
             schema,
             intervals,
         };
-        urgent.load_floors(store, now);
+        urgent.load_floors(now, clock, store);
         urgent
     }
 
@@ -152,6 +156,8 @@ impl Urgent {
             assert!(a < b, "feeds are out of order: {a:?}, {b:?}");
         }
         self.feeds.iter().for_each(Feed::check_invariants);
+        self.boots.check_invariants();
+        self.check_hold();
     }
 
     fn limits(&self, kind: TypeId) -> UrgentLimits {
@@ -177,11 +183,14 @@ impl Urgent {
         recent.nth(SPARSE_PARTS).is_none()
     }
 
-    fn post(&mut self, now: Time, record: Record) {
-        let RecordId { kind, origin, boot, .. } = record.id;
-        let has_run = self.is_written_since_start(&record)
-            || self.find_feed(kind, origin, boot).is_ok_and(|feed| self.feeds[feed].has_spoken);
-        self.board.post(now, record, has_run, self.schema[kind].policy, self.limits(kind).expiry);
+    /// The earliest that a record can have been written.
+    pub fn born_at(&self, now: Time, record: &Record) -> Time {
+        record.expires.map_or(now, |expires| expires - (self.expires(record.id.kind, 0) - Time::ZERO))
+    }
+
+    fn post(&mut self, now: Time, post: Post) {
+        let kind = post.record.id.kind;
+        self.board.post(now, post, self.schema[kind].policy, self.limits(kind).expiry);
     }
 
     /// The index of a feed, or else where it belongs.
@@ -211,13 +220,10 @@ impl Urgent {
         !self.staged.is_empty() || !self.confirmations.staged.is_empty()
     }
 
-    /// Whether a crash would forget that a value has been shown.
-    pub fn has_unsaved_trace(&self) -> bool {
-        self.traces.is_unsaved
-    }
-
-    pub fn take_staged(&mut self) -> AfterCommit {
-        self.traces.is_unsaved = false;
+    /// Stages what each commit says of time-sensitive records, and takes what waits for it.
+    pub fn begin_commit(&mut self, now: Time, store: &mut Store) -> AfterCommit {
+        self.boots.begin_commit(now, store);
+        self.save_brief_floors(now, store);
         self.level.taken += self.staged.len();
         AfterCommit {
             posts: std::mem::take(&mut self.staged),
@@ -226,16 +232,16 @@ impl Urgent {
     }
 
     pub fn settle(&mut self, now: Time, staged: AfterCommit) {
+        self.flags.is_unsaved = false;
         self.level.posted += staged.posts.len();
-        staged.posts.into_iter().for_each(|record| self.post(now, record));
+        staged.posts.into_iter().for_each(|post| self.post(now, post));
         self.confirmations.saved.extend(staged.saves.into_iter().map(|save| (save, now)));
     }
 
     /// Drops what has expired.
     pub fn sweep(&mut self, now: Time, store: &mut Store) {
-        self.post_held(now, store);
+        self.post_held(now);
         self.sweep_board(now, store);
-        self.traces.sweep(now, store);
         self.load.sweep(now);
         self.confirmations.sweep(now);
         self.reports.forget(store.retired);
@@ -270,34 +276,9 @@ impl Urgent {
 }
 
 /// The record that starts with part `first`, if all of it is here.
-fn assemble(feed: &Feed, first: u64) -> Option<Record> {
-    assemble_whole(feed, first).map(|whole| whole.record)
-}
-
-/// A record with what its parts say about it.
-struct Whole {
-    record: Record,
-    /// The age that a survivor had when the feed's boot began.
-    age_millis: u64,
-    /// Whether its version may be ahead of its origin's clock.
-    is_ahead: bool,
-}
-
-fn assemble_whole(feed: &Feed, first: u64) -> Option<Whole> {
+fn assemble(feed: &Feed, first: u64) -> Option<Whole> {
     let parts = feed.record_at(first)?;
     let expires = feed.parts.range(parts.clone()).map(|part| part.expires).max();
-    let bytes = feed.open(parts)?;
-    let mut input = Take(bytes.strip_prefix(&[0]).unwrap_or(&bytes));
-    let is_survivor = input.0.len() < bytes.len();
-    let (boot, age) = if is_survivor { (BootId(input.array()?), input.varint()?) } else { (feed.boot, 0) };
-    let seq = input.varint().filter(|seq| *seq > 0)?;
-    let (version, length) = (if feed.is_latest { seq } else { input.varint()? }, input.varint()?);
-    let (seq, length) = match length.checked_sub(coder::HAS_SEQ).filter(|_| feed.is_latest) {
-        Some(length) => (input.varint().filter(|seq| *seq > 0)?, length),
-        None => (seq, length),
-    };
-    let key = str::from_utf8(input.bytes((length / 2).try_into().ok()?)?).ok()?.to_owned();
-    let id = RecordId { kind: feed.kind, origin: feed.origin, boot, seq };
-    let record = Record { id, key, version, payload: bytes.slice_ref(input.0), expires };
-    Some(Whole { record, age_millis: age, is_ahead: length % 2 == 1 })
+    let id = RecordId { kind: feed.kind, origin: feed.origin, boot: feed.boot, seq: 0 };
+    Whole::decode(&feed.open(parts)?, id, feed.is_latest, expires)
 }

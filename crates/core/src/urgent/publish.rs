@@ -10,12 +10,11 @@ use super::feed::Held;
 use super::load::WriteContext;
 use super::relay::GOOD_DELIVERY;
 use super::thinning::Outgoing;
-use super::versions::save_last;
-use super::{Channel, Coder, Measured, Ticket, Urgent, coding};
+use super::{Channel, Coder, Measured, Post, Ticket, Urgent, coding};
 use crate::link::Links;
 use crate::store::Store;
 use crate::wire::{Draft, Part, SEAL_BYTES};
-use crate::{Record, RecordId, Refusal, Write};
+use crate::{Record, Refusal, Write};
 
 /// The room that a frame keeps for its preamble and acknowledgements beside one part.
 const FRAME_RESERVE_BYTES: usize = 24;
@@ -143,48 +142,22 @@ impl Urgent {
         if self.schema[record.id.kind].policy == Policy::Latest {
             self.note_shown(now, store, record);
         } else {
-            save_last(store, record);
+            self.boots.note_written(now, store, record.id, self.limits(record.id.kind).expiry);
         }
     }
 
-    /// Takes a durable record of this node's, written at `born`, with its coder if that has had time to run. Returns
-    /// its final identity and version.
-    pub fn publish(
-        &mut self,
-        now: Time,
-        store: &mut Store,
-        (mut record, coder): (Record, Option<Coder>),
-        born: Time,
-    ) -> (RecordId, u64) {
-        let saved_version = record.version;
-        self.versions.raise(store, &mut record);
-        if record.version != saved_version && self.has_floors(record.id.kind) {
-            self.note_shown(now, store, &record);
-        }
-        let def = &self.schema[record.id.kind];
-        if def.is_numbered_by_version() {
-            record.id.seq = record.version;
-        }
-        let outgoing = || {
-            let coder = coder.filter(|coder| coder.version == record.version);
-            Outgoing {
-                coder: coder.unwrap_or_else(|| Coder::new(def, &record, false)),
-                record: record.clone(),
-                born,
-                since: born,
+    /// Takes a durable record of this node's, written at `born`, with its coder if it is shared.
+    pub fn publish(&mut self, now: Time, record: Record, coder: Option<Coder>, born: Time) {
+        let id = record.id;
+        match coder.map(|coder| Outgoing { record: record.clone(), coder, born, since: born }) {
+            Some(value) if self.schema[id.kind].policy == Policy::Latest => {
+                self.thinning.entry(id.kind).or_default().hold(value);
+                self.release(now, id.kind, false);
             }
-        };
-        match def.policy {
-            Policy::None => {}
-            Policy::All => self.add_to_feed(now, outgoing()),
-            Policy::Latest => {
-                self.thinning.entry(record.id.kind).or_default().hold(outgoing());
-                self.release(now, record.id.kind, false);
-            }
+            Some(outgoing) => self.add_to_feed(now, outgoing),
+            None => {}
         }
-        let published = (record.id, record.version);
-        self.post(now, record);
-        published
+        self.post(now, Post::new(record, self.boots.before(now, id)));
     }
 
     /// The room that a frame needs for the held versions that it would release.

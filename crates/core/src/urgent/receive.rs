@@ -7,16 +7,17 @@ use rille_types::{Policy, Time};
 
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
-use super::{DEADLINE, Urgent, Whole, assemble, assemble_whole, coding, is_next};
+use super::lineage::predecessor;
+use super::{DEADLINE, Post, Urgent, Whole, assemble, coding};
+use crate::Record;
 use crate::link::{Links, Session};
 use crate::store::Store;
 use crate::store::values::clock::Stamp;
 use crate::wire::{Coding, Envelope, Part};
-use crate::{Mark, Record, RecordId};
 
 impl Urgent {
-    /// Takes a part from a frame. Returns whether its sender should be greeted: to tell it of a higher version in
-    /// its past, or because the bound on its clock is too loose for the part to be used.
+    /// Takes a part from a frame. Returns whether its sender should be greeted, because the bound on its clock is too loose for
+    /// the part to be used.
     pub fn receive(
         &mut self,
         now: Time,
@@ -34,7 +35,7 @@ impl Urgent {
         if !is_taken || origin.index() >= self.schema.team.nodes.len() {
             return false;
         }
-        let mut index = self.open_feed(kind, origin, boot);
+        let index = self.open_feed(kind, origin, boot);
         let Some(held) = self.hold(now, index, session, envelope, part) else { return false };
         let is_in_reach = |node: &_| self.is_in_reach(links, envelope.sender, *node);
         let listeners = links.earshot(envelope.sender).iter().filter(is_in_reach).collect();
@@ -47,7 +48,6 @@ impl Urgent {
             self.lateness.note(now, Sign::ExpiredHere, kind, origin);
         }
         let (is_new, born) = (!feed.has(part.seq) && !is_doubtful, held.born);
-        let born_by = held.born_at() + held.doubt;
         if is_new {
             feed.insert(held);
         } else {
@@ -64,28 +64,33 @@ impl Urgent {
             feed.bury(0..part.dead_before);
             feed.bury(part.dead_from..part.first());
         }
-        let whole = is_new.then(|| assemble_whole(feed, part.first())).flatten();
-        if let Some(Whole { age_millis, .. }) = whole {
+        let whole = is_new.then(|| assemble(feed, part.first())).flatten();
+        if let Some(Whole { age_millis, earlier, .. }) = &whole {
             feed.youngest = feed.youngest.max(born.saturating_add_unsigned(age_millis.saturating_mul(1000)));
+            feed.follows.extend(earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)));
         }
         self.choose_current(index, part.relayed.is_none());
-        let mut outranked = false;
-        if let Some(Whole { record, is_ahead, .. }) = whole {
-            if origin == self.me {
-                // It must not replace what this boot has written since. Sending that again may open a feed.
-                self.outrank_value(now, store, &record, born_by);
-                index = self.open_feed(kind, origin, boot);
-            }
-            if record.id.boot != boot {
-                self.note_survivor(index, record.id, part.first() + part.count);
-            }
-            store.clock.hear(kind, &record.key, Stamp { version: record.version, is_ahead });
-            outranked = record.id.boot == boot && record.version <= self.past_version(origin, boot);
-            self.accept(now, store, index, record, part);
+        let Some(Whole { record, earlier, is_ahead, .. }) = whole else {
+            self.post_in_order(now, index);
+            return is_doubtful;
+        };
+        if record.id.boot != boot {
+            self.note_survivor(index, record.id, part.first() + part.count);
         }
-        self.post_in_order(now, store, index);
-        outranked |= !self.feeds[index].deferred.is_empty();
-        outranked && part.relayed.is_none() || is_doubtful
+        let stamp = Stamp { version: record.version, is_ahead };
+        if self.feeds[index].is_latest {
+            self.accept_value(now, store, index, (record, stamp), part);
+        } else {
+            store.clock.hear(kind, "", stamp);
+            self.feeds[index].waiting.insert(part.first(), (record.id, earlier.clone()));
+            self.post_in_order(now, index);
+            if self.feeds[index].waiting.contains_key(&part.first()) && earlier.is_some() {
+                let mut post = Post::new(record, earlier);
+                post.is_early = true;
+                self.post(now, post);
+            }
+        }
+        false
     }
 
     /// A part as its feed holds it, unless it is a base, or a delta on one that is not here.
@@ -135,55 +140,51 @@ impl Urgent {
         })
     }
 
-    /// Makes a feed the current one of its type and origin, if that boot has just spoken or has the youngest part.
+    /// Makes a feed the current one of its type and origin, if that boot has just spoken or seems to be the later.
+    /// That decides only what is relayed.
     fn choose_current(&mut self, index: usize, has_spoken: bool) {
         let feed = &self.feeds[index];
         if feed.is_current || feed.origin == self.me {
             return;
         }
-        let (stream, youngest) = ((feed.kind, feed.origin), feed.youngest);
-        match self.feeds.iter_mut().find(|other| other.is_current && (other.kind, other.origin) == stream) {
-            Some(current) if !has_spoken && current.youngest >= youngest => return,
-            Some(current) => current.is_current = false,
+        let is_later = |current: &Feed| {
+            feed.follows.contains(&current.boot)
+                || !current.follows.contains(&feed.boot) && feed.youngest > current.youngest
+        };
+        let is_current =
+            |other: &Feed| other.is_current && (other.kind, other.origin) == (feed.kind, feed.origin);
+        match self.feeds.iter().position(is_current) {
+            Some(current) if !has_spoken && !is_later(&self.feeds[current]) => return,
+            Some(current) => self.feeds[current].is_current = false,
             None => {}
         }
         self.feeds[index].is_current = true;
     }
 
-    fn accept(&mut self, now: Time, store: &mut Store, feed: usize, record: Record, part: &Part) {
-        let kind = record.id.kind;
-        let (origin, boot) = (record.id.origin, record.id.boot);
-        let past = self.past_version(origin, boot);
-        if record.version <= past && boot == self.feeds[feed].boot {
-            let resent_until = record.expires.filter(|_| part.relayed.is_none()).unwrap_or(Time::ZERO);
-            let outranked = &mut self.versions.outranked[origin.index()];
-            *outranked = (past, resent_until.max(outranked.1));
-        }
-        self.note_version(now, origin, boot, record.version);
-        if self.schema[kind].policy == Policy::All {
-            if !self.is_outdated(feed, &record) {
-                self.feeds[feed].waiting.insert(part.first(), (record.id, record.version));
-            }
-            return;
-        }
+    fn accept_value(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        feed: usize,
+        (record, stamp): (Record, Stamp),
+        part: &Part,
+    ) {
+        let is_below_ceiling = store.hear_urgent(record.id.kind, &record.key, stamp);
+        self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
         self.feeds[feed].note_version(&record, part.first());
         self.supersede_past(&record);
         // Before a crash the application may have seen a newer value, unless a floor would tell of that, this one was
         // written since, or its origin has just said that it is the newest.
         let is_newest = part.relayed.is_none() && !part.superseded;
-        if !is_newest && !self.is_written_since_start(&record) && !self.is_guarded(&record) {
+        if !is_newest && !self.is_guarded(&record) {
             self.level.withhold(&record);
             self.feeds[feed].unshown.extend((!part.superseded).then_some(part.first()));
             return;
         }
-        if self.precedes_floor(&record) {
-            return self.board.refuse(&record);
-        }
-        self.note_shown(now, store, &record);
-        match !self.has_floors(kind) && store.ceiling.admit(record.version) {
-            true => self.post(now, record),
-            false => self.staged.push(record),
-        }
+        let must_wait = self.note_shown(now, store, &record) || !is_below_ceiling;
+        let mut post = Post::new(record, None);
+        post.is_on_clock = !stamp.is_ahead;
+        if must_wait { self.staged.push(post) } else { self.post(now, post) }
     }
 
     /// Ends the relaying of a key's values from earlier boots, if the current one has replaced them. On their origin any boot
@@ -207,79 +208,20 @@ impl Urgent {
         feeds.filter(|feed| links.session(feed.origin).boot == feed.boot).for_each(Feed::forget_unshown);
     }
 
-    /// Whether a record is of an earlier boot than its stream's current feed, and has been posted, or one after it has.
-    fn is_outdated(&self, feed: usize, Record { id, version, .. }: &Record) -> bool {
-        // A survivor may come again with a higher version.
-        let is_raised = |last: &RecordId| {
-            let sender = self.feeds[feed].boot;
-            let follows = |later: usize| self.feeds[later].follows.contains(&id.boot);
-            id.boot != sender
-                && (last.boot == sender
-                    || self.find_feed(id.kind, id.origin, last.boot).is_ok_and(follows)
-                    || self.board.last_of(id.kind, id.origin, id.boot).is_some())
-        };
-        let is_later = |(last, last_version): &(RecordId, u64)| match last.boot == id.boot {
-            true => last.seq >= id.seq,
-            // A boot on a lost disk may have had lower versions.
-            false => last_version >= version || self.is_later_boot(feed, *id, last.boot) || is_raised(last),
-        };
-        (id.boot != self.feeds[feed].boot || !self.feeds[feed].is_current)
-            && self.board.newest.get(&(id.kind, id.origin)).is_some_and(is_later)
-    }
-
-    /// Takes a feed's next `all` record. One that directly follows the last post does not wait for the parts before it,
-    /// which are survivors that this node has had.
-    fn next_in_order(&mut self, now: Time, feed: usize) -> Option<u64> {
-        let Feed { kind, origin, boot, .. } = self.feeds[feed];
-        let (last, past) = (self.board.newest.get(&(kind, origin)), self.past_version(origin, boot));
-        self.feeds[feed].next_in_order(now, |id, version| match last {
-            Some(&(last, before)) if last.boot != id.boot => {
-                version > before && is_next(last.boot, Mark { seq: last.seq, version: before }, id.seq)
-            }
-            // An outranked record may be followed by copies of those before it.
-            Some(&(last, before)) => id.seq == last.seq + 1 && (id.boot != boot || before > past),
-            None => false,
-        })
-    }
-
-    /// Posts the `all` records that nothing living precedes.
-    pub(super) fn post_in_order(&mut self, now: Time, store: &mut Store, feed: usize) {
+    /// Posts the `all` records that nothing living precedes, after those of earlier boots that still wait for their own past.
+    pub(super) fn post_in_order(&mut self, now: Time, feed: usize) {
         if self.feeds[feed].waiting.is_empty() || self.awaits_past(now, feed) {
             return;
         }
-        for feed in self.held_before(feed).into_iter().chain([feed]) {
-            self.post_waiting(now, store, feed);
-        }
-    }
-
-    fn post_waiting(&mut self, now: Time, store: &mut Store, feed: usize) {
-        while let Some(first) = self.next_in_order(now, feed) {
-            let record = assemble(&self.feeds[feed], first).filter(|record| !self.is_outdated(feed, record));
-            let Some(mut record) = record else { continue };
-            if record.id.boot != self.feeds[feed].boot {
-                self.post(now, record);
-                continue;
-            }
-            self.lift(now, store, &mut record, Time(self.feeds[feed].youngest.max(0) as u64));
-            let id = record.id;
-            let (past, resent_until) = self.versions.outranked[id.origin.index()];
-            let before =
-                self.board.newest.get(&(id.kind, id.origin)).filter(|(before, _)| before.boot == id.boot);
-            let follows = before.is_some_and(|(before, _)| before.seq < id.seq);
-            let overtakes =
-                follows && before.is_some_and(|(_, version)| *version <= past) && record.version > past;
-            // Its origin is about to send it again, behind the outranked records that it must not overtake.
-            if overtakes && now < resent_until {
-                self.feeds[feed].deferred.push(record);
-                continue;
-            }
-            // If this is not the first that is sent again, the origin was never told.
-            for deferred in std::mem::take(&mut self.feeds[feed].deferred) {
-                if follows && deferred.id.seq < id.seq {
-                    self.post(now, deferred);
+        for feed in self.feeds_before(feed).chain([feed]).collect::<Vec<_>>() {
+            // One that directly follows a post does not wait for the parts before it, which are survivors that this node has had.
+            while let Some(first) = self.feeds[feed].next_in_order(now, |id, earlier| {
+                predecessor(id, earlier).is_some_and(|before| self.board.streams.has_reached(before))
+            }) {
+                if let Some(Whole { record, earlier, .. }) = assemble(&self.feeds[feed], first) {
+                    self.post(now, Post::new(record, earlier));
                 }
             }
-            self.post(now, record);
         }
     }
 }

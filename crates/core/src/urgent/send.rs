@@ -143,6 +143,11 @@ impl Urgent {
     }
 
     pub(super) fn pick_own(&self, now: Time, links: &Links, audience: NodeSet, pick: &mut impl FnMut(Pick)) {
+        let pick = &mut |own: Pick| {
+            if !self.is_held(links, &self.feeds[own.feed]) {
+                pick(own)
+            }
+        };
         let Some(first) = self.reach(now, links, audience).iter().next() else { return };
         if !self.schema.team.radio.broadcast {
             return self.pick_addressed(now, links, first, pick);
@@ -204,7 +209,9 @@ impl Urgent {
         let Some(node) = audience.iter().next() else { return };
         let Some(session) = &links.peer(node).session else { return };
         let mut room = links.rate(audience).bytes_in(FRAME_OVERHEAD / 2);
-        for (feed, own) in self.own_feeds().filter(|(_, own)| session.kinds.shares(own.kind)) {
+        for (feed, own) in
+            self.own_feeds().filter(|(_, own)| session.kinds.shares(own.kind) && !self.is_held(links, own))
+        {
             let young = own.lacking(node).rev().take_while(|(_, part)| part.is_young(now));
             for (index, part) in young.filter(|(_, part)| part.count == 1 && part.is_live(now)) {
                 if let Some(left) = room.checked_sub(part.bytes.len() + PART_HEADER_BYTES) {

@@ -6,7 +6,7 @@
 use rille_types::{DEADLINE, Policy, Time};
 
 use super::thinning::Outgoing;
-use super::{Coder, Urgent, raised};
+use super::{Coder, Post, Urgent};
 use crate::store::Store;
 use crate::{Record, RecordId};
 
@@ -24,24 +24,24 @@ impl Urgent {
     pub fn publish_survivors(&mut self, now: Time, store: &mut Store) {
         let schema = self.schema.clone();
         for kind in schema.ids().filter(|kind| schema.is_urgent(*kind)) {
-            for (record, born) in raised::survivors(now, store, kind) {
+            for (record, born) in store.survivors(now, kind) {
                 let record = Record { expires: Some(self.expires(kind, born.0 as i64)), ..record };
                 if record.expires <= Some(now) {
                     continue;
                 }
+                let earlier = self.boots.before(now, record.id);
                 if schema[kind].policy == Policy::None {
                     store.versions.raise_local(record.version);
                 } else {
-                    let coder = Coder::of_survivor(&schema[kind], &record, now - born);
+                    let coder = Coder::of_survivor(&schema[kind], &record, earlier.as_ref(), now - born);
                     // They are a backlog, which is sent as far as it is asked for and there is air.
                     self.add_to_feed(
                         now - DEADLINE,
                         Outgoing { record: record.clone(), coder, born, since: born },
                     );
                 }
-                self.post(now, record);
+                self.post(now, Post::new(record, earlier));
             }
         }
-        self.date_survivors(store);
     }
 }

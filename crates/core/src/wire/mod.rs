@@ -139,7 +139,7 @@ mod tests {
 
     #[test]
     fn an_item_that_does_not_fit_leaves_the_next_to_give_the_digests() {
-        let echo = |version| {
+        let echo = |top| {
             let (node, boot, stamp) = (NodeId(3), BootId::from_u64(9), Time(TICK_MICROS));
             let (ask, ask_types) = (true, false);
             Item::Echo(Echo {
@@ -151,7 +151,7 @@ mod tests {
                 ask_types,
                 roster_digest: 1,
                 types_digest: 2,
-                version,
+                greeting: Greeting { top, epoch: 2, has_met: top > 0, is_behind: false, is_new: false },
             })
         };
         let preamble =
@@ -159,7 +159,7 @@ mod tests {
         let mut draft = Draft::new(preamble, 200);
         assert!(!draft.push_sparing(&echo(5), 160));
         assert!(draft.push(&echo(0)) && draft.push(&echo(7)));
-        assert_eq!(draft.bytes.control, 18 + 11);
+        assert_eq!(draft.bytes.control, 19 + 11);
         assert_eq!(parse(&draft.buffer[seal::HEADER_BYTES..]).unwrap().1, [echo(0), echo(7)]);
     }
 }

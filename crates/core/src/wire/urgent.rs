@@ -27,42 +27,70 @@ pub struct Echo {
     pub ask_types: bool,
     pub roster_digest: u32,
     pub types_digest: u32,
-    /// The highest version that the sender has seen from other boots of that node.
-    pub version: u64,
+    pub greeting: Greeting,
+}
+
+/// What a node must know before its time-sensitive values leave. `top` and `has_met` are blank once it hears the sender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Greeting {
+    /// The highest version of that node's time-sensitive values that the sender knows.
+    pub top: u64,
+    /// The team's epoch.
+    pub epoch: u64,
+    /// Whether that node has ever met a teammate.
+    pub has_met: bool,
+    /// Whether the sender lacks the team's past itself.
+    pub is_behind: bool,
+    /// Whether the sender's log has never been greeted, so that its values may be too low for one who knows its node.
+    pub is_new: bool,
+}
+
+impl Greeting {
+    /// What it says of the sender, which a frame gives once, and what it says of the node.
+    fn words(&self) -> [u64; 2] {
+        let sender = self.epoch << 2 | u64::from(self.is_new) << 1 | u64::from(self.is_behind);
+        [sender, self.top << 1 | u64::from(self.has_met)]
+    }
+
+    fn from_words([sender, node]: [u64; 2]) -> Self {
+        let (epoch, is_new, is_behind) = (sender >> 2, sender & 2 != 0, sender & 1 != 0);
+        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind }
+    }
 }
 
 impl Echo {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
-        let digests = [self.roster_digest, self.types_digest];
-        let has_digests = said.digests.replace(digests) != Some(digests);
-        out.extend([
-            ItemKind::Echo.tag(&[self.ask, self.ask_types, has_digests, self.version > 0]),
-            self.node.0,
-        ]);
+        let (digests, [sender, past]) = ([self.roster_digest, self.types_digest], self.greeting.words());
+        let has_digests = said.digests.replace((digests, sender)) != Some((digests, sender));
+        out.extend([ItemKind::Echo.tag(&[self.ask, self.ask_types, has_digests, past > 0]), self.node.0]);
         out.extend(self.boot.0);
         out.put_varint(self.stamp.0 / TICK_MICROS);
         out.put_varint(self.held_micros / TICK_MICROS);
         if has_digests {
             out.extend(digests.map(u32::to_le_bytes).as_flattened());
+            out.put_varint(sender);
         }
-        if self.version > 0 {
-            out.put_varint(self.version);
+        if past > 0 {
+            out.put_varint(past);
         }
     }
 
     pub(super) fn decode(
         input: &mut Take,
         said: &mut Said,
-        [ask, ask_types, has_digests, has_version]: Flags,
+        [ask, ask_types, has_digests, has_past]: Flags,
     ) -> Option<Self> {
         let (node, boot) = (take_node(input)?, input.boot()?);
         let (stamp, held_micros) = (Time(take_micros(input)?), take_micros(input)?);
         if has_digests {
-            said.digests = Some([input.u32()?, input.u32()?]);
+            said.digests = Some(([input.u32()?, input.u32()?], input.varint()?));
         }
-        let [roster_digest, types_digest] = said.digests?;
-        let version = if has_version { input.varint()? } else { 0 };
-        Some(Self { node, boot, stamp, held_micros, ask, ask_types, roster_digest, types_digest, version })
+        let ([roster_digest, types_digest], sender) = said.digests?;
+        let greeting = Greeting::from_words([
+            sender,
+            if has_past { input.wide_varint().filter(|past| past >> 57 == 0)? } else { 0 },
+        ]);
+        Some(Self { node, boot, stamp, held_micros, ask, ask_types, roster_digest, types_digest, greeting })
     }
 }
 

@@ -15,6 +15,7 @@ mod disks;
 mod epochs;
 mod gaps;
 mod hearsay;
+mod histories;
 mod layout;
 mod left_out;
 mod level;

@@ -338,6 +338,18 @@ impl Script {
         self.read(node, kind, Keys::One(key.into())).records.pop().map(|record| record.payload.into())
     }
 
+    /// Every origin's value, which a restart withholds from no reader.
+    pub fn read_each(&mut self, node: usize, kind: TypeId, keys: Keys) -> Values {
+        self.nodes[node].read(self.now, &Read { kind, keys, each_origin: true, floors: Vec::new() }).unwrap()
+    }
+
+    /// Stops a node cleanly, and starts it again while its clock runs on.
+    pub fn stop_and_start(&mut self, node: usize) {
+        self.nodes[node].flush(self.now);
+        (0..3).for_each(|_| self.step());
+        self.restart_process(node);
+    }
+
     pub fn subscribe(&mut self, node: usize, kind: TypeId, start: Start) -> (SubscriptionId, Token) {
         self.nodes[node]
             .subscribe(self.now, Subscribe { kinds: vec![kind], start, floors: Vec::new() })

@@ -270,17 +270,16 @@ fn writes_of_different_ages_that_take_turns_do_not_age_later_survivors() {
 
 #[test]
 fn a_new_disk_gets_its_own_living_values_back() {
-    assert_own_value_is_back_on_a_new_disk(120);
+    assert_eq!(value_on_a_new_disk(120), (Some(b"newer".into()), true));
 }
 
-/// An expected failure, listed in the known issues.
 #[test]
-#[should_panic = "the lower value is read"]
-fn a_new_disk_still_lacks_its_own_brief_values() {
-    assert_own_value_is_back_on_a_new_disk(10);
+fn a_new_disk_reads_no_lower_value_in_place_of_its_own_brief_one() {
+    assert_eq!(value_on_a_new_disk(10), (None, false));
 }
 
-fn assert_own_value_is_back_on_a_new_disk(expiry: u64) {
+/// What a node reads of a key that it had overwritten before it lost its disk, and whether it is in step.
+fn value_on_a_new_disk(expiry: u64) -> (Option<Vec<u8>>, bool) {
     let mut team = Script::new(2, None);
     let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(expiry));
     team.run(3);
@@ -290,7 +289,6 @@ fn assert_own_value_is_back_on_a_new_disk(expiry: u64) {
     }
     team.replace_disk(0, SimDisk::new(9));
     team.run(5);
-    let values = [0, 1].map(|node| team.get(node, kind, "key").unwrap());
-    assert_eq!(values, [b"newer"; 2], "the lower value is read");
-    assert!(team.read(0, kind, Keys::One("key".into())).in_step);
+    assert_eq!(team.get(1, kind, "key").unwrap(), b"newer");
+    (team.get(0, kind, "key"), team.read(0, kind, Keys::One("key".into())).in_step)
 }

@@ -3,17 +3,23 @@
 //! A teammate's time-sensitive value is shown without being saved, so a crash can take its version. The disk holds a
 //! *ceiling* instead, which commits keep a little ahead of the versions that are coming in.
 //!
-//! Invariant: no such value is shown while its version is above the durable ceiling, and a boot's clock starts there.
+//! A key that is far ahead of the clock has a ceiling of its own, so that a restart gives its lead to no other key.
+//!
+//! Invariant: no such value is shown while its version is above the durable ceiling, and a boot's versions start there.
 
 use rille_log::Log;
-use rille_types::Policy;
+use rille_types::TypeId;
+use rustc_hash::FxHashMap;
 
+use super::clock::Stamp;
+use super::digest::key_hash;
+use crate::intervals::Class;
 use crate::schema::Schema;
-use crate::store::table;
+use crate::store::{Store, table};
 
 /// How far a commit puts the ceiling ahead, in milliseconds of versions. A node that only listens commits this often,
 /// and a boot that follows sooner starts with versions that are up to this far ahead of the wall clock.
-const HEADROOM: u64 = 4000;
+pub(super) const HEADROOM: u64 = 4000;
 /// It moves in steps of this size, so that few commits write it. The last step is the time for a commit to raise it.
 const STEP: u64 = 1000;
 
@@ -25,14 +31,25 @@ pub struct Ceiling {
     committing: u64,
     /// The highest version that has come in.
     received: u64,
+    /// The ceilings of single keys, by their types and hashes.
+    keys: FxHashMap<(TypeId, u64), KeyCeiling>,
+    /// Those that have been raised since the last commit began, and those in the running commit, each with its height.
+    raised: Vec<((TypeId, u64), u64)>,
+    raising: Vec<((TypeId, u64), u64)>,
+}
+
+#[derive(Default)]
+struct KeyCeiling {
+    durable: u64,
+    staged: u64,
 }
 
 impl Ceiling {
     pub(in crate::store) fn load(log: &Log, schema: &Schema) -> Self {
-        let is_needed =
-            schema.ids().any(|kind| schema.is_urgent(kind) && schema[kind].policy == Policy::Latest);
+        let is_needed = schema.urgent_latest().next().is_some();
         let durable = table::load(log, &[table::CEILING]).unwrap_or(0);
-        Self { is_needed, durable, committing: durable, received: 0 }
+        let (keys, raised, raising) = Default::default();
+        Self { is_needed, durable, committing: durable, received: 0, keys, raised, raising }
     }
 
     pub(in crate::store) fn durable(&self) -> u64 {
@@ -40,19 +57,20 @@ impl Ceiling {
     }
 
     /// Notes a version that has come in. Returns whether it may be shown at once. If not, it may after the next commit.
-    pub fn admit(&mut self, version: u64) -> bool {
+    fn admit(&mut self, version: u64) -> bool {
         self.received = self.received.max(version);
         version <= self.durable
     }
 
     /// Whether a commit must start now, so that values need not wait for one.
     pub fn is_low(&self) -> bool {
-        self.received > self.committing.saturating_sub(STEP)
+        self.received > self.committing.saturating_sub(STEP) || !self.raised.is_empty()
     }
 
     /// `now` is the wall clock as a version. Following that too spares a value the wait after a silence, if the node makes
     /// other commits.
     pub(in crate::store) fn begin_commit(&mut self, log: &mut Log, now: u64) {
+        self.raising = std::mem::take(&mut self.raised);
         let wanted = self.received.max(now).saturating_add(HEADROOM) / STEP * STEP;
         if self.is_needed && wanted > self.committing {
             self.committing = wanted;
@@ -62,5 +80,63 @@ impl Ceiling {
 
     pub(in crate::store) fn finish_commit(&mut self) {
         self.durable = self.committing;
+        for (key, height) in std::mem::take(&mut self.raising) {
+            self.keys.entry(key).and_modify(|ceiling| ceiling.durable = height);
+        }
+    }
+}
+
+impl Store {
+    /// Notes a teammate's time-sensitive value. Returns whether it may be shown at once. If not, it may after the next commit.
+    pub fn hear_urgent(&mut self, kind: TypeId, key: &str, stamp: Stamp) -> bool {
+        self.clock.hear(kind, key, stamp);
+        match self.clock.is_far(stamp.version) && stamp.version > self.ceiling.committing {
+            true => self.admit_lead(kind, key, stamp.version),
+            false => self.ceiling.admit(stamp.version),
+        }
+    }
+
+    /// Keeps a key's own ceiling above a version that is far ahead. Returns whether that is durable.
+    pub(super) fn admit_lead(&mut self, kind: TypeId, key: &str, version: u64) -> bool {
+        let key = (kind, key_hash(key));
+        // No pruning frees a ceiling, so a new one stays out of the room that poses and the transit rely on.
+        if !self.ceiling.keys.contains_key(&key) && !self.has_room(Class::MissionCritical) {
+            self.clock.raise(version);
+            return self.ceiling.admit(version);
+        }
+        let entry = self.key_ceiling_entry(key);
+        let ceiling = self.ceiling.keys.entry(key).or_default();
+        if version > ceiling.staged.saturating_sub(STEP) {
+            ceiling.staged = version + HEADROOM;
+            table::save(&mut self.log, &entry, &ceiling.staged);
+            self.ceiling.raised.push((key, ceiling.staged));
+        }
+        version <= ceiling.durable
+    }
+
+    pub(in crate::store) fn load_key_ceilings(&mut self) {
+        for (entry, height) in table::tagged(&self.log, table::KEY_CEILING) {
+            if let Some((number, hash)) = entry.split_first_chunk()
+                && let (Some(kind), Ok(hash)) = (self.kind_of(u16::from_be_bytes(*number)), hash.try_into())
+            {
+                let (hash, height) = (u64::from_be_bytes(hash), table::decode(height));
+                self.ceiling.keys.insert((kind, hash), KeyCeiling { durable: height, staged: height });
+                self.clock.add_lead(kind, hash, height);
+            }
+        }
+    }
+
+    /// Forgets the leads that the clock has passed, with their ceilings.
+    pub fn sweep_leads(&mut self) {
+        self.clock.sweep();
+        let Ceiling { keys, committing, .. } = &mut self.ceiling;
+        let passed = keys.extract_if(|_, it| !self.clock.is_far(it.staged) || it.staged <= *committing);
+        let mut passed: Vec<_> = passed.map(|(key, _)| key).collect();
+        passed.sort_unstable();
+        passed.into_iter().for_each(|key| self.log.delete(&self.key_ceiling_entry(key)));
+    }
+
+    fn key_ceiling_entry(&self, (kind, hash): (TypeId, u64)) -> Vec<u8> {
+        [&[table::KEY_CEILING][..], &self.type_prefix(kind), &hash.to_be_bytes()].concat()
     }
 }

@@ -7,7 +7,8 @@
 //! - No two records of one type and boot have the same version, where that is their identity.
 //! - A version is above all that its key has had here. The records of an `all` type count as one key, and those of
 //!   a fast one may share a version.
-//! - A boot starts above every version that was given or shown before it, because versions order the boots.
+//! - That holds across restarts. A boot's clock starts above the leads that are near, and a key that is far ahead has a
+//!   [ceiling](super::ceiling) of its own. So a wrong floor moves no other key.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ use rangemap::RangeSet;
 use rille_types::{Time, TypeId};
 use rustc_hash::FxHashMap;
 
+use super::ceiling::HEADROOM;
 use super::digest::key_hash;
 
 /// With more leads than this in one type, the clock passes them all.
@@ -23,6 +25,8 @@ const MOST_LEADS: usize = 1 << 18;
 pub struct VersionClock {
     /// The highest version given out or seen. Every commit saves it.
     top: u64,
+    /// The same without the leads that are far. Every commit saves it too, and the next boot starts above it.
+    near_top: u64,
     /// The lowest version that a record may get.
     reading: u64,
     /// The millisecond of the last write, and the reading then.
@@ -53,8 +57,31 @@ pub(super) enum Distinct {
 }
 
 impl VersionClock {
-    pub(in crate::store) fn above(top: u64) -> Self {
-        Self { top, reading: top + 1, last: (0, 0), leads: BTreeMap::new() }
+    /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
+    pub(in crate::store) fn start((top, near_top): (u64, Option<u64>), ceiling: u64) -> Self {
+        let near_top = near_top.unwrap_or(top).max(ceiling);
+        Self { top: top.max(near_top), near_top, reading: near_top + 1, last: (0, 0), leads: BTreeMap::new() }
+    }
+
+    pub(in crate::store) fn saved(&self) -> (u64, Option<u64>) {
+        (self.top, Some(self.near_top))
+    }
+
+    /// The lowest version that a record may get.
+    pub fn reading(&self) -> u64 {
+        self.reading
+    }
+
+    /// Whether the next boot's clock may start below a version that this one has given out or heard.
+    pub(super) fn is_far(&self, version: u64) -> bool {
+        version > self.near_top
+    }
+
+    fn note(&mut self, version: u64) {
+        self.top = self.top.max(version);
+        if version <= self.reading + HEADROOM {
+            self.near_top = self.near_top.max(version);
+        }
     }
 
     pub fn top(&self) -> u64 {
@@ -63,16 +90,20 @@ impl VersionClock {
 
     /// Makes every later write outrank `version`.
     pub fn raise(&mut self, version: u64) {
-        (self.top, self.reading) = (self.top.max(version), self.reading.max(version.saturating_add(1)));
+        self.reading = self.reading.max(version.saturating_add(1));
+        self.note(version);
     }
 
     /// Notes a teammate's record.
     pub fn hear(&mut self, kind: TypeId, key: &str, Stamp { version, is_ahead }: Stamp) {
-        if !is_ahead {
-            self.raise(version);
-        } else if version >= self.reading {
-            self.top = self.top.max(version);
-            let highest = self.leads.entry(kind).or_default().keys.entry(key_hash(key)).or_default();
+        if is_ahead { self.add_lead(kind, key_hash(key), version) } else { self.raise(version) }
+    }
+
+    /// Makes every later write of the key with this hash outrank `version`.
+    pub(super) fn add_lead(&mut self, kind: TypeId, hash: u64, version: u64) {
+        self.note(version);
+        if version >= self.reading {
+            let highest = self.leads.entry(kind).or_default().keys.entry(hash).or_default();
             *highest = version.max(*highest);
         }
     }
@@ -97,12 +128,13 @@ impl VersionClock {
             version = given.get(&version).map_or(version, |taken| taken.end);
             given.insert(version..version + 1);
         }
-        (*highest, self.top) = (version, self.top.max(version));
+        *highest = version;
+        self.note(version);
         Stamp { version, is_ahead: version > self.reading }
     }
 
     /// Forgets the leads that it has passed.
-    pub fn sweep(&mut self) {
+    pub(super) fn sweep(&mut self) {
         if self.leads.values().any(|leads| leads.keys.len() + leads.given.len() > MOST_LEADS) {
             self.raise(self.top);
         }
@@ -120,7 +152,7 @@ mod tests {
 
     #[test]
     fn a_clock_that_reaches_a_lead_gives_none_of_its_versions_again() {
-        let mut clock = VersionClock::above(0);
+        let mut clock = VersionClock::start((0, None), 0);
         let mut stamp = |key, after, wall| {
             clock.sweep();
             clock.stamp(Time(wall * 1000), (TypeId(0), Distinct::InType), key, after, wall).version
@@ -132,7 +164,7 @@ mod tests {
 
     #[test]
     fn it_passes_the_leads_that_it_has_no_room_for() {
-        let mut clock = VersionClock::above(0);
+        let mut clock = VersionClock::start((0, None), 0);
         for number in 0..=MOST_LEADS {
             clock.hear(TypeId(0), &number.to_string(), Stamp { version: 1000, is_ahead: true });
         }

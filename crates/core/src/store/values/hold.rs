@@ -23,7 +23,7 @@ use super::versions::moved_to_epoch;
 use crate::MAX_VERSION;
 use crate::store::table::{self, Current};
 use crate::store::{Store, StoreEvent};
-use crate::wire::{Answer, RunName, Standing};
+use crate::wire::{Answer, Greeting, RunName, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
@@ -63,6 +63,9 @@ pub struct Hold {
     /// The teammates that have answered in this boot, and are behind themselves.
     #[serde(skip)]
     answered: NodeSet,
+    /// The epoch that this boot has started for it, on a greeting.
+    #[serde(skip)]
+    epoch: Option<u64>,
 }
 
 /// Stages the hold of a node that has just been added. Like one that is behind, it catches up before it is read.
@@ -73,7 +76,7 @@ pub fn mark_newcomer(log: &mut Log) {
 
 impl Hold {
     fn new(stage: Stage, top: u64) -> Self {
-        Self { stage, top, first_boot: None, from: BTreeMap::new(), answered: NodeSet::EMPTY }
+        Self { stage, top, first_boot: None, from: BTreeMap::new(), answered: NodeSet::EMPTY, epoch: None }
     }
 
     pub(in crate::store) fn load(log: &Log) -> Option<Self> {
@@ -209,29 +212,69 @@ impl Store {
             top: self.versions.top(asker),
             clock: self.clock.top().max(self.versions.at(self.wall_ms)),
             knows_boot: descendants.any(|(no, start)| self[no].top() > start),
-            is_behind: self.hold_stage().is_some_and(Stage::lacks_past) || self.retired.contains(self.me),
+            is_behind: self.lacks_past(),
         }
+    }
+
+    fn lacks_past(&self) -> bool {
+        self.hold_stage().is_some_and(Stage::lacks_past) || self.retired.contains(self.me)
+    }
+
+    /// What an echo tells a node, from which `top` is the highest time-sensitive value.
+    pub fn greeting(&self, node: NodeId, top: u64) -> Greeting {
+        let Standing { epoch, met } = self.versions.standing();
+        Greeting { top, epoch, has_met: met.contains(node), is_behind: self.lacks_past(), is_new: false }
+    }
+
+    /// Takes this boot's first greeting, for the hold of time-sensitive values. Those cannot wait for an [`Answer`], so the new
+    /// epoch starts now if the teammate is sound. `has_more`: whether it shows a version that the disk does not know.
+    /// Returns whether the disk is behind.
+    pub fn take_first_greeting(&mut self, from: NodeId, greeting: Greeting, has_more: bool) -> bool {
+        let met = if greeting.has_met { NodeSet::of(self.me) } else { NodeSet::EMPTY };
+        self.versions.learn(Standing { epoch: greeting.epoch, met });
+        self.suspect_past(has_more);
+        let is_sound = !greeting.is_behind && self.teammates().contains(from);
+        let is_behind = self.hold_stage() == Some(Stage::Behind);
+        if is_behind && is_sound {
+            self.start_epoch();
+        }
+        is_behind
+    }
+
+    /// Turns a hold into that of a disk which is behind, if a teammate `has_more` of this node's versions than the disk has,
+    /// or has met a node whose log is new.
+    fn suspect_past(&mut self, has_more: bool) {
+        let is_new = matches!(self.hold_stage(), Some(Stage::NewLog | Stage::Newcomer));
+        let has_met = self.versions.standing().met.contains(self.me);
+        if is_new && (has_more || has_met) {
+            self.take_held_writes_for_fresh();
+        } else if !has_more || self.hold_stage() != Some(Stage::Start) {
+            return;
+        }
+        self.set_stage(Stage::Behind);
+        self.note_lost_past();
+    }
+
+    /// Starts the hold's epoch, unless the team is still in one that this boot has started for it. Returns its first version.
+    fn start_epoch(&mut self) -> u64 {
+        let hold = self.hold.as_mut().expect("a hold");
+        if hold.epoch != Some(self.versions.standing().epoch) {
+            self.versions.start_epoch(self.me);
+            hold.epoch = Some(self.versions.standing().epoch);
+            tracing::info!(epoch = hold.epoch, "starting a new epoch");
+        }
+        self.versions.at(0)
     }
 
     /// Takes a neighbour's answer, after its [`Standing`].
     pub fn take_answer(&mut self, from: NodeId, answer: Answer) {
-        let Some(Hold { stage, top, .. }) = self.hold else { return };
-        let has_met = self.versions.standing().met.contains(self.me);
-        match stage {
-            Stage::Start | Stage::NewLog | Stage::Newcomer
-                if answer.top > top || stage != Stage::Start && has_met =>
-            {
-                if stage != Stage::Start {
-                    self.take_held_writes_for_fresh();
-                }
-                self.set_stage(Stage::Behind);
-                self.note_lost_past();
-            }
-            Stage::Start | Stage::NewLog => return self.set_stage(Stage::Ending),
-            Stage::Behind | Stage::Newcomer => {}
+        self.suspect_past(self.hold.as_ref().is_some_and(|hold| answer.top > hold.top));
+        match self.hold_stage() {
+            Some(Stage::Start | Stage::NewLog) => return self.set_stage(Stage::Ending),
+            Some(Stage::Behind | Stage::Newcomer) => {}
             _ => return,
         }
-        // Time-sensitive writes are not held, and no epoch is above a version that a client has made up.
+        // No epoch is above a time-sensitive version that a client has made up.
         self.clock.raise(answer.clock.min(MAX_VERSION));
         let (teammates, Some(mut hold)) = (self.teammates(), self.hold.take()) else { return };
         if answer.knows_boot {
@@ -253,11 +296,7 @@ impl Store {
     /// Goes on from what is known by now, in a new epoch if the node has lost a past. Returns whether it was waiting.
     pub fn release_hold(&mut self) -> bool {
         let start = match self.hold_stage() {
-            Some(Stage::Behind) => {
-                let start = self.versions.start_epoch(self.me);
-                tracing::info!(epoch = self.versions.standing().epoch, "starting a new epoch");
-                start
-            }
+            Some(Stage::Behind) => self.start_epoch(),
             Some(Stage::Newcomer) => self.versions.at(0),
             _ => return false,
         };

@@ -117,12 +117,10 @@ impl Versions {
         has_risen
     }
 
-    /// Starts an epoch above all that have been heard of. Returns its first version.
-    pub(super) fn start_epoch(&mut self, me: NodeId) -> u64 {
+    /// Starts an epoch above all that have been heard of.
+    pub(super) fn start_epoch(&mut self, me: NodeId) {
         self.learn(Standing { epoch: self.standing.epoch + 1, ..self.standing });
-        let start = self.standing.epoch * EPOCH_SPAN;
-        self.hear(me, start);
-        start
+        self.hear(me, self.at(0));
     }
 
     /// Whether a write or a deletion of the key is on its way to the table.
@@ -194,13 +192,17 @@ impl Store {
             (_, false) => ("", Distinct::InKey),
             (_, true) => ("", Distinct::Never),
         };
-        self.clock.stamp(now, (kind, distinct), key, after.min(MAX_VERSION), self.versions.at(wall_ms))
+        let stamp =
+            self.clock.stamp(now, (kind, distinct), key, after.min(MAX_VERSION), self.versions.at(wall_ms));
+        if self.clock.is_far(stamp.version) {
+            self.admit_lead(kind, key, stamp.version);
+        }
+        stamp
     }
 
-    /// A time-sensitive version of the present epoch, above every one that this node has given out or seen.
-    pub fn pass_all_versions(&mut self) -> u64 {
-        self.clock.raise((self.clock.top() + 1).max(self.versions.at(0)));
-        self.clock.top()
+    /// The version under which a held time-sensitive value is written again.
+    pub fn restamp_urgent(&mut self, now: Time, kind: TypeId, key: &str) -> Stamp {
+        self.stamp_urgent(now, kind, key, 0, self.wall_ms)
     }
 
     /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.

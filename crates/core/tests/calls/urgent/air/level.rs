@@ -14,7 +14,9 @@ fn values_in_step(
 ) -> Option<usize> {
     let end = team.now + Duration::from_millis(millis);
     while team.now < end {
-        let values = team.read(node, kind, Keys::Prefix { prefix: String::new(), from: None });
+        let keys = Keys::Prefix { prefix: String::new(), from: None };
+        let (winners, values) = (team.read(node, kind, keys.clone()), team.read_each(node, kind, keys));
+        assert!(!winners.in_step || winners == values);
         if values.in_step {
             return Some(values.records.len());
         }

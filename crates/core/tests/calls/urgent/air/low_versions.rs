@@ -66,7 +66,7 @@ fn a_token_gets_the_records_that_came_while_its_reader_was_away() {
 }
 
 #[test]
-fn what_a_token_of_another_node_has_withheld_comes_before_the_next_record() {
+fn a_token_of_another_node_gets_a_new_disks_records() {
     let (mut team, kind, mut token) = token_of_the_past(true, 2);
     meet(&mut team, &[0, 1]);
     let (open, _) = team.subscribe(1, kind, Start::Token(token.clone()));
@@ -103,10 +103,8 @@ fn a_token_that_has_read_a_low_version_does_not_get_the_past_again() {
     assert_eq!(read_on(&mut team, 1, kind, &mut token), []);
 }
 
-/// An expected failure, listed in the known issues.
 #[test]
-#[should_panic = "the record is skipped"]
-fn a_token_still_skips_a_new_disks_record_if_both_nodes_restart_before_they_meet() {
+fn a_token_gets_a_new_disks_record_if_both_nodes_restart_before_they_meet() {
     let (mut team, kind, mut token) = token_of_the_past(true, 1);
     team.run(1);
     team.restart_process(0);
@@ -120,7 +118,7 @@ fn payloads(team: &mut Script, node: usize, kind: TypeId) -> Vec<Option<Vec<u8>>
 }
 
 #[test]
-fn survivors_go_above_the_past_with_the_records_that_follow_them() {
+fn a_new_disks_survivors_come_with_the_records_that_follow_them() {
     // Node 2 has restarted, and may get them under their low versions first.
     for (broadcast, is_met_early) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut team, kind) = with_a_past(broadcast, Policy::All);
@@ -214,10 +212,8 @@ fn the_survivors_of_a_backup_that_went_unnoticed_stay_below_later_writes() {
     }
 }
 
-/// An expected failure, listed in the known issues.
 #[test]
-#[should_panic = "the replaced value wins"]
-fn a_value_still_goes_above_a_successor_that_its_origin_has_not_heard_of() {
+fn a_value_does_not_go_above_a_successor_that_its_origin_has_not_heard_of() {
     let (mut team, kind) = with_a_past(true, Policy::Latest);
     lose_disk(&mut team);
     team.restart(2);
@@ -232,10 +228,8 @@ fn a_value_still_goes_above_a_successor_that_its_origin_has_not_heard_of() {
     assert_eq!(team.get(2, kind, "drill").unwrap(), b"stop", "the replaced value wins");
 }
 
-/// An expected failure, listed in the known issues.
 #[test]
-#[should_panic = "a record is repeated"]
-fn a_token_that_has_read_only_low_versions_still_repeats_records_after_a_restart() {
+fn a_token_that_has_read_only_low_versions_repeats_no_records_after_a_restart() {
     let (mut team, kind, mut token) = token_of_the_past(true, 1);
     meet(&mut team, &[0, 1]);
     assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["first"]));
@@ -245,7 +239,7 @@ fn a_token_that_has_read_only_low_versions_still_repeats_records_after_a_restart
 }
 
 #[test]
-fn raised_records_outlive_restarts_under_their_new_versions() {
+fn a_new_disks_records_outlive_restarts() {
     for broadcast in [false, true] {
         let (mut team, kind) = with_a_past(broadcast, Policy::All);
         let mut tokens = [(); 3].map(|()| Token::default());
@@ -276,7 +270,7 @@ fn raised_records_outlive_restarts_under_their_new_versions() {
 }
 
 #[test]
-fn raised_values_outlive_restarts_under_their_new_versions() {
+fn values_that_were_written_again_outlive_restarts_under_their_new_versions() {
     for broadcast in [false, true] {
         let (mut team, kind) = with_a_past(broadcast, Policy::Latest);
         let value = |team: &mut Script, node, key: &str| {
@@ -338,7 +332,7 @@ fn no_crash_of_a_busy_writer_that_passes_its_past_loses_or_reorders_a_record() {
 }
 
 #[test]
-fn a_restart_does_not_raise_a_value_again_above_its_successor() {
+fn a_restart_does_not_write_a_value_again_above_its_successor() {
     let (mut team, kind) = with_a_past(true, Policy::Latest);
     let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
     team.run(3);
@@ -363,7 +357,7 @@ fn a_restart_does_not_raise_a_value_again_above_its_successor() {
 }
 
 #[test]
-fn raised_survivors_do_not_follow_a_record_of_a_later_boot() {
+fn a_new_disks_survivors_do_not_follow_a_record_of_a_later_boot() {
     let (mut team, kind) = team(4, true, Policy::All, 600);
     team.wall_ms = 1_000_000;
     team.group(&[0, 1, 3]);
@@ -406,21 +400,14 @@ fn is_below_receipt_after_crash(rest: usize) -> bool {
 }
 
 #[test]
-fn a_raised_version_is_saved_at_once() {
-    assert!(!is_below_receipt_after_crash(5));
+fn no_crash_of_a_new_disk_lowers_a_version() {
+    for rest in 0..6 {
+        assert!(!is_below_receipt_after_crash(rest), "{rest}");
+    }
 }
 
-/// An expected failure, listed in the known issues.
 #[test]
-#[should_panic = "the value is below its receipt"]
-fn a_crash_in_the_commit_after_a_raise_still_lowers_a_version() {
-    assert!(!is_below_receipt_after_crash(1), "the value is below its receipt");
-}
-
-/// An expected failure, listed in the known issues.
-#[test]
-#[should_panic = "a gap stands for nothing"]
-fn a_gap_still_comes_between_the_raised_records_of_two_boots() {
+fn no_gap_comes_between_the_records_of_a_new_disks_first_two_boots() {
     let (mut team, kind) = with_a_past(true, Policy::All);
     lose_disk(&mut team);
     team.write(0, kind, "", b"first");
@@ -430,4 +417,52 @@ fn a_gap_still_comes_between_the_raised_records_of_two_boots() {
     let events = team.history(1, kind);
     assert!(events.contains(&Some(b"first".to_vec())));
     assert!(events.ends_with(&records(["first", "second"])), "a gap stands for nothing");
+}
+
+#[test]
+fn a_new_disks_value_reaches_teammates_that_have_only_floors_of_its_past() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = with_a_past(broadcast, Policy::Latest);
+        lose_disk(&mut team);
+        [1, 2].into_iter().for_each(|node| team.restart(node));
+        team.write(0, kind, "old", b"new");
+        meet(&mut team, &[0, 1, 2]);
+        assert_eq!([0, 1, 2].map(|node| team.get(node, kind, "old")), [(); 3].map(|()| Some(b"new".into())));
+    }
+}
+
+#[test]
+fn no_teammate_is_shown_a_value_that_is_then_written_again() {
+    for (broadcast, seed) in [false, true].into_iter().flat_map(|on| (0..10).map(move |seed| (on, seed))) {
+        let (mut team, kind) = with_a_past(broadcast, Policy::Latest);
+        let subscriptions = [1, 2].map(|node| team.subscribe(node, kind, Start::Now).0);
+        lose_disk(&mut team);
+        team.slow_commits = true;
+        team.group(&[0, 1, 2]);
+        let mut shown = [Vec::new(), Vec::new()];
+        for number in 0..150 {
+            team.call_write(0, kind, &[(&format!("key {}", number % 20), &[number])]).unwrap();
+            team.run_lossy(10, 40, seed * 1000 + u64::from(number));
+            (0..2).for_each(|at| shown[at].extend(team.drain(at + 1, subscriptions[at])));
+        }
+        for events in shown {
+            let mut numbers: Vec<_> =
+                events.iter().map(|it| it.record.as_ref().unwrap().payload[0]).collect();
+            numbers.sort_unstable();
+            assert!(
+                numbers.len() >= 20 && numbers.is_sorted_by(|a, b| a < b),
+                "{broadcast} {seed}: {numbers:?}"
+            );
+            assert!(events.iter().all(|it| it.record.as_ref().unwrap().version > 1_000_000));
+        }
+    }
+}
+
+#[test]
+fn one_fault_starts_one_epoch() {
+    let (mut team, kind) = with_a_past(true, Policy::Latest);
+    lose_disk(&mut team);
+    meet(&mut team, &[0, 1, 2]);
+    let versions = [kind, crate::team::LATEST].map(|kind| team.write(0, kind, "key", b"").version);
+    assert_eq!(versions.map(|version| version >> 43), [1, 1]);
 }

@@ -7,6 +7,7 @@ mod floors;
 mod freezes;
 mod level;
 mod low_versions;
+mod marks;
 mod memory;
 mod nonces;
 mod one_way;

@@ -1,5 +1,7 @@
 //! A node that has restarted gets living values again.
 
+use rille_core::{Start, Token};
+
 use super::*;
 
 #[test]
@@ -10,9 +12,9 @@ fn a_value_that_a_relay_offered_first_still_comes_from_its_origin() {
         team.run(1);
         team.restart(2);
         play(&mut team, 2000, chain);
-        assert_eq!(team.get(2, kind, "mode"), None, "the relay may not have the newest that was shown");
+        assert_eq!(team.history(2, kind), [], "the relay may not have the newest that was shown");
         team.run(2);
-        assert_eq!(team.get(2, kind, "mode"), Some(b"reversing".into()), "{broadcast}");
+        assert_eq!(team.history(2, kind), [Some(b"reversing".into())], "{broadcast}");
     }
 }
 
@@ -133,10 +135,15 @@ fn a_new_record_does_not_wait_for_those_from_before_a_power_cut_and_they_never_f
         team.group(&[0, 2]);
         team.call_write(0, kind, &[("", b"new")]).unwrap();
         (0..250).for_each(|_| team.step());
-        let expected = [None, all[1].clone(), Some(b"new".into())];
-        assert_eq!(team.history(2, kind), expected);
+        let (subscription, mut token) = team.subscribe(2, kind, Start::Token(Token::default()));
+        let events = team.drain(2, subscription);
+        events.iter().for_each(|event| token.advance(event));
+        let payloads: Vec<_> = events.into_iter().map(|it| it.record.map(|it| it.payload.to_vec())).collect();
+        assert_eq!(payloads, [None, all[1].clone(), Some(b"new".into())]);
         play(&mut team, 4000, everybody);
-        assert_eq!(team.history(2, kind), expected);
+        assert_eq!(team.drain(2, subscription), []);
+        assert_eq!(team.events(2, kind, Start::Token(token)), []);
+        assert_eq!(team.history(2, kind), [all[0].clone(), all[1].clone(), Some(b"new".into())]);
     }
 }
 
@@ -147,6 +154,10 @@ fn a_node_that_meets_a_rebooted_origin_before_the_relay_still_gets_a_gap() {
     let (mut team, kind, all) = after_a_power_cut(true, 1);
     team.group(&[0, 2]);
     team.run(4);
+    let (subscription, _) = team.subscribe(2, kind, Start::Token(Token::default()));
+    let mut events = team.drain(2, subscription);
     play(&mut team, 4000, everybody);
-    assert!(team.history(2, kind) == all, "the earlier record is a gap");
+    events.extend(team.drain(2, subscription));
+    let payloads: Vec<_> = events.into_iter().map(|it| it.record.map(|it| it.payload.to_vec())).collect();
+    assert!(payloads == all, "the earlier record is a gap");
 }

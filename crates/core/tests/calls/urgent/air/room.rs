@@ -32,6 +32,6 @@ fn a_living_value_of_many_parts_returns_to_a_neighbour_that_has_restarted() {
         team.run(1);
         team.restart(1);
         team.run(2);
-        assert!(team.get(1, kind, "route").is_some(), "{broadcast}");
+        assert!(team.history(1, kind) == [Some(noise(0, size))], "{broadcast}");
     }
 }

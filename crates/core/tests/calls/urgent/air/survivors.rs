@@ -178,24 +178,32 @@ fn no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken() {
 }
 
 #[test]
-fn a_brief_value_is_read_after_a_restart_if_it_has_no_rival_or_that_is_back_or_it_is_new() {
+fn a_brief_value_is_read_after_a_clean_stop_unless_it_has_lost_and_after_a_crash_if_it_is_new() {
     let (mut team, kind) = team(2, true, Policy::Latest, 10);
-    for (node, key) in [(0, "arm"), (1, "light"), (0, "drill"), (1, "drill")] {
+    // By then the values that the last crash may have taken have expired.
+    team.run(20);
+    for (node, key) in [(0, "arm"), (1, "light"), (0, "drill"), (1, "drill"), (1, "gate"), (0, "gate")] {
         team.write(node, kind, key, &[node as u8]);
         play(&mut team, 100, everybody);
     }
-    let read =
-        |team: &mut Script| ["arm", "light", "drill"].map(|key| team.get(1, kind, key).map(|of| of[0]));
-    team.restart_process(1);
-    assert_eq!(read(&mut team), [None, Some(1), None]);
+    let read = |team: &mut Script| {
+        ["arm", "light", "drill", "gate"].map(|key| team.get(1, kind, key).map(|of| of[0]))
+    };
+    team.stop_and_start(1);
+    assert_eq!(read(&mut team), [None, Some(1), Some(1), None]);
     team.run(2);
-    assert_eq!(read(&mut team), [Some(0), Some(1), Some(1)]);
+    assert_eq!(read(&mut team), [Some(0), Some(1), Some(1), Some(0)]);
     team.restart(1);
     team.run(2);
-    assert_eq!(read(&mut team), [Some(0), None, None]);
-    team.write(0, kind, "drill", &[0]);
+    assert_eq!(read(&mut team), [None; 4]);
+    assert!(!team.read(1, kind, Keys::One("arm".into())).in_step);
+    assert_eq!(team.read_each(1, kind, Keys::One("arm".into())).records.len(), 1);
+    // A clean stop does not vouch for what the crash has taken.
+    team.stop_and_start(1);
+    team.run(2);
+    team.write(0, kind, "arm", &[0]);
     team.run(1);
-    assert_eq!(read(&mut team), [Some(0), None, Some(0)]);
+    assert_eq!(read(&mut team), [Some(0), None, None, None]);
 }
 
 #[test]
@@ -212,15 +220,8 @@ fn a_raised_expiry_brings_back_no_value_that_has_lost() {
 }
 
 #[test]
-fn a_listener_soon_saves_that_it_has_shown_a_brief_value() {
-    assert_loser_is_withheld_after_crash(260);
-}
-
-/// Known issue: a value that waited for that commit would be late on a slow disk.
-#[test]
-#[should_panic(expected = "the loser is read")]
 fn no_crash_forgets_that_a_brief_value_has_been_shown() {
-    assert_loser_is_withheld_after_crash(0);
+    [0, 260].into_iter().for_each(assert_loser_is_withheld_after_crash);
 }
 
 fn assert_loser_is_withheld_after_crash(millis: u64) {

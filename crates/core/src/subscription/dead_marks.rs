@@ -1,0 +1,54 @@
+//! Finds the marks of time-sensitive streams that tokens and cursors no longer need.
+//!
+//! A mark is *dead* one lifetime after this boot first saw that exact place. All that it covers existed then, and so has expired.
+//! That takes no clock in the token, holds on any node, and lets no client's made-up mark speak for another's.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rille_types::{BootId, NodeId, Time, TypeId};
+
+use crate::link::clock::DRIFT_DIVISOR;
+use crate::schema::Schema;
+use crate::{RecordId, Token};
+
+/// The most marks that a token keeps of one stream. They pile up only while their node never runs for a whole lifetime.
+const MOST_MARKS: usize = 256;
+/// At least this many places are remembered, those that were last asked about. It is a guess, and takes 2 MB at most.
+const REMEMBERED_PLACES: usize = 1 << 14;
+
+pub struct DeadMarks {
+    schema: Arc<Schema>,
+    /// When each place was first seen. Once `recent` is full it replaces `older`.
+    recent: BTreeMap<RecordId, Time>,
+    older: BTreeMap<RecordId, Time>,
+}
+
+impl DeadMarks {
+    pub fn new(schema: Arc<Schema>) -> Self {
+        Self { schema, recent: BTreeMap::new(), older: BTreeMap::new() }
+    }
+
+    /// When a place was first seen, which is `now` if it is new.
+    pub(super) fn first_seen(&mut self, now: Time, place: RecordId) -> Time {
+        if self.recent.len() >= REMEMBERED_PLACES {
+            self.older = std::mem::take(&mut self.recent);
+        }
+        *self.recent.entry(place).or_insert_with(|| self.older.remove(&place).unwrap_or(now))
+    }
+
+    /// The other boots of a stream whose marks a token can do without, if it keeps that of `kept`.
+    pub fn others(&mut self, now: Time, token: &Token, kept: (TypeId, NodeId, BootId)) -> Vec<BootId> {
+        let (kind, origin, _) = kept;
+        let expiry = self.schema[kind].limits.expect("a time-sensitive type").expiry;
+        let lifetime = expiry + expiry / DRIFT_DIVISOR as u32;
+        let seen = |(boot, mark): (_, &crate::Mark)| {
+            (self.first_seen(now, RecordId { kind, origin, boot, seq: mark.seq }), mark.version, boot)
+        };
+        let mut marks: Vec<_> = token.others(kept).map(seen).collect();
+        marks.sort_unstable();
+        let dead = marks.partition_point(|(seen, ..)| *seen + lifetime <= now);
+        marks.truncate(dead.max(marks.len().saturating_sub(MOST_MARKS - 1)));
+        marks.into_iter().map(|(.., boot)| boot).collect()
+    }
+}

@@ -1,0 +1,111 @@
+//! Gives a subscriber the records of time-sensitive `all` and `none` streams once, in order, and with their gaps (P3, P5).
+//!
+//! A mark covers only its own boot, and records [name the boots before them](crate::urgent::EarlierBoots). A record is *due* if it
+//! lives and is beyond its boot's mark.
+//!
+//! Invariants:
+//! - No record is given while a due one precedes it.
+//! - A boot gets its mark only when each boot that it names has been read to its end, or closed by a gap.
+//! - A mark goes only once it is [dead](super::dead_marks).
+
+use std::collections::BTreeSet;
+
+use rille_types::{BootId, NodeId, Time, TypeId};
+
+use super::DeadMarks;
+use crate::urgent::{Board, MOST_BOOTS, Post, old_numbers};
+use crate::{Event, RecordId, Token};
+
+pub struct StreamCursor {
+    marks: Token,
+    /// The boots with an [early](Post::is_early) record that a gap kept back. The missing ones may yet come.
+    stalled: BTreeSet<(TypeId, NodeId, BootId)>,
+}
+
+impl StreamCursor {
+    pub fn new(now: Time, dead: &mut DeadMarks, marks: Token) -> Self {
+        marks.places().for_each(|place| _ = dead.first_seen(now, place));
+        Self { marks, stalled: BTreeSet::new() }
+    }
+
+    /// The next event on the way to a post. `None` if the subscriber is past it, or must wait.
+    pub fn next(&mut self, now: Time, board: &Board, dead: &mut DeadMarks, goal: &Post) -> Option<Event> {
+        let mut post = self.first_due(now, board, goal.record.id)?;
+        // No honest record names a later boot, and a bound keeps any other from making a circle.
+        for _ in 0..MOST_BOOTS {
+            let Some(earlier) = named(post).find_map(|end| self.first_due(now, board, end)) else { break };
+            post = earlier;
+        }
+        let id = post.record.id;
+        let event = match self.gap_before(post) {
+            Some(_) if post.is_early && goal.is_early => {
+                self.stalled.insert(goal.record.id.boot_key());
+                return None;
+            }
+            Some(place) => Event::new(place, Vec::new(), None),
+            None => Event::new(id, dead.others(now, &self.marks, id.boot_key()), Some(post.record.clone())),
+        };
+        self.marks.advance(&event);
+        Some(event)
+    }
+
+    /// The next event for an early record that no gap keeps back any more.
+    pub fn resume(&mut self, now: Time, board: &Board, dead: &mut DeadMarks) -> Option<Event> {
+        for key @ (kind, origin, boot) in self.stalled.clone() {
+            let Some(post) = self.first_due(now, board, RecordId { kind, origin, boot, seq: u64::MAX })
+            else {
+                self.stalled.remove(&key);
+                continue;
+            };
+            if let Some(event) = self.next(now, board, dead, post) {
+                return Some(event);
+            }
+        }
+        None
+    }
+
+    fn seq(&self, id: RecordId) -> Option<u64> {
+        self.marks.0.get(&id.boot_key()).map(|mark| mark.seq)
+    }
+
+    /// The first due record of a boot, up to `last`.
+    fn first_due<'a>(&self, now: Time, board: &'a Board, last: RecordId) -> Option<&'a Post> {
+        let first = Some(self.seq(last).unwrap_or(0) + 1).filter(|first| *first <= last.seq)?;
+        // Version 0.5.0 ordered boots by their versions, and its tokens have a mark of only the last.
+        let is_old = |post: &Post| {
+            post.earlier.is_none()
+                && self.marks.others(last.boot_key()).any(|(_, mark)| mark.version >= post.record.version)
+        };
+        board.posts_of(RecordId { seq: first, ..last }..=last).find(|post| post.lives(now) && !is_old(post))
+    }
+
+    /// The place of the next gap that comes before a due record.
+    fn gap_before(&self, post: &Post) -> Option<RecordId> {
+        let id = post.record.id;
+        let follows = match self.seq(id) {
+            Some(seq) => seq + 1 == id.seq,
+            None => {
+                // The boots before one that has a mark were closed when it got that.
+                let closed = named(post).rposition(|end| self.seq(end).is_some()).unwrap_or(0);
+                if let Some(end) = named(post).skip(closed).find(|end| self.seq(*end) < Some(end.seq)) {
+                    return Some(end);
+                }
+                let mut others = self.marks.others(id.boot_key());
+                match named(post).next_back() {
+                    _ if id.seq > 1 => others.any(|(boot, mark)| old_numbers::is_next(boot, *mark, id.seq)),
+                    // A mark beyond the end shows that the origin's disk has gone back.
+                    Some(end) => self.seq(end) == Some(end.seq),
+                    // It is the first of a disk, and the last records of the one before may be lost.
+                    None => others.next().is_none(),
+                }
+            }
+        };
+        (!follows).then_some(RecordId { seq: id.seq - 1, ..id })
+    }
+}
+
+/// The last record of each boot that a post names, oldest first.
+fn named(post: &Post) -> impl DoubleEndedIterator<Item = RecordId> + ExactSizeIterator {
+    let earlier = post.earlier.as_deref().unwrap_or_default();
+    earlier.iter().map(|&(boot, seq)| RecordId { boot, seq, ..post.record.id })
+}

@@ -1,0 +1,165 @@
+//! Keeps a boot's time-sensitive `latest` values to itself until a teammate has greeted it (P4).
+//!
+//! A node that has lost its past cannot know which versions it has used. The first [`Greeting`] tells it, and lets it start an
+//! epoch as the bulk hold (`store/values/hold`) does. The held values are then written again, above that past.
+//!
+//! A new log does not wait, or a team's first meeting would take a round longer. Its echoes say that it is new, and a teammate
+//! that has met its node before opens no session on those.
+//!
+//! Invariants:
+//! - No teammate can take a held value. Until this boot has sent an echo none has a session with it, so the parts leave as
+//!   usual, which hastens the greetings.
+//! - A value that a teammate may have is final.
+//! - The hold of a node that has lost a past outlasts a restart, and ends in the commit that writes its values again.
+
+use std::collections::BTreeMap;
+
+use rille_types::{BootId, NodeId, PerNode, Time, TypeId};
+
+use super::Urgent;
+use super::feed::Feed;
+use crate::Record;
+use crate::link::Links;
+use crate::store::{Section, Stage, Store};
+use crate::wire::Greeting;
+
+pub struct ValueHold {
+    stage: ValueStage,
+    /// The own values from this version on are held.
+    first_version: u64,
+    tops: PerNode<OriginTop>,
+}
+
+/// The highest versions that have come from an origin: of the boot that wrote the last, and of any before that.
+#[derive(Clone, Copy, Default)]
+struct OriginTop {
+    boot: Option<BootId>,
+    last: u64,
+    before: u64,
+}
+
+impl OriginTop {
+    /// The highest of the other boots. That leaves most greetings at a team's first meeting without a version.
+    fn beside(self, boot: Option<BootId>) -> u64 {
+        if self.boot == boot { self.before } else { self.before.max(self.last) }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ValueStage {
+    /// The disk looks intact, and its earlier boots have given out no version above this.
+    Intact(u64),
+    NewLog,
+    Behind,
+    /// The values are being written again.
+    Ending,
+    Ended,
+}
+
+impl ValueHold {
+    /// Begins this boot's hold, or goes on with a saved one.
+    pub fn begin(store: &mut Store) -> Self {
+        // Older versions saved no such hold, and raised what they had written during the bulk one.
+        let was_behind = store.stored_format < 4 && store.hold_stage() == Some(Stage::Behind);
+        let saved = store.load(Section::UrgentHold, &[]).or(was_behind.then_some(0));
+        let (stage, first_version) = match [store.first_stage(), store.hold_stage()] {
+            _ if store.schema.urgent_latest().next().is_none() => (ValueStage::Ended, 0),
+            _ if let Some(first_version) = saved => (ValueStage::Behind, first_version),
+            [Some(Stage::Behind), _] => (ValueStage::Behind, store.clock.reading()),
+            [Some(Stage::NewLog), _] | [_, Some(Stage::NewLog | Stage::Newcomer)] => (ValueStage::NewLog, 0),
+            _ => (ValueStage::Intact(store.clock.top()), store.clock.reading()),
+        };
+        if stage == ValueStage::Behind {
+            store.save(Section::UrgentHold, &[], &first_version);
+        }
+        Self { stage, first_version, tops: PerNode::default() }
+    }
+
+    /// Notes the version of a value that has come, or without a `boot` that of a floor.
+    pub fn hear(&mut self, origin: NodeId, boot: Option<BootId>, version: u64) {
+        let top = &mut self.tops[origin];
+        let last = if top.boot == boot { top.last.max(version) } else { version };
+        *top = OriginTop { boot, last, before: top.beside(boot) };
+    }
+
+    /// What this node tells a boot that may be in a hold.
+    pub fn greeting(&self, store: &Store, node: NodeId, boot: BootId) -> Greeting {
+        let top = self.tops[node].beside(Some(boot));
+        Greeting { is_new: self.stage == ValueStage::NewLog, ..store.greeting(node, top) }
+    }
+
+    /// Stages the end, in the commit that completes the values which are written again.
+    pub fn stage_end(store: &mut Store) {
+        store.delete(Section::UrgentHold, &[]);
+    }
+}
+
+impl Urgent {
+    /// Whether a feed's parts must stay out of frames.
+    pub(super) fn is_held(&self, links: &Links, feed: &Feed) -> bool {
+        !matches!(self.hold.stage, ValueStage::NewLog | ValueStage::Ended)
+            && links.has_echoed
+            && feed.is_own
+            && feed.is_latest
+    }
+
+    /// Takes a teammate's greeting. If it ends the hold of a node that has lost a past, returns the values to write again.
+    /// `unposted`: the own records that are on their way to the disk.
+    pub fn take_greeting<'a>(
+        &'a mut self,
+        now: Time,
+        store: &mut Store,
+        (from, greeting): (NodeId, Greeting),
+        unposted: impl Iterator<Item = &'a Record>,
+    ) -> Option<Vec<Record>> {
+        let (stage, first_version) = (self.hold.stage, self.hold.first_version);
+        let top = if let ValueStage::Intact(top) = stage { top } else { store.clock.top() };
+        if greeting.top > top {
+            store.clock.raise(greeting.top);
+        }
+        // Later greetings start no epoch, or two robots that run one node would use them all up.
+        if matches!(stage, ValueStage::Ending | ValueStage::Ended) {
+            return None;
+        }
+        let is_behind = store.take_first_greeting(from, greeting, greeting.top > top);
+        if !(stage == ValueStage::Behind || is_behind && (stage != ValueStage::NewLog || greeting.has_met)) {
+            self.hold.stage = ValueStage::Ended;
+            return None;
+        }
+        self.hold.stage = ValueStage::Ending;
+        store.save(Section::UrgentHold, &[], &first_version);
+        self.raise_lone_floors(now, store, first_version);
+        let posted = self.schema.urgent_latest().flat_map(|kind| self.board.values(now, kind, ""));
+        let is_held = |record: &&Record| {
+            self.schema.is_urgent_latest(record.id.kind)
+                && record.id.origin == self.me
+                && record.version >= first_version
+        };
+        let lasts: BTreeMap<_, _> = posted
+            .chain(unposted)
+            .filter(is_held)
+            .map(|value| ((value.id.kind, &value.key), value))
+            .collect();
+        let mut values: Vec<_> = lasts.into_values().cloned().collect();
+        values.sort_by_key(|value| (value.id.kind, value.expires));
+        Some(values)
+    }
+
+    /// Ends the hold. The held values of `rewritten` types never leave, since their copies are about to be published.
+    pub fn end_hold(&mut self, now: Time, rewritten: &[TypeId]) {
+        self.hold.stage = ValueStage::Ended;
+        self.thinning.retain(|kind, _| !rewritten.contains(kind));
+        let own = self.feeds.iter_mut().filter(|feed| feed.is_own && rewritten.contains(&feed.kind));
+        for part in own.flat_map(|feed| &mut feed.parts) {
+            if part.record_seq >= self.hold.first_version {
+                (part.superseded, part.expires) = (true, part.expires.min(now));
+            }
+        }
+    }
+
+    /// Panics if a teammate could be heard before the first greeting, since its versions would then pass for held ones.
+    pub(super) fn check_hold(&self) {
+        let is_waiting = !matches!(self.hold.stage, ValueStage::Ending | ValueStage::Ended);
+        assert!(!is_waiting || self.feeds.iter().all(|feed| feed.is_own), "parts came before a greeting");
+    }
+}

@@ -1,0 +1,128 @@
+//! Orders the boots that have written this node's time-sensitive `all` and `none` streams (P3).
+//!
+//! A boot numbers its records of a type from 1, and each record names the earlier boots of its disk whose records may still
+//! live. Nothing else orders boots. Versions can fall with a lost disk, and a write that has waited in its client is born
+//! before its boot.
+//!
+//! Invariants:
+//! - A boot's last sequence is saved in the commit of that record.
+//! - A boot is named until its records have expired, and always by the first record after it.
+//! - No boot from before a noticed disk fault is named, since the disk may not know its last record.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_types::{BootId, Time, TypeId};
+use serde::{Deserialize, Serialize};
+
+use super::old_numbers;
+use crate::RecordId;
+use crate::link::clock::DRIFT_DIVISOR;
+use crate::store::{Section, Stage, Store};
+
+/// The most boots that a record names, at about 9 bytes each. It takes as many restarts within one lifetime to need more.
+pub const MOST_BOOTS: usize = 32;
+/// The key of the running time. The other keys of its section are type numbers.
+const RUNNING_TIME: &[u8] = &[];
+
+/// The boots that a record names, oldest first, each with its last sequence.
+pub type EarlierBoots = Arc<[(BootId, u64)]>;
+
+pub struct OwnBoots {
+    boot: BootId,
+    /// For each type, oldest first.
+    writers: BTreeMap<TypeId, Vec<WritingBoot>>,
+    /// When this boot began, and the running time then.
+    start: (Time, Duration),
+    saved_running_time: Duration,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct WritingBoot {
+    boot: BootId,
+    last: u64,
+    /// The running time by which its records have expired.
+    expired_by: Duration,
+}
+
+impl OwnBoots {
+    pub fn load(now: Time, store: &mut Store) -> Self {
+        if store.first_stage() == Some(Stage::Behind) {
+            store.clear(Section::UrgentBoots);
+            store.clear(Section::UrgentLast);
+        }
+        let load = |kind| Some((kind, store.load(Section::UrgentBoots, &store.type_prefix(kind))?));
+        let running_time = store.load(Section::UrgentBoots, RUNNING_TIME).unwrap_or_default();
+        Self {
+            boot: store.boot,
+            writers: store.schema.ids().filter_map(load).collect(),
+            start: (now, running_time),
+            saved_running_time: running_time,
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        for writers in self.writers.values() {
+            assert!(writers.len() <= MOST_BOOTS + 1, "{} boots are kept", writers.len());
+            assert!(writers.iter().rev().skip(1).all(|it| it.boot != self.boot), "this boot is not the last");
+        }
+    }
+
+    /// The sum of this disk's uptimes. At least that much time has passed, whatever the clocks did in a power cut.
+    fn running_time(&self, now: Time) -> Duration {
+        let uptime = now - self.start.0;
+        self.start.1 + uptime - uptime / DRIFT_DIVISOR as u32
+    }
+
+    /// The boots that an own record names. `None` for a survivor whose boot is not listed, as after an upgrade.
+    pub fn before(&self, now: Time, id: RecordId) -> Option<EarlierBoots> {
+        let writers = self.writers.get(&id.kind).map_or(&[][..], Vec::as_slice);
+        let place = writers.iter().position(|it| it.boot == id.boot);
+        let earlier = &writers[..place.or((id.boot == self.boot).then_some(writers.len()))?];
+        let first = first_living(earlier, self.running_time(now))
+            .min(earlier.len().saturating_sub(usize::from(id.seq == 1)))
+            .max(earlier.len().saturating_sub(MOST_BOOTS));
+        Some(earlier[first..].iter().map(|it| (it.boot, it.last)).collect())
+    }
+
+    /// Stages that a record, which lives for `expiry`, is this boot's last.
+    pub fn note_written(&mut self, now: Time, store: &mut Store, id: RecordId, expiry: Duration) {
+        let (running_time, writers) = (self.running_time(now), self.writers.entry(id.kind).or_default());
+        if writers.is_empty() {
+            old_numbers::end(store, id.kind);
+        }
+        writers.pop_if(|it| it.boot == id.boot);
+        writers.push(WritingBoot { boot: id.boot, last: id.seq, expired_by: running_time + expiry });
+        // The first record of the oldest living boot names one more, if it is sent as a survivor.
+        let needed = first_living(writers, running_time).saturating_sub(1);
+        writers.drain(..needed.max(writers.len().saturating_sub(MOST_BOOTS + 1)));
+        store.save(Section::UrgentBoots, &store.type_prefix(id.kind), writers);
+    }
+
+    /// Has a commit that is made anyway save the running time, until that has passed every boot's records.
+    pub fn begin_commit(&mut self, now: Time, store: &mut Store) {
+        if self.writers.values().flatten().any(|it| it.expired_by > self.saved_running_time) {
+            self.saved_running_time = self.running_time(now);
+            store.save(Section::UrgentBoots, RUNNING_TIME, &self.saved_running_time);
+        }
+    }
+}
+
+/// The place of the first boot whose records may still live, or else the end.
+fn first_living(writers: &[WritingBoot], running_time: Duration) -> usize {
+    writers.iter().position(|it| it.expired_by > running_time).unwrap_or(writers.len())
+}
+
+/// Whether a record that names `earlier` comes after the records of `boot`.
+pub fn names(earlier: Option<&EarlierBoots>, boot: BootId) -> bool {
+    earlier.is_some_and(|earlier| earlier.iter().any(|(other, _)| *other == boot))
+}
+
+/// The record just before one that names `earlier`, if it has one that is known.
+pub fn predecessor(id: RecordId, earlier: Option<&EarlierBoots>) -> Option<RecordId> {
+    match id.seq {
+        1 => earlier?.last().map(|&(boot, seq)| RecordId { boot, seq, ..id }),
+        seq => Some(RecordId { seq: seq - 1, ..id }),
+    }
+}

@@ -1,0 +1,33 @@
+//! Joins a time-sensitive stream to the records that versions up to 0.5.0 wrote of it.
+//!
+//! Those named no boots. A boot's first sequence was a hash of the record before it, and the disk kept only that record's
+//! version. So the first boot that writes after an upgrade starts from such a hash too.
+
+use rille_types::{BootId, TypeId};
+
+use crate::Mark;
+use crate::store::{Section, Store};
+
+/// The sequence before this boot's first record of a type: 0, unless an older version wrote the last.
+pub fn first_count(store: &Store, kind: TypeId) -> u64 {
+    let version = store.load(Section::UrgentLast, &store.type_prefix(kind));
+    version.zip(store.last_writer(kind)).map_or(0, |(version, boot)| seq_after(boot, version))
+}
+
+/// Notes that the type has a record which names its boots.
+pub(super) fn end(store: &mut Store, kind: TypeId) {
+    store.delete(Section::UrgentLast, &store.type_prefix(kind));
+}
+
+/// Whether `seq` is such a first sequence, and `last` of `boot` is the record before it.
+pub fn is_next(boot: BootId, last: Mark, seq: u64) -> bool {
+    // Records of a type with a `max_rate` above 1,000 could share a version, and so added their sequence.
+    let versions = [last.version, last.version ^ last.seq.rotate_left(32)];
+    last.version > 0 && versions.into_iter().any(|version| seq_after(boot, version) + 1 == seq)
+}
+
+fn seq_after(boot: BootId, version: u64) -> u64 {
+    /// 2^64 over the golden ratio.
+    const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+    version.wrapping_add(boot.to_u64().wrapping_mul(SPREAD)).wrapping_mul(SPREAD) >> (u64::BITS - 27)
+}

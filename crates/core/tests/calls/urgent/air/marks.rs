@@ -1,0 +1,107 @@
+//! A token has a mark for each boot whose records may still live, and for no others.
+
+use rille_core::{Start, Token, Write};
+use rille_types::NodeId;
+
+use super::*;
+use crate::team::records;
+
+/// Moves a token past all that a node has. Returns the payloads, and `None` for each gap.
+fn read_on(team: &mut Script, node: usize, kind: TypeId, token: &mut Token) -> Vec<Option<Vec<u8>>> {
+    let (subscription, start) = team.subscribe(node, kind, Start::Token(token.clone()));
+    *token = start;
+    let events = team.drain(node, subscription);
+    team.nodes[node].unsubscribe(subscription);
+    events.iter().for_each(|event| token.advance(event));
+    events.into_iter().map(|event| event.record.map(|record| record.payload.into())).collect()
+}
+
+fn boots(token: &Token) -> usize {
+    token.0.keys().filter(|(_, origin, _)| *origin == NodeId(0)).count()
+}
+
+#[test]
+fn tokens_and_cursors_keep_the_marks_of_one_lifetime() {
+    let ((mut team, kind), mut token) = (team(2, true, Policy::All, 5), Token::default());
+    for boot in 0..40 {
+        team.write(0, kind, "", &[boot]);
+        team.run(2);
+        assert_eq!(read_on(&mut team, 1, kind, &mut token), [Some(vec![boot])]);
+        team.nodes[1].set_cursor(team.now, "reader", Some(&token)).unwrap();
+        let (subscription, cursor) = team.subscribe(1, kind, Start::Cursor("reader".into()));
+        assert_eq!(team.drain(1, subscription), []);
+        assert!(boots(&token) <= 5 && boots(&cursor) <= 5, "{token:?} {cursor:?}");
+        if boot % 2 == 0 { team.restart(0) } else { team.restart_process(0) }
+    }
+}
+
+#[test]
+fn a_late_acknowledgement_takes_no_mark_from_a_cursor() {
+    let ((mut team, kind), mut token) = (team(2, true, Policy::All, 5), Token::default());
+    let mut tokens = Vec::new();
+    for payload in ["first", "second"] {
+        team.restart_process(0);
+        team.write(0, kind, "", payload.as_bytes());
+        team.run(2);
+        read_on(&mut team, 1, kind, &mut token);
+        tokens.push(token.clone());
+    }
+    for token in [&tokens[1], &tokens[0], &tokens[0]] {
+        team.nodes[1].set_cursor(team.now, "reader", Some(token)).unwrap();
+        team.run(6);
+    }
+    team.write(0, kind, "", b"third");
+    team.run(1);
+    assert_eq!(team.events(1, kind, Start::Cursor("reader".into())), records(["third"]));
+}
+
+#[test]
+fn a_made_up_mark_makes_no_other_token_repeat_a_record() {
+    let ((mut team, kind), mut token) = (team(2, true, Policy::All, 5), Token::default());
+    let id = team.write(0, kind, "", b"first").id;
+    let mark = rille_core::Mark { seq: 1 << 40, version: 1 << 40 };
+    read_on(&mut team, 1, kind, &mut Token([((kind, id.origin, id.boot), mark)].into()));
+    team.run(6);
+    team.write(0, kind, "", b"second");
+    team.restart_process(0);
+    team.write(0, kind, "", b"third");
+    team.run(2);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), [None, Some("second".into()), Some("third".into())]);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), []);
+}
+
+#[test]
+fn a_record_that_follows_a_token_does_not_wait_for_those_that_its_restarted_node_lacks() {
+    let ((mut team, kind), mut token) = (team(2, true, Policy::All, 600), Token::default());
+    for seed in 0..400 {
+        team.write(0, kind, "", &noise(seed, 1000));
+        play(&mut team, 100, everybody);
+    }
+    assert_eq!(read_on(&mut team, 1, kind, &mut token).len(), 400);
+    team.restart(1);
+    play(&mut team, 1000, everybody);
+    let (fresh, _) = team.subscribe(1, kind, Start::Token(Token::default()));
+    team.write(0, kind, "", b"new");
+    play(&mut team, 490, everybody);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["new"]));
+    let mut events = team.drain(1, fresh);
+    assert!(events.len() < 400, "the backlog has crossed already");
+    team.run(60);
+    events.extend(team.drain(1, fresh));
+    assert!(events.iter().map(|event| event.record.as_ref().unwrap().id.seq).eq(1..=401));
+}
+
+#[test]
+fn a_write_that_has_waited_for_a_restart_crosses_two_relays() {
+    let (mut team, kind) = team(4, true, Policy::All, 10);
+    play(&mut team, 6000, chain);
+    team.call_write(0, kind, &[("", b"first")]).unwrap();
+    play(&mut team, 1000, chain);
+    team.restart_process(0);
+    let write = Write { kind, key: String::new(), payload: "second".into(), after: 0 };
+    let mut batch = rille_core::Batch::new(&team.team, vec![write]);
+    batch.age = Duration::from_secs(2);
+    team.nodes[0].write_batch(team.now, team.wall_ms, batch).unwrap();
+    play(&mut team, 4000, chain);
+    assert_eq!(team.history(3, kind), records(["first", "second"]));
+}
