@@ -8,6 +8,10 @@ const CHAIN: &str = r#"groups = [["a", "b"], ["b", "c"], ["c", "d"], ["d", "e"],
 
 /// Six nodes with more tiles than the channel carries, five of which write poses. Lateness is left to the caller.
 fn saturate(radio: &str, topology: &str) -> Report {
+    play(&saturated(radio, topology))
+}
+
+fn saturated(radio: &str, topology: &str) -> rille_scenario::Scenario {
     let body = format!(
         r#"duration = "40s"
         check_deadline = false
@@ -18,7 +22,7 @@ fn saturate(radio: &str, topology: &str) -> Report {
           {{ type = "tile", nodes = ["b", "c", "d", "e", "f"], backlog = 400, bytes = 10000 }},
         ]"#
     );
-    play(&scenario("abcdef", &body))
+    scenario("abcdef", &body)
 }
 
 #[test]
@@ -55,10 +59,19 @@ fn delay_on_the_way_to_a_listener_is_not_taken_for_a_queue() {
     }
 }
 
+/// A quarter of single seeds have more collisions, so the median is judged.
 #[test]
 fn slots_grow_on_a_channel_that_is_slower_than_declared() {
-    let report = saturate(r#"access = "carrier-sense""#, &format!("{{ rate_bps = 500_000, {CHAIN} }}"));
-    assert!(report.air.collided_share < 0.1 && report.air.account.useful > 0.35, "{report}");
+    let mut scenario =
+        saturated(r#"access = "carrier-sense""#, &format!("{{ rate_bps = 500_000, {CHAIN} }}"));
+    let mut shares: [f64; 15] = std::array::from_fn(|index| {
+        scenario.seed = index as u64 + 1;
+        let report = play(&scenario);
+        assert!(report.air.account.useful > 0.35, "{report}");
+        report.air.collided_share
+    });
+    shares.sort_by(f64::total_cmp);
+    assert!(shares[7] < 0.1, "{shares:?}");
 }
 
 /// `c` has only a cable to `b`, which relays.
