@@ -117,7 +117,7 @@ impl Page<'_> {
             self.gauge("peer_loss_ratio", "The share of its recent frames that were lost", &["peer"])?;
         let owed = self.gauge("peer_owed_bytes", "What it has not acknowledged", &["peer", "class"])?;
         let drain =
-            self.gauge("peer_drain_seconds", "The time in range to send what it is owed", &["peer"])?;
+            self.gauge("peer_drain_seconds", "The time in reach until it has what it is owed", &["peer"])?;
         let waiting =
             self.gauge("peer_waiting_bytes", "What it holds that others lack", &["peer", "class"])?;
         let for_here =

@@ -12,7 +12,7 @@ mod summary;
 mod unmix;
 mod values;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ use self::send::survey::Survey;
 use self::send::tries::Tries;
 use self::send::weights::Weights;
 use self::summary::ask::FollowUps;
+use self::summary::drain::Progress;
 use self::summary::lineage::Lineage;
 use self::summary::names::Names;
 use self::summary::relayed_acks::RelayedAcks;
@@ -81,6 +82,7 @@ pub struct Bulk {
     matching: Matching,
     copies: Copies,
     pub probes: Probes,
+    progress: BTreeMap<NodeId, Progress>,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
     /// The mission-critical bytes that have passed waiting key records, and that those have not had their share of.
@@ -173,6 +175,7 @@ impl Bulk {
             matching: Matching::new(store, intervals.base_rate),
             copies: Copies::default(),
             probes: Probes::default(),
+            progress: BTreeMap::new(),
             news: false,
             ahead_of_key: 0,
             large_frames: LargeFrames::default(),
@@ -271,15 +274,8 @@ impl Bulk {
             for node in
                 (teammates & store.owed_to(no)).iter().filter(|node| run.acked[node.index()] < run.end)
             {
-                let unacked = run.acked[node.index()]..run.end;
-                let clip = |range: &Range<u64>| range.start.max(unacked.start)..range.end;
-                let lacking = |range: Range<u64>| match self.views.get(no as usize) {
-                    Some(view) => view.spread.lacking(range, node),
-                    None => range.end - range.start,
-                };
                 let is_key = Class::of(&store.schema, run.name.kind) == Class::Key;
-                owed[node][usize::from(is_key)] +=
-                    store.held(no).overlapping(&unacked).map(clip).map(lacking).sum::<u64>();
+                owed[node][usize::from(is_key)] += self.owed_of(store, no, node);
             }
         }
         owed

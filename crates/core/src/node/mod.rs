@@ -290,7 +290,9 @@ impl Node {
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
         if self.ticks % REPORT_TICKS == 1 {
-            self.urgent.reports.set_waiting(now, &self.bulk.owed(&self.store));
+            let owed = self.bulk.owed(&self.store);
+            self.urgent.reports.set_waiting(now, &owed);
+            self.bulk.measure_progress(now, &self.store, &self.links, |node| owed[node] != [0; 2]);
         }
         let (bulk, mut cx) = self.bulk(now);
         bulk.tick(&mut cx);

@@ -100,11 +100,8 @@ impl Node {
         let last_heard = self.links.last_heard(node).map(|at| now - at);
         let [owed_mission_critical, owed_key] = owed;
         let loss = self.links.losses.share(node);
-        let frames = (owed_mission_critical + owed_key) as f64
-            / (self.intervals.frame_bytes as f64 * 0.9 * (1.0 - loss).max(0.01));
-        // While this node is sending at its limit, that is the share to expect. Otherwise it would get most of the air.
-        let share =
-            if self.scheduler.has_backlog() && link == Link::Up { self.scheduler.share() } else { 0.8 };
+        let backlog =
+            |node| self.urgent.reports.waiting(now, node).map_or(0, |it| it.mission_critical + it.key);
         PeerStatus {
             node,
             link,
@@ -115,7 +112,7 @@ impl Node {
             missing: self.store.missing_of(node),
             owed_time_sensitive: self.urgent.owed(now, node),
             waiting: self.urgent.reports.waiting(now, node),
-            drain: self.intervals.full_frame.mul_f64(frames / share),
+            drain: self.bulk.drain_time(now, &self.store, &self.links, node, backlog),
         }
     }
 

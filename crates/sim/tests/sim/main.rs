@@ -6,6 +6,7 @@ mod clients;
 mod clocks;
 mod common;
 mod deadline;
+mod drain;
 mod faded;
 mod fairness;
 mod large_teams;

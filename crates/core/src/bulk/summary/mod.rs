@@ -1,6 +1,7 @@
 //! Summaries: how nodes tell each other what they hold.
 
 pub(super) mod ask;
+pub(super) mod drain;
 pub(super) mod learn;
 pub(super) mod lineage;
 pub(super) mod names;
