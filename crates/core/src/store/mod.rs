@@ -238,8 +238,8 @@ impl Store {
         let type_number = self.type_numbers[name.kind.index()];
         let stored =
             table::StoredRun { type_number, origin: name.origin, boot: name.boot, ancestry, pruned, applied };
-        let later_boots = self[no].later_boots.len();
-        table::save(&mut self.log, &table::key(table::RUN, &no.to_be_bytes()), &(stored, later_boots));
+        let entry = (stored, self[no].later_boots.len(), Some(self.known_end(no)));
+        table::save(&mut self.log, &table::key(table::RUN, &no.to_be_bytes()), &entry);
     }
 }
 

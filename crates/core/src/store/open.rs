@@ -127,17 +127,23 @@ impl Store {
     }
 
     fn load_runs(&mut self, is_damaged: impl Fn(TypeId) -> bool) {
-        let stored: Vec<(RunNo, (StoredRun, usize))> = table::tagged(&self.log, table::RUN)
+        let stored: Vec<(RunNo, StoredRun, usize, Option<u64>)> = table::tagged(&self.log, table::RUN)
             .filter_map(|(key, value)| {
-                Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode_extended(value)))
+                let (run, mut rest) = table::split(value);
+                Some((
+                    RunNo::from_be_bytes(key.try_into().ok()?),
+                    run,
+                    table::take(&mut rest),
+                    table::take(&mut rest),
+                ))
             })
             .collect();
         // Damage can take a run's entry and leave its bytes. Its number must not be given to another run.
-        let named = stored.last().map_or(0, |(no, _)| *no as usize + 1);
+        let named = stored.last().map_or(0, |(no, ..)| *no as usize + 1);
         self.runs.resize_with(named.max(self.log.runs().last().map_or(0, |no| *no as usize + 1)), || None);
         let mut nameless: BTreeSet<_> = self.log.runs().into_iter().collect();
         let mut links = Vec::new();
-        for (no, (stored, later_boots)) in stored {
+        for (no, stored, later_boots, listed_end) in stored {
             let Some(later_boots) =
                 pages::load(&self.log, no, later_boots).filter(|_| self.has_place_for(&stored))
             else {
@@ -151,6 +157,10 @@ impl Store {
             let mut run = self.stored_run(no, kind, &stored, later_boots);
             run.applied = if is_damaged(kind) { 0 } else { stored.applied };
             self.insert_run(no, run);
+            if let Some(end) = listed_end.filter(|_| is_damaged(kind)) {
+                self[no].end = end;
+                self.drop_unlisted(no, end);
+            }
             let done = self.stored_ranges(no);
             let run = &mut self[no];
             (run.settled, run.done) = (done.clone(), done);

@@ -44,7 +44,7 @@ pub const WRITERS: u8 = b'<';
 pub const VALUE_HOLD: u8 = b'=';
 /// Type number, run number and start: when own time-sensitive records were [born](super::births).
 pub const BIRTHS: u8 = b'g';
-/// Run number: [`StoredRun`], and then how many boots it has after the first.
+/// Run number: [`StoredRun`], then how many boots it has after the first, and then its end.
 pub const RUN: u8 = b'R';
 /// Run number: the bytes of a write whose last commit has yet to come.
 pub const UNFINISHED: u8 = b'u';
@@ -164,20 +164,22 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
     postcard::from_bytes(bytes).expect("a table value of this format version")
 }
 
+/// The first field of a value, and the bytes after it.
+pub fn split<T: DeserializeOwned>(bytes: &[u8]) -> (T, &[u8]) {
+    postcard::take_from_bytes(bytes).expect("a table value of this format version")
+}
+
 /// Takes the next field of a value. One that an older format did not write has its default.
 pub fn take<T: DeserializeOwned + Default>(bytes: &mut &[u8]) -> T {
-    if bytes.is_empty() {
-        return T::default();
-    }
     let field;
-    (field, *bytes) = postcard::take_from_bytes(bytes).expect("a table value of this format version");
+    (field, *bytes) = if bytes.is_empty() { (T::default(), *bytes) } else { split(bytes) };
     field
 }
 
 /// A value and a field after it, which versions up to 0.3.0 did not write.
 pub fn decode_extended<T: DeserializeOwned, U: DeserializeOwned + Default>(bytes: &[u8]) -> (T, U) {
-    let (value, rest) = postcard::take_from_bytes(bytes).expect("a table value of this format version");
-    (value, if rest.is_empty() { U::default() } else { decode(rest) })
+    let (value, mut rest) = split(bytes);
+    (value, take(&mut rest))
 }
 
 pub fn load<T: DeserializeOwned>(log: &Log, key: &[u8]) -> Option<T> {

@@ -87,6 +87,17 @@ impl Store {
         self.save_acks();
     }
 
+    /// Forgets what was acknowledged of a run beyond `end`.
+    pub(super) fn cut_acks(&mut self, no: RunNo, end: u64) {
+        for node in self.schema.team.everyone().iter() {
+            let ack = self[no].ack(node);
+            if (end..u64::MAX).contains(&ack.to) {
+                self.set_ack(no, node, Ack { from: ack.from.min(end), to: end, ..ack });
+            }
+        }
+        self.save_acked(no, self.saved_acks(no).1);
+    }
+
     /// Acknowledgements are only a memory aid after a restart, so they are saved now and then.
     pub fn save_acks(&mut self) {
         for no in std::mem::take(&mut self.unsaved_acks) {

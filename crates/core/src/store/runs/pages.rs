@@ -1,9 +1,9 @@
 //! Keeps the boots of each run in the table, a page at a time.
 //!
-//! A page is written in two commits in a row, so that one may be damaged. A run's entry says how many boots it has,
-//! and goes with every commit of its pages or bytes, compaction's too. An older entry would take a later boot's bytes for
-//! an earlier one's. If its pages have fewer, nothing says whose bytes those are, and the run is dropped as one without
-//! an entry is.
+//! A page is written in two commits in a row, so that one may be damaged. A run's entry says how many boots it has and
+//! where it ends, and goes with every commit of its pages or bytes, compaction's too. If damage leaves only an older entry,
+//! the bytes beyond its end may be a later boot's, and are dropped. If the pages have too few boots, nothing says whose bytes
+//! those are, and the run is dropped as one without an entry is.
 
 use std::collections::BTreeMap;
 
@@ -41,6 +41,15 @@ pub fn load(log: &Log, no: RunNo, count: usize) -> Option<Vec<(BootId, u64)>> {
 }
 
 impl Store {
+    /// Drops what a bulk run holds beyond the `end` that its entry gives. Teammates send that again, under its boot's name.
+    pub(in crate::store) fn drop_unlisted(&mut self, no: RunNo, end: u64) {
+        let top = self.log.held(no).last().map_or(0, |held| held.end);
+        if top > end && self.schema.is_bulk(self[no].name.kind) {
+            self.log.discard(no, end..top);
+            self.cut_acks(no, end);
+        }
+    }
+
     /// Has the next two commits write the page with the run's last boot.
     pub(in crate::store) fn touch_last_page(&mut self, no: RunNo) {
         if let Some(row) = self[no].later_boots.len().checked_sub(1) {

@@ -68,8 +68,9 @@ impl Store {
         std::mem::take(&mut self.staged)
     }
 
-    /// Has the next commit say again what a run is, and how many boots it has.
+    /// Has the next commit say again what a run is, how many boots it has, and where it ends.
     pub(super) fn repeat_run(&mut self, no: RunNo) {
+        self.save_run(no);
         self.log.repeat(&table::key(table::RUN, &no.to_be_bytes()));
     }
 

@@ -141,3 +141,32 @@ fn a_flip_in_any_frame_leaves_the_records_behind_it_in_an_export() {
         assert!(team.export(0, ALL).iter().flatten().count() >= 11, "{frame}");
     }
 }
+
+#[test]
+fn a_later_boots_bytes_under_an_older_entry_are_fetched_again_and_are_no_gap() {
+    let payloads = [vec![1; 30_000], vec![2; 30_000]];
+    let mut team = Script::new(3, None);
+    let first = team.write(0, ALL, "", &payloads[0]);
+    team.run(3);
+    team.restart(0);
+    team.write(0, ALL, "", &payloads[1]);
+    team.run(35);
+    // After the first boot's name come the run's ancestry, two positions that are 0, and the count of its later boots.
+    let (entry, disk) = ([&first.id.boot.0[..], &[1, 0, 0, 1]].concat(), team.disks[1].snapshot());
+    let mut flips = 0;
+    for name in disk.list().unwrap() {
+        let file = disk.open(&name).unwrap();
+        let mut content = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut content).unwrap();
+        for (at, _) in content.windows(entry.len()).enumerate().filter(|(_, bytes)| **bytes == entry) {
+            disk.flip_bits(&name, at as u64, 1).unwrap();
+            flips += 1;
+        }
+    }
+    assert!(flips > 1);
+    team.replace_disk(1, disk);
+    team.run(60);
+    for node in 0..3 {
+        assert!(team.history(node, ALL) == payloads.clone().map(Some), "node {node}");
+    }
+}
