@@ -1,0 +1,48 @@
+# The simulator restarts nodes under their programs, and checks living records
+
+## The problem
+0.5.0 passed tens of thousands of swarm seeds, and testers on real processes still found losses that need no disk fault. The simulator could not show them:
+
+- Every end of a boot was a power cut, which took the program and the clock with it. No write ever waited for its node.
+- A node's first boot had no name for its clock, so its records never survived a restart. Nothing had noticed, since nothing demanded them.
+- No time-sensitive record lived over 30 s, and the checker excused any gap once its origin or reader had been absent.
+- The checker allowed a time-sensitive version to rise, because the core did that.
+- Waits were made only at the receipt and only for founders, and any disk fault excused their answers.
+
+## The choice
+| part | what it is |
+| --- | --- |
+| The fault `restart` | The process dies, with its commit done or not. Host, page cache, clock and program stay. One write of each type waits, and is dated back by its wait and an eighth, as the daemon does. |
+| The focus `restarts` | Records that live for hours, up to 16 boots a node, lines and hubs, new disks with wrong clocks, and a last burst of bulk. |
+| `promises/living.rs` | A record is owed while some clock can date it. `docs/reference/report.md` has the rule. |
+| `wait-again` | Late waits, for each recipient, newcomers too. |
+| `swarm/skipped.rs` | The history in which a node skips a write for a successor that it never gets. |
+
+A focus of its own leaves the other seeds' cases as they were, and could land before the fixes without a switch.
+
+## What it catches on 0.5.0's core
+The core was that of c0373c2d, with files moved. Each focus played seeds 1 to 2,000. A seed can count in several rows.
+
+| family | focus | seeds | first seeds |
+| --- | --- | --- | --- |
+| A living record or value is lost, skipped, or replaced by a gap, after restarts or a new disk | `restarts` | 74, of which 18 have no changed version | 41, 154, 330 |
+| A version changes after its receipt, or a value is written again after it was sent | `restarts` | 74 | 18, 26, 36 |
+| The same | `disks` | 85 | 13, 20, 25 |
+| A record is lost in a power cut, though a teammate's clock could date it | `restarts` | 106 | 9, 12, 16 |
+| Old boots choke a burst of bulk | `restarts` | 18 | 95, 117, 278 |
+| Neighbours differ after 45 s of quiet | `contacts` | 9 | 147, 619, 823 |
+| `in_step` beside a neighbour that has had the deletion for 16 s | `contacts` | 73 | 110, 136, 147 |
+| A wait is true for a value that the named node does not read | `contacts` | 1 | 1562 |
+
+In all, 213 seeds of `restarts` failed, 86 of `disks` and 77 of `contacts`. In no seed was the first objection to a record out of order.
+The wrong wait for an `all` record needs a change of `to`, which no scenario can state. `a_record_that_was_pruned_without_a_recipient_is_not_replicated_once_its_origin_has_lost_its_disk`
+makes that change by hand, and the checker objects there on 0.5.0. It shows only if a whole run was pruned.
+
+## What failed, and wrong guesses
+- **58 of the first 300 seeds had a needless gap.** Nearly all were the nameless first clock. With the name, 10 of 1,000 did.
+- **A check of bulk's rate in every calm scenario** was given up for the fault `caught-up`, whose time the draw sets. Even that needed a control without faults:
+  eight nodes on 250 kbps took up to 37 s for the burst with no restart at all, so they now get 1 Mbps. The slowest other control of 239 took 12 s, against the limit of 25.
+- **Judging a wait by what the named node's subscription has given** objected in 3 of 2,000 seeds once an origin's disk fault no longer excused it. All three were false:
+  the node held the value, and its subscription was still waiting. The simulator now reads that node at the instant of the answer, so such a case runs on one thread.
+- **`in_step` as "level with some peer since the boot"** never failed in 1,000 seeds. The wrong answer is a flag that stays true afterwards, so the check is now against a lasting neighbour.
+- **The skipped deletion with three nodes** never happened. A writer sends a deletion that it has replaced until a teammate has the successor, so it takes a fourth node.
