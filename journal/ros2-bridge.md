@@ -1,5 +1,7 @@
 # The ROS 2 bridge
 
+The bridge on RustDDS, which this entry describes, has been replaced: see [bridge-on-librcl.md](bridge-on-librcl.md).
+
 What happens after the patience, and when a subscriber leaves, has since been replaced: see
 [bug-bridge-subscriber-respawn-loses.md](bugs/bridge/bridge-subscriber-respawn-loses.md).
 

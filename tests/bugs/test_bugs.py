@@ -26,11 +26,23 @@ OWN_NAMESPACES = ["unshare", "--net", "--mount", "sh", "-c", SET_UP, "sh"]
 # Further ways to play a script, which must hold.
 VARIANTS = [
     "bad-block-loses-neighbours --once",
+    "bridge-best-effort-misses-current-value --latched",
+    "bridge-ends-on-older-latch-after-outage --freeze",
     "bridge-ends-on-older-latch-after-outage --restart",
     "bridge-erases-latch-after-catching-up --wipe",
+    "bridge-ignores-discovery-server --kilted",
+    "bridge-large-message-takes-seconds --kilted",
+    "bridge-large-messages-miss-best-effort --kilted",
+    "bridge-late-subscriber-stops-backlog --early",
     "bridge-leaves-cursor-lost --afterwards",
+    "bridge-lets-busy-publisher-crowd-out-others --kilted",
+    "bridge-loses-latches-behind-histories --deep",
+    "bridge-loses-one-shot-messages --kilted",
     "bridge-misses-subscribers-leaving --arriving",
+    "bridge-mute-after-address-change --kilted",
+    "bridge-pause-loses-messages --long",
     "bridge-publisher-exit-loses-waiting --latest",
+    "bridge-publishers-have-no-node --kilted",
     "bridge-rejoin-loses-warnings --restart",
     "bridge-rejoin-repeats-to-healthy-subscriber --latched",
     "bridge-repeats-history-after-new-disk --restart",
@@ -39,6 +51,7 @@ VARIANTS = [
     "bridge-restart-revives-deleted-value --move",
     "bridge-retyped-latch-never-sent --new-team",
     "bridge-keeps-superseded-beside-viewer --left",
+    "bridge-says-nothing-of-unheard-publisher --kilted",
     "bridge-stale-after-own-pause --long",
     "bridge-volatile-misses-second-publisher --busy",
     "bridge-waits-for-subscriber-of-other-type --best-effort",
@@ -65,10 +78,7 @@ VARIANTS = [
     "write-during-restart-misses-far-node --more",
 ]
 # Further ways to play a fixed script, which still show a bug.
-OPEN_VARIANTS = [
-    "bridge-ends-on-older-latch-after-outage --freeze",
-    "bridge-pause-loses-messages --long",
-]
+OPEN_VARIANTS = []
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")
 

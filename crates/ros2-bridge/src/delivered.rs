@@ -1,4 +1,4 @@
-//! Which records a topic's subscribers have had, so that a restart or a new participant repeats none.
+//! Which records a topic's subscribers have had, so that a restart repeats none.
 //!
 //! A backlog's cursor says the same, but it goes with the node's disk, and cannot move while the node is down. This only ever leaves
 //! records out, by their boots. Those are random, so the file does no harm in a team that was made anew.

@@ -89,6 +89,26 @@ impl Latches {
         Ok(self.places.entry(place).insert_entry(latch).get().written_to(place, None))
     }
 
+    /// Gives a place again to the message of a publisher that was taken for gone.
+    ///
+    /// Teammates publish it once more, so the topic's newest message follows it.
+    pub fn restore(&mut self, position: Position, message: Bytes) -> Result<Vec<Change>, &'static str> {
+        let newest = self.turns.max(1);
+        let mut changes = vec![self.put(position, message)?];
+        let is_newer =
+            |it: &Latch| it.turn == newest && !it.is_of(position.publisher) && !it.message.is_empty();
+        if let Some((&place, latch)) = self.places.iter_mut().find(|(_, latch)| is_newer(latch)) {
+            self.turns += 1;
+            latch.turn = self.turns;
+            changes.push(latch.written_to(place, Some(place)));
+        }
+        Ok(changes)
+    }
+
+    pub fn has_place(&self, publisher: PublisherId) -> bool {
+        self.places.values().any(|latch| latch.is_of(publisher))
+    }
+
     /// Takes a publisher's last message once more, since the node may not have shown it. Says whether it has a place.
     pub fn recall(&mut self, publisher: PublisherId, message: &Bytes) -> bool {
         let latch = self.places.values_mut().find(|latch| latch.is_of(publisher));
@@ -130,9 +150,12 @@ mod tests {
         latches.put(Position { publisher: [publisher; 16], number: 1, place: None }, message.into()).unwrap()
     }
 
+    fn text(change: Change) -> String {
+        format!("{}={}", change.place, String::from_utf8_lossy(&change.payload))
+    }
+
     fn retain(latches: &mut Latches, alive: &[u8]) -> Vec<String> {
         let alive: Vec<_> = alive.iter().map(|&publisher| [publisher; 16]).collect();
-        let text = |it: Change| format!("{}={}", it.place, String::from_utf8_lossy(&it.payload));
         latches.retain(&alive).into_iter().map(text).collect()
     }
 
@@ -185,6 +208,16 @@ mod tests {
             assert_eq!(put(&mut latches, b'd', "new").place, 3);
             assert_eq!(retain(&mut latches, b"d"), ["0=", "1=", "2=", "0=new", "3="]);
         }
+    }
+
+    #[test]
+    fn the_newest_message_follows_one_that_comes_back() {
+        let [mut latches, _] = three();
+        assert_eq!(retain(&mut latches, b"ac"), ["1="]);
+        let position = Position { publisher: [b'b'; 16], number: 1, place: None };
+        let changes = latches.restore(position, "lidar".into()).unwrap();
+        assert_eq!(changes.into_iter().map(text).collect::<Vec<_>>(), ["1=lidar", "0=camera"]);
+        assert_eq!(retain(&mut latches, b""), ["1=", "2="]);
     }
 
     #[test]

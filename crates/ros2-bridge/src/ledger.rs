@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use crate::latches;
 use crate::outbox::Waiting;
 use crate::positions::{Position, Positions};
-use crate::routes::{Qos, Route};
+use crate::routes::Route;
 use crate::state::{State, StateFile};
 
 /// A node that takes longer to show a trace of the topic is believed to have one.
@@ -43,8 +43,7 @@ struct Attempt {
 
 impl<'a> Ledger<'a> {
     pub async fn open(client: &Client, route: &'a Route, me: &'a str, state: &State) -> Self {
-        let has_history = route.qos == Qos::TransientLocal && !route.is_urgent;
-        let file = has_history.then(|| state.file_of_type(&route.topic, &route.kind, "saved"));
+        let file = route.has_history().then(|| state.file_of_type(&route.topic, &route.kind, "saved"));
         let entries = file.as_ref().map(StateFile::load).unwrap_or_default();
         let mut ledger = Self { client: client.clone(), route, me, file, entries };
         ledger.settle().await;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Far more than a topic has at one time.
 const MAX_REMEMBERED: usize = 1024;
 
-/// A publisher's GUID in DDS. No later publisher has the same.
+/// What the middleware [calls a publisher](crate::senders). No later publisher has the same.
 pub type PublisherId = [u8; 16];
 
 /// A message's publisher, and its sequence number there.

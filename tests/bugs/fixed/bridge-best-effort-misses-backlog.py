@@ -5,10 +5,8 @@ Five messages wait in the node, and then a best-effort subscriber starts. That i
 With --control the file gives no `subscribers`. Shown on Fast DDS.
 """
 
-import os
 import time
 
-os.environ.setdefault("ROS_DDS", "fast")
 from connectors_lab import CONTROL, DDS, need, robots, until, verdict
 
 lander, rover = robots(2, [{"name": "/notes", "type": "finding", **({} if CONTROL else {"subscribers": 1})}])

@@ -5,12 +5,10 @@ The bridge is stopped for 28 s, runs for a second, and is stopped for 28 s again
 messages, one a second. Expected: all of those arrive. With --control there is only the first pause. With --busy the program also publishes meanwhile.
 """
 
-import os
 import signal
 import sys
 import time
 
-os.environ.setdefault("ROS_DDS", "fast")
 from connectors_lab import CONTROL, DDS, need, now, robots, spans, until, verdict
 
 lander, rover = robots(2, [{"name": "/out", "type": "finding"}, {"name": "/in", "type": "finding"}])

@@ -5,11 +5,9 @@ Five times, the sending bridge is stopped for a second while the program publish
 Expected: the node gets them all. With --control each burst has 900, which is less than the bridge's DDS history. Shown on Fast DDS.
 """
 
-import os
 import signal
 import time
 
-os.environ.setdefault("ROS_DDS", "fast")
 from connectors_lab import CONTROL, DDS, need, robots, spans, verdict
 
 lander, rover = robots(2, [{"name": "/notes", "type": "finding"}], 20_000_000)

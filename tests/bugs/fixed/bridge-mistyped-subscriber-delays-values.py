@@ -1,26 +1,23 @@
 """O3: "a publisher's first message waits for up to 15 s", and a subscriber of another message type "does not count".
 
 Three rovers each write one value of a bulk `latest` topic. On the lander one program subscribes to all three, and another does so as std_msgs/Char.
-Expected: the first has all three within 20 s. With --control the second program has the right type. Needs Cyclone DDS.
+Expected: the first has all three within 20 s. With --control the second program has the right type.
 """
 
 import time
 
-import connectors_lab
-from connectors_lab import CONTROL, DDS, need, now, robots, until, verdict
+from connectors_lab import CONTROL, need, now, robots, until, verdict
 
-assert DDS == "cyclone"
 lander, *rovers = robots(4, [{"name": "/map", "type": "map.coarse"}])
 lander.start_bridge()
 program = lander.program()
 real = [program.subscriber(f"/{rover.name}/map") for rover in rovers]
-if not CONTROL:
-    connectors_lab.CYCLONE = connectors_lab.CYCLONE.replace("String_", "Char_")
 other = lander.program()
 for rover in rovers:
-    other.subscriber(f"/{rover.name}/map")
+    other.subscriber(f"/{rover.name}/map", message="String" if CONTROL else "Char")
 need(
-    lambda: all(it.matched for it in real) and (CONTROL or lander.warnings().count("Char_") >= 3), "discovery"
+    lambda: all(it.matched for it in real) and (CONTROL or lander.warnings().count("std_msgs/msg/Char") >= 3),
+    "discovery",
 )
 time.sleep(3)
 start = now()

@@ -1,7 +1,7 @@
 """O1: a program that subscribes with another message type is no subscriber, and harms no other.
 
 Two rovers send poses. Beside the lander's real subscribers, one program subscribes to /n1/odom as std_msgs/Char.
-Expected: the real ones go on getting both rovers' poses. With --control the second program has the right type. Needs Cyclone DDS.
+Expected: the real ones go on getting both rovers' poses. With --control the second program has the right type.
 """
 
 import threading
@@ -9,18 +9,14 @@ import time
 
 import rille
 
-import connectors_lab
 import lab
-from connectors_lab import CONTROL, DDS, cdr, need, now, robots, verdict
+from connectors_lab import CONTROL, cdr, need, now, robots, verdict
 
-assert DDS == "cyclone"
 lander, *rovers = robots(3, [{"name": "/odom", "type": "pose"}], 20_000_000)
 lander.start_bridge(env={"XDG_STATE_HOME": str(lab.FOLDER / "state")})
 program = lander.program()
 real = {rover.name: program.subscriber(f"/{rover.name}/odom") for rover in rovers}
-right = connectors_lab.CYCLONE
-connectors_lab.CYCLONE = right if CONTROL else right.replace("String_", "Char_")
-lander.program().subscriber("/n1/odom")
+lander.program().subscriber("/n1/odom", message="String" if CONTROL else "Char")
 need(lambda: all(it.matched for it in real.values()), "discovery")
 time.sleep(3)
 sent = {"n1": [], "n2": []}

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """O4, W1: after a pause of the bridge "the topics go on", and a bulk `all` topic carries "every message, once and in order".
 
-Eight programs on Cyclone DDS, started a second apart, publish reliably with KEEP_ALL on a topic each, five times a second. The bridge is stopped
-four times for 6 s (--seconds N), well within their lease of 10. Expected: the node has every message. With --control the bridge is not stopped.
+Eight programs, started a second apart, publish reliably with KEEP_ALL on a topic each, five times a second. The bridge is stopped
+four times for 6 s (--seconds N), well within their lease. Expected: the node has every message. With --control the bridge is not stopped.
 """
 
 import signal
@@ -45,5 +45,5 @@ lost = {topic: sorted(set(range(count)) - set(map(int, rover.stored("finding", t
 lost = {topic: spans(numbers) for topic, numbers in lost.items() if numbers}
 verdict(
     not lost,
-    f"{DDS}: of {count} messages each, the node lacks {lost or 'none'}; the bridge joined anew {rover.warnings().count('anew')} times",
+    f"{DDS}: of {count} messages each, the node lacks {lost or 'none'}; the bridge logged {rover.warnings()!r}",
 )

@@ -3,7 +3,7 @@
 A transient-local publisher with ROS's default depth of 10 has published maps 0 to 9 of 2 MB, and a subscriber of the
 teammate's node has map 9. The publisher's bridge is stopped with SIGTERM and started again, up to six times. Nothing
 more is published. Expected: the subscriber gets no further map. With --control the bridge is not restarted.
-It needs Cyclone DDS: the history of a Fast DDS publisher reached the bridge all at once.
+Shown on Cyclone DDS, where a history comes bit by bit.
 """
 
 import threading
@@ -13,7 +13,6 @@ import rille
 
 from connectors_lab import CONTROL, DDS, need, robots, text_of, verdict
 
-assert DDS == "cyclone", "this case needs the package cyclonedds"
 lander, rover = robots(2, [{"name": "/map", "type": "map.coarse", "qos": "transient-local"}])
 rover.start_bridge()
 chart, maps = rover.program().publisher("/map", latched=True, depth=10), []

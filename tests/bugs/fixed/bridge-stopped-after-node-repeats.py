@@ -14,7 +14,7 @@ from connectors_lab import CONTROL, DDS, need, robots, verdict
 lander, rover = robots(2, [{"name": "/notes", "type": "finding", "subscribers": 1}])
 state = ("--state", str(lab.FOLDER / "state"))
 lander.start_bridge(*state)
-program = lander.program()
+program = lander.program(udp=True)
 notes = program.subscriber("/n1/notes")
 
 

@@ -13,7 +13,10 @@ from connectors_lab import CONTROL, DDS, need, robots, until, verdict
 
 lander, rover = robots(2, [{"name": "/mode", "type": "map.coarse", "qos": "transient-local"}])
 lander.start_bridge(), rover.start_bridge()
-far, near = lander.program().subscriber("/n1/mode"), rover.program().subscriber("/mode")
+far, near = (
+    lander.program(udp="--busy" in sys.argv).subscriber("/n1/mode"),
+    rover.program().subscriber("/mode"),
+)
 publishers = [rover.program().publisher("/mode", latched=True, depth=1) for _ in range(3)]
 need(lambda: far.matched and near.matched == 3 and all(it.matched == 2 for it in publishers), "discovery")
 time.sleep(3)

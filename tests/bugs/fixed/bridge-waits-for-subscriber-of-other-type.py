@@ -3,24 +3,19 @@
 
 Beside the real subscriber of /n1/notes, one program subscribes to it as std_msgs/Char. Expected: the real one gets the ten
 messages. With --control the second program has the right type. With --best-effort the mistaken one is best-effort and alone,
-and the real one starts after it has left. Needs Cyclone DDS.
+and the real one starts after it has left.
 """
 
 import sys
 import time
 
-import connectors_lab
 from connectors_lab import CONTROL, DDS, need, robots, until, verdict
 
-assert DDS == "cyclone"
 ALONE = "--best-effort" in sys.argv
 lander, rover = robots(2, [{"name": "/notes", "type": "finding"}])
 lander.start_bridge()
 real = None if ALONE else lander.program().subscriber("/n1/notes")
-right = connectors_lab.CYCLONE
-connectors_lab.CYCLONE = right if CONTROL else right.replace("String_", "Char_")
-other = lander.program().subscriber("/n1/notes", reliable=not ALONE)
-connectors_lab.CYCLONE = right
+other = lander.program().subscriber("/n1/notes", reliable=not ALONE, message="String" if CONTROL else "Char")
 need(lambda: ALONE or real.matched, "discovery")
 time.sleep(7)
 for number in range(10):

@@ -25,7 +25,8 @@ lander, *rovers = [
 env = {"XDG_STATE_HOME": str(lab.FOLDER / "state")}
 lander.start_bridge(env=env)
 alarms = {
-    rover.name: lander.program().subscriber(f"/{rover.name}/alarm") for rover in rovers[: 1 if CONTROL else 3]
+    rover.name: lander.program(udp=rover.name == "n1").subscriber(f"/{rover.name}/alarm")
+    for rover in rovers[: 1 if CONTROL else 3]
 }
 need(lambda: all(it.matched for it in alarms.values()), "discovery")
 lander.stop_bridge()

@@ -5,10 +5,8 @@ A bulk `all` topic has qos = "transient-local". Its volatile subscriber handles 
 subscriber is started again. Expected: it gets 5 to 10, once each. With --control the topic has qos = "reliable". Shown on Fast DDS.
 """
 
-import os
 import time
 
-os.environ.setdefault("ROS_DDS", "fast")
 from connectors_lab import CONTROL, DDS, need, robots, verdict
 
 qos = "reliable" if CONTROL else "transient-local"

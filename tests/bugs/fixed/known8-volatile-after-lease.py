@@ -11,7 +11,7 @@ from connectors_lab import CONTROL, DDS, LEASE, need, robots, spans, until, verd
 
 lander, rover = robots(2, [{"name": "/notes", "type": "finding"}])
 rover.start_bridge()
-notes = rover.program().publisher("/notes")
+notes = rover.program(udp=True).publisher("/notes")
 need(lambda: notes.matched, "discovery")
 need(lambda: notes.write(-1) or rover.stored("finding", "/notes"), "the bridge hears the publisher")
 time.sleep(1)

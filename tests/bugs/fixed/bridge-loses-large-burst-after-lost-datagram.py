@@ -4,11 +4,9 @@ A program on Fast DDS publishes 3,000 messages of 8,300 bytes within a few secon
 its repairs until the burst is over. Expected: the node gets them all. With --control nothing is lost.
 """
 
-import os
 import subprocess
 import time
 
-os.environ["ROS_DDS"] = "fast"
 from connectors_lab import CONTROL, need, robots, spans, verdict
 
 BURST = 3000
@@ -21,7 +19,7 @@ def firewall(rules):
 
 lander, rover = robots(2, [{"name": "/notes", "type": "finding"}], 20_000_000)
 rover.start_bridge()
-notes = rover.program().publisher("/notes")
+notes = rover.program(udp=True).publisher("/notes")
 need(lambda: notes.write(-1, 8300) or rover.stored("finding", "/notes"), "the bridge hears the publisher")
 time.sleep(1)
 firewall("add table ip lossy; add chain ip lossy in { type filter hook input priority 0; }")

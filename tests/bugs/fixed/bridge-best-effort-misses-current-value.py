@@ -6,11 +6,9 @@ start before the bridge, and ten after it. There is no fault. Expected: each get
 With --latched the subscribers are transient-local. With --control they are reliable.
 """
 
-import os
 import sys
 import time
 
-os.environ.setdefault("ROS_DDS", "fast")
 from connectors_lab import CONTROL, DDS, need, robots, until, verdict
 
 topics, qos = (

@@ -1,0 +1,95 @@
+# The bridge runs on the robot's own ROS
+
+This replaces the bridge on RustDDS of [ros2-bridge.md](ros2-bridge.md). Its cursors, ledger and latches stay. The entries in
+`bugs/bridge` that concern RustDDS, such as forged acknowledgements, stand-in writers, joining anew and replaced clocks, describe code that is gone.
+
+## The problem
+
+Up to 0.5.0 the bridge had been tested only against bare DDS programs. On a real Jazzy and Kilted it failed in eight new ways. It went
+mute when the robot's address changed, lost large and one-shot messages, took 7 to 10 s for a map, ignored a discovery server, and
+belonged to no node. Six came from being a second DDS implementation beside the robot's. The others were a missing log line, and one rate for all publishers.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Patch RustDDS, or use Cyclone's C library (not tried) | Needs no message packages, and can address one subscriber. | No discovery server, no shared memory with Fast DDS, no Zenoh. |
+| `rclpy` (not measured) | The robot's own middleware. | A rewrite, and Jazzy does not give a message's publisher. |
+| `rclrs` or `r2r` (not tried) | Safe bindings. | They bind one release at build time. |
+| **Load `librcl` at run time** | The robot's own middleware, and a build without ROS. | An unsafe binding, and acknowledgements only for all subscribers together. |
+
+The functions used have the same signatures from Humble on, and one struct differs. A prototype passed seven of the eight cases.
+
+## A topic stops after several pauses
+
+The prototype failed `bridge-pause-still-expires-programs` in 8 of 24 runs. A plain subscriber had passed 12 of 12, so the bridge's
+profile or its way of taking messages looked guilty. That was wrong. With eight publishers that all send in the moment of the wake, a plain
+`rclpy` subscriber went deaf in 4 of 4 runs, and the prototype in 4 of 4 on Jazzy and 4 of 4 on Humble.
+
+The processes' maps showed why. The subscriber listened on inode 879 of `/dev/shm/fastrtps_port7911`, which was deleted. The three publishers that
+still got through had the same inode, and the name now led to inode 1184, which had no listener. Fast DDS declares the port of a paused process
+broken. Its senders then make and remove that file over and over, and one of them removes the port that the woken process has just made. That last step is inferred.
+
+| Option | Why not |
+| --- | --- |
+| UDP only | Passed 12 of 12 for the prototype. But it overrules the robot's transports, and large best-effort messages then overflow a default socket, which was one of the eight. |
+| A `healthy_check_timeout_ms` so long that the port never breaks | By the source, senders would then never let go of a killed bridge's port, and whichever program next got its number would be deaf. Not tried. |
+| A new node when the port is gone | Publishers drop what they kept for the old one. |
+| Set the port's flag in the mapping | Depends on a private layout. |
+| **Hold up the port's thread for 3 s with a signal** | Chosen. Fast DDS then finds the port broken, and makes it anew by its ordinary path. The matches stay, so reliable publishers repair all. |
+
+The thread was first found by its name, which Humble does not set. It is now the one whose system call waits on an address in the deleted mapping.
+Four runs of five such pauses on Humble then lost nothing, with ten repairs among them.
+
+The robot's programs have the same weakness, and the bridge cannot mend theirs. So scripts that freeze a program give it UDP.
+
+## Settings
+
+Fast DDS took 3 s to confirm a batch, and takes 56 ms with a heartbeat of 50 ms. The prototype set the variables of both Fast DDS 2 and 3. Kilted reads
+the old one too, and refused the old tags, so there it had no settings at all. Only a script that wants a silent log showed that. A profile in a memfd failed, since Fast DDS 3 calls `realpath`.
+
+A one-shot publisher can send before the bridge has found it, and the repair by default starts after 70 ms. The bridge sets 1 ms. With a plain subscriber beside it, at a load of 25 to 35,
+neither lost any of 240 on Jazzy. On Kilted the bridge lost 6 of 600, and the plain one 16. Alone there it lost 0 of 720, and 1 of 600 with ten runs on four cores.
+Starved threads were the first guess, but a higher priority did not help. Captures showed that a publisher on Kilted answers a request for a repair only after 100 ms,
+when this one has ended. No subscriber can change that, so the script's programs stay for 0.5 s on Kilted.
+
+## Repeats
+
+ROS cannot address one subscriber, so a batch that a successor needs goes to all. A crash or a freeze mostly happens while nothing is under way, so after
+a quiet second the first message goes alone. In `bridge-rejoin-repeats-to-healthy-subscriber` the healthy subscriber so gets 1 of 10 twice. It costs one more
+acknowledgement for each burst, which is about 70 ms.
+
+Fast DDS does not give a subscription a transient-local message again when its publisher is back after a lease. The bridge would have withdrawn
+that latch for good. It now subscribes anew, and writes the topic's newest message after the restored one, so that subscribers do not end on the older.
+
+## Sharing the rate
+
+The node has one token bucket for a type. At 200, 20 and 1 Hz against a rate of 100, the slowest publisher got 0 to 3 of its 30 messages through.
+
+| Option | Why not |
+| --- | --- |
+| A fixed part of the rate for each publisher | Wastes what the slow ones leave. |
+| Retry a slow publisher's refused message | Needs no copy of the bucket, and would cover a lack of air too. But it delays the whole topic, and with many middling publishers the queue grows. Not tried. |
+| A key for each publisher | Changes the keys that programs read. |
+| **Follow the bucket, and have each publisher leave tokens in proportion to its debt** | Chosen. The three now get 2,370 of 6,000, 600 of 600 and 30 of 30. |
+
+It judges messages as they go to the node, and not as they arrive. Otherwise superseded and expired ones would use up the rate, and the last of a burst on a `latest` topic would be dropped.
+
+## Cost
+
+`tests/ros/bench.py` on Jazzy, with both versions built with fat LTO and run side by side, on 32 cores at a load of 23 to 37:
+
+| | 0.5.0 | On `librcl` |
+| --- | --- | --- |
+| Odometry at 100 Hz, % of a core in the sending bridge, three runs | 6.4 to 6.8 | 6.3 to 6.7 |
+| The same in the receiving bridge | 4.5 to 4.6 | 5.25 to 5.35 |
+| Its median delay | 3.5 to 3.6 ms | 3.5 to 3.7 ms |
+| A 1.7 MB map every 5 s, from publisher to subscriber, one run | 2 of 6 came, the slower in 38 s | All came, with a median of 0.49 s |
+
+The prototype's receiver took 1.34 times the old one's, without LTO. It waited for the publishing thread after each message, and now waits only before the next. The two changes were not measured apart.
+
+## What was given up
+
+- Running without ROS, on Foxy and Galactic, and carrying a topic whose message package is missing.
+- Repeating a batch to one subscriber alone.
+- Knowing when a volatile subscriber has found the bridge. It gets half a second. Fast DDS repairs what a slower one misses, and Cyclone DDS may not.
+- On Cyclone DDS, the log line for a skipped message, as there are no sequence numbers.
+- Cyclone DDS in CI. Its runs by hand used the Apache-licensed builds of Humble and Jazzy within the wheel `isaacsim-ros2` 6.2.0.0, as no other package had `rmw_cyclonedds`.

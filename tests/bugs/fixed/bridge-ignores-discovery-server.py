@@ -1,0 +1,33 @@
+"""O1: the programs of a robot find each other through a Fast DDS discovery server, which ROS_DISCOVERY_SERVER names to the bridge too.
+
+Expected: messages are carried both ways. With --control the variable is unset.
+"""
+
+import os
+import subprocess
+import sys
+
+import lab
+from connectors_lab import CONTROL, SOURCED, need, robots, until, verdict
+
+if not CONTROL:
+    os.environ["ROS_DISCOVERY_SERVER"] = "127.0.0.1:11811"
+    # Fast DDS 3 first wants the number of its command `server`.
+    command = ["42"] if "--kilted" in sys.argv else []
+    words = [*SOURCED, "fast-discovery-server", *command, "-i", "0", "-l", "127.0.0.1", "-p", "11811"]
+    lab.started.append(subprocess.Popen(words, stdout=subprocess.DEVNULL))
+robot, teammate = robots(2, [{"name": "/notes", "type": "finding"}])
+robot.start_bridge()
+teammate.put("finding", "/notes", "remote")
+robot.spin("""
+publisher = node.create_publisher(String, "/notes", 10)
+node.create_timer(0.1, lambda: publisher.publish(String(data="local")))""")
+got = robot.spin("""
+for topic in "/notes", "/n1/notes":
+    node.create_subscription(String, topic, lambda it: print(it.data), 10)""")
+need(lambda: "local" in got, "the ROS programs find each other", 60)
+holds = until(lambda: "remote" in got and "local" in robot.stored("finding", "/notes"), 20)
+verdict(
+    holds,
+    f"the subscriber got {set(got)}, and the node {set(robot.stored('finding', '/notes'))}; the bridge logged {robot.warnings()!r}",
+)
